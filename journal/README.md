@@ -175,5 +175,5 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [98](bug-98-busy-founder.md) | `local up` gave up on a founder that was busy entering the cluster, and so could not start 1,000 nodes on six cores | fixed |
 | [99](bug-99-kill-returns-early.md) | `local` could take a dying node for ended | fixed |
 | [100](bug-100-one-machine-takes-all.md) | After the loss of a zone, a lone machine was given a copy of the whole database | fixed |
-| [101](bug-101-no-rolling-upgrade.md) | No build before format 7 can be upgraded a machine at a time | no fix is possible |
+| [101](bug-101-no-rolling-upgrade.md) | No build before format 7 can be upgraded a machine at a time | open |
 | [102](bug-102-upgrade-leaves-different-rosters.md) | An upgrade from format 6 could leave the machines with different rosters | fixed |

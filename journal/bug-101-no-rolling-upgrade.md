@@ -1,6 +1,6 @@
 # Bug 101: no build before format 7 can be upgraded a machine at a time
 
-Status: no fix is possible
+Status: open
 
 ## How it showed
 
@@ -16,12 +16,17 @@ were written at once ([bug 67](bug-67-format-number.md)). A build of format 6 re
 
 The old programs refuse any peer that writes a format which they do not read, and they cannot be changed. To be admitted, this build would have to write format 6. To only say so in its greeting would have the two misread each other's queries, which breaks the other half of D50.
 
-Really writing format 6 means doing without all that format 7 added, which includes the roster's record of a `vouch` ([bug 10](bug-10-original-after-a-vouch.md)) and the fixes of bugs 48 and 62. The first of those keeps old values from being served.
+Really writing format 6 means doing without all that format 7 added, which includes the roster's record of a `vouch` ([bug 10](bug-10-original-after-a-vouch.md)) and the fixes of bugs 48 and 62. The first of those keeps an old disk from serving old values (B17). So no single build can both work with the old ones (D50) and keep B17.
 So a release in between would be one with those bugs back in it, and with a second encoding of each changed message. We chose the data over that: those directories are refused untouched ([bug 102](bug-102-upgrade-leaves-different-rosters.md)), and their records come over by backup and restore.
-Format 5 cannot be bridged even so, since the builds that wrote it did not all encode it alike.
+A bridge from format 5 would also have to do without the fixes of format 6, and could serve only one build, such as `61b4a9f`, since those that wrote that format did not all encode it alike.
 
 [operations.md](../docs/operations.md#from-format-6) has the steps for both. The rule stands for the next format.
 
 ## Test
 
 `known_101_a_peer_of_the_previous_release_is_admitted`, in `server/tests/server/versions.rs`, greets a real node as a machine of format 6 does. It is expected to fail.
+
+## Second reading
+
+This file said for a while that no fix is possible, and an independent reader did not accept that. D50 and B17 conflict for any one build, but releases in between could keep D50 at each step, with no bug that the old program lacks, and end in one that keeps both.
+Nobody has tried to make them. Leaving them out is a choice about cost, so the bug is open.

@@ -20,7 +20,7 @@ Raising the format did not prevent this, since the new program read the old entr
 
 This build reads only format 7. It refuses a directory of format 6 untouched, as it does one of format 5, and names backup and restore.
 
-The stamp decides, since every start writes it before it replays the log. If the stamp is lost, the identity decides.
+The stamp decides, since every start writes it before it replays the log. If its first file is lost or cannot be read, its mirror decides, and if both are lost, the identity does.
 Earlier builds of format 7 upgraded directories, and rewrote only what changed. So single files and rows of format 6 are still decoded, in a directory whose stamp is of format 7.
 
 Keeping the old planner for old entries, or having the leader log its whole roster after an upgrade, would have saved the restore. Each needs another format, for the sake of one that no release has written.
@@ -46,6 +46,16 @@ The same holds for a directory on which an earlier build of format 7 rewrote the
 Nothing that is stored or sent has changed, except that a machine's greeting says that it reads only format 7. There is no cost in speed.
 
 Rosters that an earlier upgrade has already left different are not mended. A backup and a restore gives such a cluster a new roster.
+
+## Second reading
+
+An independent reader **broke the fix**, which read only the stamp's first file. With that file missing, zeroed or unreadable, an upgraded directory whose identity was still of format 6 was refused, and a directory of format 6 whose identity had been rewritten was opened.
+The mirror now decides then, and without that both `an_upgraded_directory_is_known_by_the_mirror_of_a_damaged_stamp` and the test of the refusal failed.
+
+The reader then ran single real nodes on five kinds of directory, made by the programs of both formats, with each of the four files of the stamp and the identity removed, zeroed, cut short, overwritten in either half, or unreadable.
+All 75 starts on format 7 returned their record. Of the 50 on format 6, 48 were refused untouched, and the two with an unreadable identity exited with that error.
+
+By reading, the stamp shows only that an earlier build began an upgrade. If that build ended before its first checkpoint, this one replays the same entries of format 6 that it would have.
 
 ## Other logic that runs when an entry is applied
 

@@ -40,10 +40,13 @@ The last reader read the change to that advice, ran nothing against it, and foun
 
 There are at most 1,024 threads besides the sixteen. So once 1,040 reads hang, no other is begun. `known_27_a_sound_page_is_read_while_all_threads_hang`, in `disk/src/store/readers.rs`, shows that with a lower limit, and its twin with one read fewer passes. They did the same with the real limit.
 A group with other members loses nothing by it. But by reading, a recovery from that disk takes every leaf that is not in memory for unreadable, and `--unreadable` then gives up writes that the disk could have returned (D54).
-Those writes are not destroyed. The operator is shown the leaves first, and the replica stays on its disk. In `leaves_that_were_given_up_while_no_read_ended_can_be_saved_after_a_restart`, in `sim/tests/salvage.rs`, `remains` then saves every record.
+Those writes are not destroyed. The operator is shown the leaves first, and the replica stays on its disk. In `leaves_that_were_given_up_while_no_read_ended_can_be_saved_after_a_restart`, in `sim/tests/salvage.rs`, `remains` saves every record once the reads no longer hang.
 
 We tried having no limit. The test then passed, and so did one with 8,000 hung reads, which took 8,006 threads and 55 MB more than 1,040 did. But a machine may ask for any number of pages, so a device that stalls as a whole would
 take threads until the system had no more. That trades the bound on memory (D95) for the same fault at a higher number, so the limit stays. A blocking read cannot be called off.
 
 We have not tried having the disk say which reads it has not begun, so that a recovery would wait for those and never give them up. The sound leaves would still be unread until a restart. If the same pages hung again after it, no recovery could finish
 without giving up the whole survivor.
+
+An independent reader saw that test save no record when no replica counts as unsalvaged. But it releases every page, and the simulated disk has no limit on threads. If the same pages hang after each restart, then by reading `remains` cannot reach the sound leaves
+behind them either, and `restore --merge` never replaces a value that came from an older replica. So the README lists this bug among those that can lose data.

@@ -710,6 +710,9 @@ An independent reader accepted both. The first still founds another cluster at t
 An independent checker noticed that `fixed/03-copy-that-ran-alone-rejoins.py` had probably stopped setting its trap: the copy refuses writes, and the script went on without them. The script now vouches for the copy, and demands that
 it acknowledges all 60 writes before it rejoins. Its verdict is unchanged, and it passed three runs of three.
 
+An independent reader accepted it as stricter. On `61b4a9f` it reads the old value and keeps none of the ten records, as its earlier form does.
+Both forms pass on this build even with the hash of a replica's history turned off, so the script does not pin that part of the fix.
+
 ## A reading of six changes that had no second reader
 
 The reader read each change. It ran the tests of the peers, the script and `faulty_disks.rs`, and only read the others.
@@ -795,3 +798,6 @@ The new `a_recovery_from_an_old_roster_leaves_no_machine_out_of_later_changes`, 
 **`large-replica-rebuild.py`.** With a cache of 64 MiB, its load of six million records is refused after 1.3 million, at the limit on leaves (bug 71). The cache is now 1,536 MiB.
 With two million leaves on each machine, the longest stall of a rebuild was 58 ms, where 250 are allowed, and there was no failure or election. No test of ours covered this.
 The new `a_leader_copies_no_leaves_to_send_a_snapshot` checks the cause, and fails if a snapshot begins by cloning the nodes. It does not measure stalls, so it would miss one that had another cause.
+
+An independent reader accepted both changes. The removed test's case can no longer arise, and the test of the refusal failed when such a directory was opened.
+The digests are deterministic, since the histories draw from a hash and the roster's code has no clock, random number, hash table or floating point.
