@@ -131,8 +131,10 @@ A power cut after which every machine has its watermark needs no operator, as be
 
 The same reader found that a restart could overlook a machine that had only just been admitted, since no disk said so until a later entry or a checkpoint. If the loss had been accepted on that machine, the old members served
 (`rule11-loss-is-accepted-on-a-newcomer`). That also made the case `emptied` of `82-newcomer-loses-power.py` fail about one run in ten. The members of the roster's group now log a roster that lists a new machine at once, which costs each of them one roster
-for each admission. If all of them stop within that one sync, the newcomer is still a machine that they do not list. Its admission is then an entry of their logs that is not known to be committed. Waiting for the machine of such an entry was not tried:
-it may never have heard that it was admitted, and a power cut must need no operator (D24).
+for each admission.
+
+That still left the length of one sync, in which the newcomer ran and no disk listed it. So a machine now answers an application only once its own disk has a roster that lists the applicant (`machine/admissions.rs`).
+`rule11-power-fails-as-a-newcomer-is-admitted` read the old value without that. Joining takes one more sync, and the machine that is asked logs one roster. If its disk takes over a second, the applicant asks again, there or elsewhere. No format changed.
 
 That reader's verdict on each other case that is left:
 

@@ -68,6 +68,7 @@ fn measure(line: &mut Line<'_>, stage: &mut Stage) -> Result<u64> {
         return Ok(replicas.filter(counts).count() as u64);
     }
     Ok(match word {
+        "machines" => world.machines().len() as u64,
         "most-hops" => mark.most_hops,
         "load-served" => load.served,
         "load-failed" => load.failed,

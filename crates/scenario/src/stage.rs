@@ -145,6 +145,10 @@ impl Stage {
                 let machines = self.cast.machines(&mut line, &mut self.world)?;
                 machines.into_iter().for_each(|id| self.world.tell(through, &AdminRequest::Drain(id)));
             }
+            "power-cut-before-writes-land" => {
+                let machines = self.cast.machines(&mut line, &mut self.world)?;
+                self.world.cut_power_before_writes_land(&machines)?;
+            }
             "interrupt" => self.world.interrupt_recovery(),
             "settle" => self.settle()?,
             "check" => seen = Some(self.check()?),

@@ -289,7 +289,7 @@ fn cut_power_as_it_leaves(story: fn(&mut World, &mut Rng) -> Result<MachineId>) 
         world.await_groups()?;
         let drained = story(&mut world, &mut rng)?;
         assert!(world.run_until(60 * SECOND, |world| !world.machines().contains(&drained))?);
-        world.cut_power_before_writes_land()?;
+        world.cut_power_before_writes_land(&world.machines())?;
         world.heal();
         demand_service(&mut world, &mut rng)?;
     }

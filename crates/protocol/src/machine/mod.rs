@@ -4,6 +4,7 @@
 //! its life: the start, the poll and the tick. Clients come in by [`front`], other machines by [`mail`], and
 //! operators by [`operator`].
 
+mod admissions;
 mod beat;
 mod farewell;
 mod front;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use rightlink_tree::GroupId;
 use rightlink_wire::{Address, Response};
 
+use self::admissions::Admissions;
 use self::beat::Beat;
 use self::inspection::Inspections;
 use self::intake::Intake;
@@ -97,6 +99,7 @@ pub struct Machine {
     rivals: Rivals,
     inspections: Inspections,
     inquirers: Inquirers,
+    admissions: Admissions,
     /// The size of the reports that each party has been given since the last poll.
     reported_bytes: BTreeMap<PartyId, usize>,
     large_envelopes: LargeEnvelopes,
@@ -176,6 +179,7 @@ impl Machine {
             rivals: Rivals::new(now),
             inspections: Inspections::default(),
             inquirers: Inquirers::default(),
+            admissions: Admissions::new(&env.roster),
             reported_bytes: BTreeMap::new(),
             large_envelopes: LargeEnvelopes::default(),
             traffic: Traffic::default(),
@@ -324,6 +328,7 @@ impl Machine {
             self.tick();
         }
         self.run_rounds();
+        self.admissions.poll(&mut self.env);
         if std::mem::take(&mut self.env.pulse_now) {
             self.replicas.pulse(&mut self.env);
         }

@@ -31,6 +31,8 @@ pub(super) enum Sequel {
     Search(Ask),
     /// It is answered once its leaves have been read.
     Inspecting,
+    /// It is answered once the disk lists the applicant.
+    Held,
 }
 
 impl Machine {
@@ -57,7 +59,7 @@ impl Machine {
                 self.env.replies.push((client, response));
             }
             Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id, None), ask, crate::Time::NEVER),
-            Ok(Sequel::Inspecting) => {}
+            Ok(Sequel::Inspecting | Sequel::Held) => {}
             Err(failure) => self.env.reply(client, id, failure),
         }
     }
@@ -81,8 +83,13 @@ impl Machine {
             }
             // A machine that lost its disk gets its old number back even while the roster group is down. That gives it
             // no say: its groups refuse it while the old process answers, and otherwise fence that one (Rule 12).
-            AdminRequest::Join(applicant) if roster.machine_at(&applicant.address).is_some() => own_roster(),
-            AdminRequest::Join(applicant) => change(Change::Join(applicant)),
+            AdminRequest::Join(applicant) if self.admissions.is_on_disk(&applicant.address, &self.env) => {
+                own_roster()
+            }
+            AdminRequest::Join(applicant) => {
+                let is_new = self.admissions.hold(asker, applicant.address.clone(), &self.env);
+                if is_new { change(Change::Join(applicant)) } else { Sequel::Held }
+            }
             AdminRequest::Set(setting) => change(Change::Set(setting)),
             AdminRequest::Drain(machine) => change(Change::Drain(machine)),
             AdminRequest::CancelDrain(machine) => change(Change::CancelDrain(machine)),

@@ -178,9 +178,9 @@ impl World {
         self.ambushes.clear();
     }
 
-    /// Cuts the power of every machine, and none of the writes that are under way lands. In any other crash some may.
-    pub fn cut_power_before_writes_land(&mut self) -> Result<(), Violation> {
-        self.machines().into_iter().try_for_each(|machine| {
+    /// Cuts the power of these machines, and none of the writes that are under way lands. In any other crash some may.
+    pub fn cut_power_before_writes_land(&mut self, machines: &[MachineId]) -> Result<(), Violation> {
+        machines.iter().try_for_each(|&machine| {
             self.host(machine).disk.drop_pending_writes();
             self.inject(Fault::Crash(machine, Crash::PowerCut))
         })
