@@ -13,7 +13,7 @@ That fix let the planner go beyond a machine's limit on seats, to keep any zone 
 
 ## Fix
 
-The planner goes beyond a limit only for a machine that reports ample room. A machine now reports `NoSurplus` instead if it is alone in its zone, or if it is in half of the groups and the rest of its zone is full
+The planner goes beyond a limit only for a machine that reports ample room. A machine now reports `NoSurplus` instead if it is alone in its zone, or if it is in half of the groups and the rest of its zone has no room to spare
 (`risks_taking_every_group` in `machine/surplus.rs`). Machines that are missing or being drained do not count. First placement, repair and drain treat the two reports alike, so they have not changed.
 
 The rule applies only while at most four zones are up, and one of them has several machines. The danger begins at three zones, and four lets the roster know before the loss.
@@ -22,6 +22,9 @@ So at most four machines decline, in a cluster of any size, and none if no zones
 **We first put the rule in the planner, and undid that.** The planner runs when an entry of the roster's log is applied. Two builds of the same format would have made different rosters from one log, and nothing would have said so.
 
 The limits themselves are unchanged. So a lone machine still has a seat in every group if the cluster was built with just three zones, if the operator drains the lost zone, or if the lost zone had only one machine too.
+A machine's limit also includes the shares of the dead machines in its zone: with four zones of four, the loss of one zone and of three machines of another put the last in all 32 groups.
+And the limit is at least one and a half times the mean, which is most or all of the groups when only four to six machines are left. With five zones or more up, nobody declines,
+so one of three lone machines took 42 groups of 66 when the other two had no room to spare.
 
 ## Test
 
@@ -41,3 +44,15 @@ It keeps the seats that it has, since taking them away would only leave groups l
 
 We upgraded thirteen real nodes from the earlier build one at a time, and went back the same way. A zone was lost, repaired and brought back three times: half way up, at the top and half way down.
 At each of eleven comparisons all running machines had the same roster, byte for byte, and all 3,000 records were counted at the end. After a repair the lone machine had 13 seats if it ran this build, and 26 if it ran the earlier one.
+
+## An independent reading
+
+The reader had the planner repair about 2,500 random clusters of three to six zones, with and without the rule, after the loss of up to two zones and of single machines. Some machines lacked room.
+Reports and moves always came to rest, and the rule blocked no repair and no drain.
+
+**One fault, now fixed.** A machine declined only if the rest of its zone was full, but the planner stops giving a machine seats before that. With zones of 30, 30, 30 and 2, of which one machine had no room to spare,
+the loss of a large zone gave the other 171 groups of 184. Such a neighbour now counts as a full one does, unless it is in half of the groups itself. That exception keeps two machines from declining because of each other.
+The test is `a_machine_whose_only_neighbour_has_no_room_to_spare_is_given_no_more_than_half_of_the_groups`, which found 51 groups of 64 before. The cost is that D43 is broken in this case too.
+
+The README did not admit that D43 is broken where the third zone has several machines and only one has room. It now does, and `known_70_no_zone_holds_a_majority_although_only_one_machine_of_the_smallest_has_room` shows it.
+The reader also added the last three of the cases, under "Fix", in which a machine still has most of the groups.

@@ -33,7 +33,7 @@ The planner also has a rule that one stray machine is not given everything, and 
 **The third zone has one machine.** When a repair leaves zones of 4, 4 and 1 machines, D43 holds only if the lone machine has a seat in every group, which is just what that rule forbids. No placement satisfies both.
 We tried D43 first, and that was [bug 100](bug-100-one-machine-takes-all.md). Now the limit wins, so **D43 is broken in this case:** the machine has 13 seats of 26, and the other 13 groups stop if the zone with two of their members is lost.
 With zones of 2, 2 and 1, left by the loss of a zone of two, that is two groups of 14.
-The same goes for a zone in which only one machine has room, and for two zones of one machine each, although they could share a copy. `status` names the zones at risk, and a second machine in the small zone ends it.
+The same goes for a zone in which only one machine has room to spare, and for two zones of one machine each, although they could share a copy. `status` names the zones at risk, and a second machine in the small zone ends it.
 
 **The third zone has no room.** If it has none for a group, three copies in three zones do not exist. The group can have two copies, which breaks D40 and stops at the loss of either zone, or three in two zones, which breaks D43 and stops at the loss of only one. We choose the second.
 "No room" includes the margin above, so a zone that could only just hold everything is not given the last groups. Until the planner has spread them, and for longer while a drain or another repair is under way, repaired groups also have two members in one zone.

@@ -784,7 +784,9 @@ The test of room fails if either the disk or the memory is ignored. The reader f
 Two remarks remain. No case with real nodes now depends on a small disk being reported as such.
 And `70-lone-machine-in-the-third-zone.py` takes two minutes to show what `70-lone-machine-after-a-zone-of-two.py` shows in half a minute. Its 160 MB of records and its watch on the disk are not needed for that, and its control is the fixed script's `large pair` over again.
 
-The same reader then moved the rule from the planner to the machines, and had the planner's tests report rooms by it. Their assertions did not change. Nobody else has checked that step.
+The same reader then moved the rule from the planner to the machines, and had the planner's tests report rooms by it. Their assertions did not change.
+A second reader accepted that step, with one gap. The random histories that demand D43 never report rooms, so no machine in them declines a seat, as a real one would.
+`declined_seats_leave_no_zone_a_majority_while_every_machine_is_up` now makes the same demands with those reports.
 
 ## Three cases of an outside review whose setup is now refused
 

@@ -10,7 +10,7 @@ use rightlink_tree::GroupId;
 use crate::MachineId;
 use crate::env::Env;
 use crate::load::Load;
-use crate::roster::{REPLICAS, Roster, is_roster_group};
+use crate::roster::{REPLICAS, Room, Roster, is_roster_group};
 
 /// The room that is asked for, in replicas of the largest group: one to take, and the margin that any machine keeps.
 const NEEDED: f32 = 2.5;
@@ -46,7 +46,7 @@ impl Surplus {
 }
 
 /// Whether seats beyond its share could leave `me` with a copy of the whole database, so that it must not offer to take
-/// any. That is so if it is alone in its zone, or is in half of the groups and the rest of its zone is full.
+/// any. That is so if it is alone in its zone, or is in half of the groups and the rest of its zone has no room to spare.
 ///
 /// The planner would ask that of it once only three zones were up. It declines from four, so that the roster knows before
 /// the next is lost. So at most four machines decline, and none does where each is a zone of its own. Declining moves no
@@ -69,9 +69,13 @@ pub fn risks_taking_every_group(roster: &Roster, me: MachineId) -> bool {
     let mates =
         || usable().filter(|&(&id, entry)| id != me && !own.zone.is_empty() && entry.zone == own.zone);
     let groups = || roster.groups.iter().filter(|&(&group, _)| !is_roster_group(group));
-    let seats = || groups().filter(|(_, entry)| entry.members.contains(&me)).count();
+    let has_half =
+        |id| 2 * groups().filter(|(_, entry)| entry.members.contains(&id)).count() >= groups().count();
+    // A mate that is in half of the groups has done its part. One that is in fewer never declines by this rule.
     mates().next().is_none()
-        || (mates().all(|(_, entry)| !entry.room.takes_replicas()) && 2 * seats() >= groups().count())
+        || (mates().all(|(_, entry)| entry.room != Room::Enough)
+            && has_half(me)
+            && mates().all(|(&id, entry)| !entry.room.takes_replicas() || !has_half(id)))
 }
 
 impl Largest {

@@ -375,6 +375,42 @@ fn a_machine_whose_only_neighbour_is_full_is_given_no_more_than_half_of_the_grou
     assert_eq!(seats_by_machine(&roster)[&PAIR[0]], roster.tree_groups().count() / 2);
 }
 
+/// The planner stops giving a machine seats before it is full, so this is how a small disk usually ends.
+#[test]
+fn a_machine_whose_only_neighbour_has_no_room_to_spare_is_given_no_more_than_half_of_the_groups() {
+    let mut history = surviving_pair([Room::Enough, Room::NoSurplus]);
+    assert_eq!(seats_by_machine(&history.roster)[&PAIR[0]], history.roster.tree_groups().count() / 2);
+
+    history.describe(PAIR[1], Room::Enough);
+    history.come_to_rest();
+    assert_spread(&history.roster, "once both have room");
+    // Neither declines for the sake of the other's declining, whatever they last said.
+    history.roster.apply_all(
+        PAIR.map(|id| Change::Describe(id, Description { zone: "d".into(), room: Room::NoSurplus })),
+    );
+    assert!(!PAIR.iter().any(|&id| risks_taking_every_group(&history.roster, id)));
+}
+
+/// Expected to fail (bug 70). The zone has the room, but all on one machine.
+#[test]
+#[should_panic(expected = "after the repair: group")]
+fn known_70_no_zone_holds_a_majority_although_only_one_machine_of_the_smallest_has_room() {
+    assert_spread(&surviving_pair([Room::Enough, Room::LittleDisk]).roster, "after the repair");
+}
+
+/// In the other random histories, every machine offers to take seats beyond its limit.
+#[test]
+fn declined_seats_leave_no_zone_a_majority_while_every_machine_is_up() {
+    for seed in 0..100 {
+        let mut history = History::new(seed, 3 + seed as u32 % 20);
+        for step in 0..8 {
+            history.come_to_rest();
+            check(&history.roster, &format!("seed {seed}, step {step}"));
+            history.step();
+        }
+    }
+}
+
 /// Its zone is up, and it is the only machine there that could take the dead one's seats.
 #[test]
 fn a_machine_with_ample_room_makes_up_for_a_full_one_in_its_zone() {
