@@ -24,7 +24,7 @@ So at most four machines decline, in a cluster of any size, and none if no zones
 The limits themselves are unchanged. So a lone machine still has a seat in every group if the cluster was built with just three zones, if the operator drains the lost zone, or if the lost zone had only one machine too.
 A machine's limit also includes the shares of the dead machines in its zone: with four zones of four, the loss of one zone and of three machines of another put the last in all 32 groups.
 And the limit is at least one and a half times the mean, which is most or all of the groups when only four to six machines are left. With five zones or more up, nobody declines,
-so one of three lone machines took 42 groups of 66 when the other two had no room to spare.
+so one of three lone machines took 42 groups of 66 when the other two had no room to spare. Lastly, a repair goes beyond the limit if no other machine has room, since a third copy comes first.
 
 ## Test
 
@@ -55,4 +55,4 @@ the loss of a large zone gave the other 171 groups of 184. Such a neighbour now 
 The test is `a_machine_whose_only_neighbour_has_no_room_to_spare_is_given_no_more_than_half_of_the_groups`, which found 51 groups of 64 before. The cost is that D43 is broken in this case too.
 
 The README did not admit that D43 is broken where the third zone has several machines and only one has room. It now does, and `known_70_no_zone_holds_a_majority_although_only_one_machine_of_the_smallest_has_room` shows it.
-The reader also added the last three of the cases, under "Fix", in which a machine still has most of the groups.
+The reader also added the last four of the cases, under "Fix", in which a machine still has most of the groups.
