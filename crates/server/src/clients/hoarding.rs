@@ -3,14 +3,16 @@
 use std::collections::VecDeque;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
+use rightlink_access::{Authority, Credentials, Guard, Identity, Role};
 use rightlink_protocol::ClientId;
 use rightlink_wire::{FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, frame};
 
 use super::{Arrival, Clients, IoThreads};
-use crate::door::{Party, Quota};
+use crate::door::{Budget, Party, Quota};
 use crate::mailbox::EventLoop;
 use crate::meter::Readings;
 use crate::stream::Stream;
@@ -227,6 +229,56 @@ fn one_party_that_finishes_no_request_leaves_room_for_those_of_another() {
         machine.run_until_idle();
     }
     assert_eq!(machine.next_reply(&mut other).outcome, Outcome::Written);
+}
+
+#[test]
+fn bytes_that_add_nothing_to_a_half_sent_request_do_not_hold_up_the_machine() {
+    let dir = tempfile::tempdir().unwrap();
+    let identity = Identity { name: "either".into(), role: Role::Machine };
+    let authority = Authority::create(dir.path()).unwrap();
+    let files = authority.issue(&identity, &["127.0.0.1".into()], Authority::USUAL_LIFE).unwrap();
+    let (guard, mut machine) = (Guard::new(Credentials::load(&files).unwrap()), Machine::new());
+    guard.open();
+    socket2::SockRef::from(&machine.listener).set_recv_buffer_size(1 << 20).unwrap();
+    let address = machine.listener.local_addr().unwrap();
+    let (mut socket, mut accepted) =
+        (TcpStream::connect(address).unwrap(), machine.listener.accept().unwrap().0);
+    // The caller answers the handshake, since only that side's session can be made to send a `close_notify`.
+    let mut theirs = guard.credentials().answer().unwrap();
+    let mut ours = guard.credentials().dial(&address.to_string()).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| theirs.shake_hands(&mut socket).unwrap());
+        ours.shake_hands(&mut accepted).unwrap();
+    });
+
+    // TLS ignores all that follows a `close_notify`. Padded records would do as well.
+    let (request, mut theirs, mut bytes) = (put(1, 10_000), theirs.into_answered().unwrap(), Vec::new());
+    theirs.writer().write_all(&request[..request.len() - 1]).unwrap();
+    theirs.send_close_notify();
+    while theirs.write_tls(&mut bytes).unwrap() > 0 {}
+    bytes.resize(150_000, 0);
+    socket.set_write_timeout(Some(PATIENCE)).and_then(|()| socket.write_all(&bytes)).unwrap();
+    let deadline = Instant::now() + PATIENCE;
+    while accepted.peek(&mut bytes).unwrap() < bytes.len() {
+        assert!(Instant::now() < deadline, "the socket is too small");
+    }
+
+    accepted.set_nonblocking(true).unwrap();
+    let (unread, pass) = (accepted.try_clone().unwrap(), guard.issue_pass(&ours).unwrap().unwrap());
+    let mut stream = Stream::secure(mio::net::TcpStream::from_std(accepted), ours, pass);
+    let [mut hoard, share] =
+        ["hog"; 2].map(|name| machine.quota.share_for(Party::Named(name.into()), 0).unwrap());
+    hoard.holding.set(Budget::Input, 1 << 30);
+    stream.charge_to(share);
+    machine.clients.entrances()[0].post(Arrival { stream, future_cluster: None, wants_progress: false });
+    // No turn may go on for as long as the caller keeps sending.
+    let mut left = bytes.len();
+    while left > 0 {
+        assert!(Instant::now() < deadline, "the machine does not read");
+        machine.turn(Duration::ZERO);
+        let before = std::mem::replace(&mut left, unread.peek(&mut bytes).unwrap_or(0));
+        assert!(before - left < 100_000, "one turn read {} bytes", before - left);
+    }
 }
 
 #[test]
