@@ -238,7 +238,7 @@ The budgets counted only its own value, and 4,096 searches could each keep 64 Ki
 | `neither_padding_nor_a_key_that_is_too_long_waits_in_the_queue`, there too | The padding was kept | |
 
 These were debug builds, up to three clusters at a time on six cores of a busy computer. The column without the fix also lacks the two fixes above. The fix for half-sent requests already moves what follows a large frame to a new buffer,
-and with that alone the first case took 160 MiB and the flood 227 to 245. The story itself has not been run again.
+and with that alone the first case took 160 MiB and the flood 227 to 245.
 
 **Cost of the last three fixes.** Each request costs an allocation and a copy. That was lost in the noise of `rightlink bench`, with three nodes and eight pipelined connections on six cores, debug builds, and two runs of 5 s each.
 
@@ -247,6 +247,23 @@ and with that alone the first case took 160 MiB and the flood 227 to 245. The st
 | Served of 700,000 operations a second | 453,000 and 436,000 | 469,000 and 506,000 |
 | The nodes' processor time for 150,000 a second | 17.4 and 16.1 s | 16.9 and 17.3 s |
 | p99 at 20,000 a second, with half of the scans long | 3.9 and 4.5 ms | 3.7 and 3.6 ms |
+
+## An independent reading of the last three fixes
+
+**One caller could stall a machine.** A request without room was read for as long as its socket had more. With TLS, bytes need not add to the request: all that follows a `close_notify` is ignored.
+A caller with the role `scanner` kept the driver's thread in that loop, and another caller waited 0.9 s. A turn now makes at most 64 such reads, and ends after the request that needed them. The longest wait was then 8 ms.
+Without the fix, `bytes_that_add_nothing_to_a_half_sent_request_do_not_hold_up_the_machine`, in `server/src/clients/hoarding.rs`, saw one turn empty the socket.
+
+**A cost that remains.** The forecast for a new connection is the largest page, so about 70 scans that wait for a dead group use up their party's room, where a connection used to have room for 256.
+We froze a group's majority, and sent 200 or 1,000 scans a second to it, directly and through a proxy. All lookups of a healthy range on the same connections were served, with the same median of a few milliseconds.
+But the slowest took up to 1.0 s, where it had taken 23 ms.
+
+**What held.** The reader found no way to lose the framing, to apply a refused write or to leak a budget. With TLS and values of 64 KiB, `import` and `scan` (also through a proxy), `status`, `check`, `backup` and `restore --merge`
+were about as fast as before, even while four parties left requests half sent and replies unread. Slow links were not tried. The story `large-floods` held in one run, with a peak of 268 MiB of 288.
+
+**The flood's margin.** `65-floods-and-pauses-pass-the-bound.py` peaked at 203 to 260 MiB of 288 in 55 runs, up to eight at a time on six cores. Twice the callers gave 232, and 249 with short keys.
+Its peak is held down by the reading of memory and not by a count, so a rare failure cannot be ruled out. Five further runs crashed, each when the shell that had started it in the background ended.
+In the three that kept a log, a node had died of `SIGHUP`, which the kernel sends to an orphaned process group that has a stopped member. The scripts now say how a node ended.
 
 ## What is left
 

@@ -803,3 +803,5 @@ The new `a_leader_copies_no_leaves_to_send_a_snapshot` checks the cause, and fai
 
 An independent reader accepted both changes. The removed test's case can no longer arise, and the test of the refusal failed when such a directory was opened.
 The digests are deterministic, since the histories draw from a hash and the roster's code has no clock, random number, hash table or floating point.
+
+An independent reader accepted the test and the three scripts. Each keeps its load, and a bound at least as low. The controls stay out: they showed that a script which has to fail can pass, and now each script shows that itself.

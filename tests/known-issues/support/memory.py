@@ -24,7 +24,7 @@ class MeasuredSite(Site):
         self.running[disk] = subprocess.Popen(
             [BIN, "node", *flags, "--cache-mb", str(self.cache_mb)],
             env=os.environ | settings | ({"LD_PRELOAD": self.library} if settings else {}),
-            stderr=subprocess.DEVNULL,
+            stderr=open(f"{self.dir}/{disk}.log", "a"),
         )
 
     def connect(self, machine):
@@ -42,5 +42,7 @@ class MeasuredSite(Site):
 
     def peak_mb(self, disk):
         """The most memory that the process has held. A process that has ended makes the case crash."""
+        if (code := self.running[disk].poll()) is not None:
+            raise RuntimeError(f"{disk} has ended with {code}:\n{self.log(disk)[-1500:]}")
         status = Path(f"/proc/{self.running[disk].pid}/status").read_text()
         return int(status.partition("VmHWM:")[2].split()[0]) >> 10
