@@ -45,10 +45,17 @@ The first page from each machine is now of 16 KiB, and the rule that was there d
 The cost is that a client, a proxy or a gateway takes four smaller pages from each machine before its first full one. The protocol has always allowed short pages.
 A link that slows down suddenly can still cost one refusal, after which the scan can go on from its cursor. A link below about 26 kbit/s needs a longer timeout than the default.
 
+An independent reader could not break this. 80 scans of 20,000 records with values of up to 64 KiB were exact, in both directions, with and without limits, directly and through a proxy.
+A backup of those 25 MB from six machines took no longer than before. No document promises a least size for a page, and each is still one read.
+
+That reader found one more cost, by reading, and did not measure it. A client whose answers all stay below 8 KiB keeps asking for 16 KiB. A machine [lends a quiet leaf](following-the-bottleneck.md) to its I/O thread
+only if the leaf is smaller than that, and leaves hold up to 32 KiB. So the machine's own thread now copies the rows of most such short scans.
+
 ## What is left
 
 The pages of a gRPC stream are fitted to the gateway's links to other machines, and not to its caller's link. At 320 kbit/s, with its default timeout, the Python client was refused during a scan of the same 399 records.
 `test_known_69_a_scan_crosses_a_slow_link`, in `clients/python/tests/test_slow_link.py`, shows that and is expected to fail.
+It never passed by chance in 125 runs, 113 of them with 18 copies on three cores and the node or the test paused at random.
 
 We tried to begin every stream with a page of 16 KiB, and to double it, so that a stream which is reopened after its deadline would get further. The scan was refused all the same.
 The likely reason is that the gateway reads ahead as far as flow control allows, so a new stream waits behind the large pages that the old one has left in the connection. A fix would let the caller name the size of its pages, and limit what is read ahead.

@@ -65,6 +65,10 @@ The two pairs of the case below served too, once the advice was followed.
 
 The cost is one more kind of request, which a `reader` may send, and one more round trip to each waiting machine. A node of an earlier build refuses it, and gets the old advice.
 
+An independent reader could not break this. On real processes, the advice made all well with 6 of 12 and 6 of 30 founders waiting after a power cut, with 3 of 30 after `init` alone was killed, and with a founder that repair had already replaced.
+When the members of a cluster with a waiting founder lost their marks and watermarks, `status` withheld the `vouch` that they needed, and gave it once the founder had entered as advised.
+A new `status` with earlier nodes, and an earlier `status` with new nodes, both gave the old advice. By reading, scanners and proxies may not send `Drafts`, and a `reader` learns only the ids of clusters.
+
 ## What is left
 
 If the founders' seeds form separate islands, a power cut after the first member and before the others leaves every other island waiting. That breaks D24.

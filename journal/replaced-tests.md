@@ -805,3 +805,5 @@ An independent reader accepted both changes. The removed test's case can no long
 The digests are deterministic, since the histories draw from a hash and the roster's code has no clock, random number, hash table or floating point.
 
 An independent reader accepted the test and the three scripts. Each keeps its load, and a bound at least as low. The controls stay out: they showed that a script which has to fail can pass, and now each script shows that itself.
+
+An independent reader accepted both. The speeds and the assertions are as they were, and the new beginning fails unless the client asks for a full page. It clears the record of what was sent, so the first test still counts every request over the slow link.
