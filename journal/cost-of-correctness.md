@@ -64,10 +64,10 @@ The same fix caused [bug 89](bug-89-queues-that-outlast-the-timeout.md), which i
 These now wait for a machine to return or for an operator, where they used to serve:
 
 - **A cluster whose running machines have all restarted, while any machine of its roster is still away** (bugs 17 and 79). So after a power cut, one dead machine of 300 keeps all the others waiting for `vouch --roster-only`.
-  Among three machines, it is enough that two processes are down at once while the third is dead.
+  Among three machines, it is enough that two processes are down at once while the third is dead. A machine that has rebooted and has no watermark counts as away, even if it has its data.
 - A group in which one member lost power, or ran on another computer, while another member is down or has lost its disk (bugs 5 and 64). `--trust-watermark` restores the case of the power loss for machines that are never restored from images.
 - A member that went down without a token and has rebooted, while another is stopped, however cleanly. That was the second row of the table of reboots. Also a token's owner whose holder has lost its data (bugs 5, 63 and 64).
-- A cluster of one that reboots while its `--join` names a machine that is silent (bug 7).
+- A sole voter that reboots while its `--join` names a machine that is silent, or that has lost its disk (bug 7).
 - A group in which two members have lost their watermarks, and a cluster of one that has lost its own (bugs 4, 6 and 7).
 - Writes, while a cluster that has grown from one machine to three has only one copy (bug 20).
 - A recovery whose survivor cannot read a leaf, or holds less than it did (bugs 15 and 16). A replica that a recovery did not read, or that has another history, keeps its disk space until `rightlink remains` (bugs 3 and 17).
@@ -81,6 +81,10 @@ Such a pause ends the limit even if the machine is still slow, so the excess of 
 A burst of more than about 14 MiB of values for one group through one machine is partly refused, and once 32 MiB wait at a machine it refuses the large values of every caller (bug 65).
 Writes that are unanswered when a client's certificate gets another name end as unknown (bug 94). A clean stop can take 7 s, where it took 3 (bug 63).
 A node whose disk is behind refuses writes 64 MiB before its cache has given way as far as it can (bug 65). With swamped disks and a cache of 64 MiB, a median of 3,644 of 12,000 large writes failed, against 3,231 without that reserve.
+`init` takes two seconds longer (bug 38), and a machine that joins waits for one more sync (bug 17).
+A party has at most 18 MiB of replies under way at a machine, and several parties that hoard can get others' large requests refused. Beside scans that wait for a dead group, the slowest lookup of a healthy range on the same connection took 1.0 s, where it took 23 ms (bug 65).
+A client's first four pages from each machine are smaller (bug 69). With TLS it takes a new session for each connection to a proxy (bug 31).
+After the loss of a zone, a third zone of one machine is not given a whole copy, so another zone may hold a majority of some groups (bugs 70 and 100).
 
 ## Formats and interfaces
 
@@ -90,5 +94,5 @@ A node whose disk is behind refuses writes 64 MiB before its cache has given way
 - A token's message repeats a nonce of its holder, which a new message gives out (bug 5). So a clean stop that leaves a token takes one more round trip, and waits up to six seconds for it.
   If the holder is silent for all that time, the reboot needs `vouch` (bug 63).
 - The roster keeps up to 4,096 more terms of the groups that were retired last, which is about 50 KB at most (bug 93). No format changed. A replica that is older than those still waits for `rightlink remains`.
-- The client protocol gained fields, and lost `commit_wait` (bug 60). On a successful response, `queue_is_full` now says that the queue is long (bug 89).
+- The client protocol gained fields, among them the caller that a proxy names (bug 48), and lost `commit_wait` (bug 60). On a successful response, `queue_is_full` now says that the queue is long (bug 89).
 - `bench` exits with 4 if any request failed, and so does any command that cannot write its output (bug 95). A passing fault at a start exits with 1, and no longer with 2. A leap second in a key is refused.
