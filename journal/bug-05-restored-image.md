@@ -100,12 +100,21 @@ An independent reader read the advice to stop a silent holder, ran its test, and
 ## A watermark that is restored as a new file
 
 An independent reader rejected the argument for two images in one respect. It holds for an image of a device, but a restore from a backup of files makes a new file, which the file system can tell from the old.
-The test that showed the bug had restored its watermarks in just that way. The link in the data directory now binds the watermark's id to the second in which its file was created (`disk/src/watermark.rs`).
+The test that showed the bug had restored its watermarks in just that way. A watermark on ext4, XFS or tmpfs now holds the second in which its file was created (`disk/src/watermark.rs`).
 A watermark in another file proves nothing, not even which recoveries the machine has answered, but still shows that a disk is behind it. `tests/known-issues/fixed/05-watermarks-restored-file-by-file.py` read the old value before that.
 `one_that_was_copied_to_a_new_file_proves_nothing` shows the rule by itself.
 
-The link's format is unchanged, and one that an earlier build wrote is believed. An earlier build takes a newer link's watermark for a stale one. The cost is that a watermark which an operator copies to a new disk counts as lost, so a cluster whose machines are all copied at once needs `vouch`.
-So would one whose file systems report another time of creation after a reboot. We know of none that does, and have tried none across a real reboot.
+The time follows each slot's value, where an earlier build ignores it, and a watermark without one is believed. The cost is that a watermark which an operator copies to a new disk counts as lost, so a cluster whose machines are all copied at once needs `vouch`.
+
+A second reader found two faults in the first form of this fix, which mixed the time into the link's id on every file system.
+
+- **Trusting every file system was a failed attempt.** Btrfs did not log the time of creation until the kernel's change "btrfs: populate otime when logging an inode item", and a replay of its log overwrites the whole inode.
+  On a kernel without that change, a power cut can so give every watermark another time, and the cluster would wait for `vouch` against D24. That is from the kernel's source and change log, since we ran only Linux 7.3, which has the change.
+  Now only three file systems are relied on, so a copy from Btrfs, ZFS, an overlay or a network file system is believed as before. `fixed/05-file-system-changes-times-of-creation.py` was refused before that.
+- **An earlier build of the same format took the watermark for a stale one.** After a step back, a cluster of one needed `vouch`, and so did three machines that had lost power. `an_earlier_build_finds_the_watermark_that_the_link_names` failed before that.
+
+The reader ran three nodes with their watermarks on loop devices with ext4, XFS and Btrfs. They served after a remount, and after their devices were replaced by images taken while mounted, as a power cut leaves them. No computer was really rebooted.
+With real builds, no operator was needed for a rolling upgrade and the step back, for a power cut just after either, for a change of build during a power cut, or for the upgrade from format 6.
 
 That reader also played 900 random stories of three or four machines under load, with stops, crashes, reboots, pauses and partitions, and images and twins of one machine. Half had true words for disks, and half had missing volumes and lost watermarks.
 None forked a history. In the 862 that settled without a further word, no answer was wrong. The other 38 were still waiting at the end, so their answers were not checked.
@@ -114,7 +123,7 @@ That reader's verdict on each case that is left:
 
 | Case | Verdict | Test |
 |---|---|---|
-| Two images of devices, or two watermarks that are written over in place or whose file system has no times of creation | No fix: B17 against D24. A file's time of last change would not do, since `chown` or a relabelling changes that too | `05-two-images-are-believed.py` |
+| Two images of devices, or two watermarks that are written over in place or whose file system is not known to keep times of creation | No fix: B17 against D24. A file's time of last change would not do, since `chown` or a relabelling changes that too | `05-two-images-are-believed.py` |
 | An image beside a replaced holder that was cut off | No fix: B17 against B7. A holder hears nobody during every clean reboot beside a dead member | `known-05-image-beside-a-holder-that-was-cut-off` |
 | The same, if the holder was paused for under five seconds | A lower limit would not close it, since the holder may be cut off instead | The same script, whose holder is also paused briefly |
 | The same, if the holder was frozen with its clock | No fix: it has noticed nothing | `known-05-image-beside-a-process-that-wakes` |

@@ -60,3 +60,5 @@ An independent reader found two cases in which a machine could see the differenc
 | The same, after a drain | No fix. If the cluster called a drained founder's address for ever, the image would stand aside sooner, but would serve until a call got through. That needs the address in the roster, and was not built | The same |
 | An image that hears only machines which never became voters | No fix: it is a power cut of a growing cluster, so B17 against D24 | `known-07-image-of-a-cluster-of-two` |
 | A seed that is a bare computer | No fix: it has the bits of a spare, so B17 against D24 | `07-image-beside-a-bare-seed.py` |
+
+A second reader found no new wait on real processes. A cluster of one served after a reboot beside two spares that its `--join` names, and so did three machines after a power cut, with a drained machine among their seeds.

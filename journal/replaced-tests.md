@@ -807,3 +807,8 @@ The digests are deterministic, since the histories draw from a hash and the rost
 An independent reader accepted the test and the three scripts. Each keeps its load, and a bound at least as low. The controls stay out: they showed that a script which has to fail can pass, and now each script shows that itself.
 
 An independent reader accepted both. The speeds and the assertions are as they were, and the new beginning fails unless the client asks for a full page. It clears the record of what was sent, so the first test still counts every request over the slow link.
+
+A second reader found that this last change had loosened the seeds. A machine writes its own marks, so one that wrote no recovery into them was excused. With that fault planted, seeds 0 to 59 had no violation.
+The operator now also demands, as it did before, that each awaited machine has really started with neither a mark nor a watermark. With the same fault, 34 of those seeds then fail.
+The reader accepted the other changes. Writing over a watermark is the harder fault, and the three scripts keep every assertion. `rule9-old-disk-and-late-mount` does record a loss of availability, which bug 79 states.
+`one_that_was_copied_to_a_new_file_proves_nothing` now checks nothing on a file system whose times are not relied on.

@@ -15,7 +15,7 @@
 //! proofs of its mark too, and has to claim an incarnation that they all record.
 //!
 //! A watermark that was restored file by file, together with the directory, would fit the link too. But such a copy is a new
-//! file, so the link also depends on when the file was created. An image of the whole device keeps that time.
+//! file, so each slot also says when its file was created. An image of the whole device keeps that time.
 
 use std::ffi::OsStr;
 use std::io::ErrorKind;
@@ -40,6 +40,9 @@ use crate::seal::{seal, unseal};
 const LINK_FILE: &str = "watermark.link";
 /// The file has two slots of this size, which are written in turn, so that a torn write spares the last value.
 const SLOT_BYTES: usize = 64 << 10;
+/// The types that `statfs` gives for ext4, XFS and tmpfs, on which a file is known to keep its time of creation. On Btrfs,
+/// older kernels lose that time when they replay the log after a power cut, and an overlay may hide any file system.
+const KEEP_TIMES_OF_CREATION: [u32; 3] = [0xef53, 0x5846_5342, 0x0102_1994];
 
 /// Where in `dir` that machine keeps its watermark.
 pub fn watermark_path(dir: &Path, cluster: ClusterId, machine: MachineId) -> PathBuf {
@@ -51,7 +54,6 @@ pub fn watermark_path(dir: &Path, cluster: ClusterId, machine: MachineId) -> Pat
 struct Link {
     /// The watermark that the last start kept, or `None` if it kept none.
     path: Option<Vec<u8>>,
-    /// The id of that watermark, [bound](WatermarkId::bound_to) to its file.
     id: Option<WatermarkId>,
     epoch: u64,
 }
@@ -60,19 +62,7 @@ struct Link {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct WatermarkId(u64);
 
-impl WatermarkId {
-    /// Mixes the second in which the file was created into the lower half.
-    fn bound_to(self, created: Option<u32>) -> WatermarkId {
-        WatermarkId(self.0 ^ u64::from(created.unwrap_or(0)))
-    }
-
-    /// Whether the two are of one watermark, or of copies of it.
-    fn is_related_to(self, other: WatermarkId) -> bool {
-        self.0 >> 32 == other.0 >> 32
-    }
-}
-
-/// One value of the watermark.
+/// One value of the watermark. On disk it is followed by [`Watermark::created`], which earlier builds neither write nor read.
 #[derive(Serialize, Deserialize)]
 struct Slot {
     id: WatermarkId,
@@ -87,8 +77,10 @@ pub(crate) struct Watermark {
     context: Arc<Context>,
     path: PathBuf,
     file: Box<dyn File>,
-    /// The second in which the file was created, if its file system says.
-    created: Option<u32>,
+    /// The second in which the file was created, if its file system is known to keep that.
+    created: Option<u64>,
+    /// What was found in the file had been written to another.
+    is_copy: bool,
     slot: Slot,
     buffer: Vec<u8>,
     link: Arc<Note>,
@@ -113,9 +105,9 @@ impl Watermark {
         let may_have_kept_one = has_link && link.as_ref().is_none_or(|link| link.id.is_some());
         let link = link.unwrap_or_default();
         let mut watermark = path.map(|path| Watermark::read(context, path, note.clone())).transpose()?;
-        let linked = watermark.as_ref().zip(link.id).filter(|(kept, id)| kept.slot.id.is_related_to(*id));
-        let is_copy = linked.is_some_and(|(kept, id)| kept.is_copy_of(id));
-        let is_continued = !is_copy && linked.is_some_and(|(kept, _)| kept.slot.epoch >= link.epoch);
+        let is_continued = watermark.as_ref().is_some_and(|kept| {
+            Some(kept.slot.id) == link.id && kept.slot.epoch >= link.epoch && !kept.is_copy
+        });
         // This comes before the link is changed, so that a crash cannot undo it.
         if may_have_kept_one && !is_continued {
             MarkFile::withdraw_proofs(&context.fs, mark_path)?;
@@ -127,19 +119,21 @@ impl Watermark {
 
         let mut epoch = link.epoch;
         if let Some(watermark) = &mut watermark {
+            let slot = &mut watermark.slot;
             if has_link && !is_continued {
                 let may_be_ahead =
-                    watermark.slot.epoch > link.epoch || (is_copy && watermark.slot.epoch == link.epoch);
-                let evidence = watermark.slot.mark.take().filter(|_| may_be_ahead).map(Mark::without_proofs);
-                // A copy may be from before a recovery.
-                watermark.slot.mark =
-                    evidence.map(|mark| Mark { recovery: mark.recovery.filter(|_| !is_copy), ..mark });
+                    slot.epoch > link.epoch || (slot.epoch == link.epoch && Some(slot.id) == link.id);
+                slot.mark = slot.mark.take().filter(|_| may_be_ahead).map(Mark::without_proofs);
+            }
+            if watermark.is_copy {
+                // It may also be from before a recovery.
+                slot.mark = slot.mark.take().map(|mark| Mark { recovery: None, ..mark.without_proofs() });
             }
             epoch = epoch.max(watermark.slot.epoch) + 1;
             watermark.slot.epoch = epoch;
             watermark.write_both_slots()?;
         }
-        let id = watermark.as_ref().map(|kept| kept.slot.id.bound_to(kept.created));
+        let id = watermark.as_ref().map(|kept| kept.slot.id);
         note.write(&Link { path: path.map(|path| path.as_os_str().as_bytes().to_vec()), id, epoch })?;
         Ok(watermark)
     }
@@ -160,13 +154,19 @@ impl Watermark {
         let size = file.size().doing("measure", path)? as usize;
         let mut bytes = vec![0; size.min(2 * SLOT_BYTES)];
         retry_read(|| file.read_device(0, &mut bytes)).doing("read", path)?;
-        let slots = bytes.chunks(SLOT_BYTES).filter_map(|bytes| unseal::<Slot>(bytes).ok());
-        let blank = || Slot { id: WatermarkId(fastrand::u64(..)), epoch: 0, number: 0, mark: None };
-        let slot = slots.max_by_key(|slot| slot.number).unwrap_or_else(blank);
+        let slots = bytes.chunks(SLOT_BYTES).filter_map(|bytes| {
+            let without_time = |_| unseal::<Slot>(bytes).map(|slot| (slot, None));
+            unseal::<(Slot, Option<u64>)>(bytes).or_else(without_time).ok()
+        });
+        let blank = || (Slot { id: WatermarkId(fastrand::u64(..)), epoch: 0, number: 0, mark: None }, None);
+        let (slot, recorded) = slots.max_by_key(|(slot, _)| slot.number).unwrap_or_else(blank);
         let created = path.metadata().and_then(|about| about.created()).ok();
-        let created = created.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let created = created.and_then(|time| time.duration_since(UNIX_EPOCH).ok()).map(|age| age.as_secs());
+        let keeps_time = rustix::fs::statfs(path)
+            .is_ok_and(|about| KEEP_TIMES_OF_CREATION.contains(&(about.f_type as u32)));
         Ok(Watermark {
-            created: created.map(|age| age.as_secs() as u32),
+            created: created.filter(|_| keeps_time),
+            is_copy: recorded.zip(created).is_some_and(|(recorded, created)| recorded != created),
             context: context.clone(),
             path: path.to_owned(),
             file,
@@ -175,12 +175,6 @@ impl Watermark {
             link,
             _lock,
         })
-    }
-
-    /// Whether this is another file than the one that a link with this related id names. That cannot be told if the time of
-    /// creation is unknown now, or was when the link was written.
-    fn is_copy_of(&self, linked: WatermarkId) -> bool {
-        self.created.is_some() && ![self.slot.id, self.slot.id.bound_to(self.created)].contains(&linked)
     }
 
     /// The mark that the watermark holds, unless it was missing, damaged or stale.
@@ -224,7 +218,7 @@ impl Watermark {
     /// Overwrites the older slot, padded to a multiple of `unit` bytes, and syncs it.
     fn write_next_slot(&mut self, unit: usize) -> Result<()> {
         self.slot.number += 1;
-        let sealed = seal(&self.slot);
+        let sealed = seal(&(&self.slot, self.created));
         assert!(sealed.len() <= SLOT_BYTES, "a machine has far fewer groups than fit in a slot");
         let sectors = aligned(&mut self.buffer, sealed.len().next_multiple_of(unit));
         sectors.fill(0);

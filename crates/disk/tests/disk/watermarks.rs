@@ -168,11 +168,12 @@ fn one_from_before_the_last_start_is_stale() {
     assert_eq!(computer.start().1.watermark, None);
 }
 
-/// Only a real file system says when a file was created.
+/// Only a real file system says when a file was created, and only ext4, XFS and tmpfs are believed.
 #[test]
 fn one_that_was_copied_to_a_new_file_proves_nothing() -> io::Result<()> {
     let dir = tempfile::tempdir()?;
-    if dir.path().metadata()?.created().is_err() {
+    let kind = rustix::fs::statfs(dir.path())?.f_type as u32;
+    if dir.path().metadata()?.created().is_err() || ![0xef53, 0x5846_5342, 0x0102_1994].contains(&kind) {
         return Ok(());
     }
     let [data, path, copy] = ["data", "m1.watermark", "copy"].map(|name| dir.path().join(name));
@@ -195,6 +196,24 @@ fn one_that_was_copied_to_a_new_file_proves_nothing() -> io::Result<()> {
     for _ in 0..2 {
         assert_eq!(start().1, Some(mark(1)));
     }
+    Ok(())
+}
+
+/// An earlier build of this format takes the watermark for stale unless the link has its very id.
+#[test]
+fn an_earlier_build_finds_the_watermark_that_the_link_names() -> io::Result<()> {
+    let dir = tempfile::tempdir()?;
+    let [data, path] = ["data", "m1.watermark"].map(|name| dir.path().join(name));
+    let options = Options { watermark_path: Some(path.clone()), ..Options::default() };
+    drop(Disk::open(&data, options, |_| {}).unwrap());
+
+    const ENVELOPE_BYTES: usize = 16;
+    let (link, slot) = (std::fs::read(data.join("watermark.link"))?, std::fs::read(path)?);
+    let (_path, linked, linked_epoch): (Option<Vec<u8>>, Option<u64>, u64) =
+        rightlink_protocol::codec::decode(&link[ENVELOPE_BYTES..]).unwrap();
+    let (id, epoch, _number, _mark): (u64, u64, u64, Option<Mark>) =
+        rightlink_protocol::codec::decode(&slot[ENVELOPE_BYTES..]).unwrap();
+    assert_eq!((linked, linked_epoch), (Some(id), epoch));
     Ok(())
 }
 

@@ -36,9 +36,11 @@ pub struct Host {
     pub unmounted: Option<Image>,
     /// Whether a process here has claimed an incarnation since the machine got a twin.
     pub has_claimed: bool,
-    /// Whether the latest process found no application, and no mark or watermark that knows of recoveries. The one that was
-    /// admitted needs neither.
+    /// Whether a process here, other than the one that was admitted, has found no mark, watermark or application.
     pub has_started_bare: bool,
+    /// Whether the latest process found no application, and no mark or watermark that knows of recoveries. The machine wrote
+    /// those itself, so this alone would excuse one that wrote them wrongly.
+    pub began_as_no_witness: bool,
     /// See [`Fault::SilentSeed`].
     pub has_silent_seed: bool,
     /// With no process, it refuses connections. Otherwise it is silent.
@@ -142,6 +144,7 @@ impl Host {
             unmounted: None,
             has_claimed: false,
             has_started_bare: false,
+            began_as_no_witness: false,
             has_silent_seed: false,
             refuses: true,
             wall_clock_error: 0,
@@ -191,7 +194,9 @@ impl World {
         let config = Config { me, start, roster: host.disk.image.roster.clone(), cache_bytes, limits };
         let (recovered, application) = (host.disk.recover(start), host.disk.image.application);
         let mut marks = recovered.mark.iter().chain(&recovered.watermark);
-        host.has_started_bare = marks.all(|mark| mark.recovery.is_none()) && application.is_none();
+        host.has_started_bare |=
+            recovered.mark.is_none() && recovered.watermark.is_none() && application.is_none();
+        host.began_as_no_witness = marks.all(|mark| mark.recovery.is_none()) && application.is_none();
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         machine.declare_applications(application.as_slice());
         if std::mem::take(&mut host.has_silent_seed) {

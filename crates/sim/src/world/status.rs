@@ -69,7 +69,9 @@ impl World {
     /// The word is given only if `status` asks for it, and only to the machine that it names.
     pub fn vouch_for_bare_machines(&mut self) -> Result<(), Violation> {
         let is_bare = |id: &MachineId| {
-            self.hosts.get(id).is_some_and(|host| host.has_started_bare && host.machine().is_some())
+            self.hosts.get(id).is_some_and(|host| {
+                host.has_started_bare && host.began_as_no_witness && host.machine().is_some()
+            })
         };
         let waits_only_for_those = |machine: &Machine| {
             let status = machine.status();
