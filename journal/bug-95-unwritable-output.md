@@ -39,5 +39,7 @@ from `.init_array`, and exits with 4 at its first output. `output_to_a_closed_de
 The cost is one `unsafe` attribute. A script that closes stdout to silence a command must use `> /dev/null` instead. Nodes and proxies write nothing there.
 
 An independent reader tried that change on a real node. `get`, `scan`, `status`, `check`, `locate` and `local up` exited with 4 when stdout was closed, and `get` did so with all three descriptors closed too. An absent key still gave 1, and `put`, which prints nothing, gave 0.
-No command lost a result unnoticed. Two small things remain. `--help` and `--version` are printed by the argument parser, and exit with 0 although stdout is closed, as does `--help` when it is full.
-And `import` takes a closed stdin for an empty one: it says that it imported 0 records, and exits with 0.
+No command lost a result unnoticed. Two small things remained. `--help` and `--version` are printed by the argument parser, and exit with 0 although stdout is closed, as does `--help` when it is full.
+And `import` took a closed stdin for an empty one: it said that it imported 0 records, and exited with 0.
+
+That last one is fixed in the same way, and `import` exits with 2. `an_import_from_a_closed_descriptor_is_no_success` saw exit code 0 without that.

@@ -18,16 +18,24 @@ pub enum Reader {
 }
 
 /// Whether the program was started with no stdout.
-static WAS_CLOSED: AtomicBool = AtomicBool::new(false);
+static STDOUT_WAS_CLOSED: AtomicBool = AtomicBool::new(false);
+/// The same for stdin.
+static STDIN_WAS_CLOSED: AtomicBool = AtomicBool::new(false);
 
-/// Has the loader set [`WAS_CLOSED`]. By the time of `main`, Rust's runtime has opened `/dev/null` in place of a closed stdout.
+/// Has the loader set those two. By the time of `main`, Rust's runtime has opened `/dev/null` in place of a closed descriptor.
 #[expect(unsafe_code, reason = "there is no safe way to run before the runtime")]
 #[unsafe(link_section = ".init_array")]
 #[used]
 static BEFORE_MAIN: extern "C" fn() = note_if_closed;
 
 extern "C" fn note_if_closed() {
-    WAS_CLOSED.store(fcntl_getfd(io::stdout()) == Err(Errno::BADF), Ordering::Relaxed);
+    STDOUT_WAS_CLOSED.store(fcntl_getfd(io::stdout()) == Err(Errno::BADF), Ordering::Relaxed);
+    STDIN_WAS_CLOSED.store(fcntl_getfd(io::stdin()) == Err(Errno::BADF), Ordering::Relaxed);
+}
+
+/// Returns stdin, or an error if the program was started without one, which would otherwise pass for empty input.
+pub fn stdin() -> io::Result<io::Stdin> {
+    if STDIN_WAS_CLOSED.load(Ordering::Relaxed) { Err(Errno::BADF.into()) } else { Ok(io::stdin()) }
 }
 
 /// Writes straight to the descriptor of stdout. Rust's own writer reports success if that is not open for writing.
@@ -35,7 +43,7 @@ struct Descriptor(StdoutLock<'static>);
 
 impl Write for Descriptor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if WAS_CLOSED.load(Ordering::Relaxed) {
+        if STDOUT_WAS_CLOSED.load(Ordering::Relaxed) {
             return Err(Errno::BADF.into());
         }
         Ok(rustix::io::write(&self.0, bytes)?)

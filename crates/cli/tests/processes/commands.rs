@@ -148,6 +148,19 @@ fn output_to_a_closed_descriptor_is_no_success() {
 }
 
 #[test]
+fn an_import_from_a_closed_descriptor_is_no_success() {
+    let cluster = Cluster::up(1, "");
+    let import = |rest: &str| {
+        let script = format!("\"$0\" import --cluster {} --timeout 60s {rest}", cluster.local.address(0));
+        run(Command::new("sh").args(["-c", &script, BINARY]), "")
+    };
+    import("<&-").fails(2, "cannot read stdin");
+    import("- <&-").fails(2, "cannot read stdin");
+    import("< /dev/null").succeeds();
+    import("/dev/null <&-").succeeds();
+}
+
+#[test]
 fn a_reader_that_leaves_early_is_no_error() {
     let cluster = Cluster::up(3, "");
     cluster.run("put 1/1/P v").succeeds();

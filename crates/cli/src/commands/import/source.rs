@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use crate::failure::{Exit, Failure, Result};
+use crate::output;
 
 /// A pipe that ends within this many bytes is validated first, like a file.
 const MAX_BUFFERED: u64 = 256 << 20;
@@ -21,7 +22,7 @@ impl Source {
         let open = || {
             let mut file = match path {
                 Some(path) => File::open(path)?,
-                None => io::stdin().as_fd().try_clone_to_owned()?.into(),
+                None => output::stdin()?.as_fd().try_clone_to_owned()?.into(),
             };
             if file.metadata()?.is_file() {
                 return Ok(Source::File { start: file.stream_position()?, file });
