@@ -53,7 +53,7 @@ A write that has only been refused moves to the session of the next connection, 
 - **Order.** An acknowledged write was applied before the next began, and its session remembers it. Writes that are under way together never had an order.
 - **Rust** (`client/session.rs`) tells a proxy by its certificate. The machines share one session, so a client that meets no proxy behaves as before.
 - **Python** (`RoutedId` in `_batch.py`) cannot see the certificate, so with TLS it takes every address for a proxy's. It combines the process's session with a random mask for each connection, so a forked child's sessions still differ from its parent's.
-  It asks gRPC for the channel's state before each call, since gRPC reconnects by itself. That uses a private method of `grpcio`, which the tests exercise in the pinned version only.
+  It asks gRPC for the channel's state before each call, since gRPC reconnects by itself. That uses a private method of `grpcio`, which CI exercises in the pinned version only.
 
 `a_client_that_has_left_a_stolen_proxy_loses_no_write` and the first three tests of `test_forging_proxy.py` run the real clients against a proxy that uses up the next 20 ids. Each missed an acknowledged put without the change.
 `client/tests/sessions.rs` and the other two Python tests check that a write in doubt keeps its id, and count the sessions. The simulator's clients of proxies follow the rules too.
@@ -65,12 +65,31 @@ The costs are these, and apply only with TLS.
 - A write that was given up as unknown is no longer shut out by a later one in another session. The guide has always said that it may land later.
 - A Python call makes one more hand-over between threads. We did not measure it.
 
+### An independent reading of that change
+
+The reader found no write that was applied twice, lost, or refused and applied. These ran with TLS, and all held:
+
+- `rightlink-torture --secure --proxies 2`, for 45 s with each of the seeds 1 to 5.
+- The audit's stories `python` and `python-workers`, in a copy that turns TLS on.
+- 32 Python threads that overwrote and read back their keys while two proxies were killed or frozen 24 times. They took 90 sessions for 8,382 puts with `grpcio` 1.86.1, and 133 for 7,269 with 1.62.0.
+- `test_forging_proxy.py` and `test_secured.py` with those two versions, which are the newest and the oldest allowed.
+
+**One fault is fixed.** Every Python call with TLS raised `AttributeError` if the channel lacked the private method, as it does when a tracing library wraps it in an interceptor. The client now unwraps the channel.
+If it still cannot ask, it gives a `RuntimeWarning` and keeps one session for each address, since one for each call would use up the room for sessions.
+`test_a_reconnect_is_noticed_on_a_channel_that_is_traced` and `test_a_channel_that_hides_its_state_serves_with_a_warning` failed without that.
+
+**Older versions of `grpcio` are late to notice that an idle connection has ended.** 1.62.0 took up to 5 s, where 1.86.1 took 10 ms, and 1.70.0, 1.73.1 and 1.76.0 still said `READY` after half a second. A write that begins then is sent in the old session, so it is one of those under way, below.
+Later writes had a new session in every trial.
+
+Range deletes, `import` and renewals of certificates in Rust were only read. So was a small leak, which is left: if the Rust client closes an idle connection to a proxy to make way for one to a machine, it keeps that session's few bytes.
+
 ## What is left
 
 **Writes that are under way** in a session that the proxy has seen. It can use up their ids, and their retries by another route are then acknowledged and not stored. These are the writes that were handed to it, which it could as well have acknowledged and dropped,
 and those that were under way on another route when a retry showed it their session. B3 wants such a write stored, and D73 forbids a new id for it, since an honest proxy may have applied it. The client cannot tell the two apart, and nor can the group, as shown below.
 
 **Clients that keep a session across routes.** A client of someone else's may ignore the rules. By reading, so do `bench`, which does not look at certificates, and `import`, whose session is a digest of its input on purpose: that is how a second run shuts out the late puts of the first.
+So a second run is exposed too, unless its certificate has a new name, and then it does not shut those out.
 Also by reading, a Python client keeps its session if gRPC replaces the connection between the check and the call. That matters only if the same address then leads to another proxy.
 The loss does not end after ten minutes, since each write keeps the session from being forgotten, and a session can hold about a million used numbers.
 

@@ -4,6 +4,7 @@ import hashlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+from unittest.mock import Mock
 
 import grpc
 import pytest
@@ -134,3 +135,31 @@ def test_refusals_cost_no_sessions(secured: Cluster) -> None:
             client.put(Key(17, time, "refused"), b"")
     # It is two, unless the host is so busy that a connection is given up.
     assert len({session for proxy in proxies for session, _ in proxy.ids}) <= PUTS // 4
+
+
+class Tracer(grpc.UnaryUnaryClientInterceptor):
+    def intercept_unary_unary(self, continuation: Any, details: Any, request: Any) -> Any:
+        return continuation(details, request)
+
+
+def test_a_reconnect_is_noticed_on_a_channel_that_is_traced(secured: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Libraries for tracing replace `grpc.secure_channel` with a function that wraps the channel."""
+    dial = grpc.secure_channel
+    monkeypatch.setattr(grpc, "secure_channel", lambda *words: grpc.intercept_channel(dial(*words), Tracer()))
+    thief = Proxy(secured, "traced", forges=True)
+    with scanner_of(secured, thief.address) as client:
+        client.put(Key(17, 0, "traced"), b"seen")
+        thief.server.stop(None).wait()
+        successor = Proxy(secured, "traced-successor", forges=False, address=thief.address)
+        until("gRPC has seen the connection end", lambda: not client._machines._all[0].is_connected())
+        assert_stores(secured, client, "traced")
+    assert len({session for session, _ in successor.ids}) <= PUTS // 4
+
+
+def test_a_channel_that_hides_its_state_serves_with_a_warning(secured: Cluster) -> None:
+    proxy = Proxy(secured, "hidden", forges=False)
+    with scanner_of(secured, proxy.address) as client, pytest.warns(RuntimeWarning, match="restart this client"):
+        machine = client._machines._all[0]
+        machine.channel = Mock(spec=["close"], close=machine.channel.close)
+        assert_stores(secured, client, "hidden")
+    assert len({session for session, _ in proxy.ids}) <= PUTS // 4

@@ -6,6 +6,7 @@ import random
 import secrets
 import sys
 import time
+import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
@@ -43,6 +44,11 @@ CHANNEL_OPTIONS = [
     ("grpc.http2.bdp_probe", 0),
     ("grpc.http2.lookahead_bytes", 1 << 20),
 ]
+
+UNSEEN_RECONNECTS = (
+    "this grpcio does not show when a channel reconnects, so a proxy's successor at its address gets the same write ids. "
+    "If you revoke a proxy, restart this client, or its writes may be acknowledged and not stored."
+)
 
 
 def read_credentials(tls: Path | None) -> list[bytes]:
@@ -102,9 +108,16 @@ class Machine:
             self.end_session()
 
     def is_connected(self) -> bool:
-        # The public way to ask needs a thread of its own, and its answers lag.
+        # The public way to ask needs a thread of its own, and its answers lag. Each interceptor adds a layer to unwrap.
+        channel: Any = self.channel
         try:
-            state = self.channel._channel.check_connectivity_state(False)  # type: ignore[attr-defined]
+            while not hasattr(channel, "check_connectivity_state"):
+                channel = channel._channel
+            state = channel.check_connectivity_state(False)
+        except (AttributeError, TypeError):
+            # A new session for every call would soon use up the groups' room for them.
+            warnings.warn(UNSEEN_RECONNECTS, RuntimeWarning)
+            return True
         except ValueError:  # Another thread has just closed the channel.
             return False
         return bool(state == grpc.ChannelConnectivity.READY.value[0])
