@@ -122,7 +122,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [45](bug-45-revoked-caller-at-start.md) | A revoked certificate wrote whenever a node started | partly fixed |
 | [46](bug-46-pipelined-scans.md) | A burst of scans took gigabytes, and deposed the leader | partly fixed |
 | [47](bug-47-grpc-escapes-the-allowance.md) | gRPC and HTTP/2 escaped a party's 256 MiB | fixed |
-| [48](bug-48-invented-sessions.md) | Invented sessions filled all three replicas, or collided in their hash table | fixed |
+| [48](bug-48-invented-sessions.md) | Invented sessions filled all three replicas, or collided in their hash table | partly fixed |
 | [49](bug-49-long-request-cuts-a-proxy-off.md) | A reader cut a proxy off from the machines | partly fixed |
 | [50](bug-50-future-stamps-hold-searches.md) | Stamps from the future got another depot's puts refused | fixed |
 | [51](bug-51-idle-connections-and-small-range-deletes.md) | Idle connections and small range deletes held memory without a bound | fixed |

@@ -1,6 +1,6 @@
 # Bug 48: invented sessions filled all three replicas, or collided in their hash table
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -59,12 +59,27 @@ The tests in `replica/session_reserve.rs` cover the arithmetic.
 The costs are these. A write that is passed on is up to four bytes longer. The client protocol keeps its version and the machines their format, since a forwarded write carries the number in unused bits of its party's.
 A leader of an earlier build of format 7 would give each such caller a whole share. Once an allowance is full, one certificate behind a proxy or a gateway gets about 130 new sessions, where it could get all of the proxy's 500. Until then nothing has changed.
 
+## A reading of the callers' shares
+
+An independent reader found two faults, and fixed both.
+
+**A stolen proxy did gain by naming callers.** A session counted for its last writer, and one caller's sessions for at most a third of a share. So a proxy could draw under one number, move the session to another, and have its share back at each review.
+In 100 reviews it began 9,158 sessions, where a share is about 550, and nothing stopped it short of the 96 MiB that close the reserve to all. What the reserve gave now always counts in full.
+`a_proxy_gains_nothing_by_moving_its_sessions_among_callers` fails without that.
+
+**A burst of range deletes closed the reserve to all.** A leader judges a write by the sessions that it has applied, and a step that ends at a boundary between groups leaves that key as its cursor. On three real nodes with syncs of 200 ms, the reader moved a leaf
+to get a boundary of 1 KiB. One caller then had 155,440 steps taken, a node reached 975 MiB, and another depot's new client was refused. A leader now refuses a range delete as `OVERLOADED` while 8,192 are not yet applied.
+The same burst then had 14,336 steps taken, no node passed 108 MiB, and that client was served. `a_burst_of_range_deletes_cannot_add_more_cursors_than_a_group_has_room_for` fails without the limit. The cost is that such a burst gets other callers' range deletes in that group refused while it lasts.
+
+The reader also mixed this build with `afdb252d`, with TLS, under a leader of each build and with a proxy of each. Writes were sent through every machine and proxy, with and without a caller's number, and repeated through the others after a later write.
+None was applied twice or dropped, with or without a flood. Where the leader or the forwarding machine was of the old build, a flood could still get the same proxy's other callers refused.
+
 ## Limits
 
 Several certificates together can still use up one proxy's share: about twenty that invent sessions, or three that also make theirs long. Without TLS, any caller can pose as that many. Revoke them.
+The three cases of `tests/known-issues/48-several-callers-use-up-a-proxys-share.py` show that, with forty certificates in the first. A share for each caller would let a stolen proxy use up the whole reserve.
 
-A leader judges a write by the sessions that it has applied, and a step of a range delete can leave a cursor of 1 KiB for a command of 40 bytes. So by reading, a burst of tens of thousands of those, all waiting for one slow commit,
-could take a group past the 96 MiB at which the reserve closes. Their ranges would have to cross a boundary between groups whose key is that long. We did not run that.
+A burst of the shortest deletes can add about six times the size of a leader's queue of 8 MiB. So by arithmetic, half a million of them in one slow commit could still close the reserve, after a flood of hundreds of depots. We did not run that.
 
 A party has a share on each machine that forwards for it, and each new leader gives it another. So by arithmetic, a flood through about 2,000 machines, or one that keeps its sessions alive through about a thousand changes of leader, could use up the reserve. We did not run either.
 

@@ -109,8 +109,9 @@ def issue(cluster, name, role):
 
 def start_proxy(cluster, port, certs):
     log, machines = f"{cluster.dir}/proxy-{port}.log", ",".join(f"127.0.0.1:{p}" for p in cluster.ports)
+    tls = ["--tls", certs] if certs else []
     process = subprocess.Popen(
-        [BIN, "proxy", "--listen", f"127.0.0.1:{port}", "--cluster", machines, "--tls", certs], stderr=open(log, "w")
+        [BIN, "proxy", "--listen", f"127.0.0.1:{port}", "--cluster", machines, *tls], stderr=open(log, "w")
     )
     for _ in range(100):
         if "serving" in open(log).read():

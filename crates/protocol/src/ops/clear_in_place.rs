@@ -19,6 +19,9 @@ use crate::{Index, Limits};
 
 /// A step ends with the key that reaches this size, so that a small request makes no large log entry.
 const KEY_BYTES_A_STEP: usize = 4096;
+/// A leader judges the room for sessions by what it has applied, and a short command can leave a cursor as long as a key.
+/// So many of those take about as much as a full queue of commands.
+const MOST_UNAPPLIED: usize = 8192;
 
 /// A replica cannot tell what a leaf on its disk holds, so the leader looks.
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,6 +87,10 @@ pub struct Clears {
 }
 
 impl Clears {
+    pub fn is_full(&self) -> bool {
+        self.pending + self.waiting.len() >= MOST_UNAPPLIED
+    }
+
     /// Takes a range delete whose first key the group serves.
     pub fn push(&mut self, query: Query, nodes: &Nodes, proposals: &mut Proposals, env: &Env) {
         let (id, fences) = parts(&query);

@@ -55,6 +55,8 @@ struct Grant {
     /// The block of numbers that was last paid for.
     block: Option<u64>,
     newest: Stamp,
+    /// The part of its size that the reserve gave.
+    drawn_bytes: usize,
     /// Who last wrote under it. Only a proxy's own session has several writers.
     caller: Option<CallerNumber>,
 }
@@ -75,13 +77,14 @@ impl SessionReserve {
         let grant = account.and_then(|account| account.grants.get(&scope));
         let cost = if block.is_some() && grant.is_some_and(|grant| grant.block == block) { 0 } else { bytes };
         let newest = grant.map_or(id.stamp, |grant| grant.newest.max(id.stamp));
+        let drawn_bytes = grant.map_or(0, |grant| grant.drawn_bytes) + cost;
         let free = (limits.session_bytes / 2).saturating_sub(self.drawn_bytes);
         let has_share = account.map_or(0, |account| account.claim_of(caller)) * FREE_PER_HELD < free;
         if (cost > 0 && !has_share) || sessions.total_bytes() >= CEILING * limits.session_bytes {
             return false;
         }
         let account = self.accounts.entry((machine, party)).or_default();
-        account.grants.insert(scope, Grant { block, newest, caller });
+        account.grants.insert(scope, Grant { block, newest, drawn_bytes, caller });
         if let Some(caller) = caller.filter(|_| cost > 0) {
             *account.held_by.entry(caller).or_default() += cost;
         }
@@ -116,18 +119,24 @@ impl Account {
     fn review(&mut self, sessions: &Sessions, limits: &Limits) {
         self.held_bytes = 0;
         self.held_by.clear();
+        let mut drawn_by = BTreeMap::<CallerNumber, usize>::new();
         self.grants.retain(|scope, grant| {
             let Some(bytes) = sessions.bytes_to_keep(scope, grant.newest) else { return false };
+            grant.drawn_bytes = grant.drawn_bytes.min(bytes);
             match grant.caller {
-                Some(caller) => *self.held_by.entry(caller).or_default() += bytes,
+                Some(caller) => {
+                    *self.held_by.entry(caller).or_default() += bytes;
+                    *drawn_by.entry(caller).or_default() += grant.drawn_bytes;
+                }
                 None => self.held_bytes += bytes,
             }
             true
         });
-        // No caller is given this much. What its sessions have beyond it came from their depot's allowance, and must not
-        // leave less for the party's other callers.
+        // No caller is given this much. What its sessions have beyond it from their depot's allowance must not leave less
+        // for the party's other callers. What the reserve gave always counts, since a party can name one caller for all of it.
         let most = limits.session_bytes / 2 / FREE_PER_HELD / FREE_PER_CALLERS_BYTE;
-        self.held_bytes += self.held_by.values().map(|&bytes| bytes.min(most)).sum::<usize>();
+        let charge = |(caller, &bytes): (_, &usize)| bytes.min(most).max(drawn_by[caller]);
+        self.held_bytes += self.held_by.iter().map(charge).sum::<usize>();
         self.drawn_bytes = self.drawn_bytes.min(self.held_bytes);
     }
 }
@@ -241,6 +250,35 @@ mod tests {
             group.review();
         }
         assert_eq!(group.sessions.stamps().len(), share);
+    }
+
+    /// A session is counted for its last writer, so a proxy can put all that it was given under one caller.
+    #[test]
+    fn a_proxy_gains_nothing_by_moving_its_sessions_among_callers() {
+        let share = Limits::default().session_bytes / 2 / FREE_PER_HELD;
+        let (mut group, mut session) = (Group::default(), 0);
+        for _ in 0..100 {
+            // The second attempt costs nothing, since the first is not applied yet.
+            while [2, 1].into_iter().all(|caller| {
+                group.caller = caller;
+                group.admits(1, &id(session, 1))
+            }) {
+                group.sessions.admit(&id(session, 1), b"k");
+                session += 1;
+            }
+            group.review();
+        }
+        assert!(group.sessions.total_bytes() <= share, "{session} new sessions");
+
+        let (mut group, mut block) = (Group::default(), 0);
+        for caller in 1..100 {
+            group.caller = caller;
+            while group.writes(1, WriteId { settled_below: 0, ..id(7, 64 * block) }) {
+                block += 1;
+            }
+            group.review();
+        }
+        assert!(group.sessions.total_bytes() <= share, "one session of {block} blocks");
     }
 
     /// Each caller's session grows within its depot's allowance, and then draws on the reserve for one more write.

@@ -1,12 +1,13 @@
 //! A revoked caller stays out, and a greedy one takes only its share.
 
 use bytes::Bytes;
+use rightlink_tree::MAX_KEY_BYTES;
 use rightlink_wire::{FailureKind, Op, Outcome, Scan, SessionId, Stamp, Write, WriteId};
 
 use super::trio::{RequestId, Trio, found, get, put};
 use crate::admin::{AdminRequest, Setting};
 use crate::roster::Settings;
-use crate::{ClientId, MachineId};
+use crate::{ClientId, Limits, MachineId};
 
 const OTHER_PARTY: ClientId = ClientId(2);
 /// The most that a machine may build for a burst of reads before any of it is sent.
@@ -208,6 +209,30 @@ fn put_numbered(number: u32) -> Op {
 
 fn clear(from: Bytes, to: Bytes) -> Op {
     Op::Write { id: None, write: Write::Clear { from, to: Some(to) } }
+}
+
+/// A leader judges the sessions by what it has applied, and each of these could leave a cursor as long as a key.
+#[test]
+fn a_burst_of_range_deletes_cannot_add_more_cursors_than_a_group_has_room_for() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, ..] = trio.roles();
+    let step = |session| Op::Write {
+        id: Some(WriteId { session: SessionId(session), number: 1, stamp: Stamp(1), settled_below: 1 }),
+        write: Write::Clear { from: "".into(), to: None },
+    };
+    let steps: Vec<_> = (1..=30_000).map(|session| trio.submit(leader, step(session))).collect();
+    let other = trio.submit_as(OTHER_PARTY, leader, put("value"));
+    assert_eq!(trio.wait(other), Outcome::Written);
+    let mut taken = 0;
+    for step in steps {
+        match trio.wait(step) {
+            Outcome::Cleared { .. } => taken += 1,
+            Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded => {}
+            outcome => panic!("{outcome:?}"),
+        }
+    }
+    assert!(taken * MAX_KEY_BYTES <= Limits::default().session_bytes / 2, "{taken} were taken at once");
+    assert_eq!(trio.call(leader, step(30_001)), Outcome::Cleared { cursor: None });
 }
 
 /// Leaves of the usual size, after a range delete and a put for each of the even numbers below 1,000.
