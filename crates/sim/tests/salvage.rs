@@ -333,7 +333,57 @@ fn a_read_that_hangs_holds_up_only_its_own_leaf() -> Result {
     give_up_only_by_the_flag(Injury::HangPages(0.2))
 }
 
-/// So it goes for sound pages whose reads wait behind a thousand that hang.
+#[test]
+fn no_leaf_is_given_up_while_the_survivor_serves_no_read() -> Result {
+    let mut world = sole_survivor()?;
+    restart_after(Injury::StallOnceHung(0), SURVIVOR, &mut world)?;
+    for _ in 0..2 {
+        let (groups, machines, waivers) = advised_arguments(&mut world)?;
+        let mut command = Command::new(groups, &machines, Waivers { unreadable: true, ..waivers }, &world);
+        assert!(matches!(command.finish(&mut world)?, Err(Failure::Unfinished(_))));
+        let is_named = |told: &Progress| matches!(told, Progress::Unreadable(_) | Progress::GivenUp(_));
+        assert!(!command.told.iter().any(is_named), "a sound leaf was named as unreadable");
+    }
+    restart_after(Injury::StallOnceHung(usize::MAX), SURVIVOR, &mut world)?;
+    assert_eq!(Command::plain(&mut world)?.finish(&mut world)?, Ok(()));
+    assert_eq!(found_and_absent(RECORDS, &mut world)?, (RECORDS, 0));
+    Ok(())
+}
+
+#[test]
+fn repeated_runs_give_up_only_what_hangs_although_that_stalls_the_disk_after_each_restart() -> Result {
+    const MANY: usize = 1200;
+    let injured = || {
+        let mut world = cluster(3)?;
+        put(RECORDS..MANY, &mut world)?;
+        MEMBERS[..2].iter().try_for_each(|&machine| restart_after(Injury::Wipe, machine, &mut world))?;
+        restart_after(Injury::HangPages(0.25), SURVIVOR, &mut world).map(|()| world)
+    };
+    // The same world, but with a disk that never stalls, shows which records are on pages that hang.
+    let mut world = injured()?;
+    let mut command = Command::plain(&mut world)?;
+    assert!(command.finish(&mut world)?.is_err());
+    let hangs = |number: &usize| {
+        let has_key = |told: &Progress| matches!(told, Progress::Unreadable(keys) if keys.contains(key(*number).as_bytes()));
+        command.told.iter().any(has_key)
+    };
+    let lost = (0..MANY).filter(hangs).count();
+
+    let (mut world, mut runs) = (injured()?, 0);
+    loop {
+        runs += 1;
+        assert!(runs <= 12, "the runs make no progress");
+        restart_after(Injury::StallOnceHung(50), SURVIVOR, &mut world)?;
+        if Command::advised(&mut world)?.finish(&mut world)?.is_ok() {
+            break;
+        }
+    }
+    assert_eq!(found_and_absent(MANY, &mut world)?, (MANY - lost, lost));
+    assert!(runs > 4, "the disk stalled too seldom for {runs} runs to show anything");
+    world.check_tree()
+}
+
+/// Here the device reads new pages, so those that hang are rightly named.
 #[test]
 fn leaves_that_were_given_up_while_no_read_ended_can_be_saved_after_a_restart() -> Result {
     let mut world = sole_survivor()?;

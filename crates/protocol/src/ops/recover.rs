@@ -28,6 +28,8 @@ use crate::{Index, Moment};
 const FACTS_PER_PAGE: usize = 128;
 /// How many leaves one page may ask the disk for.
 const LEAVES_PER_PAGE: usize = 64;
+/// The disk begins no read while a few more than this hang.
+const MAX_HUNG_READS: usize = 1024;
 /// Twice this, and two of the largest records, fit into one frame.
 pub const SOUND_PART_BYTES: usize = 256 << 10;
 
@@ -176,7 +178,7 @@ pub fn resume(recovery: RecoveryNumber, state: &mut GroupState) -> Applied {
     Applied::Nothing
 }
 
-/// Reads one page of a listing.
+/// Reads one page of a listing. The leaves that it names as unreadable may be given up.
 pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outcome, Unread> {
     let group = nodes.group();
     let reply = match listing {
@@ -189,9 +191,28 @@ pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outco
             let served = nodes.overlapping(*level, keys).filter(|node| !node.leaving);
             page_of_facts(served.filter_map(|node| node.header.fact(group).clip(keys)))
         }
-        Listing::Leaves(keys) => page_of_leaves(keys, nodes, env)?,
+        Listing::Leaves(keys) => {
+            let is_lost = |pages: &Pages, unread| pages.is_unreadable(unread) && !pages.may_be_sound(unread);
+            match page_of_leaves(keys, is_lost, nodes, env) {
+                Err(unread) if env.pages.is_unreadable(unread) => return Ok(stalled()),
+                page => page?,
+            }
+        }
     };
     Ok(AdminReply::Recovery(reply).into())
+}
+
+/// Reads one page of leaves for an operator who saves them. That gives nothing up, so it waits for no disk that has stalled.
+pub fn list_for_saving(keys: &Fences, nodes: &mut Nodes, env: &mut Env) -> Result<Outcome, Unread> {
+    page_of_leaves(keys, Pages::is_unreadable, nodes, env).map(|page| AdminReply::Recovery(page).into())
+}
+
+fn stalled() -> Outcome {
+    Outcome::failed(
+        FailureKind::Busy,
+        "a read hangs, and the machine's disk has not been seen to write and read a page since, so the leaf may be \
+         sound. See that the disk has room, restart that node, and run the command again",
+    )
 }
 
 /// Does as [`read_sound_part`] for a replica that is behind, with the leaf as it would be after the
@@ -226,10 +247,18 @@ fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {
     RecoveryReply::Facts { facts, next: all.next().map(|fact| fact.fences.low) }
 }
 
-/// Reads leaves until the page is full. One that is damaged, or whose read hangs, is only named. The page ends early at
+/// Reads leaves until the page is full. One that `is_lost` is only named. The page ends early at
 /// one that is still being read, and within one that is too large for it.
-fn page_of_leaves(keys: &Fences, nodes: &mut Nodes, env: &mut Env) -> Result<RecoveryReply, Unread> {
-    let leaves = nodes.overlapping(Level::LEAF, keys).take(LEAVES_PER_PAGE);
+fn page_of_leaves(
+    keys: &Fences,
+    is_lost: fn(&Pages, Unread) -> bool,
+    nodes: &mut Nodes,
+    env: &mut Env,
+) -> Result<RecoveryReply, Unread> {
+    // A run needs a page from every lost group before it can name any leaf. Reading ahead for them all must not stall the disk.
+    let spare_reads = MAX_HUNG_READS.saturating_sub(env.pages.unfinished_reads());
+    let ahead = (LEAVES_PER_PAGE * spare_reads).div_ceil(MAX_HUNG_READS);
+    let leaves = nodes.overlapping(Level::LEAF, keys).take(ahead);
     leaves.filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(&mut env.pages));
     let (mut remnants, mut room, mut rest) = (Vec::new(), env.limits.piece_bytes, Some(keys.clone()));
     let mut unreadable = Vec::new();
@@ -248,7 +277,7 @@ fn page_of_leaves(keys: &Fences, nodes: &mut Nodes, env: &mut Env) -> Result<Rec
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
                 remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
             }
-            (_, Err(unread)) if env.pages.is_unreadable(unread) => unreadable.push(fences.clone()),
+            (_, Err(unread)) if is_lost(&env.pages, unread) => unreadable.push(fences.clone()),
             (_, Err(unread)) if passed == 0 => return Err(unread),
             (_, Err(_)) => break,
         }

@@ -198,6 +198,21 @@ impl Pages {
         }
     }
 
+    /// Whether the page's read has not ended, and may only be waiting for a disk that serves none. That is so until a
+    /// canary has been read whose read began much later.
+    pub fn may_be_sound(&self, unread: Unread) -> bool {
+        let since = match unread {
+            Unread::Reading(id) => self.reading.get(&id),
+            Unread::Damaged(id) => self.stuck.get(&id),
+        };
+        since.is_some_and(|&since| since + READ_HANGS_AFTER > self.canary_read_at)
+    }
+
+    /// How many reads have been asked for and have not ended.
+    pub fn unfinished_reads(&self) -> usize {
+        self.reading.len() + self.stuck.len()
+    }
+
     pub fn damaged(&self) -> &BTreeSet<PageId> {
         &self.damaged
     }

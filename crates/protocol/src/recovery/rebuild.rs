@@ -69,11 +69,14 @@ impl Rebuild<'_> {
         self.note(Finding::AtRisk(Ranges::covering(at_risk))).await?;
         let mut tally = Tally::default();
         for gap in gaps(below.values()) {
-            self.fill_with_leaves(&gap, &below, sources, &mut tally).await?;
+            if let Err(obstacle) = self.fill_with_leaves(&gap, &below, sources, &mut tally).await {
+                _ = self.keep_progress(&tally, &below).await;
+                return Err(obstacle);
+            }
         }
         self.fill_with_nothing(tally.unfound.iter().collect(), &below).await?;
         self.link.tell(Progress::Salvaged { records: tally.records }).await;
-        self.note(Finding::Unreadable(Ranges::covering(tally.unreadable.iter().collect()))).await?;
+        self.note_unreadable(&tally).await?;
         if tally.has_gaps {
             return Err(
                 "some leaves could not be read. They stay on their disks, and their keys are still refused"
@@ -133,9 +136,11 @@ impl Rebuild<'_> {
     ) -> Attempt<()> {
         let mut salvage = Salvage::new(self.link, self.machines, sources, gap);
         let (mut nodes, mut bytes) = (Vec::new(), 0);
-        while let Some(SalvagedLeaf { fences, records, unreadable_in, is_found }) =
-            salvage.next_leaf().await?
-        {
+        let end = loop {
+            let SalvagedLeaf { fences, records, unreadable_in, is_found } = match salvage.next_leaf().await {
+                Ok(Some(leaf)) => leaf,
+                end => break end.map(drop),
+            };
             let is_passed_over =
                 !unreadable_in.is_empty() && !self.gives_up(&fences, unreadable_in, tally).await?;
             if !is_found && !is_passed_over {
@@ -154,8 +159,10 @@ impl Rebuild<'_> {
             (bytes, tally.records) = (bytes + size, tally.records + records.len() as u64);
             let header = self.header(Level::LEAF, fences, extents);
             nodes.push(NewNode { header, contents: Contents::Records(records) });
-        }
-        if nodes.is_empty() { Ok(()) } else { self.adopt(nodes).await }
+        };
+        // Even if a source has failed, so that the next run need not read these leaves again.
+        let adopted = if nodes.is_empty() { Ok(()) } else { self.adopt(nodes).await };
+        end.and(adopted)
     }
 
     /// Makes empty leaves for the keys that have none. The roster is told first, so that a replica which returns with a
@@ -265,6 +272,19 @@ impl Rebuild<'_> {
             .call(Call::new(self.machines, RecoveryRequest::Note(self.recovery.run, finding)))
             .await
             .map(drop)
+    }
+
+    /// Makes lasting what a run that fails has done about unreadable leaves. Their reads may be what stalls a disk, and
+    /// then no run gets further until they are given up and no longer read.
+    async fn keep_progress(&self, tally: &Tally, extents: &Extents) -> Attempt<()> {
+        let unfound_part =
+            |keys: Fences| tally.unfound.iter().filter_map(move |unfound| unfound.intersect(&keys));
+        self.fill_with_nothing(tally.unreadable.iter().flat_map(unfound_part).collect(), extents).await?;
+        if tally.has_gaps { self.note_unreadable(tally).await } else { Ok(()) }
+    }
+
+    async fn note_unreadable(&self, tally: &Tally) -> Attempt<()> {
+        self.note(Finding::Unreadable(Ranges::covering(tally.unreadable.iter().collect()))).await
     }
 
     fn list(&self, group: GroupId, listing: Listing) -> Call<'_> {

@@ -124,7 +124,8 @@ impl<'a> Salvage<'a> {
 
     /// Reads until every source has a piece at hand, or has no more.
     async fn read_on(&mut self, rest: &Fences) -> Attempt<()> {
-        let mut deadline = self.link.now() + TIME_TO_REREAD;
+        // It runs from the first answer that names a leaf, before which a stalled disk may have kept the run waiting.
+        let mut deadline = None;
         loop {
             let (mut readers, mut calls) = (Vec::new(), Vec::new());
             for reader in self.readers.iter_mut().filter(|reader| reader.pieces.is_empty()) {
@@ -136,7 +137,7 @@ impl<'a> Salvage<'a> {
             if calls.is_empty() {
                 return Ok(());
             }
-            let (is_patient, mut must_reread) = (self.link.now() < deadline, false);
+            let (is_patient, mut must_reread) = (deadline.is_none_or(|at| self.link.now() < at), false);
             for (reader, reply) in readers.into_iter().zip(self.link.insist(&calls).await?) {
                 let AdminReply::Recovery(RecoveryReply::Remnants { remnants, unreadable, next }) = reply
                 else {
@@ -152,9 +153,10 @@ impl<'a> Salvage<'a> {
                 (reader.pieces, reader.next) = (pieces.into(), next);
             }
             if must_reread {
+                deadline.get_or_insert(self.link.now() + TIME_TO_REREAD);
                 self.link.wait().await;
             } else {
-                deadline = self.link.now() + TIME_TO_REREAD;
+                deadline = None;
             }
         }
     }

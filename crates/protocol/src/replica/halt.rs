@@ -76,6 +76,9 @@ impl Replica {
         if !self.apply_whole_log(env) {
             return None;
         }
+        if self.is_unsalvaged(env) {
+            return recover::list_for_saving(&keys, &mut self.core.state.nodes, env).ok();
+        }
         recover::list(&Listing::Leaves(keys), &mut self.core.state.nodes, env).ok()
     }
 

@@ -227,6 +227,9 @@ pub struct Disk {
     /// What is kept on the other computer to which the disk may move.
     pub elsewhere: (Option<Mark>, Option<Watermark>),
     pub health: DiskHealth,
+    /// Once so many reads hang, no other is begun until the process ends.
+    pub most_hung_reads: usize,
+    hung_reads: usize,
     /// What is left of the log's reserve, while that is all that it has.
     log_room_bytes: u64,
     /// The most that the pages may take, while the disk is exhausted.
@@ -251,6 +254,8 @@ impl Disk {
             old_watermark,
             elsewhere: (None, None),
             health,
+            most_hung_reads: usize::MAX,
+            hung_reads: 0,
             log_room_bytes: 0,
             most_page_bytes: 0,
             sync_time,
@@ -343,7 +348,10 @@ impl Disk {
         match request {
             DiskRequest::Append(batch) => self.appends.push_back(batch),
             DiskRequest::Store(write) => self.stores.push_back(write),
-            DiskRequest::Read(page) | DiskRequest::Verify(page) if self.image.hung.contains(&page) => {}
+            DiskRequest::Read(_) | DiskRequest::Verify(_) if self.hung_reads >= self.most_hung_reads => {}
+            DiskRequest::Read(page) | DiskRequest::Verify(page) if self.image.hung.contains(&page) => {
+                self.hung_reads += 1
+            }
             DiskRequest::Read(page) | DiskRequest::Verify(page) => self.reads.push(page),
             DiskRequest::ReleaseSetAside => {}
         }
@@ -431,7 +439,7 @@ impl Disk {
     /// The process is gone. Of the writes that it had not been told of, the first few may have landed.
     pub fn crash(&mut self, rng: &mut Rng) -> Result<(), Violation> {
         let (appends, stores) = (std::mem::take(&mut self.appends), std::mem::take(&mut self.stores));
-        (self.reads, self.syncing, self.storing) = Default::default();
+        (self.reads, self.hung_reads, self.syncing, self.storing) = Default::default();
         let landed = (rng.usize(..=appends.len()), rng.usize(..=stores.len()));
         let fits = self.health != DiskHealth::LogFull || frame_bytes(&appends) <= self.log_room_bytes;
         appends

@@ -104,6 +104,8 @@ pub enum Injury {
     DamageNewestPage,
     /// Reads of this share of them never finish.
     HangPages(f64),
+    /// In this process and each later one, no read finishes once so many hang.
+    StallOnceHung(usize),
     /// The pages that hung can be read again.
     ReleaseHungPages,
     /// The store goes back by one checkpoint, and the log does not.
@@ -322,6 +324,7 @@ impl World {
             Injury::DamagePages(share) => image.damage_pages(share, &mut self.rng),
             Injury::DamageNewestPage => image.damage_newest_page(),
             Injury::HangPages(share) => image.hang_pages(share, &mut self.rng),
+            Injury::StallOnceHung(reads) => host.disk.most_hung_reads = reads,
             _ if host.process.is_some() => {}
             Injury::ReleaseHungPages => image.release_hung_pages(),
             Injury::Wipe => *image = Image::blank(roster),
