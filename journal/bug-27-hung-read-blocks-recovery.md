@@ -53,6 +53,9 @@ The simulated disk can now stall all reads once some number of them hang. Both t
 - `no_leaf_is_given_up_while_the_survivor_serves_no_read` saw sound leaves named without the fix.
 - `repeated_runs_give_up_only_what_hangs_although_that_stalls_the_disk_after_each_restart` stalls the disk at 50 hung reads. It takes seven runs, which give up just the 317 of 1,200 records that are on hung pages. Without the fix, runs gave up sound records too.
 
+On real processes, with every read of the survivor's pages hanging, the run named no leaf and gave that advice. After a restart without the fault, the next run salvaged all 10,000 records.
+Meanwhile `status` still says to leave that node running, which is meant to keep it from being replaced. A restart on the same disk does no harm.
+
 No format, message or log entry has changed. The costs are in availability. A recovery from such a disk needs restarts, and about two runs for each thousand hung pages. Each batch of hung leaves takes about two seconds longer to name.
 A survivor whose store cannot write, as on a full disk, has no canary. So a leaf that hangs there stops the recovery until the disk has room, or the survivor is given up by name.
 
