@@ -812,3 +812,8 @@ A second reader found that this last change had loosened the seeds. A machine wr
 The operator now also demands, as it did before, that each awaited machine has really started with neither a mark nor a watermark. With the same fault, 34 of those seeds then fail.
 The reader accepted the other changes. Writing over a watermark is the harder fault, and the three scripts keep every assertion. `rule9-old-disk-and-late-mount` does record a loss of availability, which bug 79 states.
 `one_that_was_copied_to_a_new_file_proves_nothing` now checks nothing on a file system whose times are not relied on.
+
+## A newcomer that escaped a cut (bugs 17 and 20)
+
+`a_sole_voter_that_may_have_missed_the_third_machine_acknowledges_no_write` failed with seed 7 once a newcomer had to wait for a sync before it heard of its admission. The simulator's cut covers only the machines that exist,
+so the third machine escaped it, became a voter after the test had looked, and the write was rightly acknowledged on two disks. The test now cuts that machine off too, as soon as it exists. Its seeds and assertion are unchanged, and all twelve seeds now set the trap.

@@ -206,9 +206,11 @@ fn a_sole_voter_that_may_have_missed_the_third_machine_acknowledges_no_write() -
         world.inject(Fault::Join)?;
         assert!(world.run_until(10 * SECOND, |world| knows_three(world, MachineId(2)))?);
         world.inject(Fault::Isolate(FIRST))?;
+        // A cut does not include a machine that is still joining, which could tell it and become a voter.
+        assert!(world.run_until(10 * SECOND, |world| !world.is_joining())?);
+        world.inject(Fault::Isolate(FIRST))?;
         world.run_for(SECOND)?;
         if knows_three(&world, FIRST) {
-            // The cut does not include a machine that is still joining, which may have told it and become a voter.
             continue;
         }
         traps += 1;
