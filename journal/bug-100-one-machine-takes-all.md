@@ -56,3 +56,5 @@ The test is `a_machine_whose_only_neighbour_has_no_room_to_spare_is_given_no_mor
 
 The README did not admit that D43 is broken where the third zone has several machines and only one has room. It now does, and `known_70_no_zone_holds_a_majority_although_only_one_machine_of_the_smallest_has_room` shows it.
 The reader also added the last four of the cases, under "Fix", in which a machine still has most of the groups.
+
+A later reader looked for flapping in that change, by reading only, and found none: a machine's answer depends on its neighbour's declining only if the neighbour is in fewer than half of the groups, and such a neighbour never declines by this rule.

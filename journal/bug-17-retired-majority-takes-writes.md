@@ -29,7 +29,7 @@ No fix is possible for these, by [the arguments in the documents](../docs/correc
 - **The operator's word is false:** a majority runs on behind a partition, or a machine that has run on unaware gives its word to old members that restart, or they are vouched for.
 - **No machine that the old members list has any trace of the recovery:** the survivor's disk has gone back, and its watermark has too, or the recovery ran only on machines that they do not list. That is a power cut, bit for bit.
 
-`tests/known-issues/17-retired-majority-answers.py` shows the partition, and the three scripts `known-17-*` show the restarts. All are expected to fail.
+`tests/known-issues/17-retired-majority-answers.py` shows the partition, and the four scripts `known-17-*` show the restarts. All are expected to fail.
 
 ## Test
 
@@ -136,11 +136,15 @@ for each admission.
 That still left the length of one sync, in which the newcomer ran and no disk listed it. So a machine now answers an application only once its own disk has a roster that lists the applicant (`machine/admissions.rs`).
 `rule11-power-fails-as-a-newcomer-is-admitted` read the old value without that. Joining takes one more sync, and the machine that is asked logs one roster. If its disk takes over a second, the applicant asks again, there or elsewhere. No format changed.
 
-That reader's verdict on each other case that is left:
+Another reader found two ways round that, now closed: the rule took higher numbers for newer machines, although a later era's may be lower (`races/admissions.rs`), and a newcomer whose application failed in doubt
+took the roster in the seed's memory instead (`a_newcomer_whose_application_failed_applies_again_although_the_roster_lists_it`). The second fix has a cost with TLS: a newcomer whose answer was lost waits, or must be restarted, while its seeds have restarted and not heard from the roster's leader.
+By reading, the gap of one sync remains if the machine that is asked runs an earlier build, or if the newcomer restarts within that sync and its next application fails; neither has a test.
+
+The earlier reader's verdict on each other case that is left:
 
 | Case | Verdict | Test |
 |---|---|---|
 | Old members run on behind a partition | No fix: B3 against B7, and the word that they are stopped is false | `17-retired-majority-answers.py` |
 | They restart, and reach a machine that has run on unaware | No fix: B3 against B7. The documents only stated this, and now give the argument | `known-17-word-of-a-machine-that-ran-on-unaware` |
 | They are vouched for | No fix: the word is false, and without it a cluster with a dead machine could never restart (B7) | `known-17-old-members-are-vouched-for` |
-| The survivor is an image with its watermark, or is no machine that they list | No fix: B3 against D24. In both, every listed machine has a disk and a watermark that know of no recovery | `known-17-survivor-loses-every-trace`, which has the image |
+| The survivor is an image with its watermark, or is no machine that they list | No fix: B3 against D24. In both, every listed machine has a disk and a watermark that know of no recovery | `known-17-survivor-loses-every-trace` and `known-17-survivor-is-not-listed` |

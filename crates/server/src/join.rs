@@ -13,7 +13,7 @@ use std::{io, thread};
 use rightlink_access::{Credentials, Guard};
 use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::roster::Applicant;
+use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_wire::Address;
 
 use crate::ServerError;
@@ -139,7 +139,8 @@ impl Joiner {
         }
         // A machine that has not heard from the roster's leader takes no application, but its roster may list this one already.
         let reply = call.ask(&AdminRequest::Join(self.applicant.clone())).or_else(|refusal| {
-            let lists_me = |reply: &_| matches!(reply, AdminReply::Roster(roster) if roster.machine_at(&self.applicant.address).is_some());
+            let lists_me =
+                |reply: &_| matches!(reply, AdminReply::Roster(roster) if self.is_old_member(roster));
             call.ask(&AdminRequest::Roster).ok().filter(lists_me).ok_or(refusal)
         });
         Ok(match reply? {
@@ -150,6 +151,14 @@ impl Joiner {
             }
             _ => None,
         })
+    }
+
+    /// Whether the roster lists this machine, and not by an application of this start. Such an admission may be on no disk
+    /// yet, so only the answer to an application may tell of it (Rule 11).
+    fn is_old_member(&self, roster: &Roster) -> bool {
+        let Applicant { address, start, .. } = &self.applicant;
+        let is_old = |machine| roster.is_first_edition() || !roster.has_admitted(machine, *start);
+        roster.machine_at(address).is_some_and(is_old)
     }
 }
 

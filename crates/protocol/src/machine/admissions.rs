@@ -3,6 +3,7 @@
 //! A restart of the whole cluster waits for every machine that some disk lists. If a newcomer ran before any did, a loss
 //! could be accepted on it, and the old members would restart and serve without asking it (Rule 11).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rightlink_wire::{Address, Outcome};
@@ -18,10 +19,10 @@ use crate::{ClientId, MachineId, Time};
 const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Admissions {
-    /// Machines are numbered in the order of their admission. This disk has a roster that knows of all up to this one.
-    on_disk: Option<MachineId>,
-    /// The newest machine of a roster that is being logged, and the batch that holds it.
-    logging: Option<(MachineId, LogSeq)>,
+    /// The machines of a roster that this disk has. The highest number would not do: a later era's may be lower.
+    on_disk: BTreeSet<MachineId>,
+    /// The machines of a roster that is being logged, and the batch that holds it.
+    logging: Option<(BTreeSet<MachineId>, LogSeq)>,
     applications: Vec<Application>,
 }
 
@@ -32,19 +33,19 @@ struct Application {
     deadline: Option<Time>,
 }
 
-fn newest(roster: &Roster) -> Option<MachineId> {
-    roster.machines.keys().next_back().copied()
+fn listed(roster: &Roster) -> BTreeSet<MachineId> {
+    roster.machines.keys().copied().collect()
 }
 
 impl Admissions {
     /// `roster` is the one that the disk has.
     pub fn new(roster: &Roster) -> Admissions {
-        Admissions { on_disk: newest(roster), logging: None, applications: Vec::new() }
+        Admissions { on_disk: listed(roster), logging: None, applications: Vec::new() }
     }
 
     /// Whether the machine at `address` may be given the roster at once.
     pub fn is_on_disk(&self, address: &Address, env: &Env) -> bool {
-        env.roster.machine_at(address).is_some_and(|machine| Some(machine) <= self.on_disk)
+        env.roster.machine_at(address).is_some_and(|machine| self.on_disk.contains(&machine))
     }
 
     /// Takes over the answer to an application. Returns whether the roster's group must still be asked to admit it.
@@ -56,8 +57,8 @@ impl Admissions {
 
     /// Takes the answers of the roster's group out of the replies, and answers the applicants that the disk now lists.
     pub fn poll(&mut self, env: &mut Env) {
-        if let Some((machine, _)) = self.logging.take_if(|(_, batch)| *batch <= env.log.synced()) {
-            self.on_disk = self.on_disk.max(Some(machine));
+        if let Some((machines, _)) = self.logging.take_if(|(_, batch)| *batch <= env.log.synced()) {
+            self.on_disk = machines;
         }
         for mut application in std::mem::take(&mut self.applications) {
             let (client, id) = application.asker;
@@ -86,9 +87,10 @@ impl Admissions {
     }
 
     fn log_roster_for(&mut self, address: &Address, env: &mut Env) {
-        if self.logging.is_none() && env.roster.machine_at(address) > self.on_disk {
+        let is_unlogged = env.roster.machine_at(address).is_some() && !self.is_on_disk(address, env);
+        if self.logging.is_none() && is_unlogged {
             let batch = env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
-            self.logging = newest(&env.roster).map(|machine| (machine, batch));
+            self.logging = Some((listed(&env.roster), batch));
         }
     }
 }

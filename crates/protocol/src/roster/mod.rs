@@ -320,7 +320,7 @@ impl Roster {
     }
 
     /// Whether this very start of the machine founded or joined the cluster.
-    pub(crate) fn has_admitted(&self, machine: MachineId, start: Start) -> bool {
+    pub fn has_admitted(&self, machine: MachineId, start: Start) -> bool {
         self.machines.get(&machine).is_some_and(|entry| entry.joined_as == start)
     }
 

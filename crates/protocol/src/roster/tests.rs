@@ -19,7 +19,7 @@ impl Roster {
     }
 
     /// As one log entry.
-    pub(super) fn apply_all(&mut self, changes: impl IntoIterator<Item = Change>) {
+    pub(crate) fn apply_all(&mut self, changes: impl IntoIterator<Item = Change>) {
         let mut draft = Draft::default();
         changes.into_iter().for_each(|change| drop(draft.apply(change, self)));
         draft.publish(self);
