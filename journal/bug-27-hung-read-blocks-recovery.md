@@ -59,6 +59,9 @@ Meanwhile `status` still says to leave that node running, which is meant to keep
 No format, message or log entry has changed. The costs are in availability. A recovery from such a disk needs restarts, and about two runs for each thousand hung pages. Each batch of hung leaves takes about two seconds longer to name.
 A survivor whose store cannot write, as on a full disk, has no canary. So a leaf that hangs there stops the recovery until the disk has room, or the survivor is given up by name.
 
+An independent reader found no lost data: in three more simulated cases of repeated stalls, only leaves that had been named were given up, and `remains` later saved every record. Without the fix, both tests failed, and the second gave up 907 records instead of 317.
+Two recoveries that used to finish now wait for the operator: one with a hung read on a survivor whose store cannot write, until it can, and one with an older survivor that serves no read beside a sound and newer one, until the older is stopped and named in `--without`.
+
 ## What is left
 
 There are at most 1,024 threads besides the sixteen. So once 1,040 reads hang, no other is begun. `known_27_a_sound_page_is_read_while_all_threads_hang`, in `disk/src/store/readers.rs`, shows that with a lower limit, and its twin with one read fewer passes. They did the same with the real limit.
