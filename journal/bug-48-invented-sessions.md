@@ -77,7 +77,7 @@ None was applied twice or dropped, with or without a flood. Where the leader or 
 ## Limits
 
 Several certificates together can still use up one proxy's share: about twenty that invent sessions, or three that also make theirs long. Without TLS, any caller can pose as that many. Revoke them.
-The three cases of `tests/known-issues/48-several-callers-use-up-a-proxys-share.py` show that, with forty certificates in the first. A share for each caller would let a stolen proxy use up the whole reserve.
+Three cases of `tests/known-issues/48-several-callers-use-up-a-proxys-share.py` show that, with forty certificates in the first. The fourth shows what the check of the promises found: beside one flooder, an honest certificate soon reaches its own 130 sessions. A share for each caller would let a stolen proxy use up the whole reserve.
 
 A burst of the shortest deletes can add about six times the size of a leader's queue of 8 MiB. So by arithmetic, half a million of them in one slow commit could still close the reserve, after a flood of hundreds of depots. We did not run that.
 

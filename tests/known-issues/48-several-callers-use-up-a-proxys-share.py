@@ -5,6 +5,7 @@ All write text keys in depots above 65,535, which share one allowance.
   many    Forty certificates each begin sessions until they are refused.
   long    Three certificates each make one session long, before the allowance is full, and go on writing under it.
   plain   There is no TLS, and one caller names another caller in each request, as only a proxy should.
+  busy    One certificate floods, and the other depot's certificate has 200 new clients.
 
 In the control the other depot's client goes straight to the machine.
 """
@@ -12,7 +13,9 @@ In the control the other depot's client goes straight to the machine.
 # fails always: many
 # fails always: long
 # fails always: plain
+# fails always: busy
 # passes: many control
+# passes: busy control
 
 import struct
 import sys
@@ -73,10 +76,11 @@ with Cluster(PORT, 1, *([] if IS_PLAIN else ["--secure"])) as cluster:
             else:
                 flood(flooder, 2, 200, posing=IS_PLAIN)
         # The leader notices only within a second that a session is long.
-        for n in range(2, 22):
+        clients, pause = (200, 0) if "busy" in sys.argv else (20, 0.5)
+        for n in range(2, 2 + clients):
             if refusal := new_client_puts(n):
                 break
-            time.sleep(0.5)
+            time.sleep(pause)
     finally:
         proxy.kill()
         proxy.wait()
