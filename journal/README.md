@@ -177,3 +177,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [100](bug-100-one-machine-takes-all.md) | After the loss of a zone, a lone machine was given a copy of the whole database | fixed |
 | [101](bug-101-no-rolling-upgrade.md) | No build before format 7 can be upgraded a machine at a time | open |
 | [102](bug-102-upgrade-leaves-different-rosters.md) | An upgrade from format 6 could leave the machines with different rosters | fixed |
+| [103](bug-103-groups-that-were-never-born.md) | The simulated operator did not wait for groups that were never born | fixed |

@@ -817,3 +817,7 @@ The reader accepted the other changes. Writing over a watermark is the harder fa
 
 `a_sole_voter_that_may_have_missed_the_third_machine_acknowledges_no_write` failed with seed 7 once a newcomer had to wait for a sync before it heard of its admission. The simulator's cut covers only the machines that exist,
 so the third machine escaped it, became a voter after the test had looked, and the write was rightly acknowledged on two disks. The test now cuts that machine off too, as soon as it exists. Its seeds and assertion are unchanged, and all twelve seeds now set the trap.
+
+## Unborn groups after a recovery (bug 103)
+
+The seeds' check after a recovery now gives [groups that were never born](bug-103-groups-that-were-never-born.md) the time that the roster takes to give them up. It demands the same of every other group as before.

@@ -11,6 +11,7 @@ use fastrand::Rng;
 use rightlink_census::Census;
 use rightlink_census::diagnosis::{Advice, advice, problems};
 use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::roster::Stage;
 use rightlink_protocol::{Machine, MachineId, Moment};
 use rightlink_tree::Level;
 
@@ -193,14 +194,28 @@ impl Disaster<'_> {
 
     /// Runs every command that `status` gives, until it gives none and every group serves.
     fn follow_advice(&mut self) -> Result<(), Violation> {
+        let mut awaits_only_unborn_groups = false;
         for _ in 0..CALM_LOOKS {
             self.workload.run_for(LOOK_AFTER, self.world)?;
             let census = self.workload.status(self.world)?;
-            if !self.begin_what_is_advised(&census)? && census.is_serving() {
+            let has_command = self.begin_what_is_advised(&census)?;
+            if !has_command && census.is_serving() {
                 return Ok(());
             }
+            awaits_only_unborn_groups = !has_command
+                && census
+                    .groups()
+                    .iter()
+                    .all(|group| group.leader().is_some() || group.entry.stage == Stage::Unborn);
             if !self.workload.run_until(LONGEST_RUN, self.world, |world| !world.is_recovering())? {
                 return Err(Broken::Progress.by("a recovery neither ends nor gives up"));
+            }
+        }
+        if awaits_only_unborn_groups {
+            // Such a group has no keys, and the roster gives it up by itself, but only after this time.
+            self.workload.run_for(self.world.setup().limits.stillborn_after, self.world)?;
+            if self.workload.status(self.world)?.is_serving() {
+                return Ok(());
             }
         }
         let problems = problems(&self.workload.status(self.world)?).join(" ");

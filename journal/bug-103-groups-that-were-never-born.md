@@ -1,0 +1,24 @@
+# Bug 103: the simulated operator did not wait for groups that were never born
+
+Status: fixed. The fault was in the simulator's check, and not in the store.
+
+## How it showed
+
+On `afdb252d`, seed 1584 failed with "following the advice does not help", although the recovery was over and `status` reported no problem.
+
+## Cause
+
+The founder of two new groups had been restarted before they had a leader. Such groups have no keys, and the roster gives them up after 15 s. The check demanded a leader for every group within twelve looks, which take about 11 s.
+With more looks, the two groups were gone 18 s after the restart, and the seed passed.
+
+## Fix
+
+If nothing but unborn groups lack a leader at the last look, and `status` gives no command, the check waits those 15 s more. It then demands a leader for every group, as before. A group that has keys gets no more time than it had.
+
+## Test
+
+The seed is in `failed-seeds.txt`.
+
+## Cost
+
+None to the store.
