@@ -116,7 +116,10 @@ A second reader found two faults in the first form of this fix, which mixed the 
 The reader ran three nodes with their watermarks on loop devices with ext4, XFS and Btrfs. They served after a remount, and after their devices were replaced by images taken while mounted, as a power cut leaves them. No computer was really rebooted.
 With real builds, no operator was needed for a rolling upgrade and the step back, for a power cut just after either, for a change of build during a power cut, or for the upgrade from format 6.
 
-That reader also played 900 random stories of three or four machines under load, with stops, crashes, reboots, pauses and partitions, and images and twins of one machine. Half had true words for disks, and half had missing volumes and lost watermarks.
+A third reader read the repair of those two faults. They found no way for a restart or a power cut to lose a watermark, nor for a stale one to be believed, beyond the cases in the table below.
+They ran the disk's 17 tests of watermarks, which pass, and tried no new case and no real power cut.
+
+The first reader also played 900 random stories of three or four machines under load, with stops, crashes, reboots, pauses and partitions, and images and twins of one machine. Half had true words for disks, and half had missing volumes and lost watermarks.
 None forked a history. In the 862 that settled without a further word, no answer was wrong. The other 38 were still waiting at the end, so their answers were not checked.
 
 That reader's verdict on each case that is left:

@@ -57,6 +57,9 @@ All 75 starts on format 7 returned their record. Of the 50 on format 6, 48 were 
 
 By reading, the stamp shows only that an earlier build began an upgrade. If that build ended before its first checkpoint, this one replays the same entries of format 6 that it would have.
 
+Another reader read the change that lets the stamp's mirror say the format, and found no fault: an intact first file still decides, and the mirror is asked in the same cases as when the disk is opened.
+That reader ran the tests in `cli/tests/processes/versions.rs`, which pass, and tried no new case.
+
 ## Other logic that runs when an entry is applied
 
 We looked briefly at what has changed in the roster and the replicated state since `8e6139de`, and in the tree's operations since the first build of format 7.

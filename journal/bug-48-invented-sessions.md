@@ -74,6 +74,9 @@ The same burst then had 14,336 steps taken, no node passed 108 MiB, and that cli
 The reader also mixed this build with `afdb252d`, with TLS, under a leader of each build and with a proxy of each. Writes were sent through every machine and proxy, with and without a caller's number, and repeated through the others after a later write.
 None was applied twice or dropped, with or without a flood. Where the leader or the forwarding machine was of the old build, a flood could still get the same proxy's other callers refused.
 
+Another reader read both repairs and found no fault. The count of unapplied range deletes cannot leak: it falls whenever one is applied, whatever the outcome, and each term's leader begins a new one.
+A temporary assertion that it equals the range deletes among the leader's proposals held in seeds 0 to 59. The reserve's arithmetic was only read.
+
 ## Limits
 
 Several certificates together can still use up one proxy's share: about twenty that invent sessions, or three that also make theirs long. Without TLS, any caller can pose as that many. Revoke them.

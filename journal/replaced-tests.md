@@ -821,3 +821,6 @@ so the third machine escaped it, became a voter after the test had looked, and t
 ## Unborn groups after a recovery (bug 103)
 
 The seeds' check after a recovery now gives [groups that were never born](bug-103-groups-that-were-never-born.md) the time that the roster takes to give them up. It demands the same of every other group as before.
+
+An independent reader accepted the change: the test was wrong. With the old cut, only seed 7 had its put acknowledged, and by then the third machine was a voter and had logged as far as the first.
+With `may_lack_edition` taken out of the sole voter's refusal, the changed test fails, and each of the twelve seeds has its put acknowledged on one disk.
