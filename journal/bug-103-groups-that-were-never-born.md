@@ -17,7 +17,8 @@ If nothing but unborn groups lack a leader at the last look, and `status` gives 
 
 ## Test
 
-The seed is in `failed-seeds.txt`.
+On `afdb252d` the seed fails without this change and passes with it. It is in `failed-seeds.txt`, but later fixes have changed its course, and it now passes either way.
+None of the seeds from 0 to 23,999 reaches the case in the present build, so no test in CI fails without the change.
 
 ## Cost
 
