@@ -178,3 +178,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [101](bug-101-no-rolling-upgrade.md) | No build before format 7 can be upgraded a machine at a time | open |
 | [102](bug-102-upgrade-leaves-different-rosters.md) | An upgrade from format 6 could leave the machines with different rosters | fixed |
 | [103](bug-103-groups-that-were-never-born.md) | The simulated operator did not wait for groups that were never born | fixed |
+| [104](bug-104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |

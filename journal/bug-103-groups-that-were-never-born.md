@@ -13,7 +13,8 @@ With more looks, the two groups were gone 18 s after the restart, and the seed p
 
 ## Fix
 
-If nothing but unborn groups lack a leader at the last look, and `status` gives no command, the check waits those 15 s more. It then demands a leader for every group, as before. A group that has keys gets no more time than it had.
+If nothing but unborn groups lack a leader at the last look, and `status` gives no command, the check waits those 15 s more. It then demands a leader for every group, and no command from `status`, as before. A group that has keys gets no more time than it had.
+An independent reader confirmed that by reading, and pointed out that the last look at first left out the demand for no command.
 
 ## Test
 

@@ -824,3 +824,7 @@ The seeds' check after a recovery now gives [groups that were never born](bug-10
 
 An independent reader accepted the change: the test was wrong. With the old cut, only seed 7 had its put acknowledged, and by then the third machine was a voter and had logged as far as the first.
 With `may_lack_edition` taken out of the sole voter's refusal, the changed test fails, and each of the twelve seeds has its put acknowledged on one disk.
+
+## An image of a machine that started bare (bug 104)
+
+The seeds' operator now also gives the word for a roster where the machine that is waited for is [an image of one that started with neither mark nor watermark](bug-104-image-of-a-bare-start.md).

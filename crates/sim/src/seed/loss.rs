@@ -214,7 +214,8 @@ impl Disaster<'_> {
         if awaits_only_unborn_groups {
             // Such a group has no keys, and the roster gives it up by itself, but only after this time.
             self.workload.run_for(self.world.setup().limits.stillborn_after, self.world)?;
-            if self.workload.status(self.world)?.is_serving() {
+            let census = self.workload.status(self.world)?;
+            if !self.begin_what_is_advised(&census)? && census.is_serving() {
                 return Ok(());
             }
         }
