@@ -52,10 +52,26 @@ A third comparison, with `6dffc86`, adds the budgets for values, the smaller lea
 | The same after a freeze, ms | 214, 292, 199 | 244, 296, 230 |
 | The same after a silent cut, ms | 266, 459, 192 | 486, 215, 297 |
 
-By the medians of the runs, the peak was 15%, 5% and 10% lower in the three comparisons. A scanner waits 0.7 to 1.1 ms longer, a pipelined request 2 to 3 ms longer, and the stall after a kill is 10 to 30 ms longer.
+The last comparison is with `c7cd14cd`, which has every fix. Requests again failed only in the search for the peak. The host kept the processors waiting in the first old run.
+
+| | `61b4a9f` | `c7cd14cd` |
+|---|---|---|
+| Peak of three nodes, pipelined, thousands a second | 1,092, 1,180, 1,190 | 1,000, 944, 980 |
+| 700,000/s pipelined: median, ms | 4.5, 4.0, 4.1 | 8.2, 7.5, 7.0 |
+| The same: p99, ms | 12, 24, 22 | 942, 22, 86 |
+| 9,000 scanners at 150,000/s: median, ms | 4.2, 4.3, 4.2 | 5.3, 5.4, 5.4 |
+| The same: p99, ms | 6.2, 6.8, 6.1 | 8.3, 8.1, 8.3 |
+| The same: server CPU for an operation, µs | 31, 31, 30 | 35, 35, 35 |
+| With TLS at 100,000/s: median, ms | 5.1, 4.2, 4.1 | 5.3, 5.3, 5.4 |
+| The same: p99, ms | 250, 84, 25 | 324, 24, 96 |
+| Longest stall after kill -9, six nodes at 200,000/s, ms | 71, 64, 71 | 76, 80, 70 |
+| The same after a freeze, ms | 205, 192, 204 | 311, 217, 205 |
+| The same after a silent cut, ms | 310, 208, 339 | 552, 245, 360 |
+
+**By the medians of those runs, the peak is 17% lower.** A scanner waits 1.2 ms longer, a pipelined request 3.4 ms longer, and the stall after a kill is 5 ms longer. In the three earlier comparisons the peak was 15%, 5% and 10% lower.
 The p99 of the heavy loads and the stall after a freeze vary so much between runs of one build, the old one included, that these runs do not show what the fixes did to them.
 
-Not measured are the fixes after `6dffc86`, and the cost of dispersing a light load over several groups (bug 66).
+Not measured is the cost of dispersing a light load over several groups (bug 66).
 In an overload, a request that is served now waits behind all that its clients have in flight: 1.6 s in one simulated case, where it waited 25 ms (bug 60).
 The same fix caused [bug 89](bug-89-queues-that-outlast-the-timeout.md), which is only partly fixed. Three overloaded nodes on a crowded core serve 2,100 to 7,300 operations a second, averaged over a run, with spells of almost none. They served a steady 6,800.
 
