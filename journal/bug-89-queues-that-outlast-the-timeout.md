@@ -1,6 +1,6 @@
 # Bug 89: slow machines serve little when their queues outlast the timeout
 
-Status: open (partly fixed: the throughput is higher on average, but still falls to almost nothing for long spells, and the client's limit can outlast the overload)
+Status: partly fixed: the throughput is higher on average, but still falls to almost nothing for long spells, and the client's limit can outlast the overload.
 
 ## How it showed
 
