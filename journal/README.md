@@ -63,6 +63,7 @@ that the work began from.
 |---|---|
 | [bugs](bugs.md) | Every bug that was found up to `61b4a9f`. The later ones are [below](#the-numbered-bugs) |
 | [outside-checks](outside-checks.md) | The earlier checks of the promises, from outside |
+| [final-checks](final-checks.md) | The seeds, the torture and the reproductions, run on the last build |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of the numbered bugs cost |
 | [simulator](simulator.md), [torture](torture.md), [model-checks](model-checks.md), [separate-machines](separate-machines.md) | The means |
 | [checking-histories](checking-histories.md), [checking-a-live-tree](checking-a-live-tree.md) | The two judges |
@@ -179,3 +180,5 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [102](bug-102-upgrade-leaves-different-rosters.md) | An upgrade from format 6 could leave the machines with different rosters | fixed |
 | [103](bug-103-groups-that-were-never-born.md) | The simulated operator did not wait for groups that were never born | fixed |
 | [104](bug-104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |
+| [105](bug-105-handoff-needs-both-groups.md) | A range in the middle of a handoff needs both groups | open |
+| [106](bug-106-unborn-groups-outlast-elections.md) | Groups that were never born can stay for long | open |

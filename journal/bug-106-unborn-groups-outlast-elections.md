@@ -1,0 +1,21 @@
+# Bug 106: groups that were never born can stay for long
+
+Status: open
+
+## How it showed
+
+In one run of the story `joins-default-watermark` of [the check of the promises](../docs/promises.md#where-the-two-runs-differ), all machines were killed just after a fifth had begun to join. After their restart only 8 of 10 groups served,
+and `status` said that all was well. The other two, which seem to have been unborn and without keys, were given up after 56 s and not after 15. No client's answer was at fault.
+
+## Cause
+
+Only the roster's leader counts how long a group has been unborn, and a new leader begins again (`abandon_stillborn` in `machine/upkeep.rs`). In that run slow disks kept putting machines on probation.
+The test shows that changes of leader are enough to keep such groups. We have not shown that they were the cause in that run.
+
+## What is left
+
+All of it. It was found in the last check, and we tried no fix. Every member of the roster's group could keep the count.
+
+## Test
+
+`known_106_unborn_groups_are_given_up_although_the_roster_changes_its_leader`, in `crates/sim/tests/unborn_groups.rs`, is expected to fail. Its twin with a steady leader passes.
