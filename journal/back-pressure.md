@@ -15,7 +15,7 @@ cold start, in which nothing may be refused.
 |---|---|
 | `client/window.rs` | Limits what is in flight, so that the quickest answer of each round trip queues for about 25 ms. The client measures that itself, so a queue in a kernel or a network counts too |
 | `client/backlog.rs` | Holds the rest. It refills the window a quarter at a time, sends the newest first while it grows, and sheds once it has grown for half the timeout |
-| `machine/intake.rs` | Refuses a request whose deadline the machine's queue would outlast, and a flood when the queue is full. Forwarded requests are judged alike |
+| `machine/overload/intake.rs` | Refuses a request whose deadline the machine's queue would outlast, and a flood when the queue is full. Forwarded requests are judged alike |
 
 The router, the Rust client (and so gRPC, Python and proxies) and the load generator all use the one `Backlog`. The server's gate, which cut a standing queue to 4,096, is gone.
 

@@ -11,7 +11,7 @@ the standard workload left the fullest with 1.38 and 1.46 times the mean data (t
 
 - *Separate reasons, not one sum.* On 30 machines, depot 1 brings 17% of the data, and a triple should hold 10%. So that edge must go
   round, although no move of it evens out requests. On paper, a sum that weighs bytes enough for that would also give an empty machine
-  five times its share of requests. So busier, filled by an edge, and fuller each have their own test (`load/bid.rs`).
+  five times its share of requests. So busier, filled by an edge, and fuller each have their own test (`cluster/load/bid.rs`).
 - *Requests are counted, and busy time only corrects the count.* Batching makes busy time a poor measure: the more that arrives,
   the less each request costs. A machine that is over half busy, clearly busier than others, and has
   no more requests to show for it, weighs its requests more, up to eightfold. Waiting for a core counts as busy.

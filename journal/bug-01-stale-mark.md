@@ -12,7 +12,7 @@ Any mark that a disk was not behind spoke for it, even if the disk had run elsew
 
 ## Fix
 
-A mark or a watermark speaks only for a disk that has claimed no incarnation since it was written (`persist/recovery.rs`). So that a crash cannot pass for a move, such a disk claims nothing until its
+A mark or a watermark speaks only for a disk that has claimed no incarnation since it was written (`checkpoint/restart.rs`). So that a crash cannot pass for a move, such a disk claims nothing until its
 mark names the running start. Each watermark has a random id, which the link holds in place of relying on the path.
 
 ## Test

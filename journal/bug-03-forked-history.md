@@ -15,12 +15,12 @@ can have other entries under the same numbers.
 ## Fix
 
 A leader signs the first entry of its term with its process's random number, and each replica keeps a running hash of those entries. All of the paths above compare that hash.
-A replica that differs from its leader and is known to have lost data is emptied and rebuilt. Any other may be the last true copy, so it is *kept* (`replica/fork.rs`): the finding is logged, and the replica takes no part,
+A replica that differs from its leader and is known to have lost data is emptied and rebuilt. Any other may be the last true copy, so it is *kept* (`replica/identity/fork.rs`): the finding is logged, and the replica takes no part,
 reports as an empty disk, tells the copies nothing, and is never dropped or overwritten. What is too old to compare is kept too.
 
-Each edition of the roster is signed with the same hash (`roster/ancestry.rs`). Rosters that have forked never replace each other, and the machine that started later stands aside.
+Each edition of the roster is signed with the same hash (`roster/identity/ancestry.rs`). Rosters that have forked never replace each other, and the machine that started later stands aside.
 
-A machine that first returns after its groups were removed has no mate to be compared with. So the roster keeps the hashes of the last terms of each log that was handed over or salvaged (`roster/endings.rs`), and a replica
+A machine that first returns after its groups were removed has no mate to be compared with. So the roster keeps the hashes of the last terms of each log that was handed over or salvaged (`roster/identity/endings.rs`), and a replica
 with records is dropped only if those cover all that it knows to be committed.
 
 ## Test

@@ -14,7 +14,7 @@ A disk counted as a sound witness unless it was *known* to have lost data. After
 
 A disk that no mark, watermark, token or operator speaks for counts among those that may have forgotten (`Inquiry::may_have_forgotten`). One in a group of three still heals by itself. Two wait, and `status` asks for `vouch`.
 
-By itself that would make every power cut need an operator. So every machine now keeps a watermark, by default in the user's state directory (`server/src/default_watermark.rs`). We rejected a place beside the
+By itself that would make every power cut need an operator. So every machine now keeps a watermark, by default in the user's state directory (`server/src/identity/default_watermark.rs`). We rejected a place beside the
 data directory: that is usually the same volume, and would be copied with it. A machine that can keep none says so in its log and in `status`.
 
 ## Test

@@ -13,9 +13,9 @@ A watermark stood in for the word of a voter that was silent or had forgotten, a
 
 ## Fix
 
-A watermark makes a disk a sound witness, and excuses no other voter (`replica/trust.rs`, `replica/rejoin.rs`). Beside a voter that may have forgotten, one of the disks for which only a watermark speaks counts as
+A watermark makes a disk a sound witness, and excuses no other voter (`replica/identity/trust.rs`, `replica/identity/rejoin.rs`). Beside a voter that may have forgotten, one of the disks for which only a watermark speaks counts as
 forgetful too, unless that voter is catching up and some log is as new as its goal. An operator whose machines are never restored from images can have the old rule with `--trust-watermark`.
-The holder of a token forgets it after a pause of five seconds, and takes none that was sent before it woke: the message must repeat a nonce that the holder has drawn since (`replica/token.rs`).
+The holder of a token forgets it after a pause of five seconds, and takes none that was sent before it woke: the message must repeat a nonce that the holder has drawn since (`replica/identity/token.rs`).
 
 A first fix had marks record what was committed, so that a lost disk's watermark gave the image away. Readers broke it three times: by a clean stop, by a start that waited in vain, and by a machine with no replica.
 It also missed the last write, and a watermark that was lost too. The present rule needs no such record, which was taken out. So was the rule by which a start on an empty directory spoiled the real disk's proof when it witnessed
@@ -100,7 +100,7 @@ An independent reader read the advice to stop a silent holder, ran its test, and
 ## A watermark that is restored as a new file
 
 An independent reader rejected the argument for two images in one respect. It holds for an image of a device, but a restore from a backup of files makes a new file, which the file system can tell from the old.
-The test that showed the bug had restored its watermarks in just that way. A watermark on ext4, XFS or tmpfs now holds the second in which its file was created (`disk/src/watermark.rs`).
+The test that showed the bug had restored its watermarks in just that way. A watermark on ext4, XFS or tmpfs now holds the second in which its file was created (`disk/src/identity/watermark.rs`).
 A watermark in another file proves nothing, not even which recoveries the machine has answered, but still shows that a disk is behind it. `tests/known-issues/fixed/05-watermarks-restored-file-by-file.py` read the old value before that.
 `one_that_was_copied_to_a_new_file_proves_nothing` shows the rule by itself.
 

@@ -12,7 +12,7 @@ The holder of the stopped member's token gave its last report to the replacement
 
 ## Fix
 
-Only a disk that something speaks for uses a relayed report (`replica/rejoin.rs`). A watermark alone is [no longer enough](bug-05-restored-image.md#an-image-that-only-the-holder-knew-of).
+Only a disk that something speaks for uses a relayed report (`replica/identity/rejoin.rs`). A watermark alone is [no longer enough](bug-05-restored-image.md#an-image-that-only-the-holder-knew-of).
 
 A token had the same flaw: a copy could use it to take its original's place, with the holder as the only witness. So the token of a machine that keeps a watermark now counts only together with that watermark or the mark.
 A machine that can keep none has only its token to show after a reboot (D23), so there a copy can still use it. [The second reading](#second-reading) made that harmless.

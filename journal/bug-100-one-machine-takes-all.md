@@ -14,7 +14,7 @@ That fix let the planner go beyond a machine's limit on seats, to keep any zone 
 ## Fix
 
 The planner goes beyond a limit only for a machine that reports ample room. A machine now reports `NoSurplus` instead if it is alone in its zone, or if it is in half of the groups and the rest of its zone has no room to spare
-(`risks_taking_every_group` in `machine/surplus.rs`). Machines that are missing or being drained do not count. First placement, repair and drain treat the two reports alike, so they have not changed.
+(`risks_taking_every_group` in `machine/overload/surplus.rs`). Machines that are missing or being drained do not count. First placement, repair and drain treat the two reports alike, so they have not changed.
 
 The rule applies only while at most four zones are up, and one of them has several machines. The danger begins at three zones, and four lets the roster know before the loss.
 So at most four machines decline, in a cluster of any size, and none if no zones are named or each has one machine. Declining moves no seat and changes no other machine's report, so it cannot flap.

@@ -9,7 +9,7 @@ and `status` said that all was well. The other two, which seem to have been unbo
 
 ## Cause
 
-Only the roster's leader counts how long a group has been unborn, and a new leader begins again (`abandon_stillborn` in `machine/upkeep.rs`). In that run slow disks kept putting machines on probation.
+Only the roster's leader counts how long a group has been unborn, and a new leader begins again (`abandon_stillborn` in `machine/identity/roster_sync.rs`). In that run slow disks kept putting machines on probation.
 The test shows that changes of leader are enough to keep such groups. We have not shown that they were the cause in that run.
 
 ## What is left

@@ -13,7 +13,7 @@ A new era of the roster took every number of the old era for spent, and a machin
 
 ## Fix
 
-Each era records where the numbers of the one before had got to (`roster/era.rs`). A machine with a later number refuses the new roster, and stands aside with its data and its own history.
+Each era records where the numbers of the one before had got to (`roster/identity/era.rs`). A machine with a later number refuses the new roster, and stands aside with its data and its own history.
 The machine that it called has the roster list it, so `status` names it. A group with a later number counts as lost with nothing salvaged, so its replicas on other machines are
 [kept](bug-17-retired-majority-takes-writes.md).
 

@@ -13,7 +13,7 @@ The plan and `status` asked whether a survivor answers, and not whether it still
 
 ## Fix
 
-The roster records how far each survivor's logs went (`roster/findings.rs`). A run refuses if one is silent or holds less, unless `--without` names it. It checks again before it
+The roster records how far each survivor's logs went (`roster/identity/findings.rs`). A run refuses if one is silent or holds less, unless `--without` names it. It checks again before it
 salvages, and every read of a survivor names the log that it expects, so a change of disk in the middle of a run is noticed too.
 
 Before the first run nothing tells an unmounted volume from a new disk. So `status` names every voter of a stopped group that knows that it has lost data, and the command

@@ -13,10 +13,10 @@ A halted replica was dropped as soon as the recovery had ended, whether or not t
 
 ## Fix
 
-The roster keeps for good how far each lost group's log was salvaged (`roster/remains.rs`). A replica that goes further stays on its disk. `status` lists it as a problem until
+The roster keeps for good how far each lost group's log was salvaged (`roster/identity/remains.rs`). A replica that goes further stays on its disk. `status` lists it as a problem until
 `rightlink remains` has saved it as a backup or discarded it.
 
-A restarted machine votes only with proof (`roster_check.rs`): the word of a machine that has passed, the rosters of all the machines, or an operator's word. It also asks the `--join` seeds that its roster does not list.
+A restarted machine votes only with proof (`cluster/identity/roster_check.rs`): the word of a machine that has passed, the rosters of all the machines, or an operator's word. It also asks the `--join` seeds that its roster does not list.
 A first fix also took the rosters of more than half for proof. They are none, since one survivor and a spare are enough for a recovery.
 
 - A survivor whose disk is empty or old would answer with the old roster. So marks and watermarks hold the number of the latest recovery, and a machine's roster counts only if it has that one.
@@ -85,7 +85,7 @@ An independent reader **broke the rule that a replica may be dropped if its log 
 - `rule11-returns-during-a-second-loss`: the same, but the member was started before the second loss was accepted, as `status` advises.
 
 Now a run tells the roster of the keys for which it found no leaf, before it makes empty leaves for them. A replica of any removed group that has an earlier leaf for those keys is unsalvaged. And a replica with records is dropped on
-the roster's word only when no recovery is open and every group has shown a leader (`machine/roll_call.rs`). That costs one question to each member of each group, the replica's disk space for as long as any group is down, and up to
+the roster's word only when no recovery is open and every group has shown a leader (`machine/identity/roll_call.rs`). That costs one question to each member of each group, the replica's disk space for as long as any group is down, and up to
 48 KiB in the roster. It does not cover a member of a group that still lives: when that catches up with its leader, it drops what the group has given away, as it always does.
 
 `rightlink remains` round-tripped 50,000 records, some of 60 KB, from a drained machine that had been killed and restarted. The scan after `restore` was the same as before the loss. Its reads now name the log that they expect, as the salvage's do;
@@ -133,7 +133,7 @@ The same reader found that a restart could overlook a machine that had only just
 (`rule11-loss-is-accepted-on-a-newcomer`). That also made the case `emptied` of `82-newcomer-loses-power.py` fail about one run in ten. The members of the roster's group now log a roster that lists a new machine at once, which costs each of them one roster
 for each admission.
 
-That still left the length of one sync, in which the newcomer ran and no disk listed it. So a machine now answers an application only once its own disk has a roster that lists the applicant (`machine/admissions.rs`).
+That still left the length of one sync, in which the newcomer ran and no disk listed it. So a machine now answers an application only once its own disk has a roster that lists the applicant (`machine/identity/admissions.rs`).
 `rule11-power-fails-as-a-newcomer-is-admitted` read the old value without that. Joining takes one more sync, and the machine that is asked logs one roster. If its disk takes over a second, the applicant asks again, there or elsewhere. No format changed.
 
 Another reader found two ways round that, now closed: the rule took higher numbers for newer machines, although a later era's may be lower (`races/admissions.rs`), and a newcomer whose application failed in doubt

@@ -13,7 +13,7 @@ Any overlap with an arriving run was taken for the receipt of the whole handoff.
 
 ## Fix
 
-The giver drops only the keys that have come back, cutting a leaf if need be (`ops/handoff/payload.rs`). The handoff stays open for the rest. There is no whole payload to send again, so the giver asks for the receipt alone.
+The giver drops only the keys that have come back, cutting a leaf if need be (`ops/tree/handoff/payload.rs`). The handoff stays open for the rest. There is no whole payload to send again, so the giver asks for the receipt alone.
 
 ## Test
 

@@ -12,7 +12,7 @@ An outside review uploaded keys during a merge of the same range. About half of 
 
 ## Fix
 
-Every restore stores its records with a put-if-absent (`ops/put_if_absent.rs`). A replica cannot read its disk while it applies the log, so the leader looks at the leaf, reading it if need be,
+Every restore stores its records with a put-if-absent (`ops/records/put_if_absent.rs`). A replica cannot read its disk while it applies the log, so the leader looks at the leaf, reading it if need be,
 and its command carries the finding. The leader waits while one of its own unapplied proposals may store the key, so the finding is exact for the command's place in the log.
 A condition on the leaf's last change, as merges of leaves use, was rejected: pipelined puts to one leaf would have voided each other.
 

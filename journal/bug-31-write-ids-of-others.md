@@ -18,7 +18,7 @@ Neither case rests on a secret now.
 - A machine's sessions carry a tag, and the machine that takes a request moves a caller's id out of that space (`SessionId::of_caller`).
 - A group keeps a session's ids apart for each depot (`Scope` in `state/sessions.rs`). A write uses up ids only of the depot that its key is in, which the caller's role must allow.
 
-From depot 65,536 on, only scans have a scope for each depot (`id_depot` in `depots.rs`), since nearly every write of a text or hashed key would otherwise cost a session. The other keys share one scope,
+From depot 65,536 on, only scans have a scope for each depot (`id_depot` in `base/depots.rs`), since nearly every write of a text or hashed key would otherwise cost a session. The other keys share one scope,
 and a `proxy:DEPOTS` may not write them. A proxy can still use up the ids that it has seen in its own depots ([below](#a-session-for-each-connection-to-a-proxy)). [security.md](../docs/security.md#proxies) says both.
 
 ## Test

@@ -19,7 +19,7 @@ Before it founds anything, `init` asks each founder for its seeds. Each seed mus
 It then asks each founder who has called it as a peer, and refuses if anybody has, unless `--take-from` names the caller's cluster.
 
 A reader noticed that a machine which has lost only its data directory still has the old cluster's mark and watermark. Those are named after the cluster and the machine's number, and say nothing of an address, while several machines may share
-their directories. So a member now writes a file beside each that is named after its address and holds the cluster's id (`server/src/last_cluster.rs`). A waiting machine lists that cluster among its callers, and `init` refuses in the same way.
+their directories. So a member now writes a file beside each that is named after its address and holds the cluster's id (`server/src/identity/last_cluster.rs`). A waiting machine lists that cluster among its callers, and `init` refuses in the same way.
 The file is removed when the machine is drained, and replaced when it enters another cluster. `local up` takes from any cluster, as before, and so do the torture test and `tools/fleet`, which reuse their addresses.
 
 ## What is left

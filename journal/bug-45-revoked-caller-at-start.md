@@ -30,7 +30,7 @@ A node that was down when a name was revoked, or that has lost its disk, can lea
 |---|---|
 | Nothing | A caller for a peer only if it dials the caller's address and finds the same name there (`door/call_back.rs`). A certificate is good only for its own hosts |
 | Waited for three seconds | Also `status`, `vouch` and the steps of a recovery |
-| Passed its [check of the roster](../crates/protocol/src/roster_check.rs) too | Also any peer that its list allows, and every request but a change of the roster |
+| Passed its [check of the roster](../crates/protocol/src/cluster/identity/roster_check.rs) too | Also any peer that its list allows, and every request but a change of the roster |
 | The word of the roster's leader | Everything. No setting, drain or admission can succeed without that leader, so the wait costs nothing, and a revoked admin cannot have itself reinstated by asking for it |
 
 The address need not be in the node's roster, so an old disk still hears from machines that it has never known (Rules 9 and 11).
@@ -76,7 +76,7 @@ A node without a list makes one more handshake for each peer that calls, and doe
 An independent reader broke the fix. A node was down for a revocation and restarted while its peers were paused. After three seconds it took a revoked scanner's puts, and when the peers woke, one reached the leader before
 the list reached the node. That stored a forged record in one round of four. Rule 5 does not force this, since any machine that has the revocation can tell of it.
 
-Such a node now takes no request for records, and gives no proxy its list, until its [check of the roster](../crates/protocol/src/roster_check.rs) has passed. It holds no election before that either.
+Such a node now takes no request for records, and gives no proxy its list, until its [check of the roster](../crates/protocol/src/cluster/identity/roster_check.rs) has passed. It holds no election before that either.
 `a_machine_that_returns_alone_takes_no_request_for_records_by_its_old_list` fails without this, because the node searches for the scanner's key. The cost is that such a node refuses the native protocol as `UNAVAILABLE` and gRPC as
 busy, with no word of which group is down.
 

@@ -23,7 +23,7 @@ The depot was a poor stand-in in two cases. A caller that may write to many depo
 share one allowance.
 
 The group need not know its callers after all, since only its leader refuses. The leader now keeps a reserve of 12 MiB for writes that the rules above would refuse, and shares it out among parties
-(`replica/session_reserve.rs`). A party gets more while it holds less than a 256th of what is free. It is charged when a write is admitted, so a burst gains nothing, and until the group has forgotten the session.
+(`replica/overload/session_reserve.rs`). A party gets more while it holds less than a 256th of what is free. It is charged when a write is admitted, so a burst gains nothing, and until the group has forgotten the session.
 The reserve only admits more writes. It forgets no session and is no part of the replicated state, so it cannot have a write applied twice or make replicas differ.
 
 A forwarded write carries its party's number, so a flood through a machine does not use up the share of that machine's other callers. That number was drawn anew when a party came back, which would have given it a new share. It is now a secret hash.
@@ -54,7 +54,7 @@ We did not have the proxy limit each party's new sessions instead. It cannot kno
 
 The first two cases of `tests/known-issues/fixed/48-invented-sessions-behind-one-proxy.py`, and both of `48-invented-sessions-behind-one-gateway.py`, were refused without the fix.
 The case `posing` also fails if any role may name a caller. `a_caller_that_invents_sessions_leaves_room_for_another_behind_the_same_proxy` fails if a follower does not forward the number.
-The tests in `replica/session_reserve.rs` cover the arithmetic.
+The tests in `replica/overload/session_reserve.rs` cover the arithmetic.
 
 The costs are these. A write that is passed on is up to four bytes longer. The client protocol keeps its version and the machines their format, since a forwarded write carries the number in unused bits of its party's.
 A leader of an earlier build of format 7 would give each such caller a whole share. Once an allowance is full, one certificate behind a proxy or a gateway gets about 130 new sessions, where it could get all of the proxy's 500. Until then nothing has changed.

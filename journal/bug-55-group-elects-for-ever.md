@@ -13,7 +13,7 @@ Members that hear each other said "electing", or named a leader, for as long as 
 
 ## Fix
 
-- A replica judges its group by the result (`replica/stall.rs`). It has *stalled* if it has waited five seconds for a leader or a commit, or if hung disks are known to leave it without a majority.
+- A replica judges its group by the result (`replica/raft/stall.rs`). It has *stalled* if it has waited five seconds for a leader or a commit, or if hung disks are known to leave it without a majority.
   Its members then tell searches that it has no majority, so they are refused at once or go round by the survey. A leader that can still confirm reads serves those, and refuses writes cleanly as `UNAVAILABLE`.
 - With no search to spare, a machine ends an old one for the group that has the most, and takes the new one. This holds whatever keeps searches waiting: the first five seconds of a stall, or a run whose giver died in mid-handoff.
 - A leader with a backlog of writes no longer refuses a descent through its interior nodes. That needs no entry, and the key below may be in a healthy group.

@@ -28,7 +28,7 @@ The window had also hidden three faults:
 - **Refusing costs a machine time.** At ten times its peak, a simulated cluster served as little as 83% of it. A refusal now says whether the machine's own queue is full. Once an overload has lasted a second, the client sends such a machine
   two requests for each that it takes, and refuses the rest unsent (`Ration` in `client/backoff.rs`). Any answer but `OVERLOADED` counts as taken, so a range that is down does not use the ration up.
 - **Operations that were refused in the first second of an overload kept their places** while they waited for the retry budget, which slowed all others for seconds. They now end as soon as the overload has lasted.
-- **A starved leader is left with a longer queue when it is deposed,** falls behind as a follower, and then held its successor up. A follower that is behind is now spared like any other that a majority does not need (`replica/thrifty.rs`).
+- **A starved leader is left with a longer queue when it is deposed,** falls behind as a follower, and then held its successor up. A follower that is behind is now spared like any other that a majority does not need (`replica/raft/thrifty.rs`).
   And of the acknowledgments that one sync releases, it sends only the last (`Consensus::flush`). To the leader that is a loss of messages, which Raft allows.
 
 ## Test

@@ -21,7 +21,7 @@ stayed full for good. Lookups stopped when a full follower lost its leader, and 
 - **Only what frees room may use the last of it** (`admission::store_takes`). A follower that is down to its reserves takes no more records, unless its group needs it to. The last megabyte is for
   range deletes, expiry, changes of membership and elections. Checkpoints come early, so the log's room is used again and again. A follower that has fallen behind fetches a snapshot if its
   leader's replica is the smaller, and so learns of deletes.
-- **A leader that cannot commit for want of room serves reads** (`replica/undecided.rs`), of every key that its unapplied entries do not touch. While a member is full, a leader syncs its entries before
+- **A leader that cannot commit for want of room serves reads** (`replica/reads/undecided.rs`), of every key that its unapplied entries do not touch. While a member is full, a leader syncs its entries before
   it sends them. So in a group of three its successor knows that those too are on a majority.
 - **Full members are replaced** whenever the group still commits and some other machine has room. A full machine now tells the roster that it has none.
 

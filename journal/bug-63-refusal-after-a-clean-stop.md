@@ -14,7 +14,7 @@ A start before the volume was mounted spent the token, and spoiled the real disk
 
 ## Fix
 
-A replica that is stopping waits for a fresh pulse from every voter, for half a second at most (`RollCall` in `replica/token.rs`). Each voter first syncs a record, so that an idle disk shows whether it has hung.
+A replica that is stopping waits for a fresh pulse from every voter, for half a second at most (`RollCall` in `replica/identity/token.rs`). Each voter first syncs a record, so that an idle disk shows whether it has hung.
 The replica leaves a token if one stays silent, has not synced or says that its disk is slow, and chooses a holder that has answered.
 
 A holder that was paused for a few seconds during the stop used to take no token. If it paused before the roll call, the replica found nobody to leave one with, and if just after, the stop gave up after two seconds.

@@ -36,7 +36,7 @@ Each was seen to fail without its fix.
 
 | Test | Without the fix |
 |---|---|
-| `the_cache_counts_what_a_leaf_has_grown_by_since_it_was_admitted`, in `protocol/src/state/leaf.rs` | The count stayed at the first size |
+| `the_cache_counts_what_a_leaf_has_grown_by_since_it_was_admitted`, in `protocol/src/state/leaves/leaf.rs` | The count stayed at the first size |
 | `a_repair_waits_for_the_disk_and_ends_once_that_goes_on`, in `protocol/src/machine/races/memory.rs` | All 40 MiB waited in memory |
 | `stalled_checkpoints_stop_writes_before_half_of_the_memory_is_needed_to_replay_them`, there too | All 140 MiB were taken |
 | `a_machine_at_its_bound_lets_little_wait_for_the_disk`, there too | All 40 MiB were taken |
@@ -85,7 +85,7 @@ With all of the above, the story `swamped-disk` once saw a node with a cache of 
 The lower limits of point 4 applied only once the cache had shrunk to a quarter, and by then the process already held 264 MiB or more. Shrinking did not stop its growth:
 in one run the heap's blocks fell from 222 to 158 MiB while resident memory rose from 262 to 286. We take it that the gaps left by evicted leaves were too small for batches of entries and pages.
 
-**Fix.** A machine counts as short of memory 64 MiB earlier (`RESERVE_BYTES` in `persist/cache.rs`). With a cache of 64 MiB, that is when all else takes 184 MiB, where it was 248. The cache itself gives way as before.
+**Fix.** A machine counts as short of memory 64 MiB earlier (`RESERVE_BYTES` in `persist/leaves/cache.rs`). With a cache of 64 MiB, that is when all else takes 184 MiB, where it was 248. The cache itself gives way as before.
 
 **Test.** `a_machine_lets_little_wait_for_the_disk_while_it_still_has_memory_for_three_copies_of_that`, in `protocol/src/machine/races/memory.rs`. Without the fix, all 40 MiB were taken.
 
@@ -140,8 +140,8 @@ The copies are bounded as follows.
 | `a_leader_lets_go_of_a_forwarded_value_as_it_refuses_it`, there too | The values waited for the poll |
 | `a_follower_takes_little_more_than_its_disk_has_synced_and_catches_up_when_that_goes_on`, there too | It took 13 MiB |
 | `a_leader_keeps_at_most_an_eighth_of_its_memory_for_a_member_that_takes_a_snapshot`, there too | It kept 40 MiB |
-| `the_queue_holds_few_large_values_and_still_takes_lookups`, in `server/src/clients/mod.rs` | All 48 MiB waited |
-| `what_one_link_brings_is_handed_over_before_the_next_is_read`, in `server/src/peers/tests.rs` | Both links were read first |
+| `the_queue_holds_few_large_values_and_still_takes_lookups`, in `server/src/net/clients/mod.rs` | All 48 MiB waited |
+| `what_one_link_brings_is_handed_over_before_the_next_is_read`, in `server/src/net/peers/tests.rs` | Both links were read first |
 | `a_sweep_does_not_hold_a_large_row_of_every_run_at_once`, in `disk/tests/disk/merges.rs` | The start took 80 MiB |
 
 These are all the runs with the old and the final code. They used release builds with the tracing allocator, mostly two clusters at a time, on four cores that at times also compiled or ran tests. The bound is 384 MiB.
@@ -168,7 +168,7 @@ A peak of about 328 is intended. With the budgets alone, before the limits on a 
 | Fault | Fix | Test, which failed before the fix |
 |---|---|---|
 | Writes that are stamped in the future stay in their searches for 1.2 s. About 220 large ones filled their group's share, and every party's values of over 2 KiB were refused. On real processes that hit 80 of another party's 150 puts, and none after the fix | A party that holds little for the group is admitted up to twice the budget. No party or group gets more than seven eighths of that | `large_writes_that_are_stamped_in_the_future_leave_memory_for_another_party`, in `protocol/src/machine/races/callers.rs` |
-| A party with 128 connections, each with four large puts in flight, filled the driver's queue for every modest client | The last eighth is for parties that hold under 1 MiB | `a_party_with_many_modest_connections_leaves_room_in_the_queue_for_another`, in `server/src/clients/mod.rs` |
+| A party with 128 connections, each with four large puts in flight, filled the driver's queue for every modest client | The last eighth is for parties that hold under 1 MiB | `a_party_with_many_modest_connections_leaves_room_in_the_queue_for_another`, in `server/src/net/clients/mod.rs` |
 
 The most that either place holds is unchanged. The cost is that one party gets 28 MiB there where it got 32, and that many parties can now hold 28 MiB of searches for one dead group, where they held 14.
 Several parties together can still fill either place.
@@ -195,7 +195,7 @@ It is held back only while it has a request in flight or a reply unsent, so it n
 | Test | Without the fix | With it |
 |---|---|---|
 | `tests/known-issues/fixed/65-unread-replies-pass-the-bound.py` | 613 MiB | 55 MiB, and no answer was dropped |
-| `slow_readers_of_many_parties_are_held_back_and_lose_nothing`, in `server/src/clients/hoarding.rs` | All replies were built | |
+| `slow_readers_of_many_parties_are_held_back_and_lose_nothing`, in `server/src/net/clients/hoarding.rs` | All replies were built | |
 | `a_party_that_misleads_the_forecast_loses_only_its_own_answers`, there too | All answers were kept | |
 
 One test [was replaced](replaced-tests.md#a-caller-that-reads-no-replies-bug-65).
@@ -213,7 +213,7 @@ It does not wait for room, since those who hold the room may never finish. One w
 | Test | Without the fix | With it |
 |---|---|---|
 | `tests/known-issues/fixed/65-half-sent-requests-pass-the-bound.py` | 507 MiB | 52 MiB, and all 480 requests were answered |
-| `a_half_sent_request_without_room_is_refused_and_its_connection_goes_on`, in `server/src/clients/hoarding.rs` | All were kept | |
+| `a_half_sent_request_without_room_is_refused_and_its_connection_goes_on`, in `server/src/net/clients/hoarding.rs` | All were kept | |
 
 `one_party_that_finishes_no_request_leaves_room_for_those_of_another`, there too, guards against a fault that the budget could bring.
 
@@ -234,7 +234,7 @@ The budgets counted only its own value, and 4,096 searches could each keep 64 Ki
 |---|---|---|
 | `tests/known-issues/fixed/65-small-requests-keep-large-buffers.py` | 597 and 550 MiB | 26 or 27 |
 | `tests/known-issues/fixed/65-floods-and-pauses-pass-the-bound.py`, which is the heavier flood | 266, **340**, **363**, 277, **454** | 241, 227, 237, 206, 219, 231, 215, 204, 194, 248, 219, 215, 248, 230, 253 |
-| `a_request_that_waits_keeps_nothing_that_was_read_with_it`, in `server/src/clients/hoarding.rs` | Two requests shared a buffer | |
+| `a_request_that_waits_keeps_nothing_that_was_read_with_it`, in `server/src/net/clients/hoarding.rs` | Two requests shared a buffer | |
 | `neither_padding_nor_a_key_that_is_too_long_waits_in_the_queue`, there too | The padding was kept | |
 
 These were debug builds, up to three clusters at a time on six cores of a busy computer. The column without the fix also lacks the two fixes above. The fix for half-sent requests already moves what follows a large frame to a new buffer,
@@ -252,7 +252,7 @@ and with that alone the first case took 160 MiB and the flood 227 to 245.
 
 **One caller could stall a machine.** A request without room was read for as long as its socket had more. With TLS, bytes need not add to the request: all that follows a `close_notify` is ignored.
 A caller with the role `scanner` kept the driver's thread in that loop, and another caller waited 0.9 s. A turn now makes at most 64 such reads, and ends after the request that needed them. The longest wait was then 8 ms.
-Without the fix, `bytes_that_add_nothing_to_a_half_sent_request_do_not_hold_up_the_machine`, in `server/src/clients/hoarding.rs`, saw one turn empty the socket.
+Without the fix, `bytes_that_add_nothing_to_a_half_sent_request_do_not_hold_up_the_machine`, in `server/src/net/clients/hoarding.rs`, saw one turn empty the socket.
 
 **A cost that remains.** The forecast for a new connection is the largest page, so about 70 scans that wait for a dead group use up their party's room, where a connection used to have room for 256.
 We froze a group's majority, and sent 200 or 1,000 scans a second to it, directly and through a proxy. All lookups of a healthy range on the same connections were served, with the same median of a few milliseconds.

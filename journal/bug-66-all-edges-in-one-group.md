@@ -13,7 +13,7 @@ A new cluster begins with every key in one group, and nothing but overload divid
 
 ## Fix
 
-Balancing now counts what the loss of each *pair* of machines would stop: the requests at the edges of all the groups that have both (`load/placement/exposure.rs`).
+Balancing now counts what the loss of each *pair* of machines would stop: the requests at the edges of all the groups that have both (`cluster/load/placement/exposure.rs`).
 
 - While a pair has clearly more than a third of them, its groups give edges to groups of other machines, for as long as that is a clear gain.
 - No edge is gathered beyond that third, and edges do not move on to machines that would be clearly more exposed than both that and the giver's.

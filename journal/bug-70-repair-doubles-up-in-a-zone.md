@@ -20,7 +20,7 @@ After the loss of a larger zone, real room decides:
 - **A repair is as it was,** and keeps each machine within its limit on seats, so that the third copy is made on many machines at once.
 - **Afterwards the planner spreads the groups,** beyond that limit if need be, and one seat at a time. A machine declines such seats if they might put it in every group, as when it is alone in its zone ([bug 100](bug-100-one-machine-takes-all.md)).
   Such seats go only to a machine whose disk and memory have room for two and a half times the largest group: one replica, and the margin that any machine keeps.
-  Groups now report their sizes by gossip, since a machine's own replicas may be much smaller (`machine/surplus.rs`). The disk's reserve does not count as room.
+  Groups now report their sizes by gossip, since a machine's own replicas may be much smaller (`machine/overload/surplus.rs`). The disk's reserve does not count as room.
 - **A machine that is beyond its limit and runs short of room gives those seats up,** one at a time. Otherwise it would fill and be replaced in every group, or stop the puts of them all at its limit on leaves.
 
 ## What is promised

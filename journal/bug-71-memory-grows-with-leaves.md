@@ -28,7 +28,7 @@ to start or to copy would cost a replica. The survey's memory has no limit eithe
 
 - `a_group_stops_growing_while_any_member_has_no_memory_for_more_leaves`, in `protocol/src/machine/races/memory.rs`. Without the fix no put was refused.
 - `a_machine_refuses_more_leaves_than_its_memory_can_keep_track_of`, in `cli/tests/processes/growth.rs`, measures a real process. Without the fix the whole load was taken.
-- `the_default_cache_has_room_for_twice_the_leaves_of_a_large_cluster`, in `protocol/src/persist/cache.rs`, guards against a limit that is too low.
+- `the_default_cache_has_room_for_twice_the_leaves_of_a_large_cluster`, in `protocol/src/persist/leaves/cache.rs`, guards against a limit that is too low.
 
 What is still open has expected failures in `tests/known-issues`.
 
@@ -85,7 +85,7 @@ We loaded one node twice, with leaves of 8 records and a fan-out of 16, and divi
 | At the peak of that restart | 543 | 491 |
 
 The peak comes while the cache is empty, so the quarter that the cache keeps covers it. The old figure had a margin that covered a second page. Now such pages are counted, which
-`pages_beyond_one_for_each_leaf_count_toward_the_limit_until_they_are_released` checks. An assertion in `state/shelf.rs` stops the build if a node or a fact grows.
+`pages_beyond_one_for_each_leaf_count_toward_the_limit_until_they_are_released` checks. An assertion in `state/leaves/level.rs` stops the build if a node or a fact grows.
 
 The share of the allowance rose from 96 MiB to 136, which is all that the cache does not keep in reserve for writes. We did not let it follow free memory, since leaves cannot give back what they have taken.
 A machine with torture's cache now has room for 345,000 nodes.

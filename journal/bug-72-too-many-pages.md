@@ -13,7 +13,7 @@ Its queue was only in memory, and dropped what did not fit, so those leaves stay
 
 ## Fix
 
-All of it is in `replica/tidy.rs`.
+All of it is in `replica/leaves/compaction.rs`.
 
 - The tidier goes on whenever a read ends, with 32 leaves under way. So the disk sets its pace.
 - A leader holds a put or a delete whose leaf has five pages until it has read and tidied that leaf. It waits for no page that is damaged, or whose read hangs.

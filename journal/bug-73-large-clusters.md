@@ -53,10 +53,10 @@ It did not look into the fall in goodput after a machine's return, which may be 
 
 A reader of [bug 93](bug-93-old-copy-of-a-retired-group.md) measured that a roster of 1,000 machines with every ending in use could pass the 1 MiB request in which a recovery sends it. A machine would have refused that request, and the recovery could not have gone on.
 
-**Fix.** Only the latest 512 endings keep 32 terms or more, and older ones keep four (`roster/endings.rs`). An ending with fewer terms accounts for fewer replicas and for no others, so this can only keep a replica that would have been dropped.
+**Fix.** Only the latest 512 endings keep 32 terms or more, and older ones keep four (`roster/identity/endings.rs`). An ending with fewer terms accounts for fewer replicas and for no others, so this can only keep a replica that would have been dropped.
 The request that notes a salvage could pass 1 MiB too, if nearly all groups of such a cluster were lost after tens of billions of entries each. It is now sent for 512 groups at a time, all before any leaf is adopted. No caller has a larger limit than before.
 
-| Request, on 1,000 machines | Before | Now | Test in `roster/endings.rs` |
+| Request, on 1,000 machines | Before | Now | Test in `roster/identity/endings.rs` |
 |---|---|---|---|
 | `KeepRoster`, with every ending in use | 1,119,854 bytes | 494,398 | `the_roster_of_1000_machines_fits_a_frame` |
 | The same, with 2,064 groups lost, and as many revoked names and ranges at risk as the roster takes | over 1,450,000 | 855,623 | `the_requests_of_a_recovery_of_every_group_of_1000_machines_fit_a_frame` |

@@ -12,7 +12,7 @@ Cursors are fences, and a fence is as short as it can be. Before a depot whose n
 
 ## Fix
 
-A short bound belongs to the last depot that begins before it (`depot_of_bound` in `depots.rs`). A range delete from there uses that depot's write ids, so that a proxy cannot reach those of other keys ([bug 31](bug-31-write-ids-of-others.md)).
+A short bound belongs to the last depot that begins before it (`depot_of_bound` in `base/depots.rs`). A range delete from there uses that depot's write ids, so that a proxy cannot reach those of other keys ([bug 31](bug-31-write-ids-of-others.md)).
 A lookup or a put of so short a key is still denied.
 
 ## Test

@@ -13,7 +13,7 @@ Syncing sooner would not have been enough: a founder that `init` has yet to reac
 
 ## Fix
 
-`init` has two rounds. In the first, every founder syncs a *draft*: its first batch, with its mark and its watermark, but no identity (`server/src/draft.rs`). Only when all have done so does any become a member.
+`init` has two rounds. In the first, every founder syncs a *draft*: its first batch, with its mark and its watermark, but no identity (`server/src/identity/draft.rs`). Only when all have done so does any become a member.
 If the power fails before that, the directories count as empty, and `init` can be run again. If it fails later, a member calls the others, and they join on disks that their watermarks speak for.
 
 ## Test

@@ -44,7 +44,7 @@ We did not drop such a replica merely because it is known to be an old copy. If 
 - `known_93_a_replica_of_a_retired_group_is_dropped_after_six_hundred_elections` is expected to fail.
 - `a_replica_that_is_too_old_to_compare_is_kept_until_an_operator_saves_it` shows what the operator sees in that case.
 
-`the_older_of_many_long_endings_are_shortened_alike_by_rosters_that_are_amended`, in `roster/endings.rs`, checks the bound, and that all machines come to the same roster.
+`the_older_of_many_long_endings_are_shortened_alike_by_rosters_that_are_amended`, in `roster/identity/endings.rs`, checks the bound, and that all machines come to the same roster.
 
 With the fix, the same torture command recovered from all of its 13 restores, and its history was linearizable. It did not pass: after 627 s it ended with "a dead node was not replaced", for a group that found no machine to take the seat.
 By then 1.1 million keys had been used. That is how [bug 71](bug-71-memory-grows-with-leaves.md) shows when the other machines are near their limit of leaves, but the log does not say whether they were.

@@ -927,7 +927,7 @@ It advised starting the node again, which cannot work while the port is taken. T
 ## A leaf that became unreadable in a handoff blocked its keys for good
 
 - **Symptom.** Its pages were damaged on every replica after the group had let go of it. The handoff never ended, and no group served the keys, so no `delete` could reach them.
-- **Fix.** `delete --in-handoff` has the giver empty those leaves, and the handoff then ends as usual (`ops/handoff/damage.rs`).
+- **Fix.** `delete --in-handoff` has the giver empty those leaves, and the handoff then ends as usual (`ops/tree/handoff/damage.rs`).
 - **Passed over.** An ordinary delete after the emptying would destroy sound records if the receiver had the run already and only its receipt was lost. Letting the receiver refuse the handoff, so that the
   giver could take the run back, would need no new command. But it changes Rule 10, on which the models and the recovery rely.
 
@@ -977,7 +977,7 @@ If the refusal and the end of the connection were read together, "the connection
 - **Symptom.** With no partition, two members that were absent from a recovery elected a leader within 40 ms of their start, and answered a lookup with a value that had since been overwritten.
 - **Found by** a second independent reading of the recovery (`rule11-old-members-return-together`, in the third of its timings), and by the audit on real processes.
 - **Cause.** An election takes a few round trips, and gossip asks one neighbour every 180 ms.
-- **Fix.** A machine that has restarted compares rosters before it campaigns or votes (`roster_check.rs`). It does not take the word of another that has only just started.
+- **Fix.** A machine that has restarted compares rosters before it campaigns or votes (`cluster/identity/roster_check.rs`). It does not take the word of another that has only just started.
 - **Passed over.** Asking the roster's leader would not do, since the returning members may be a majority of the old roster's group too. Waiting without a limit would make a restart depend on machines outside its groups.
 
 ## A survivor that the command did not name was given up after one unanswered question
@@ -1028,7 +1028,7 @@ The simulator now also waits until a group's replicas know the same incarnations
 
 - If two claims of one era lie on different machines, a later run goes on from either. Should the other have been founded on one machine that the run does not reach, that machine is a rival although it took no write. This is argued, and not proved.
 - A stale mark can vouch for an old copy, if the disk ran under another user in between, an operator vouched for that start, and the copy meets only the voter that was silent then.
-- A machine that dies between the two confirmations of its token has spent it, so its group waits for the third member or an operator (`replica/trust.rs`).
+- A machine that dies between the two confirmations of its token has spent it, so its group waits for the third member or an operator (`replica/identity/trust.rs`).
 
 ## An old disk from a cluster of one took over the cluster that it had become
 
@@ -1183,7 +1183,7 @@ It now writes a page for that purpose.
 - **Found by** the basic plan of seed 2023, on a branch. Later changes reshuffled that seed, and it no longer shows this.
 - **Cause.** A heartbeat's echo adds the time for which the peer held it, by the peer's clock. That ran at 0.8 and the judges' at 1.3 and 1.4, so they
   measured a round trip of 25 ms or more where there was none. The cause that was first named then stays for as long as the verdict does.
-- **Fix.** The echo carries that time by itself, and the judge converts it by the rate that the peer's last heartbeats agree on (`health/clock_rate.rs`).
+- **Fix.** The echo carries that time by itself, and the judge converts it by the rate that the peer's last heartbeats agree on (`cluster/health/clock_rate.rs`).
   A direct test fails without it (`the_rate_of_a_peers_clock_neither_convicts_nor_excuses_it`). The seed was not run again on its branch. Real clocks differ far less.
 
 ## Found by an independent reading of probing, health and placement
@@ -1214,7 +1214,7 @@ Two more were shown and **left**:
 - **Symptom.** After `delete --unreadable`, a key had an earlier value although the older copy held the later one. In another case the leaf came back empty, although a replica's log had all of its records.
 - **Found by** an independent reading, and proved in `sim/tests/damage.rs`.
 - **Cause.** The replica that was behind laid the puts and deletes of its unapplied log over its leaves, and ignored every other rule and command. So a repeat that the group had absorbed took effect, and a takeover did not.
-- **Fix.** It applies those entries with the usual code, to a copy of the nodes that they concern (`ops/preview.rs`).
+- **Fix.** It applies those entries with the usual code, to a copy of the nodes that they concern (`ops/identity/preview.rs`).
 
 ## A revert of part of a leaf reported success
 

@@ -43,7 +43,7 @@ had been made cheaper, 18 million took 29 s. Both changed at once, so we cannot 
 The busiest depot brings 85,000 operations a second from clients that wait for each answer. Three machines of one core served 27,500
 of those, and a leader with four cores all 85,000. Balance knew nothing of that: it sent that edge to whichever machine was emptiest.
 
-Machines now report their cores. They count only for an edge with over three times a machine's mean rate (`load/bid.rs`). Weighing every
+Machines now report their cores. They count only for an edge with over three times a machine's mean rate (`cluster/load/bid.rs`). Weighing every
 request by them was rejected on paper, since a large machine would then take four times its share of a bulk load, and has no larger disk.
 Followers are not looked at, so large machines should be given zones of their own, which makes them each other's mates in a new cluster.
 

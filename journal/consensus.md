@@ -7,8 +7,8 @@ The starting design also lists that library's traps. Most lie in parts that we f
 
 | Trap | What we do |
 |---|---|
-| Lease reads are stale after a pause; a reused ReadIndex context is stale; ReadIndex is dropped silently | Our own rounds, in `replica/rounds.rs` |
-| Its election timer has its own randomness, which a simulator cannot replay | It is never ticked. `replica/election.rs` decides when to campaign |
+| Lease reads are stale after a pause; a reused ReadIndex context is stale; ReadIndex is dropped silently | Our own rounds, in `replica/reads/read_index.rs` |
+| Its election timer has its own randomness, which a simulator cannot replay | It is never ticked. `replica/raft/election.rs` decides when to campaign |
 | A follower with less log than its leader remembers panics | Each start of a process is told apart, and the leader forgets a follower's progress when it starts again |
 | It parses protobuf 2, which has a known advisory | Entries and messages are converted to our own types. It parses only an empty buffer |
 | A leader applies only what its own disk has synced | Kept. A leader with a slow disk hands over instead |

@@ -25,7 +25,7 @@ each machine told all its neighbours of each: 67,000 announcements in one second
   call floods the overlay and the reports return the way it came, so it needs no new link. Findings are kept for 200 ms at each step. Groups that were silent in the last
   survey start no new one. Since a mistake is now cheap, a silent group is no longer given two more seconds in a large cluster.
 - **A machine says when none of its own groups has a majority**, and a client counts five such refusals as one.
-- **Reports of the missing take the same tree** (`petitions.rs`), and a machine sends at most 40 announcements of the roster a second.
+- **Reports of the missing take the same tree** (`cluster/liveness_reports.rs`), and a machine sends at most 40 announcements of the roster a second.
 - A group that is down is asked after only while it is wanted.
 
 We thought of two other designs, and built neither. Flooding every group's holdings to every machine needs no tree, but each machine would then take in as much as the

@@ -9,7 +9,7 @@ and an acknowledgment of the reply, since the scanner's next request comes later
 
 ## What was built
 
-### Thrifty replication (`replica/thrifty.rs`, `outbox.rs`)
+### Thrifty replication (`replica/raft/thrifty.rs`, `cluster/outbox.rs`)
 
 A leader hurries only the followers that a majority needs. The spare follower is not asked about reads, and gets its entries up to 10 ms later. If an exchange takes
 more than twice the usual time and a millisecond, it goes to the spare follower too, and whoever answers last becomes the spare.
@@ -34,7 +34,7 @@ even after it had refused that candidate, because it counted the dead leader as 
 Each room of connections has its own event loop, and the whole room is lent to an I/O thread when the machine's thread uses 70% of a core, or meets 256 requests in one turn. It comes
 back after a second below 60%. We moved rooms and not single connections, because a reply finds its connection by the room's number.
 
-### Gathering requests without delaying peers (`server/src/pacer.rs`)
+### Gathering requests without delaying peers (`server/src/runtime/pacer.rs`)
 
 The old pacer slept outright, so that a commit could wait out a nap, and it paced by the number of connections alone: a leader with 450 scanners waited 170 µs and gathered one or two requests.
 While the machine's thread has the sockets, it now leaves only the clients' unwatched, and answers peers and the disk at once. The interval is a sixteenth of the mean time between one connection's
@@ -53,14 +53,14 @@ With I/O threads, the machine's thread still sleeps outright. We reckoned that i
 
 **The price** is about a millisecond on the median when nothing is short of cores: 0.9 ms became 2.0 in the first of those runs.
 
-### Reads go to followers when the leader asks (`offload.rs`)
+### Reads go to followers when the leader asks (`cluster/load/offload.rs`)
 
 A pipelined client used to read from followers whenever eight of its requests were open at one leader ([follower-reads.md](follower-reads.md)). That holds for most proxies, whose leaders have time to spare.
 A scanner never did. Only the leader knows whether it is the limit, so each response now names the percentage of clients that should go. After a second's wait ([below](#what-had-slowed-three-nodes)), it rises by a third in each quarter of a second in which the machine is
 more than 85% busy and a follower leads less than half as much, and falls slowly below 60%.
 
 **A wrong guess.** We first steered it by the machine's own thread, and it never engaged. With the node's core full, that thread was running or waiting 40% of the time: an I/O thread was the limit.
-The measure is now the busier of the two kinds (`server/src/saturation.rs`).
+The measure is now the busier of the two kinds (`server/src/overload/saturation.rs`).
 
 One depot, 2,000 scanners with their own connections, three nodes on one core each of a shared Xeon, data in memory, single runs of 9 s from an empty cluster:
 

@@ -7,7 +7,7 @@ that mostly in waiting for memory. Its followers were half idle. Moving the edge
 **Options.** Both were built.
 
 1. *The leader alone.* It is still how every request without `any_replica` is served. The last tree with nothing else is `ea041ea`.
-2. *Followers too* (`replica/proxy.rs`). A follower asks the leader what is committed, once for a whole batch, applies
+2. *Followers too* (`replica/reads/follower_reads.rs`). A follower asks the leader what is committed, once for a whole batch, applies
    that much and reads. The client does this only while it has a deep queue for one leader.
 
 Since then, clients do this only [when the leader asks](fewer-packets.md#reads-go-to-followers-when-the-leader-asks-offloadrs), and scanners do it too.

@@ -24,7 +24,7 @@ These were decided by argument, and none was measured.
 ## What we built
 
 While the log cannot grow, the disk reports its room after each frame. The machine deducts what it has submitted since, and every entry must claim its bytes before Raft sees it
-(`persist/log_room.rs`). Ordinary entries must leave 512 KiB. Those that a new leader needs must leave 128 KiB, and a follower takes them only if the others cannot commit without it.
+(`persist/wal_space.rs`). Ordinary entries must leave 512 KiB. Those that a new leader needs must leave 128 KiB, and a follower takes them only if the others cannot commit without it.
 Heartbeats still matter, but only to turn a write that would wait into one that is refused.
 
 That was not enough. A leader with room could log 2 MB of deletes that its full followers dropped. It then had the longest log, won the next election, and could never

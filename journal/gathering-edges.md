@@ -59,7 +59,7 @@ trail off by kind. We suspect interior nodes that follow their edges, once each.
 On three nodes, 150,000 a second had a p99 of 7.0 to 7.7 ms, against 6.8 to 7.4 before. But 700,000 pipelined had 9.5, 11.0 and 57 ms, against 6.7, 6.7 and 8.6, and made more handoffs. All three
 leaders counted as flooded, and so acted at once on every passing difference between them. They now wait a second unless one has four times another's load. That change has not been measured on the quiet machine.
 
-**Disks.** `load/placement/tests.rs` runs the real decisions for 300 machines on 40 hosts, at 500,000 requests a second, with no cold data moved.
+**Disks.** `cluster/load/placement/tests.rs` runs the real decisions for 300 machines on 40 hosts, at 500,000 requests a second, with no cold data moved.
 
 | Retention | Run for | The fullest disk over the mean, at its worst | Edges moved a second |
 |---|---|---|---|

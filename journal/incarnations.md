@@ -25,7 +25,7 @@ The last resembles the crash vectors of Michael, Ports, Sharma and Szekeres ("Re
 It needs no disk id, because a reboot cannot be told from a copy on another computer, and Rule 9 already makes both ask every other voter. The claim became one more round of that exchange.
 Messages carry a 64-bit digest of the map, which is one byte on the wire until some member has claimed an incarnation, and at most ten afterwards.
 
-Which process a peer listens to is a separate and weaker mechanism (`peers.rs`), there so that a twin disturbs nothing. The model leaves it out on purpose.
+Which process a peer listens to is a separate and weaker mechanism (`cluster/peers.rs`), there so that a twin disturbs nothing. The model leaves it out on purpose.
 
 ## The model
 

@@ -36,7 +36,7 @@ We expected election storms. Counting messages by kind showed something else (qu
 
 A slow disk made a group look down. A survey then asked 2,000 groups, doubted the slow ones and sought their leaders, which made everyone slower. Pacing the
 survey alone did not help: the table is from after that. What ended it was a bound on seeking, about 100 groups a second, and surveys that seek no leader
-until few groups are left (`routing/whereabouts.rs`, `routing/survey.rs`).
+until few groups are left (`cluster/leader_cache.rs`, `routing/survey.rs`).
 
 The same shape then turned up again and again: a cure for one slow machine is poison when all are slow. Each now looks first at whether it would help.
 
@@ -65,7 +65,7 @@ wake threads. We tried making each machine take its turns on a beat (quiet, an e
 | on the disk | none | 2,735 | 540,178 | 22 |
 | on the disk | 15 ms | 8,566 | 436,203 | 23 |
 
-So a machine that waits for a core longer than it runs, and that shares its host with many others, rations its turns (`server/src/ration.rs`). The runs on the
+So a machine that waits for a core longer than it runs, and that shares its host with many others, rations its turns (`server/src/runtime/ration.rs`). The runs on the
 disk were made before the last rows of the table above, and with 6,000 clients rather than 2,000.
 
 **What is still short.** With one disk for all, syncs are the limit: some 500 threads are always waiting for it. An insert at a quiet depot costs three syncs

@@ -52,7 +52,7 @@ silent, and searches waited for it until they gave up. An overdue query now rais
 
 ## The failure detector
 
-The old one saw its own lateness only beyond 45 ms, applied it only to later waits, and knew nothing of the leader's. Now ([`lateness.rs`](../crates/protocol/src/lateness.rs)):
+The old one saw its own lateness only beyond 45 ms, applied it only to later waits, and knew nothing of the leader's. Now ([`cluster/lateness.rs`](../crates/protocol/src/cluster/lateness.rs)):
 
 - Silence is measured on a clock that stops while the process is overdue. A pause of all three machines for a second used to cause seven elections, and now causes none.
 - Each machine derives a slack from its delays beyond 20 ms, and names it in every envelope. A follower waits for the greater of its leader's and its own.

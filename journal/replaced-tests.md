@@ -52,7 +52,7 @@ Simulator tests cover the first two (`a_partition_that_divides_no_group_is_repor
 | Raft runs while a snapshot is installed | The planted bug `RaftDuringInstall`. In `rule6-snapshot-only-in-memory` a write is then acknowledged with one copy that would survive a crash |
 | A page is mended from the future | `disk-cure-from-the-future` fails with the break put in by hand. It sees the early mend, and no wrong answer, so the bug is not kept planted |
 | A vote in a reported term; a message for an earlier start is taken | Still only the [model](model-checks.md), whose flaws `VotesInReportedTerm` and `NoFence` are the nearest. We found no script in which either alone does harm: a candidate stands down when a peer restarts, and an unproven replica votes only for the newest log |
-| An unproven acknowledgment counts | Only a unit test in `replica/rejoin.rs`, added later. Such an entry is really on that disk, and we found no story in which counting it does harm |
+| An unproven acknowledgment counts | Only a unit test in `replica/identity/rejoin.rs`, added later. Such an entry is really on that disk, and we found no story in which counting it does harm |
 
 ## A second reading, of later changes
 
@@ -551,7 +551,7 @@ A reader who did not write the other changes has judged them:
 ## The seeds' operator, and a machine that starts without data, mark or watermark
 
 After a restart of the whole cluster, the operator vouches for the roster only if every machine that is waited for has started without those ([bug 79](bug-79-half-of-the-machines-wait.md)).
-A second reader found both changes sound. The second gives the word in more runs, but only where the machine is no witness by the rule of `roster_check.rs`, which also goes by what it found at its start.
+A second reader found both changes sound. The second gives the word in more runs, but only where the machine is no witness by the rule of `cluster/identity/roster_check.rs`, which also goes by what it found at its start.
 The tracing that `no_operator.rs` has gained changes no seed, fault or demand.
 
 | Change | Why |
@@ -721,7 +721,7 @@ The reader read each change. It ran the tests of the peers, the script and `faul
 |---|---|---|
 | `known-62-write-in-doubt-beside-a-full-follower` | The full follower is down during the put, and the successor no longer restarts | As strict. It demands the same answer, and the old run with its demand is now the ordinary script `disk-full-follower-and-a-successor-that-restarts` |
 | `test_secured.py` | The body of the test of a changed name moved into a function that a new test shares | As strict. Every step and both assertions remain, for both names |
-| `server/src/peers/tests.rs` | The rig takes events by a callback, and fills in a new field. One test is new | As strict. No assertion changed |
+| `server/src/net/peers/tests.rs` | The rig takes events by a callback, and fills in a new field. One test is new | As strict. No assertion changed |
 | `repair_and_memory.rs` | An expected failure became an ordinary test, and both tests count the machines that are short of memory | Stricter. The load and limits are the same. The two new tests of a drain call the forecast themselves, so they would not notice if `drain` stopped asking it |
 | `nothing_is_copied_when_every_disk_is_full` | It demands `LittleDisk`, where it demanded no room | Stricter. But [its earlier change](#tests-that-the-fix-of-bug-62-changed) was weaker: a move is planned in the same edition as the report that causes it, and adds none until it ends. The test now also demands that no group's entry has changed |
 | Torture's `init` | It adds `--take-from` for each earlier cluster that `init` names | As strict. Any other failure still ends the run, and no check of the history changed |

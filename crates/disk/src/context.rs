@@ -8,11 +8,11 @@ use std::thread::{self, JoinHandle};
 
 use rightlink_protocol::storage::{DiskEvent, FileTrouble, LogSeq};
 
-use crate::SyncHook;
 use crate::error::{DiskError, Doing, Result, contain, is_out_of_room};
+use crate::free_space::Room;
 use crate::fs::{FileSystem, SECTOR_BYTES};
 use crate::opened::Opened;
-use crate::room::{self, Room};
+use crate::{SyncHook, free_space};
 
 type OnEvent = Box<dyn Fn(Result<DiskEvent>) + Send + Sync>;
 
@@ -143,7 +143,7 @@ impl Context {
                 if !self.is_running() {
                     return Err(error);
                 }
-                thread::sleep(room::POLL);
+                thread::sleep(free_space::POLL);
             }
         }
     }

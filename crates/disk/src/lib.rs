@@ -22,19 +22,17 @@ mod context;
 mod ecc;
 mod error;
 mod file;
+mod free_space;
 pub mod fs;
+mod identity;
 pub mod log;
-mod mark;
 mod note;
 mod opened;
 mod recovery;
-mod room;
 mod scrub;
 mod seal;
 mod space;
-mod stamp;
 pub mod store;
-mod watermark;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -47,12 +45,12 @@ use rightlink_protocol::storage::{DiskEvent, DiskRequest, FileTrouble, LogBatch,
 use crate::context::Context;
 pub use crate::error::DiskError;
 use crate::fs::{FileSystem, OsFs};
-pub use crate::mark::{mark_dir, mark_path};
+pub use crate::identity::mark::{mark_dir, mark_path};
+use crate::identity::watermark::Watermark;
+pub use crate::identity::watermark::watermark_path;
 pub use crate::recovery::check_format;
 use crate::scrub::SmallFiles;
 use crate::store::{Job, Readers, Source};
-use crate::watermark::Watermark;
-pub use crate::watermark::watermark_path;
 
 /// Called with a file's path before each sync of it. An error stands for the failure of that sync.
 pub type SyncHook = Arc<dyn Fn(&Path) -> io::Result<()> + Send + Sync>;

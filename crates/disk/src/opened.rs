@@ -7,11 +7,10 @@
 //! their directory and the constant files.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use crate::error::{DiskError, Doing, Result, is_out_of_room};
 use crate::fs::{

@@ -13,14 +13,16 @@ use rightlink_wire::FORMAT;
 
 use crate::context::Context;
 use crate::error::{DiskError, Doing, READ, Result};
+use crate::free_space::SET_ASIDE;
 use crate::fs::{FileSystem, Lock, SECTOR_BYTES, create_dir_durably, read_whole};
-use crate::log::{self, FoundLog, Log};
-use crate::mark::MarkFile;
-use crate::room::SET_ASIDE;
+use crate::identity::mark::MarkFile;
+use crate::identity::superblock;
+use crate::identity::superblock::{DiskId, Stamp, StampFiles, Start, StartId};
+use crate::identity::watermark::Watermark;
+use crate::log::{FoundLog, Log};
 use crate::seal::format_of;
-use crate::stamp::{self, DiskId, Stamp, StampFiles, Start, StartId};
-use crate::store::{self, FoundStore, Store};
-use crate::watermark::Watermark;
+use crate::store::{FoundStore, Store};
+use crate::{log, store};
 
 const DATA_FILES: [&str; 6] = [
     store::INDEX_FILES[0],
@@ -47,7 +49,7 @@ pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
 /// The mirror decides if the first file is lost or cannot be read, as it does when the disk is opened.
 pub fn check_format(fs: &dyn FileSystem, dir: &Path) -> Result<bool> {
     let mut undecided = Ok(false);
-    for path in stamp::FILES.map(|name| dir.join(name)) {
+    for path in superblock::FILES.map(|name| dir.join(name)) {
         match read_whole(fs, &path).doing(READ, &path) {
             Ok(copies) => match copies.unwrap_or_default().chunks(SECTOR_BYTES).filter_map(format_of).max() {
                 Some(found) if FORMAT.reads.contains(found) => return Ok(true),

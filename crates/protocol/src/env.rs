@@ -8,24 +8,24 @@ use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Address, FailureKind, Outcome, Response, Route};
 
 use crate::admin::{Chore, Counters};
-use crate::clock::Clock;
-use crate::dated::TimeOfDay;
-use crate::health::Health;
-use crate::load::{Gauge, Loads};
+use crate::base::clock::Clock;
+use crate::base::dated::TimeOfDay;
+use crate::base::overload::throttle::Throttle;
+use crate::base::overload::value_budget::HeldBytes;
+use crate::cluster::health::Health;
+use crate::cluster::identity::roster_check::RosterCheck;
+use crate::cluster::identity::twins::Twins;
+use crate::cluster::leader_cache::{LeaderCache, Target};
+use crate::cluster::liveness_reports::LivenessReports;
+use crate::cluster::load::offload::Offload;
+use crate::cluster::load::{LoadMeter, Loads};
+use crate::cluster::overlay::Overlay;
+use crate::cluster::peers::Peers;
 use crate::message::Message;
-use crate::offload::Offload;
-use crate::overlay::Overlay;
-use crate::peers::Peers;
+use crate::message::query::{Answer, Ask, InternalQuery, InternalQueryId, Origin, Query};
 use crate::persist::{Cache, Log, Pages};
-use crate::petitions::Petitions;
-use crate::query::{Answer, Ask, Asker, Errand, ErrandId, Query};
 use crate::roster::{Change, Roster};
-use crate::roster_check::RosterCheck;
-use crate::routing::{Target, Whereabouts};
 use crate::storage::LogSeq;
-use crate::throttle::Throttle;
-use crate::twins::Twins;
-use crate::value_budget::HeldBytes;
 use crate::{ClientId, Limits, MachineId, Moments, Start, Time};
 
 /// The services that replicas and searches draw on. They never call each other: what one has for another
@@ -62,9 +62,9 @@ pub struct Env {
     pub peers: Peers,
     pub twins: Twins,
     pub overlay: Overlay,
-    pub whereabouts: Whereabouts,
+    pub leader_cache: LeaderCache,
     pub loads: Loads,
-    pub gauge: Gauge,
+    pub gauge: LoadMeter,
     pub offload: Offload,
     pub throttle: Throttle,
 
@@ -76,10 +76,10 @@ pub struct Env {
 
     pub answered: Vec<(Query, Answer)>,
     pub replies: Vec<(ClientId, Response)>,
-    pub errands: Vec<Errand>,
-    pub petitions: Petitions,
+    pub errands: Vec<InternalQuery>,
+    pub petitions: LivenessReports,
     /// Something has changed that this machine's mates should hear before the next tick.
-    pub pulse_now: bool,
+    pub heartbeat_now: bool,
     /// The earliest time at which some part wants to be polled.
     pub wake: Time,
 }
@@ -105,7 +105,7 @@ impl Env {
     }
 
     pub fn leader_of(&mut self, group: GroupId) -> Target {
-        self.whereabouts.target(group, self.now, &self.roster, &self.peers)
+        self.leader_cache.target(group, self.now, &self.roster, &self.peers)
     }
 
     pub fn choose_elder(&mut self) -> Option<MachineId> {
@@ -114,7 +114,7 @@ impl Env {
 
     /// The machine that was taken for the group's leader has not answered.
     pub fn doubt(&mut self, group: GroupId) {
-        self.whereabouts.doubt(group, self.now);
+        self.leader_cache.doubt(group, self.now);
     }
 
     pub fn doubt_if_silent(&mut self, group: GroupId, span: Duration) {
@@ -126,7 +126,7 @@ impl Env {
         }
     }
 
-    /// Returns the present time on the clock by which silence is measured. See [`crate::lateness`].
+    /// Returns the present time on the clock by which silence is measured. See [`crate::cluster::lateness`].
     pub fn running_time(&self) -> Time {
         self.peers.lateness.running_time(self.now)
     }
@@ -150,18 +150,18 @@ impl Env {
     }
 
     pub fn hand_in(&mut self, change: Change) {
-        let id = ErrandId(self.rng.u64(..));
-        self.errands.push(Errand { group: self.roster.home(), id, ask: Ask::Roster(change) });
+        let id = InternalQueryId(self.rng.u64(..));
+        self.errands.push(InternalQuery { group: self.roster.home(), id, ask: Ask::Roster(change) });
     }
 
     #[inline]
     pub fn answer(&mut self, query: Query, answer: Answer) {
         match (&query.asker, answer) {
-            (&Asker::Client { client, id, .. }, Answer::Done { outcome, found: None }) => {
+            (&Origin::Client { client, id, .. }, Answer::Done { outcome, found: None }) => {
                 self.reply(client, id, outcome)
             }
             // Many writes may be refused between two polls, and their values must not wait for the next.
-            (&Asker::Search { machine, ticket, .. }, answer) if query.ask.value_bytes() > 0 => {
+            (&Origin::Search { machine, ticket, .. }, answer) if query.ask.value_bytes() > 0 => {
                 self.send(machine, Message::Answer { ticket, answer })
             }
             (_, answer) => self.answered.push((query, answer)),

@@ -14,43 +14,21 @@
 //! Read `server` for how a machine starts, then `driver` for one turn of its loop. A `proxy` has the same listener
 //! and I/O threads, with connections to the cluster in place of the machine and its disk.
 
-mod address;
-mod busy;
-mod call;
-mod chronicle;
-mod clients;
-mod default_watermark;
-mod directory;
-mod door;
-mod draft;
-mod driver;
 mod error;
 mod identity;
-mod join;
-mod last_cluster;
-mod mailbox;
-mod mark_lock;
-mod member;
 mod meter;
-mod notice;
-mod pacer;
-mod peers;
-mod process;
+mod net;
+mod overload;
 mod proxy;
-mod queue_timer;
-mod ration;
-mod saturation;
-mod sentry;
+mod runtime;
 mod server;
-mod stream;
-mod waiting;
-mod web;
+mod status_log;
 
-pub use clients::IoThreads;
-pub use door::{Charge, OVER_ALLOWANCE, Party, Share};
-pub use error::{ServerError, is_wrong_path};
-pub use meter::Readings;
-pub use process::{LogFormat, run, run_proxy};
-pub use proxy::{ProxyMonitor, ProxyOptions, ProxyServer, ProxyStatus, UpstreamCounts};
-pub use server::{Options, Server, Stopper};
-pub use web::{Web, WebCaller};
+pub use self::error::{ServerError, is_wrong_path};
+pub use self::meter::Readings;
+pub use self::net::clients::IoThreads;
+pub use self::net::listener::{Charge, OVER_ALLOWANCE, Party, Share};
+pub use self::net::web::{Web, WebCaller};
+pub use self::proxy::{ProxyMonitor, ProxyOptions, ProxyServer, ProxyStatus, UpstreamCounts};
+pub use self::runtime::process::{LogFormat, run, run_proxy};
+pub use self::server::{Options, Server, Stopper};

@@ -10,19 +10,21 @@ use rightlink_protocol::roster::Applicant;
 use rightlink_protocol::{ClusterId, Start};
 use rightlink_wire::Address;
 
-use crate::clients::{Clients, IoThreads};
-use crate::directory::{self, Contents, Directory};
-use crate::door::{Door, Rooms};
-use crate::driver::{Driver, Host, Phase};
-use crate::join::{self, Joiner};
-use crate::last_cluster::LastCluster;
-use crate::mailbox::{EventLoop, Mailbox, Worker};
-use crate::member::Memory;
+use crate::identity::directory::{Contents, Directory};
+use crate::identity::join::Joiner;
+use crate::identity::last_cluster::LastCluster;
+use crate::identity::waiting::Waiting;
+use crate::identity::{directory, join};
 use crate::meter::Readings;
-use crate::notice::Notice;
-use crate::sentry::Sentry;
-use crate::waiting::Waiting;
-use crate::{ServerError, Web, address};
+use crate::net::address;
+use crate::net::cert_reloader::Sentry;
+use crate::net::clients::{Clients, IoThreads};
+use crate::net::listener::{Door, Rooms};
+use crate::runtime::driver::{Driver, Host, Phase};
+use crate::runtime::mailbox::{EventLoop, Mailbox, Worker};
+use crate::runtime::member::Memory;
+use crate::runtime::notice::Notice;
+use crate::{ServerError, Web};
 
 #[derive(Clone, Debug)]
 pub struct Options {

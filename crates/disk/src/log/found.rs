@@ -12,10 +12,10 @@ use super::{FILE, HEAD_FILES, Log};
 use crate::context::Context;
 use crate::error::{DiskError, Result};
 use crate::file::DataFile;
-use crate::mark::MarkFile;
+use crate::identity::mark::MarkFile;
+use crate::identity::superblock::{DiskId, Start};
 use crate::note::Note;
 use crate::space::Space;
-use crate::stamp::{DiskId, Start};
 
 /// Each start that logs something adds a run to the head, which has room for about 190, and only a checkpoint
 /// removes any. So a start that finds more than this many merges two of them.

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use rightlink_protocol::storage::LogSeq;
 use serde::{Deserialize, Serialize};
 
-use super::frame::{self, Header, RunId, SECTOR_BYTES};
+use super::frame;
+use super::frame::{Header, RunId, SECTOR_BYTES};
 use crate::space::Extent;
 
 /// The frames that one opening of the log wrote, or the one frame into which two such runs were merged.

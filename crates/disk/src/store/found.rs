@@ -12,8 +12,8 @@ use super::{PAGE_FILE, Store};
 use crate::context::Context;
 use crate::error::{DiskError, Result};
 use crate::file::DataFile;
+use crate::identity::superblock::{DiskId, Stamp, StampFiles, StartId};
 use crate::space::Place;
-use crate::stamp::{DiskId, Stamp, StampFiles, StartId};
 
 pub(crate) struct FoundStore {
     context: Arc<Context>,

@@ -1,7 +1,8 @@
 //! A power cut at every sync of a busy disk, and again at every sync of the start that follows.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 use rightlink_protocol::storage::*;

@@ -1,7 +1,6 @@
 //! The room that a disk holds back, on a file system of which another program takes every block that it can get.
 
 use std::io::ErrorKind;
-
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, mpsc};

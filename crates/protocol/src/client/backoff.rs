@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use crate::Time;
-use crate::time::doubled;
+use crate::base::time::doubled;
 
 /// Doubles from `first` up to `limit`. Up to half is taken off at random, so that clients that failed
 /// together do not come back together.

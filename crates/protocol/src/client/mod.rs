@@ -38,11 +38,11 @@ mod trend;
 
 use rightlink_wire::{Address, Request};
 
-pub use backlog::{BACKLOG_REFUSAL, Backlog, Turn};
-pub use completion::{Cause, Completion, Error};
-pub use connections::ConnectionId;
-pub use router::Router;
-pub use stuck::{Stuck, value_bytes};
+pub use self::backlog::{BACKLOG_REFUSAL, Backlog, Turn};
+pub use self::completion::{Cause, Completion, Error};
+pub use self::connections::ConnectionId;
+pub use self::router::Router;
+pub use self::stuck::{Stuck, value_bytes};
 
 /// What the driver must do. `T` is the driver's own tag for an operation.
 #[derive(Debug)]

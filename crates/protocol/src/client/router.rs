@@ -23,7 +23,7 @@ use super::session::Session;
 use super::stuck::Stuck;
 use super::{Cause, Completion, Effect, Error};
 use crate::Time;
-use crate::retry_budget::{REFUNDED_RETRIES, RetryBudget};
+use crate::base::overload::retry_budget::{REFUNDED_RETRIES, RetryBudget};
 
 /// How long writes wait for the stamp that another is fetching. That one's range may be down, and theirs not.
 const STAMP_WAIT: Duration = Duration::from_millis(50);

@@ -3,8 +3,10 @@
 use bytes::Bytes;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, EntryType, MessageType};
 
-use super::{Entry, Kind, Membership, Payload, Position, Prefix, RaftMessage};
-use crate::{Index, MachineId, Start, Term, codec};
+use crate::base::codec;
+use crate::base::identity::history::Prefix;
+use crate::base::raft::{Entry, Kind, Membership, Payload, Position, RaftMessage};
+use crate::{Index, MachineId, Start, Term};
 
 const KINDS: [(Kind, MessageType); 10] = [
     (Kind::Append, MessageType::MsgAppend),

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use super::Position;
+use crate::base::raft::Position;
 use crate::{Index, Term};
 
 pub struct Tail {

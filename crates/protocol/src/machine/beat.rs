@@ -11,14 +11,14 @@ const TICK: Duration = Duration::from_millis(50);
 const IDLE_TICK: Duration = Duration::from_millis(95);
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 
-pub struct Beat {
+pub struct Ticker {
     ticked_at: Option<Time>,
     idle_at: Time,
 }
 
-impl Beat {
-    pub fn new(now: Time) -> Beat {
-        Beat { ticked_at: None, idle_at: now + IDLE_AFTER }
+impl Ticker {
+    pub fn new(now: Time) -> Ticker {
+        Ticker { ticked_at: None, idle_at: now + IDLE_AFTER }
     }
 
     /// Something has arrived that is not routine.

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use rightlink_tree::{Fences, GroupId, Key, Level, MAX_KEY_BYTES, Records};
 
 use crate::admin::{AdminReply, ContentsReport, NodeReport};
+use crate::base::codec;
 use crate::env::Env;
 use crate::persist::{Pages, Unread};
 use crate::replica::Core;
 use crate::state::{Body, Leaf, Node};
-use crate::{ClientId, Index, Limits, codec};
+use crate::{ClientId, Index, Limits};
 
 /// Bound the pause that one page of a `check` causes.
 const NODES_A_PAGE: usize = 1024;

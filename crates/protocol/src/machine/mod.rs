@@ -4,24 +4,18 @@
 //! its life: the start, the poll and the tick. Clients come in by [`front`], other machines by [`mail`], and
 //! operators by [`operator`].
 
-mod admissions;
 mod beat;
-mod farewell;
-mod front;
+mod identity;
 mod inspection;
-mod intake;
-mod mail;
+mod messages;
 mod operator;
+pub(crate) mod overload;
 #[cfg(test)]
 mod races;
-mod recovery;
 mod replicas;
-mod rivals;
-mod roll_call;
-pub(crate) mod surplus;
+mod requests;
 #[cfg(test)]
 mod tests;
-mod upkeep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,37 +23,36 @@ use std::sync::Arc;
 use rightlink_tree::GroupId;
 use rightlink_wire::{Address, Response};
 
-use self::admissions::Admissions;
-use self::beat::Beat;
+use self::beat::Ticker;
+use self::identity::admissions::Admissions;
+pub use self::identity::rivals::RIVAL_HISTORIES;
+use self::identity::rivals::Rivals;
+use self::identity::roster_sync::RosterSync;
 use self::inspection::Inspections;
-use self::intake::Intake;
-pub use self::intake::{MODEST_REQUESTS, RequestQueue};
+use self::overload::intake::Intake;
+pub use self::overload::intake::RequestQueue;
 use self::replicas::Replicas;
-pub(crate) use self::rivals::Descent;
-pub use self::rivals::RIVAL_HISTORIES;
-use self::rivals::Rivals;
-use self::upkeep::Upkeep;
+use crate::admin::traffic::Traffic;
 use crate::admin::{Chore, NodeReport};
-use crate::clock::Clock;
-use crate::dated::TimeOfDay;
+use crate::base::clock::Clock;
+use crate::base::dated::TimeOfDay;
+use crate::base::identity::incarnation::IncarnationDigest;
+use crate::base::planted::planted;
+use crate::checkpoint::Checkpoints;
+use crate::checkpoint::restart::Recovery;
+use crate::cluster::gossip::Gossiper;
+use crate::cluster::health::DiskProgress;
+use crate::cluster::identity::roster_check::RosterCheck;
+use crate::cluster::identity::twins::Eviction;
+use crate::cluster::large_envelopes::LargeEnvelopes;
+use crate::cluster::liveness_reports::LivenessReports;
 use crate::env::Env;
-use crate::gossip::Gossiper;
-use crate::health::DiskProgress;
+use crate::message::query::Ask;
 use crate::message::{Envelope, Message};
 use crate::persist::Cache;
-use crate::persist::checkpoint::Checkpoints;
-use crate::persist::recovery::Recovery;
-use crate::petitions::Petitions;
-use crate::planted::planted;
-use crate::query::Ask;
-use crate::replica::IncarnationDigest;
 use crate::roster::Roster;
-use crate::roster_check::RosterCheck;
-use crate::routing::{Copies, Guide, Inquirers, Owner, Relays, Searches, Survey};
+use crate::routing::{Copies, Inquirers, Owner, Relays, SearchContext, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, FileTrouble, LogSeq, Recovered, WatermarkPlace};
-use crate::traffic::Traffic;
-use crate::transfer::envelopes::LargeEnvelopes;
-use crate::twins::Eviction;
 use crate::{ClientId, Index, Limits, MachineId, Moment, Moments, PartyId, Start, Term, Time};
 
 /// A search that stays on this machine takes a few rounds for each level. What is left after this many waits for
@@ -95,7 +88,7 @@ pub struct Machine {
     relays: Relays,
     survey: Survey,
     gossiper: Gossiper,
-    upkeep: Upkeep,
+    upkeep: RosterSync,
     rivals: Rivals,
     inspections: Inspections,
     inquirers: Inquirers,
@@ -109,7 +102,7 @@ pub struct Machine {
     to_self: Vec<Message>,
     /// The edition of the roster that a recovery last had written to the log, and the batch that holds it.
     logged_roster: Option<(u64, LogSeq)>,
-    beat: Beat,
+    beat: Ticker,
     /// The disk keeps the files of an unusable store, and has not been told that it may give them up.
     guards_set_aside: bool,
     file_trouble: FileTrouble,
@@ -145,7 +138,7 @@ impl Machine {
             peers: Default::default(),
             twins: Default::default(),
             overlay: Default::default(),
-            whereabouts: Default::default(),
+            leader_cache: Default::default(),
             loads: Default::default(),
             gauge: Default::default(),
             offload: Default::default(),
@@ -157,9 +150,9 @@ impl Machine {
             answered: Vec::new(),
             replies: Vec::new(),
             errands: Vec::new(),
-            petitions: Petitions::default(),
+            petitions: LivenessReports::default(),
             may_lack_edition: false,
-            pulse_now: true,
+            heartbeat_now: true,
             wake: now,
         };
         env.health.watermark = watermark;
@@ -175,7 +168,7 @@ impl Machine {
             relays: Relays::default(),
             survey: Survey::default(),
             gossiper: Gossiper::default(),
-            upkeep: Upkeep::new(&env),
+            upkeep: RosterSync::new(&env),
             rivals: Rivals::new(now),
             inspections: Inspections::default(),
             inquirers: Inquirers::default(),
@@ -186,7 +179,7 @@ impl Machine {
             link_closed: false,
             to_self: Vec::new(),
             logged_roster: None,
-            beat: Beat::new(now),
+            beat: Ticker::new(now),
             guards_set_aside,
             file_trouble: FileTrouble { has_set_aside: guards_set_aside, is_index_unreadable: false },
             env,
@@ -212,14 +205,14 @@ impl Machine {
             }
             DiskEvent::Full(full) => {
                 // Clients take a refusal for want of room as final, so leaders should hear at once that there is some.
-                env.pulse_now |= env.health.disk_full && !full;
+                env.heartbeat_now |= env.health.disk_full && !full;
                 env.health.disk_full = full;
             }
             DiskEvent::LogRoom { after, bytes, store_bytes } => {
                 env.log.handle_room(after, bytes, store_bytes);
                 if env.log.room.is_low() {
                     // The sooner that leaders refuse writes, the fewer are left waiting for this disk.
-                    env.pulse_now = true;
+                    env.heartbeat_now = true;
                     env.moments |= Moment::LogFull;
                 }
             }
@@ -329,7 +322,7 @@ impl Machine {
         }
         self.run_rounds();
         self.admissions.poll(&mut self.env);
-        if std::mem::take(&mut self.env.pulse_now) {
+        if std::mem::take(&mut self.env.heartbeat_now) {
             self.replicas.pulse(&mut self.env);
         }
         self.replicas.persist(&mut self.env, |request| effects.push(Effect::Disk(request)));
@@ -364,19 +357,19 @@ impl Machine {
 
     fn tick(&mut self) {
         let env = &mut self.env;
-        env.pulse_now = true;
+        env.heartbeat_now = true;
         env.peers.lateness.tick();
         env.pages.tick(env.now);
         env.counters.pages_damaged += env.pages.give_up_stuck_reads();
         env.pages.test_failing_disk(env.now);
-        if env.health.tick(env.now, DiskProgress::measure(env)) {
+        if env.health.tick(env.now, DiskProgress::measure(Checkpoints::is_falling_behind(env), env)) {
             env.counters.probations += 1;
             env.moments |= Moment::ProbationBegun;
         }
         env.peers.forget_unlisted(env.now, &env.roster);
         self.replicas.tick(env);
         self.upkeep.tick(&self.replicas, env);
-        Petitions::tick(env);
+        LivenessReports::tick(env);
         self.relays.tick(&mut self.copies, env);
         self.survey.tick(&self.replicas.current_states(env), env);
         let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.digest());
@@ -400,19 +393,19 @@ impl Machine {
         self.env.may_lack_edition =
             self.env.roster.machines.len() == 2 && !self.replicas.has_applied_every_edition(&self.env);
         for errand in std::mem::take(&mut self.env.errands) {
-            self.search(Owner::Errand(errand.group, errand.id), errand.ask, Time::NEVER);
+            self.search(Owner::InternalQuery(errand.group, errand.id), errand.ask, Time::NEVER);
         }
         if self.is_removed() {
             self.upkeep.departure.bid_farewell(&mut self.env);
         }
         self.deliver_answers();
-        let news = self.env.whereabouts.take_found() | std::mem::take(&mut self.link_closed);
+        let news = self.env.leader_cache.take_found() | std::mem::take(&mut self.link_closed);
         self.with_searches(|searches, guide| searches.poll(news, guide));
         self.deliver_finished();
         self.inspections.poll(&mut self.env);
         self.large_envelopes.poll(&mut self.env);
         let env = &mut self.env;
-        let ask_at = env.whereabouts.poll(env.now, &env.roster, &mut env.peers);
+        let ask_at = env.leader_cache.poll(env.now, &env.roster, &mut env.peers);
         env.wake_at(ask_at);
     }
 
@@ -420,11 +413,11 @@ impl Machine {
         self.with_searches(|searches, guide| searches.begin(owner, ask, deadline, guide));
     }
 
-    fn with_searches(&mut self, work: impl FnOnce(&mut Searches, &mut Guide<'_>)) {
+    fn with_searches(&mut self, work: impl FnOnce(&mut Searches, &mut SearchContext<'_>)) {
         let Machine { searches, copies, relays, survey, replicas, env, .. } = self;
         work(
             searches,
-            &mut Guide {
+            &mut SearchContext {
                 copies,
                 relays,
                 survey,
@@ -437,7 +430,7 @@ impl Machine {
     /// Hands over every group that this machine leads, and takes none again, ahead of a planned stop.
     pub fn prepare_to_stop(&mut self, now: Time) {
         self.env.health.stopping = true;
-        self.beat = Beat::new(now);
+        self.beat = Ticker::new(now);
     }
 
     /// Ends a planned stop. Each replica that could not prove its disk after a reboot, because one of its peers is

@@ -4,13 +4,14 @@ use rightlink_tree::{Fences, GroupId, High, Level, MAX_KEY_BYTES};
 use rightlink_wire::{Failure, FailureKind, Outcome, Response, Route};
 
 use super::Machine;
-use super::front::introduction;
-use super::rivals::refusal_while_aside;
+use super::identity::rivals::refusal_while_aside;
+use super::requests::introduction;
+use crate::ClientId;
 use crate::admin::{AdminReply, AdminRequest, CopyReport, MachineStatus, Move, RevocationsVersion};
-use crate::query::Ask;
+use crate::base::codec;
+use crate::message::query::Ask;
 use crate::roster::{Change, is_roster_group};
 use crate::routing::Owner;
-use crate::{ClientId, codec};
 
 /// With the longest keys as fences, a page of extents takes about 64 KiB.
 const EXTENTS_PER_PAGE: usize = 32;
@@ -21,7 +22,7 @@ const UNREACHABLE_GROUPS_SHOWN: usize = 8;
 const REPORT_BYTES_A_POLL: usize = 8 << 20;
 
 /// What follows from a request that is in order.
-pub(super) enum Sequel {
+pub(crate) enum Sequel {
     Reply(AdminReply),
     /// A reply that is encoded already.
     Answer(Outcome),
@@ -183,7 +184,7 @@ impl Machine {
 
     pub fn status(&self) -> MachineStatus {
         let down =
-            self.env.whereabouts.down_groups().filter(|group| self.env.roster.groups.contains_key(group));
+            self.env.leader_cache.down_groups().filter(|group| self.env.roster.groups.contains_key(group));
         MachineStatus {
             machine: self.env.me,
             start: self.env.start,

@@ -6,20 +6,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use rightlink_tree::{Fact, GroupId, Level, Point};
 use rightlink_wire::Op;
 
-use super::roll_call::RollCall;
-use crate::consensus::Membership;
+use super::identity::roll_call::RollCall;
+use crate::base::planted::planted;
+use crate::base::raft::Membership;
+use crate::checkpoint::Checkpoints;
+use crate::checkpoint::restart::RecoveredReplica;
 use crate::env::Env;
 use crate::message::Message;
+use crate::message::heartbeat::ReplicaHeartbeat;
+use crate::message::identity::Seniority;
+use crate::message::query::LeaderStatus;
 use crate::persist::LogRecord;
-use crate::persist::checkpoint::Checkpoints;
-use crate::persist::recovery::RecoveredReplica;
-use crate::planted::planted;
-use crate::query::Outlook;
-use crate::replica::{Evidence, Replica, Standing, TIME_TO_COMPARE};
+use crate::persist::identity::Evidence;
+use crate::replica::{Replica, TIME_TO_COMPARE};
 use crate::roster::{Roster, Stage, is_roster_group};
 use crate::state::GroupState;
 use crate::storage::DiskRequest;
-use crate::twins::Seniority;
 use crate::{MachineId, Moment, Time};
 
 pub struct Replicas {
@@ -102,23 +104,23 @@ impl Replicas {
             .max_by_key(Fact::link)
     }
 
-    pub fn outlook(&self, group: GroupId, env: &Env) -> Outlook {
-        self.get(group).map_or(Outlook::NoMajority, |replica| replica.outlook(env))
+    pub fn outlook(&self, group: GroupId, env: &Env) -> LeaderStatus {
+        self.get(group).map_or(LeaderStatus::NoMajority, |replica| replica.outlook(env))
     }
 
-    pub fn outlook_for_searches(&self, group: GroupId, env: &Env) -> Outlook {
-        self.get(group).map_or(Outlook::NoMajority, |replica| replica.outlook_for_searches(env))
+    pub fn outlook_for_searches(&self, group: GroupId, env: &Env) -> LeaderStatus {
+        self.get(group).map_or(LeaderStatus::NoMajority, |replica| replica.outlook_for_searches(env))
     }
 
     /// Tells the machine's searches of the leaders that its own replicas are in touch with or expect. Otherwise it would go
     /// on refusing the keys of a group that is back, until its next round of questions.
     pub fn report_sought_leaders(&self, env: &mut Env) {
         for (&group, replica) in &self.by_group {
-            if env.whereabouts.is_seeking(group)
-                && let outlook @ (Outlook::Leading | Outlook::Following(_) | Outlook::Electing) =
+            if env.leader_cache.is_seeking(group)
+                && let outlook @ (LeaderStatus::Leading | LeaderStatus::Following(_) | LeaderStatus::Electing) =
                     replica.outlook_for_searches(env)
             {
-                env.whereabouts.hear(group, env.me, outlook, env.now, &env.roster);
+                env.leader_cache.hear(group, env.me, outlook, env.now, &env.roster);
             }
         }
     }
@@ -133,7 +135,7 @@ impl Replicas {
     /// Whether this machine has replicas, and not one of them hears a majority.
     pub fn has_no_majority(&self, env: &Env) -> bool {
         self.active().next().is_some()
-            && self.active().all(|replica| replica.outlook(env) == Outlook::NoMajority)
+            && self.active().all(|replica| replica.outlook(env) == LeaderStatus::NoMajority)
     }
 
     /// Whether the roster is up to date, and enough sound members of each group have answered to rebuild its replica here.
@@ -143,9 +145,9 @@ impl Replicas {
     }
 
     /// The group's state, if this machine leads it and has applied all that came before its term.
-    pub fn current_state(&self, group: GroupId, env: &Env) -> Result<&GroupState, Outlook> {
+    pub fn current_state(&self, group: GroupId, env: &Env) -> Result<&GroupState, LeaderStatus> {
         match (self.outlook(group, env), self.get(group).map(Replica::core)) {
-            (Outlook::Leading, Some(core)) if core.is_current() => Ok(&core.state),
+            (LeaderStatus::Leading, Some(core)) if core.is_current() => Ok(&core.state),
             (outlook, _) => Err(outlook),
         }
     }
@@ -230,7 +232,7 @@ impl Replicas {
         self.iter_mut().filter(|replica| !replica.is_forgetful()).for_each(|replica| replica.vouch(now));
     }
 
-    pub fn handle_pulse(&mut self, from: MachineId, standings: Vec<Standing>, env: &mut Env) {
+    pub fn handle_pulse(&mut self, from: MachineId, standings: Vec<ReplicaHeartbeat>, env: &mut Env) {
         for standing in standings {
             if standing.is_summons() && !env.roster.has_removed_group(standing.group) {
                 self.ensure(standing.group, env);
@@ -242,7 +244,7 @@ impl Replicas {
     }
 
     pub fn pulse(&self, env: &mut Env) {
-        let mut pulses: BTreeMap<MachineId, Vec<Standing>> = BTreeMap::new();
+        let mut pulses: BTreeMap<MachineId, Vec<ReplicaHeartbeat>> = BTreeMap::new();
         for replica in self.active() {
             for mate in replica.mates(env) {
                 pulses.entry(mate).or_default().push(replica.standing_for(mate, env));
@@ -250,13 +252,13 @@ impl Replicas {
         }
         for (mate, standings) in pulses {
             let vitals = env.health.vitals_for(mate, env.now);
-            env.send(mate, Message::Pulse(standings));
-            env.send(mate, Message::Vitals(vitals));
+            env.send(mate, Message::Heartbeat(standings));
+            env.send(mate, Message::MachineHeartbeat(vitals));
         }
     }
 
     pub fn handle_restart(&mut self, peer: MachineId, env: &mut Env) {
-        env.pulse_now = true;
+        env.heartbeat_now = true;
         self.iter_mut().for_each(|replica| replica.handle_restart(peer, env));
     }
 

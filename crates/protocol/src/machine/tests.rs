@@ -6,14 +6,15 @@ use rightlink_tree::{Fences, Key, Level};
 use rightlink_wire::{Op, Request};
 
 use super::*;
+use crate::ClusterId;
 use crate::admin::{AdminRequest, Move};
+use crate::base::codec;
+use crate::base::ids::HandoffNumber;
+use crate::checkpoint::restart::Recovery;
 use crate::message::Message;
-use crate::ops::handoff::{HandoffMessage, Run};
-use crate::persist::recovery::Recovery;
+use crate::message::leaves::{HandoffMessage, Run};
 use crate::roster::{Applicant, FIRST_GROUP, Settings};
-use crate::state::HandoffNumber;
 use crate::storage::Mark;
-use crate::{ClusterId, codec};
 
 const ME: MachineId = MachineId(1);
 const SECOND_GROUP: GroupId = GroupId(2);
@@ -221,7 +222,7 @@ fn a_disk_that_fell_behind_a_mark_never_fits_it_again() {
         let replica = &recovery.replicas[&FIRST_GROUP];
         assert_eq!(replica.forgetful, is_behind, "case {case}");
         assert_eq!(
-            replica.proven || replica.evidence > crate::replica::Evidence::Nothing,
+            replica.proven || replica.evidence > crate::persist::identity::Evidence::Nothing,
             !is_behind,
             "case {case}"
         );

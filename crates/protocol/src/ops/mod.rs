@@ -4,20 +4,10 @@
 //! replica does when it applies the [`Command`]. A command is checked when it is applied, against the state
 //! that it finds, so it is harmless for a leader to propose one that has gone stale.
 
-pub mod clear;
-pub mod clear_in_place;
-pub mod expire;
-pub mod handoff;
-pub mod merge;
-pub mod post;
-mod preview;
+pub(crate) mod identity;
 mod proposals;
-pub mod put_if_absent;
-pub mod read;
-pub mod recover;
-pub mod retire;
-pub mod split;
-pub mod write;
+pub(crate) mod records;
+pub(crate) mod tree;
 
 use std::collections::BTreeMap;
 
@@ -25,13 +15,18 @@ use rightlink_tree::{Fact, Fences, GroupId, Key, Record, Visit};
 use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
+use self::identity::recover;
 pub use self::proposals::{Probe, Proposals};
+use self::records::{clear, clear_in_place, expire, put_if_absent, write};
+use self::tree::{handoff, merge, post, retire, split};
 use crate::admin::Counters;
+use crate::base::codec;
+use crate::base::ids::HandoffNumber;
 use crate::recovery::{Adoption, Fence, Reversion};
 use crate::roster::{Change, RecoveryNumber};
-use crate::state::{GroupState, HandoffNumber};
+use crate::state::GroupState;
 use crate::transfer::Piece;
-use crate::{Index, Limits, Moment, codec};
+use crate::{Index, Limits, Moment};
 
 /// What a group's log holds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,7 +52,7 @@ pub enum Command<'a> {
     Post(Vec<Fact>),
     Relink(Fact),
     Told(post::Duty, Vec<Fact>),
-    LetGo(handoff::Run, GroupId),
+    LetGo(crate::message::leaves::Run, GroupId),
     /// One piece of a handoff's payload. The last piece makes the run this group's.
     TakeOver {
         giver: GroupId,

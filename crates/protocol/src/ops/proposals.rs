@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 
 use super::Command;
-use crate::consensus::{Consensus, Payload};
+use crate::base::codec;
+use crate::base::raft::Payload;
+use crate::consensus::Consensus;
+use crate::message::query::Query;
 use crate::persist::{Log, Purpose};
-use crate::query::Query;
-use crate::{Index, Limits, codec};
+use crate::{Index, Limits};
 
 /// No command is larger than an operator's largest request, so an entry is at most this much over `entry_bytes`.
 const MAX_COMMAND_BYTES: usize = rightlink_wire::MAX_CLIENT_FRAME;

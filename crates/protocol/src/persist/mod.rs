@@ -3,16 +3,13 @@
 //! Every group appends to one [`Log`], so that they share each sync. A [`checkpoint`] saves what has changed
 //! since the last, for all groups at once, after which the log before it is of no more use.
 
-mod cache;
-pub mod checkpoint;
-mod lineage;
-mod log;
-mod log_room;
-mod pages;
-pub mod recovery;
+pub(crate) mod identity;
+mod leaves;
+pub(crate) mod wal;
+mod wal_space;
 
-pub use cache::Cache;
-pub use lineage::Lineage;
-pub use log::{Log, LogRecord, SWAMPED};
-pub use log_room::Purpose;
-pub use pages::{Page, Pages, Unread};
+pub use self::identity::Lineage;
+pub use self::leaves::cache::Cache;
+pub use self::leaves::pages::{Page, Pages, Unread};
+pub use self::wal::{Log, LogRecord, SWAMPED};
+pub use self::wal_space::Purpose;

@@ -19,7 +19,8 @@ mod revocations;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use indexmap::IndexMap;
@@ -29,8 +30,9 @@ use rustc_hash::FxBuildHasher;
 
 use self::revocations::{Poll, Revocations};
 use crate::admin::AdminRequest;
-use crate::client::{self, Cause, Completion, ConnectionId, Error, Router};
-use crate::{ClientId, MODEST_REQUESTS, Time, codec};
+use crate::base::codec;
+use crate::client::{Cause, Completion, ConnectionId, Error, Router};
+use crate::{ClientId, MODEST_REQUESTS, Time, client};
 
 /// The longest that the proxy works on one request, if its client allows so long. That is enough to refuse a range that has no majority, and
 /// it ends before a client closes a silent connection. A client that has more time asks again.

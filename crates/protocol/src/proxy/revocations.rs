@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use rightlink_wire::{Address, Op, Outcome};
 
+use crate::Time;
 use crate::admin::{AdminReply, AdminRequest, RevocationsVersion};
+use crate::base::codec;
 use crate::client::Completion;
-use crate::{Time, codec};
 
 /// How often the proxy asks which names are revoked.
 const POLL_PERIOD: Duration = Duration::from_millis(250);

@@ -22,7 +22,6 @@
 //! replica can read, uses the same means: see `revert`.
 
 mod link;
-mod messages;
 mod plan;
 mod procedure;
 mod rebuild;
@@ -31,13 +30,12 @@ mod salvage;
 mod sound_parts;
 mod steps;
 
-pub(crate) use self::messages::overhead;
-pub use self::messages::{
-    Adoption, Contents, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, RecoveryRequest,
-    Remnant, Reversion,
-};
 pub use self::plan::{LostGroup, Plan};
 pub use self::procedure::{Action, Failure, Procedure, Progress, Waivers};
 pub use self::revert::{Consent, Doubtful};
+pub(crate) use crate::admin::recovery::overhead;
+pub use crate::admin::recovery::{
+    Adoption, Contents, Delta, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, RecoveryRequest,
+    Remnant, Reversion, SoundPart,
+};
 pub use crate::roster::{RecoveryNumber, RunId};
-pub use crate::state::{Delta, SoundPart};

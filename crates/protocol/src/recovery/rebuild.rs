@@ -10,11 +10,11 @@ use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, RangeSet};
 use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, unexpected};
-use super::messages::overhead;
 use super::salvage::{Salvage, SalvagedLeaf, Source};
 use super::{
     Adoption, Contents, Fenced, GroupRequest, Listing, NewNode, Progress, RecoveryReply, RecoveryRequest,
 };
+use crate::admin::recovery::overhead;
 use crate::admin::{AdminReply, Position};
 use crate::roster::{Finding, Ranges, Recovery};
 

@@ -21,8 +21,8 @@ use super::sound_parts::SoundParts;
 use super::{GroupRequest, Listing, Progress, RecoveryReply, RecoveryRequest, Reversion};
 use crate::Time;
 use crate::admin::AdminReply;
-use crate::consensus::History;
-use crate::ops::recover::{SOUND_PART_BYTES, end_of_part};
+use crate::admin::recovery::{SOUND_PART_BYTES, end_of_part};
+use crate::base::identity::history::History;
 
 /// What the operator allows beyond giving up the damaged pages. A leaf that needs more is left as it is.
 #[derive(Clone, Copy, Debug, Default)]

@@ -7,7 +7,7 @@
 use rightlink_tree::{Fences, Records};
 
 use crate::Index;
-use crate::state::{Delta, SoundPart};
+use crate::admin::recovery::{Delta, SoundPart};
 
 pub struct SoundParts {
     changed_at: Index,

@@ -9,12 +9,12 @@ use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, PATIENCE, unexpected};
-use super::plan::{self, Plan, View};
+use super::plan::{Plan, View};
 use super::rebuild::Rebuild;
 use super::salvage::Source;
-use super::{Failure, Fence, Fenced, GroupRequest, Progress, RecoveryReply, RecoveryRequest, Waivers};
+use super::{Failure, Fence, Fenced, GroupRequest, Progress, RecoveryReply, RecoveryRequest, Waivers, plan};
 use crate::admin::{AdminReply, AdminRequest, ReplicaStatus};
-use crate::consensus::Ending;
+use crate::base::identity::history::Ending;
 use crate::roster::{Finding, Loss, Recovery, Roster, RunId, Stage, Survivors};
 
 const SUPERSEDED: &str = "another run of the recovery has taken over from this one";

@@ -4,10 +4,11 @@ use rightlink_tree::VISITS;
 
 use super::Core;
 use super::leader::Leader;
-use crate::consensus::Payload;
+use crate::base::codec;
+use crate::base::raft::Payload;
 use crate::env::Env;
-use crate::ops::{self, Command};
-use crate::{Index, codec};
+use crate::ops::Command;
+use crate::{Index, ops};
 
 /// A start applies a long log in one poll. It lets go of the entries at this interval, or it would hold all of it twice.
 const TRIM_INTERVAL_BYTES: usize = 4 << 20;
@@ -23,7 +24,7 @@ pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, env: &mut
             // Raft has applied it already.
             Payload::Membership(_) => {
                 core.consensus.keep_membership(&mut env.log);
-                env.pulse_now = true;
+                env.heartbeat_now = true;
             }
         }
         if untrimmed_bytes >= TRIM_INTERVAL_BYTES {
@@ -45,7 +46,7 @@ fn entry(index: Index, mut encoded: &[u8], core: &mut Core, mut leader: Option<&
             if env.health.disk_full
                 && let Command::Clear { fences, .. } = &command
             {
-                ops::clear::uncache_cut_leaves(fences, &mut core.state.nodes);
+                crate::ops::records::clear::uncache_cut_leaves(fences, &mut core.state.nodes);
             }
             let applied = ops::apply(command, index, &mut core.state, &env.limits);
             if let (Some(leader), Some(waiter)) = (&mut leader, waiters.next()) {

@@ -6,9 +6,10 @@ use rightlink_wire::{Op, Outcome, Write};
 use super::Core;
 use crate::admin::Chore;
 use crate::env::Env;
-use crate::ops::read::{Miss, Reader};
-use crate::ops::{Command, recover};
-use crate::query::{Answer, Ask, Asker, Found, Query};
+use crate::message::query::{Answer, Ask, Found, Origin, Query};
+use crate::ops::Command;
+use crate::ops::identity::recover;
+use crate::ops::records::read::{Miss, Reader};
 use crate::recovery::GroupRequest;
 use crate::state::GroupState;
 
@@ -78,7 +79,7 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
 
 /// Answers with `outcome`, and with the facts that spare the asker its next search.
 pub fn finish(query: Query, outcome: Outcome, state: &GroupState, env: &mut Env) {
-    let needs_route = !matches!(query.asker, Asker::Client { knows_route: true, .. });
+    let needs_route = !matches!(query.asker, Origin::Client { knows_route: true, .. });
     let found = query.ask.place().filter(|_| needs_route).and_then(|(level, point)| {
         let leaf = state.nodes.serving(level, point)?.header.fact(state.group());
         Some(Box::new(Found { leaf, extent: state.nodes.extent(level, point)? }))

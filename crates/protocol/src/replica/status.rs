@@ -2,15 +2,15 @@
 
 use rightlink_tree::{Fences, Level};
 
-use super::mates::NoHorizon;
+use super::raft::group_peers::NoHorizon;
 use super::{Core, Replica};
 use crate::admin::{Coverage, OpenHandoff, ProofStatus, RepairStatus, ReplicaStatus};
-use crate::codec;
-use crate::consensus::History;
+use crate::base::codec;
+use crate::base::identity::history::History;
 use crate::env::Env;
-use crate::ops::recover;
+use crate::message::query::LeaderStatus;
+use crate::ops::identity::recover;
 use crate::persist::Unread;
-use crate::query::Outlook;
 use crate::recovery::RecoveryReply;
 
 /// Bound what one replica adds to its machine's status.
@@ -20,7 +20,7 @@ const RUN_BYTES_SHOWN: usize = 16 << 10;
 impl Replica {
     pub fn status(&self, env: &Env) -> ReplicaStatus {
         let Core { consensus, state, .. } = &self.core;
-        let leads = self.outlook(env) == Outlook::Leading;
+        let leads = self.outlook(env) == LeaderStatus::Leading;
         let oldest_handoff = state.ledger.handoffs.outgoing().first();
         let mut leaving = Coverage::default();
         let runs = state.ledger.handoffs.outgoing().iter().map(|open| &open.forwarding);
@@ -31,7 +31,7 @@ impl Replica {
             group: state.group(),
             term: consensus.term(),
             leader: consensus.leader(),
-            hears_leader: matches!(self.outlook(env), Outlook::Leading | Outlook::Following(_)),
+            hears_leader: matches!(self.outlook(env), LeaderStatus::Leading | LeaderStatus::Following(_)),
             serving: leads && self.core.is_current(),
             proof: match self.has_other_history(env) {
                 true => ProofStatus::Forked,
@@ -71,7 +71,7 @@ impl Replica {
     pub fn is_expiry_stopped(&self, env: &Env) -> bool {
         env.roster.settings.retention.as_ref().is_some_and(|retention| {
             self.core.state.nodes.iter().next().is_some()
-                && self.outlook(env) == Outlook::Leading
+                && self.outlook(env) == LeaderStatus::Leading
                 && self.core.mates.horizon(retention, &self.core, env) == Err(NoHorizon::ClocksDisagree)
         })
     }
@@ -87,7 +87,7 @@ impl Replica {
     }
 
     fn repair_status(&self, env: &Env) -> RepairStatus {
-        let is_stranded = self.outlook(env) == Outlook::NoMajority;
+        let is_stranded = self.outlook(env) == LeaderStatus::NoMajority;
         let extents =
             self.core.state.nodes.extents().take_while(|&(level, _)| is_stranded && level == Level::LEAF);
         let mut stranded: Vec<_> = extents.map(|(_, run)| run).collect();

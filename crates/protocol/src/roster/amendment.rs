@@ -6,11 +6,11 @@ use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
-use super::endings::NewEndings;
-use super::loss::Recoveries;
+use super::identity::endings::NewEndings;
+use super::identity::loss::Recoveries;
 use super::{Ancestry, GroupEntry, MachineEntry, Roster, Settings};
-use crate::consensus::Signature;
-use crate::replica::IncarnationDigest;
+use crate::base::identity::history::Signature;
+use crate::base::identity::incarnation::IncarnationDigest;
 use crate::{MachineId, Start};
 
 /// A machine that is further behind than this many changed entries gets the whole roster.
@@ -34,7 +34,7 @@ enum Subject {
 
 /// Turns any edition from `since` onwards into `edition`. An entry that is `None` was removed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Amendment {
+pub struct RosterDelta {
     since: u64,
     edition: u64,
     settings: Settings,
@@ -51,7 +51,7 @@ pub struct Amendment {
     endings: NewEndings,
 }
 
-impl Amendment {
+impl RosterDelta {
     pub(crate) fn edition(&self) -> u64 {
         self.edition
     }
@@ -89,7 +89,7 @@ impl Roster {
     }
 
     /// `None` if that edition is too old.
-    pub(crate) fn amendment_since(&self, since: u64) -> Option<Amendment> {
+    pub(crate) fn amendment_since(&self, since: u64) -> Option<RosterDelta> {
         if since < self.history.complete_after {
             return None;
         }
@@ -104,7 +104,7 @@ impl Roster {
             }
         }
         let (settings, next) = (self.settings.clone(), (self.next_machine, self.next_group));
-        Some(Amendment {
+        Some(RosterDelta {
             since,
             edition: self.edition,
             settings,
@@ -123,8 +123,8 @@ impl Roster {
     }
 
     /// Returns whether the amendment was news, and fitted this edition.
-    pub(crate) fn amend(&mut self, amendment: Amendment) -> bool {
-        let Amendment {
+    pub(crate) fn amend(&mut self, amendment: RosterDelta) -> bool {
+        let RosterDelta {
             since,
             edition,
             settings,

@@ -7,11 +7,14 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{Address, FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::planner::{self, Move};
-use super::{Applicant, Finding, Loss, Room, Roster, RunId, Stage, drain, findings, growth, loss, repair};
-use crate::admin::{AdminReply, Setting};
-use crate::consensus::{Ending, Position, Signature};
-use crate::replica::{IncarnationDigest, IncarnationMap};
+use super::identity::{findings, loss};
+use super::planner::Move;
+use super::{Applicant, Finding, Loss, Room, Roster, RunId, Stage, drain, growth, planner, repair};
+use crate::admin::AdminReply;
+use crate::base::identity::history::{Ending, Signature};
+use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
+use crate::base::raft::Position;
+use crate::roster::retention::Retention;
 use crate::{MachineId, Start};
 
 /// Every amendment carries them all.
@@ -59,7 +62,7 @@ pub enum Change {
     Keeps(MachineId, Address),
     /// From that operator, in between.
     NoteRecovery(RunId, Finding),
-    /// From the roster's leader: a member of its group has claimed an incarnation. See [`super::ancestry`].
+    /// From the roster's leader: a member of its group has claimed an incarnation. See [`super::identity::ancestry`].
     Incarnations(IncarnationDigest),
     /// From a member of this group that an operator's word has let go on without some voter: its claim.
     Vouched(GroupId, IncarnationMap),
@@ -256,4 +259,13 @@ impl Roster {
             }
         }
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setting {
+    RepairAfter(Duration),
+    Retention(Option<Retention>),
+    /// An identity, by its name.
+    Revoke(String),
+    Reinstate(String),
 }

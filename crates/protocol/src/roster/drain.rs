@@ -1,6 +1,6 @@
 //! Taking a machine out of the cluster, alive or dead.
 //!
-//! A smaller cluster needs fewer groups, so some of the machine's groups retire (see [`crate::ops::retire`]). The
+//! A smaller cluster needs fewer groups, so some of the machine's groups retire (see [`crate::ops::tree::retire`]). The
 //! others get a new member in its place. It is removed once no group can be counting on it.
 
 use std::cmp::Reverse;

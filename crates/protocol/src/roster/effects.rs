@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::*;
 use crate::admin::Setting;
-use crate::codec;
+use crate::base::codec;
 
 const PINNED: &str = "tests/effects.txt";
 const HEADING: &str = "The roster's entries have had these effects since format ";

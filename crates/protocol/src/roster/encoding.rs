@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{GroupEntry, Reseating, Stage};
-use crate::replica::IncarnationMap;
+use crate::base::identity::incarnation::IncarnationMap;
 use crate::{MachineId, Start};
 
 #[derive(Serialize, Deserialize)]
@@ -56,7 +56,7 @@ impl From<EncodedGroupEntry> for GroupEntry {
 mod tests {
     use super::*;
     use crate::ClusterId;
-    use crate::codec::{decode, encode};
+    use crate::base::codec::{decode, encode};
     use crate::roster::{FIRST_GROUP, Room, Roster};
 
     /// From the identity file of a cluster of one, as the build `8e6139de` wrote it.

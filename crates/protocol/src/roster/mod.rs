@@ -21,21 +21,16 @@
 //! | `endings` | whether a replica of a removed group had that group's history |
 
 mod amendment;
-mod ancestry;
-mod change;
+pub(crate) mod change;
 mod drain;
 #[cfg(test)]
 mod effects;
 mod encoding;
-mod endings;
-mod era;
-mod findings;
 mod growth;
-mod lineage;
-mod loss;
+pub(crate) mod identity;
 mod planner;
-mod remains;
 mod repair;
+pub(crate) mod retention;
 #[cfg(test)]
 mod tests;
 
@@ -46,19 +41,19 @@ use rightlink_tree::{GroupId, LeafLimits};
 use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
-pub(crate) use self::ancestry::Ancestry;
+pub(crate) use self::amendment::RosterDelta;
 pub(crate) use self::change::{Change, Description, Draft};
 use self::encoding::EncodedGroupEntry;
-use self::endings::Endings;
-pub use self::era::{SpentGroups, is_roster_group};
-pub use self::findings::{Finding, Ranges, Survivors};
-pub use self::lineage::Lineage;
-use self::loss::Recoveries;
-pub use self::loss::{Loss, Recovery, RecoveryNumber, RunId};
+pub(crate) use self::identity::ancestry::Ancestry;
+use self::identity::endings::Endings;
+pub use self::identity::era::{SpentGroups, is_roster_group};
+pub use self::identity::findings::{Finding, Ranges, Survivors};
+pub use self::identity::lineage::Lineage;
+use self::identity::loss::Recoveries;
+pub use self::identity::loss::{Loss, Recovery, RecoveryNumber, RunId};
 pub use self::repair::Outage;
-use crate::replica::{IncarnationDigest, IncarnationMap};
+use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
 use crate::{ClusterId, MachineId, Retention, Start};
 
 /// The home of the tree's first leaf.

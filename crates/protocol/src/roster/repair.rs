@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rightlink_tree::GroupId;
 
-use super::planner::{self, Move};
-use super::{GROUPS_LED_BY_EACH, GroupEntry, Roster, Settings};
+use super::planner::Move;
+use super::{GROUPS_LED_BY_EACH, GroupEntry, Roster, Settings, planner};
 use crate::MachineId;
 
 const LONGEST_UNREPORTED: Duration = Duration::from_secs(5);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rightlink_wire::Outcome;
 
 use super::*;
-use crate::codec;
+use crate::base::codec;
 
 const DUE: Duration = Duration::from_secs(300);
 

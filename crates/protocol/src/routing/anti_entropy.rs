@@ -17,12 +17,13 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, Level};
-use serde::{Deserialize, Serialize};
 
 use super::Copies;
-use super::relay::{RelayMessage, send};
+use super::relay::send;
+use crate::base::codec;
 use crate::env::Env;
-use crate::{MachineId, Time, codec};
+use crate::message::routing::{Exchange, RelayMessage};
+use crate::{MachineId, Time};
 
 /// While news is on its way, digests always differ. After this long without any, a difference means a loss.
 const QUIET_PERIOD: Duration = Duration::from_secs(1);
@@ -33,10 +34,6 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The size of a page that has one digest, in blocks of the run map.
 const BLOCKS_PER_PAGE: usize = 16;
 const DIGESTS_PER_MESSAGE: usize = 128;
-
-/// Ties an answer to its request. It is drawn at random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Exchange(u64);
 
 /// Decides when to pull, and keeps the place of the pull that is under way.
 #[derive(Default)]

@@ -9,7 +9,7 @@
 
 use rightlink_tree::{Fact, Fences, Level, Point, RunMap};
 
-use crate::codec;
+use crate::base::codec;
 use crate::roster::Roster;
 
 /// A page of runs has at most this many, however short their keys are. That bounds the step which merges them.

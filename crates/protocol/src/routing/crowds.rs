@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_tree::GroupId;
 
-use crate::query::SearchId;
+use crate::message::query::SearchId;
 
 /// `None` stands for the searches that have had no lead yet.
 #[derive(Default)]

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use rightlink_tree::{Fact, GroupId, Level, Point};
 
-use super::survey::{Finding, Topic};
-use super::{Guide, Target};
+use super::SearchContext;
 use crate::Time;
+use crate::cluster::leader_cache::Target;
 use crate::env::Env;
-use crate::query::SearchId;
+use crate::message::query::SearchId;
+use crate::message::routing::{Finding, Topic};
 
 /// How long a search waits for the groups that a survey has not heard. One may be just about to elect a leader.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -37,7 +38,7 @@ impl Detour {
         dead_end: Option<GroupId>,
         level: Level,
         point: Point<'_>,
-        guide: &mut Guide<'_>,
+        guide: &mut SearchContext<'_>,
     ) -> Option<Finding> {
         let (cause, disowner) = (self.dead_holder.or(dead_end), self.disowner);
         let finding = guide.survey.find(Topic { level, cause, disowner }, point, search, guide.env)?;

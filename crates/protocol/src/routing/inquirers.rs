@@ -1,6 +1,6 @@
 //! The machines that have asked this one who leads a group, and are still looking.
 //!
-//! A machine that seeks a leader asks ever less often (see [`super::whereabouts`]), so it would learn of an election
+//! A machine that seeks a leader asks ever less often (see [`crate::cluster::leader_cache`]), so it would learn of an election
 //! some time after the event. The winner therefore answers again, unasked, as soon as it leads.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,7 @@ use rightlink_tree::GroupId;
 
 use crate::env::Env;
 use crate::message::Message;
-use crate::query::Outlook;
+use crate::message::query::LeaderStatus;
 use crate::{MachineId, Time};
 
 /// If nobody has asked about a group for this long, its inquirers have found its leader or lost interest.
@@ -25,9 +25,9 @@ pub struct Inquirers {
 
 impl Inquirers {
     /// Answers a question about who leads `group`, and remembers it if this machine may yet be elected.
-    pub fn answer(&mut self, from: MachineId, group: GroupId, outlook: Outlook, env: &mut Env) {
-        env.send(from, Message::Outlook(group, outlook));
-        if matches!(outlook, Outlook::Following(_) | Outlook::Electing) {
+    pub fn answer(&mut self, from: MachineId, group: GroupId, outlook: LeaderStatus, env: &mut Env) {
+        env.send(from, Message::LeaderStatus(group, outlook));
+        if matches!(outlook, LeaderStatus::Following(_) | LeaderStatus::Electing) {
             let (machines, asked_at) = self.by_group.entry(group).or_default();
             machines.insert(from);
             *asked_at = env.now;
@@ -35,11 +35,13 @@ impl Inquirers {
     }
 
     /// Tells the inquirers of each group that this machine now leads.
-    pub fn poll(&mut self, outlook: impl Fn(GroupId, &Env) -> Outlook, env: &mut Env) {
+    pub fn poll(&mut self, outlook: impl Fn(GroupId, &Env) -> LeaderStatus, env: &mut Env) {
         self.by_group.retain(|&group, (machines, asked_at)| {
-            let leads = outlook(group, env) == Outlook::Leading;
+            let leads = outlook(group, env) == LeaderStatus::Leading;
             if leads {
-                machines.iter().for_each(|&to| env.send(to, Message::Outlook(group, Outlook::Leading)));
+                machines
+                    .iter()
+                    .for_each(|&to| env.send(to, Message::LeaderStatus(group, LeaderStatus::Leading)));
             }
             !leads && env.now - *asked_at < FORGET_AFTER
         });

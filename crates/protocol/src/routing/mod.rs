@@ -1,7 +1,7 @@
 //! Finding the group that holds a key, on behalf of a client or a leader. All that is kept here is a hint
 //! (Rule 1): wrong or missing, it costs hops and never an answer.
 
-mod anti_entropy;
+pub(crate) mod anti_entropy;
 mod copies;
 mod crowds;
 mod detour;
@@ -9,14 +9,12 @@ mod inquirers;
 mod relay;
 mod search;
 mod searches;
-mod survey;
+pub(crate) mod survey;
 mod trail;
-mod whereabouts;
 
-pub use copies::Copies;
-pub use inquirers::Inquirers;
-pub use relay::{RelayMessage, Relays};
-pub use search::Guide;
-pub use searches::{Finished, Owner, Searches};
-pub use survey::{Survey, SurveyMessage};
-pub use whereabouts::{Target, Whereabouts};
+pub use self::copies::Copies;
+pub use self::inquirers::Inquirers;
+pub use self::relay::Relays;
+pub use self::search::SearchContext;
+pub use self::searches::{Finished, Owner, Searches};
+pub use self::survey::Survey;

@@ -1,39 +1,25 @@
 //! Keeping copies fresh, lazily (Rule 3). Nothing waits for a relay and none is acknowledged.
 //!
-//! A fact that is news to a machine's copies floods the [overlay](crate::overlay): the machine passes it on to one
+//! A fact that is news to a machine's copies floods the [overlay](crate::cluster::overlay): the machine passes it on to one
 //! neighbour at each tick. Only a move, a merge of two runs or a new root makes news, so a split is relayed to nobody.
 //! [Anti-entropy](super::anti_entropy) repairs whatever the flood has lost.
 
 use std::collections::VecDeque;
 
-use rightlink_tree::{Fact, Fences, Key, Level};
-use serde::{Deserialize, Serialize};
+use rightlink_tree::Fact;
 
 use super::Copies;
-use super::anti_entropy::{AntiEntropy, Exchange};
+use super::anti_entropy::AntiEntropy;
+use crate::MachineId;
 use crate::admin::Chore;
+use crate::base::codec;
 use crate::env::Env;
 use crate::message::Message;
-use crate::{MachineId, codec};
+use crate::message::routing::RelayMessage;
 
 /// News beyond this much in one tick is left to anti-entropy. It comes from a machine that has restarted, and finds
 /// in its own replicas what the others know already.
 const NEWS_PER_TICK: usize = 256;
-
-/// What machines send each other about their copies.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum RelayMessage {
-    /// Runs that were news to the sender.
-    News(Vec<Fact>),
-    /// Asks for the digests of one level's pages, from this key on. Without a level, it means the receiver's highest.
-    WantDigests(Exchange, Option<Level>, Key),
-    /// The digests of neighbouring pages, from left to right.
-    Digests(Exchange, Level, Vec<(Fences, u64)>),
-    /// Asks for the runs of one level inside these fences.
-    WantRuns(Exchange, Level, Fences),
-    /// The first of those runs, and the keys that are left.
-    Runs(Exchange, Vec<Fact>, Option<Fences>),
-}
 
 /// Spreads the news that this machine has, and fetches what it has missed.
 #[derive(Default)]

@@ -10,13 +10,14 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use rightlink_wire::{CallerNumber, FailureKind, Op, Outcome, SessionId, WriteId};
 
-use super::Guide;
+use super::SearchContext;
 use super::crowds::Crowds;
 use super::search::{Next, Search};
+use crate::base::overload::retry_budget::RetryBudget;
+use crate::base::overload::value_budget;
+use crate::base::overload::value_budget::VALUE_BUDGET_BYTES;
 use crate::env::Env;
-use crate::query::{Answer, Ask, ErrandId, Found, SearchId, Ticket};
-use crate::retry_budget::RetryBudget;
-use crate::value_budget::{self, VALUE_BUDGET_BYTES};
+use crate::message::query::{Answer, Ask, Found, InternalQueryId, SearchId, Ticket};
 use crate::{ClientId, MachineId, PartyId, Time};
 
 /// A search costs several times what a request does. Beyond this many of theirs, clients are told to try again, by when
@@ -38,7 +39,7 @@ const STALL_CHECK: Duration = Duration::from_millis(50);
 pub enum Owner {
     /// A connection, the id of its request, and the caller that the request names.
     Client(ClientId, u64, Option<CallerNumber>),
-    Errand(GroupId, ErrandId),
+    InternalQuery(GroupId, InternalQueryId),
 }
 
 pub struct Finished {
@@ -82,7 +83,7 @@ impl Searches {
         }
     }
 
-    pub fn begin(&mut self, owner: Owner, mut ask: Ask, deadline: Time, guide: &mut Guide<'_>) {
+    pub fn begin(&mut self, owner: Owner, mut ask: Ask, deadline: Time, guide: &mut SearchContext<'_>) {
         let id = self.next;
         self.next.0 += 1;
         let mut refusal = None;
@@ -121,7 +122,7 @@ impl Searches {
 
     /// A write stays in its search while its leader says that its disk is behind, so a swamped disk fills searches too.
     /// So do writes that are stamped in the future, and their party must not keep a group from the others by that.
-    fn has_memory_for(&self, newcomer: &Search, guide: &mut Guide<'_>) -> bool {
+    fn has_memory_for(&self, newcomer: &Search, guide: &mut SearchContext<'_>) -> bool {
         if newcomer.value_bytes() <= PETTY_VALUE_BYTES {
             return true;
         }
@@ -140,7 +141,7 @@ impl Searches {
     /// Returns whether there is a place for a client's search. If its party has none left, the party's searches for one
     /// group give one up, so that a group which serves nobody cannot keep searches from the others (Rule 5). If the whole
     /// machine has none left, those of any party may have to.
-    fn make_room(&mut self, party: PartyId, newcomer: &Search, guide: &mut Guide<'_>) -> bool {
+    fn make_room(&mut self, party: PartyId, newcomer: &Search, guide: &mut SearchContext<'_>) -> bool {
         let (own, free) = (self.crowds_of.get(&party), MAX_SEARCHES.saturating_sub(self.crowds.len()));
         if own.map_or(0, Crowds::len) / HELD_PER_FREE < free {
             return true;
@@ -161,7 +162,13 @@ impl Searches {
         idle.or(crowd.first().filter(|_| 2 * crowds.size_of(group) < crowd.len())).copied()
     }
 
-    pub fn handle_answer(&mut self, from: MachineId, ticket: Ticket, answer: Answer, guide: &mut Guide<'_>) {
+    pub fn handle_answer(
+        &mut self,
+        from: MachineId,
+        ticket: Ticket,
+        answer: Answer,
+        guide: &mut SearchContext<'_>,
+    ) {
         let Some(search) = self.active.get_mut(&ticket.search) else { return };
         if let Some(next) = search.handle_answer(from, ticket, answer, guide) {
             self.proceed(ticket.search, next, guide.env);
@@ -175,7 +182,7 @@ impl Searches {
     }
 
     /// `news` says that a leader has been found or lost.
-    pub fn poll(&mut self, news: bool, guide: &mut Guide<'_>) {
+    pub fn poll(&mut self, news: bool, guide: &mut SearchContext<'_>) {
         let mut due = if news { std::mem::take(&mut self.stalled) } else { BTreeSet::new() };
         while let Some(&(_, id)) = self.timers.first().filter(|(wake, _)| *wake <= guide.env.now) {
             self.timers.pop_first();
@@ -201,7 +208,7 @@ impl Searches {
         std::mem::take(&mut self.finished)
     }
 
-    fn wake_up(&mut self, id: SearchId, guide: &mut Guide<'_>) {
+    fn wake_up(&mut self, id: SearchId, guide: &mut SearchContext<'_>) {
         if let Some(next) = self.active.get_mut(&id).map(|search| search.wake_up(id, &mut self.budget, guide))
         {
             self.proceed(id, next, guide.env);

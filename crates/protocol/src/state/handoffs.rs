@@ -5,17 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rightlink_tree::{Fact, GroupId, Level, Point};
 use serde::{Deserialize, Serialize};
 
+use crate::base::ids::HandoffNumber;
 use crate::roster::{RecoveryNumber, Roster};
-
-/// Counts the handoffs from one group to another, from 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct HandoffNumber(u64);
-
-impl HandoffNumber {
-    pub fn next(self) -> HandoffNumber {
-        HandoffNumber(self.0 + 1)
-    }
-}
 
 /// The latest handoff to each other group, and from it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

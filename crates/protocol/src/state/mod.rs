@@ -3,42 +3,35 @@
 //! Every replica that has applied the same log holds the same state, although each lays it out on its own
 //! disk in its own way. The operations that change it are in [`crate::ops`].
 
-mod coverage;
-mod handoffs;
+pub(crate) mod handoffs;
 mod incoming;
-mod leaf;
-mod node;
-mod nodes;
+pub(crate) mod leaves;
 mod sessions;
-mod shelf;
-mod view;
 
 use rightlink_tree::{GroupId, Header, Level};
 use serde::{Deserialize, Serialize};
 
-pub use coverage::Coverage;
-pub use handoffs::{HandoffNumber, Handoffs, Outgoing, Tally};
-pub use incoming::Incoming;
-pub use leaf::{Delta, Leaf, LeafRow, Size, SoundPart};
-pub use node::{Body, Duties, Node, NodeImage, read_ahead};
-pub use nodes::{NodeKey, Nodes};
-pub use sessions::{Growth, Scope, Sessions, Verdict};
-pub use view::{Source, View};
-
+pub use self::handoffs::{Handoffs, Outgoing, Tally};
+pub use self::incoming::Incoming;
+pub use self::leaves::leaf::{Leaf, LeafRow, Size};
+pub use self::leaves::node::{Body, Duties, Node, NodeImage, read_ahead};
+pub use self::leaves::nodes::{NodeKey, Nodes};
+pub use self::leaves::view::{Source, View};
+pub use self::sessions::{Growth, Scope, Sessions, Verdict};
 use crate::Index;
 use crate::recovery::Reversion;
 use crate::roster::{Draft, FIRST_GROUP, Roster, Settings};
 
 pub struct GroupState {
     pub nodes: Nodes,
-    pub ledger: Ledger,
+    pub ledger: GroupMeta,
     /// Empty between log entries.
     pub draft: Draft,
 }
 
 /// All that a group replicates besides its nodes. A checkpoint saves it whole.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct GroupMeta {
     pub sessions: Sessions,
     pub handoffs: Handoffs,
     pub incoming: Incoming,
@@ -50,7 +43,11 @@ pub struct Ledger {
 
 impl GroupState {
     pub fn empty(group: GroupId, settings: &Settings) -> GroupState {
-        GroupState { nodes: Nodes::new(group, settings), ledger: Ledger::default(), draft: Draft::default() }
+        GroupState {
+            nodes: Nodes::new(group, settings),
+            ledger: GroupMeta::default(),
+            draft: Draft::default(),
+        }
     }
 
     /// All the commands of a log entry have been applied.

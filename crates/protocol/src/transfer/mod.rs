@@ -18,7 +18,6 @@
 //!
 //! Snapshots, handoffs and page repairs are streams. So is any envelope that is too large for a frame ([`envelopes`]).
 
-pub mod envelopes;
 mod receiver;
 mod sender;
 #[cfg(test)]

@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{LENGTH_BYTES, PIECES_PER_WINDOW, Piece, Pull, SMALLEST_WINDOW_BYTES, StreamId, TIMEOUT};
-use crate::{Time, codec};
+use crate::Time;
+use crate::base::codec;
 
 /// A pull is repeated when its answer is this much later than the fastest one so far.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);

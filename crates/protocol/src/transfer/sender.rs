@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use super::{LENGTH_BYTES, Piece, Pull, SMALLEST_WINDOW_BYTES, StreamId};
-use crate::{Time, codec};
+use crate::Time;
+use crate::base::codec;
 
 /// Items that come from disk may fill a window slowly. After this long the window goes as it is, before the receiver
 /// takes its pull for lost.

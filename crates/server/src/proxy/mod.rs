@@ -23,13 +23,15 @@ use rightlink_wire::{Address, Request, Response};
 pub use self::monitor::{ProxyMonitor, ProxyStatus};
 use self::upstream::Upstream;
 pub use self::upstream::UpstreamCounts;
-use crate::clients::{Clients, IoThreads, is_bound};
-use crate::door::{self, Door, Rooms};
-use crate::mailbox::{EventLoop, Mailbox, Worker};
-use crate::notice::Notice;
-use crate::pacer::{Pacer, Tempo};
-use crate::sentry::Sentry;
-use crate::{ServerError, Stopper, Web, address, waiting};
+use crate::identity::waiting;
+use crate::net::cert_reloader::Sentry;
+use crate::net::clients::{Clients, IoThreads, is_bound};
+use crate::net::listener::{Door, Rooms};
+use crate::net::{address, listener};
+use crate::runtime::mailbox::{EventLoop, Mailbox, Worker};
+use crate::runtime::notice::Notice;
+use crate::runtime::pacer::{Pacer, Tempo};
+use crate::{ServerError, Stopper, Web};
 
 /// How long a proxy that was told to stop goes on for the requests that are under way.
 const DRAIN: Duration = Duration::from_millis(100);
@@ -224,7 +226,7 @@ impl ProxyServer {
                     self.stop_at.get_or_insert(now + DRAIN);
                 }
                 Notice::Caller(caller) => {
-                    door::refuse(caller.stream, "this is a proxy, not a machine".to_owned())
+                    listener::refuse(caller.stream, "this is a proxy, not a machine".to_owned())
                 }
                 _ => unreachable!("a proxy has no disk and no peers"),
             }

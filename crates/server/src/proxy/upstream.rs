@@ -19,9 +19,9 @@ use rightlink_protocol::proxy::Proxy;
 use rightlink_protocol::{ClusterId, Time};
 use rightlink_wire::{Address, Hello, MAX_PEER_FRAME, Request, Response};
 
-use crate::call::Call;
-use crate::mailbox::{EventLoop, Mailbox};
-use crate::stream::{Input, Stream};
+use crate::net::call::Call;
+use crate::net::stream::{Input, Stream};
+use crate::runtime::mailbox::{EventLoop, Mailbox};
 
 const READ_BYTES: usize = 256 * 1024;
 /// This much fills a TLS record and a dozen packets, so waiting for more would save nothing.

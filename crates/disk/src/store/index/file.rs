@@ -13,9 +13,9 @@ use crate::context::Context;
 use crate::error::{DiskError, Result};
 use crate::file::{DataFile, SYNC_BYTES};
 use crate::fs::SECTOR_BYTES;
+use crate::identity::superblock::DiskId;
 use crate::seal::{checksum, seal_as, try_unseal};
 use crate::space::{Extent, Place, Space};
-use crate::stamp::DiskId;
 use crate::store::INDEX_FILES;
 
 /// Everything is padded to this, so that no write touches a sector that a commit needs.

@@ -1,4 +1,4 @@
-//! Which follower takes a read off its leader, if the leader has asked for that (see [`crate::offload`]) or a burst
+//! Which follower takes a read off its leader, if the leader has asked for that (see [`crate::cluster::load::offload`]) or a burst
 //! cannot wait until it does.
 
 use std::time::Duration;

@@ -6,9 +6,9 @@ use rightlink_wire::{Op, Outcome, SessionId, Stamp, Write, WriteId};
 
 use super::trio::{Packet, Trio, found, get, put};
 use crate::MachineId;
-use crate::consensus::Kind;
+use crate::base::raft::Kind;
 use crate::message::Message;
-use crate::query::Ask;
+use crate::message::query::Ask;
 
 fn id(number: u64) -> WriteId {
     WriteId { session: SessionId(7), number, stamp: Stamp(1), settled_below: 1 }

@@ -5,7 +5,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Level, Version};
 use super::trio::{Packet, Trio};
 use crate::MachineId;
 use crate::message::Message;
-use crate::routing::RelayMessage;
+use crate::message::routing::RelayMessage;
 
 /// More than one message of digests covers.
 const RUNS: u32 = 150_000;

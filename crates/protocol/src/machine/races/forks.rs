@@ -8,7 +8,7 @@ use rightlink_wire::{Address, Op, Outcome, Write};
 use super::disk::Disk;
 use super::trio::{GROUP, Packet, Trio, found, get};
 use crate::admin::{AdminRequest, Chore, Move, ProofStatus, Setting};
-use crate::consensus::Kind;
+use crate::base::raft::Kind;
 use crate::recovery::{Action, Failure, Procedure, Progress, RecoveryRequest, Waivers};
 use crate::roster::{RunId, Settings};
 use crate::{Limits, MachineId, Time};

@@ -5,8 +5,8 @@ use rightlink_wire::{Op, Outcome};
 use super::disk::Disk;
 use super::trio::{Packet, Trio, put};
 use crate::admin::{AdminRequest, ProofStatus};
-use crate::consensus::Kind;
-use crate::replica::ReplicaMessage;
+use crate::base::raft::Kind;
+use crate::message::replica::ReplicaMessage;
 
 fn is_incarnation_map(packet: &Packet) -> bool {
     matches!(packet.replica(), Some(ReplicaMessage::Incarnations(_)))

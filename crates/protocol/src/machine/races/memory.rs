@@ -6,11 +6,10 @@ use rightlink_wire::{FailureKind, Op, Outcome, SessionId, Stamp, Write, WriteId}
 
 use super::trio::{GROUP, Trio, found, put};
 use crate::admin::{AdminRequest, Move};
-use crate::consensus::{Entry, Kind, Payload};
+use crate::base::raft::{Entry, Kind, Payload};
 use crate::message::Message;
-use crate::replica::ReplicaMessage;
-use crate::roster::Room;
-use crate::roster::Settings;
+use crate::message::replica::ReplicaMessage;
+use crate::roster::{Room, Settings};
 use crate::state::{Leaf, Node};
 use crate::{ClientId, MachineId};
 

@@ -6,9 +6,9 @@ use rightlink_wire::{Op, Outcome, Write};
 use super::trio::{GROUP, Packet, Trio};
 use crate::MachineId;
 use crate::admin::{AdminReply, AdminRequest};
+use crate::message::replica::ReplicaMessage;
 use crate::persist::Cache;
 use crate::recovery::{RecoveryReply, RecoveryRequest};
-use crate::replica::ReplicaMessage;
 use crate::state::Node;
 use crate::storage::PageId;
 

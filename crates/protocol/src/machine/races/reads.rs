@@ -3,8 +3,8 @@
 use super::trio::{Packet, Trio, found, get};
 use crate::MachineId;
 use crate::admin::{AdminRequest, ProofStatus};
-use crate::consensus::{Kind, RaftMessage};
-use crate::replica::ReplicaMessage::{AskCommitted, Committed, Confirm, Confirmed, Rejoin};
+use crate::base::raft::{Kind, RaftMessage};
+use crate::message::replica::ReplicaMessage::{AskCommitted, Committed, Confirm, Confirmed, Rejoin};
 
 /// A quiet cluster in which every replica has applied the value `old`.
 fn with_old_value() -> (Trio, [MachineId; 3]) {

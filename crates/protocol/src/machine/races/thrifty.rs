@@ -1,10 +1,11 @@
 //! Thrifty replication: a leader spares one follower, and loses next to no time when the other fails.
 
+use rightlink_wire::{Op, Outcome};
+
 use super::trio::{Packet, Trio, found, get, put};
 use crate::MachineId;
-use crate::consensus::Kind;
-use crate::replica::ReplicaMessage::{Confirm, Confirmed};
-use rightlink_wire::{Op, Outcome};
+use crate::base::raft::Kind;
+use crate::message::replica::ReplicaMessage::{Confirm, Confirmed};
 
 fn is_confirm(packet: &Packet) -> bool {
     matches!(packet.replica(), Some(Confirm(..)))

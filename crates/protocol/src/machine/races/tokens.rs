@@ -6,8 +6,9 @@ use rightlink_wire::Outcome;
 
 use super::trio::{Packet, Trio, found, get, put};
 use crate::admin::AdminRequest;
-use crate::consensus::Kind;
-use crate::replica::{RejoinMessage, ReplicaMessage};
+use crate::base::raft::Kind;
+use crate::message::identity::RejoinMessage;
+use crate::message::replica::ReplicaMessage;
 use crate::{MachineId, TOKEN_TIMEOUT};
 
 /// The holder has asked nothing, so the only message of Rule 9 that it can be sent is a token.

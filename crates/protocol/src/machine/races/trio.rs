@@ -9,9 +9,9 @@ use rightlink_wire::{CallerNumber, Op, Outcome, Request, Write};
 
 use super::disk::Disk;
 use crate::admin::{AdminReply, AdminRequest, Chore, Position, ProofStatus, ReplicaStatus};
-use crate::consensus::{Kind, Membership, Payload, RaftMessage};
+use crate::base::raft::{Kind, Membership, Payload, RaftMessage};
 use crate::message::Message;
-use crate::replica::ReplicaMessage;
+use crate::message::replica::ReplicaMessage;
 use crate::roster::{Applicant, FIRST_GROUP, Roster, Settings};
 use crate::routing::Copies;
 use crate::{
@@ -385,7 +385,7 @@ impl Trio {
     #[track_caller]
     pub fn ask(&mut self, to: MachineId, request: &AdminRequest) -> Result<AdminReply, String> {
         match self.call(to, request.into()) {
-            Outcome::Admin(reply) => Ok(crate::codec::decode(&reply).expect("it is a reply")),
+            Outcome::Admin(reply) => Ok(crate::base::codec::decode(&reply).expect("it is a reply")),
             other => Err(format!("{other:?}")),
         }
     }

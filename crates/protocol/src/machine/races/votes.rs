@@ -2,7 +2,7 @@
 
 use super::disk::Disk;
 use super::trio::{Packet, Trio};
-use crate::consensus::Kind;
+use crate::base::raft::Kind;
 use crate::message::Message;
 use crate::{MachineId, Term};
 
@@ -44,7 +44,7 @@ fn assert_votes_once(tamper: impl FnOnce(&mut Disk, Disk)) {
             // Nobody wins, so all the logs stay equally new.
             Some(Kind::VoteReply) => true,
             // A heartbeat would tell the rival of the new term.
-            _ => matches!(packet.message(), Message::Pulse(groups) if !groups.is_empty()),
+            _ => matches!(packet.message(), Message::Heartbeat(groups) if !groups.is_empty()),
         }
     };
     trio.hold(only_candidate(first));

@@ -7,9 +7,9 @@ use rightlink_wire::{FailureKind, Op, Outcome, Stamp, Write};
 
 use super::trio::{FIRST_TIME_OF_DAY, Packet, Trio, found, get, put};
 use crate::admin::{AdminRequest, Setting};
-use crate::consensus::Kind;
+use crate::base::raft::Kind;
 use crate::message::Message;
-use crate::query::Answer;
+use crate::message::query::Answer;
 use crate::{ClockReading, Retention};
 
 #[track_caller]

@@ -9,7 +9,8 @@ use rightlink_tree::{Fences, GroupId, Level, Point};
 use crate::Moment;
 use crate::admin::Chore;
 use crate::env::Env;
-use crate::ops::handoff::{Giver, Run};
+use crate::message::leaves::Run;
+use crate::ops::tree::handoff::Giver;
 use crate::state::Nodes;
 
 const MOST_RUNS: usize = 16;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level, Point};
 
-use crate::load::Load;
+use crate::message::load::Load;
 use crate::state::Nodes;
 
 const SAMPLES_A_WINDOW: u64 = 256;

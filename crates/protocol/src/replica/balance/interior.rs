@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use rightlink_tree::{Fact, FactMap, Fences, GroupId, High, Key, Level};
 
-use crate::ops::handoff::Run;
+use crate::message::leaves::Run;
 use crate::state::Nodes;
 
 const NODES_A_LOOK: usize = 8;

@@ -2,7 +2,7 @@
 //!
 //! Old leaves stay where they were written, if they can. What moves is a *right edge*, or *edge* for short: the range
 //! that a depot's keys are about to reach. With it go the depot's future writes and most of its reads.
-//! [`crate::load::Placement`] says which leaders should have the edges. Only a group that stays too busy or too full for
+//! [`crate::cluster::load::Placement`] says which leaders should have the edges. Only a group that stays too busy or too full for
 //! all that hands over its lead, or copies runs of older leaves.
 
 mod ahead;
@@ -32,10 +32,12 @@ use self::trickle::Trickle;
 use super::Core;
 use crate::Time;
 use crate::admin::Chore;
+use crate::base::condition::Condition;
+use crate::cluster::load::{Departure, NEGLIGIBLE, Placement, Scale};
 use crate::env::Env;
-use crate::health::Condition;
-use crate::load::{Bid, Departure, Load, NEGLIGIBLE, Placement, Reason, Scale};
-use crate::ops::handoff::{Giver, Run};
+use crate::message::leaves::Run;
+use crate::message::load::{Load, MoveProposal, Reason};
+use crate::ops::tree::handoff::Giver;
 use crate::ops::{Command, Proposals};
 use crate::roster::is_roster_group;
 use crate::state::{GroupState, Nodes};
@@ -147,7 +149,7 @@ impl Balancer {
     }
 
     /// Decides whether to take `run`, and if so counts it as taken.
-    pub fn accepts(&mut self, run: &Run, bid: &Bid, group: GroupId, env: &mut Env) -> bool {
+    pub fn accepts(&mut self, run: &Run, bid: &MoveProposal, group: GroupId, env: &mut Env) -> bool {
         if bid.reason == Reason::Scatter {
             self.expect_bulk_load(&run.fences, env.now);
             return true;

@@ -3,12 +3,14 @@
 use rightlink_tree::{Fences, GroupId, Level};
 
 use super::heat::{HeatMap, Spot};
-use super::runs::{self, Candidate, RunFinder};
+use super::runs;
+use super::runs::{Candidate, RunFinder};
 use super::trickle::Trickle;
 use crate::Moment;
+use crate::cluster::load::{Departure, Placement, Scale, is_worth_spreading};
 use crate::env::Env;
-use crate::load::{Bid, Departure, Load, Placement, Reason, Scale, is_worth_spreading};
-use crate::ops::handoff::Run;
+use crate::message::leaves::Run;
+use crate::message::load::{Load, MoveProposal, Reason};
 use crate::state::GroupState;
 
 const SPOTS_PER_WINDOW: usize = 32;
@@ -23,7 +25,7 @@ const KEEPS_EXTENT: f32 = 3.0;
 pub struct Offer {
     pub run: Run,
     pub receiver: GroupId,
-    pub bid: Bid,
+    pub bid: MoveProposal,
     /// Where the requests that will go with the run arrive now, if they are concentrated.
     pub spot: Option<Fences>,
 }
@@ -120,7 +122,7 @@ impl Planner<'_> {
             self.give_spot(
                 edge,
                 successor,
-                Bid { reason: Reason::MoveOn, giver, rate: edge.rate, bytes: 0.0 },
+                MoveProposal { reason: Reason::MoveOn, giver, rate: edge.rate, bytes: 0.0 },
             );
         }
     }
@@ -153,7 +155,7 @@ impl Planner<'_> {
             && self.receiver(&bid).is_some_and(|receiver| self.give_spot(spot, receiver.group, bid))
     }
 
-    fn give_spot(&mut self, spot: &Spot, receiver: GroupId, bid: Bid) -> bool {
+    fn give_spot(&mut self, spot: &Spot, receiver: GroupId, bid: MoveProposal) -> bool {
         if self.offers.len() < SPOTS_PER_WINDOW
             && let Some(fences) = runs::of_spot(spot, self.run_bytes(), &self.state.nodes)
         {
@@ -203,7 +205,7 @@ impl Planner<'_> {
         self.offers.push(Offer { run, receiver, bid: self.bid(Reason::Following, 0.0, 0), spot: None });
     }
 
-    fn offer(&mut self, fences: Fences, receiver: GroupId, bid: Bid, spot: Option<Fences>) {
+    fn offer(&mut self, fences: Fences, receiver: GroupId, bid: MoveProposal, spot: Option<Fences>) {
         self.env.moments |= match bid.reason {
             Reason::Gather => Moment::EdgeOfferedToGather,
             Reason::MoveOn => Moment::EdgeOfferedToSuccessor,
@@ -219,7 +221,7 @@ impl Planner<'_> {
     }
 
     /// Chooses the receiver of an edge that is to be gathered or dispersed, of requests that are to be spread, or of cold data.
-    fn receiver(&mut self, bid: &Bid) -> Option<Load> {
+    fn receiver(&mut self, bid: &MoveProposal) -> Option<Load> {
         let placement = || Placement::new(&self.env.loads, &self.env.roster, &self.scale);
         match bid.reason {
             Reason::Gather => placement().gatherer(bid, &mut self.env.rng),
@@ -247,7 +249,7 @@ impl Planner<'_> {
         self.env.limits.run_bytes / 2
     }
 
-    fn bid(&self, reason: Reason, rate: f32, bytes: usize) -> Bid {
-        Bid { reason, giver: self.own(), rate, bytes: bytes as f32 }
+    fn bid(&self, reason: Reason, rate: f32, bytes: usize) -> MoveProposal {
+        MoveProposal { reason, giver: self.own(), rate, bytes: bytes as f32 }
     }
 }

@@ -12,10 +12,11 @@ use rightlink_wire::FailureKind;
 
 use crate::admin::{AdminReply, Chore};
 use crate::env::Env;
-use crate::load::{Bid, Reason};
-use crate::ops::handoff::{Giver, Run};
+use crate::message::leaves::Run;
+use crate::message::load::{MoveProposal, Reason};
+use crate::message::query::{Answer, Query};
+use crate::ops::tree::handoff::Giver;
 use crate::ops::{Command, Proposals};
-use crate::query::{Answer, Query};
 use crate::state::Nodes;
 use crate::{Moment, Time};
 
@@ -103,7 +104,8 @@ impl Scatterer {
                 env.answer(wish.query, Answer::failed(FailureKind::Busy, "no group took the keys in time"));
             } else {
                 let own = env.loads.get(nodes.group());
-                let bid = own.map(|giver| Bid { reason: Reason::Scatter, giver, rate: 0.0, bytes: 0.0 });
+                let bid =
+                    own.map(|giver| MoveProposal { reason: Reason::Scatter, giver, rate: 0.0, bytes: 0.0 });
                 if is_cut && !wish.is_offered && giver.offer(wish.run.clone(), wish.receiver, bid, nodes, env)
                 {
                     wish.is_offered = true;

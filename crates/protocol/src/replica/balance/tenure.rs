@@ -6,8 +6,9 @@
 use rightlink_tree::GroupId;
 
 use crate::Time;
+use crate::cluster::load::{Departure, Scale, stay};
 use crate::env::Env;
-use crate::load::{Bid, Departure, Load, Reason, Scale, stay};
+use crate::message::load::{Load, MoveProposal, Reason};
 
 /// All of these are counted in balance windows. A move is over when no edge has moved for so long.
 const MOVE_LINGER: u32 = 12;
@@ -101,12 +102,12 @@ impl Tenure {
     }
 
     /// Returns whether `bid` is a further edge of a move that this group has already agreed to.
-    pub fn continues_move(&self, bid: &Bid) -> bool {
+    pub fn continues_move(&self, bid: &MoveProposal) -> bool {
         bid.reason == Reason::MoveOn && self.predecessor.is_some_and(|(group, _)| group == bid.giver.group)
     }
 
     /// Notes that the group has agreed to take an edge.
-    pub fn take(&mut self, bid: &Bid, env: &Env) {
+    pub fn take(&mut self, bid: &MoveProposal, env: &Env) {
         let until = env.now + MOVE_LINGER * env.limits.balance_window;
         self.edges_taken += 1;
         if bid.reason != Reason::Gather {

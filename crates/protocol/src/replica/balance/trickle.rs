@@ -14,7 +14,7 @@ use std::time::Duration;
 use rightlink_tree::{Fences, Key, Level, Point};
 
 use crate::Time;
-use crate::depots::id_depot_of_key;
+use crate::base::depots::id_depot_of_key;
 use crate::state::Nodes;
 
 const MOST_WRITES: usize = 512;

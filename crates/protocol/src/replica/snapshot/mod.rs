@@ -17,27 +17,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::receiver::Intake;
 pub use self::sender::Snapshots;
-use crate::Term;
-use crate::consensus::{History, Membership, Position, Prefix};
-use crate::state::{Ledger, NodeImage, Sessions};
-use crate::transfer::{Piece, Pull};
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SnapshotMessage {
-    /// From the leader of this term: the log up to here is gone.
-    Behind(Term, Position),
-    Fetch(Request, Pull),
-    Piece(Request, Piece),
-}
-
-/// One attempt of a replica to fetch a snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Request {
-    /// Drawn at random for each attempt.
-    id: u64,
-    /// The replica has applied the log up to here.
-    since: Prefix,
-}
+use crate::base::identity::history::History;
+use crate::base::raft::{Membership, Position};
+use crate::state::{GroupMeta, NodeImage, Sessions};
 
 /// The items of a snapshot. The header comes first.
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,5 +40,5 @@ struct SnapshotHeader {
     membership: Membership,
     history: History,
     /// Its sessions are left out, and follow in batches.
-    ledger: Ledger,
+    ledger: GroupMeta,
 }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use rightlink_tree::{Level, RangeSet};
 
-use super::{Request, SnapshotHeader, SnapshotItem, SnapshotMessage};
+use super::{SnapshotHeader, SnapshotItem};
+use crate::base::planted::planted;
 use crate::consensus::Consensus;
 use crate::env::Env;
+use crate::message::leaves::{Request, SnapshotMessage};
+use crate::message::replica::ReplicaMessage;
 use crate::persist::LogRecord;
-use crate::planted::planted;
-use crate::replica::{Core, ReplicaMessage};
+use crate::replica::Core;
 use crate::state::{Leaf, Node, Sessions};
 use crate::storage::STORE_RESERVE_BYTES;
 use crate::transfer::{Decoder, Piece, Receiver};

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use rightlink_tree::{Fences, Level};
 
-use super::{Request, SnapshotHeader, SnapshotItem, SnapshotMessage};
+use super::{SnapshotHeader, SnapshotItem};
+use crate::base::planted::planted;
 use crate::env::Env;
+use crate::message::leaves::{Request, SnapshotMessage};
+use crate::message::replica::ReplicaMessage;
 use crate::persist::Unread;
-use crate::planted::planted;
-use crate::replica::{Core, ReplicaMessage};
+use crate::replica::Core;
 use crate::state::{Node, Nodes, Sessions, Source, View, read_ahead};
-use crate::transfer::{self, Pull, Sender};
-use crate::{Index, MachineId, Moment, Time};
+use crate::transfer::{Pull, Sender};
+use crate::{Index, MachineId, Moment, Time, transfer};
 
 /// A replica asks for nothing while its disk takes in a part of a snapshot, or the whole. If the leader gave up
 /// meanwhile, the replica would have to begin again.

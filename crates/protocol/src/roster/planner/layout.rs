@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_tree::GroupId;
 
-use super::Move;
-use super::shares::{self, Zone};
+use super::shares::Zone;
+use super::{Move, shares};
 use crate::MachineId;
 use crate::roster::{REPLICAS, ROSTER_REPLICAS, Room, Roster, Stage, is_roster_group};
 

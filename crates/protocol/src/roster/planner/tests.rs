@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::machine::surplus::risks_taking_every_group;
+use crate::machine::overload::surplus::risks_taking_every_group;
 use crate::roster::{Applicant, Change, Description, FIRST_GROUP, Room, Roster, Settings, is_roster_group};
 use crate::{ClusterId, MachineId, Start};
 
@@ -582,7 +582,7 @@ fn a_living_machine_is_drained_only_if_its_replicas_seem_to_fit_elsewhere() {
 #[test]
 fn a_roster_that_was_written_with_a_flag_for_room_can_be_read() {
     for (flag, room) in [(false, Room::LittleDisk), (true, Room::Enough)] {
-        assert_eq!(crate::codec::encode(&flag), crate::codec::encode(&room));
+        assert_eq!(crate::base::codec::encode(&flag), crate::base::codec::encode(&room));
     }
 }
 

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
 
-use super::report::Holdings;
+use super::send;
 use super::surveyor::LONGEST_LIFE;
-use super::{SurveyMessage, Way, send};
 use crate::env::Env;
 use crate::message::Message;
+use crate::message::routing::{Holdings, SurveyMessage, Way};
 use crate::state::GroupState;
 use crate::{MachineId, Time};
 

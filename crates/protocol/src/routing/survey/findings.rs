@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_tree::{KeyMap, Point};
 
-use super::{Finding, Topic};
 use crate::Time;
-use crate::query::{Aim, SearchId};
+use crate::message::query::{OwnedPoint, SearchId};
+use crate::message::routing::{Finding, Topic};
 
 const FINDINGS_KEPT: usize = 4096;
 /// So many inquiries about one topic may be open at once. Their findings often serve the searches behind them too.
@@ -63,7 +63,7 @@ pub struct Inquiries {
 #[derive(Default)]
 struct Line {
     /// Each with the time at which it is taken for lost.
-    open: Vec<(SearchId, Aim, Time)>,
+    open: Vec<(SearchId, OwnedPoint, Time)>,
     waiting: BTreeSet<SearchId>,
 }
 

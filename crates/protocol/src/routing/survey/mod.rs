@@ -2,7 +2,7 @@
 //! they hold.
 //!
 //! When one machine needs that, hundreds do, and if each asked every group none would have time to serve. So a machine
-//! asks its elder in the [overlay](crate::overlay), which asks its own, and only a root makes a survey:
+//! asks its elder in the [overlay](crate::cluster::overlay), which asks its own, and only a root makes a survey:
 //!
 //! ```text
 //! searching machine       its elders        the surveyor            every machine
@@ -15,67 +15,28 @@
 
 mod canvass;
 mod findings;
-mod report;
+pub(crate) mod report;
 mod surveyor;
 
 use std::time::Duration;
 
-use rightlink_tree::{Fact, Fences, GroupId, Level, Point, Version};
-use rightlink_wire::Stamp;
-use serde::{Deserialize, Serialize};
+use rightlink_tree::{Fact, Point, Version};
 
 use self::canvass::Canvass;
 use self::findings::{Findings, Inquiries};
-use self::report::Holdings;
 use self::surveyor::Surveyor;
 use crate::MachineId;
 use crate::env::Env;
 use crate::message::Message;
-use crate::query::{Aim, SearchId};
-use crate::state::{GroupState, NodeKey};
+use crate::message::query::{OwnedPoint, SearchId};
+use crate::message::routing::{Finding, Holdings, SurveyMessage, Topic, Way};
+use crate::state::GroupState;
 
 const INQUIRE_AGAIN: Duration = Duration::from_millis(100);
 /// How long a finding is kept, since the surveyor may hear more. One that is passed on is not kept afresh.
 const LONGEST_LIFE: Duration = Duration::from_millis(200);
 /// Long enough for the searches that wait for it to see it.
 const SHORTEST_LIFE: Duration = Duration::from_millis(20);
-
-/// The machines that a message has passed, from the first on. Its answer goes back by them.
-type Way = Vec<MachineId>;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SurveyMessage {
-    Inquiry(Topic, Aim, Way),
-    /// With the rest of its life.
-    Finding(Box<Finding>, Duration, Way),
-    /// For the survey that the first machine of the way began at this time.
-    Call(Stamp, Way),
-    /// Straight from the surveyor, to a member of a group that its call has brought no report from, or no whole one.
-    /// It says where the next page begins, unless that is the first.
-    Reminder(GroupId, Option<NodeKey>),
-    Report(GroupId, Holdings, Way),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Topic {
-    pub level: Level,
-    /// The dead group, which may have passed the key on. `None` stands for a search that had no lead.
-    pub cause: Option<GroupId>,
-    /// A group that an earlier finding named, and that neither has the key nor remembers where it went.
-    pub disowner: Option<GroupId>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Finding {
-    topic: Topic,
-    fences: Fences,
-    /// The last group to report these keys.
-    pub holder: Option<GroupId>,
-    /// A group that could not be asked. A key that nobody else holds is probably there.
-    pub absentee: Option<GroupId>,
-    /// No more reports are expected.
-    pub is_final: bool,
-}
 
 #[derive(Default)]
 pub struct Survey {
@@ -143,7 +104,7 @@ impl Survey {
         }
     }
 
-    fn handle_inquiry(&mut self, topic: Topic, aim: Aim, mut way: Way, env: &mut Env) {
+    fn handle_inquiry(&mut self, topic: Topic, aim: OwnedPoint, mut way: Way, env: &mut Env) {
         if let Some((finding, until)) = self.findings.recall(topic, aim.point(), env.now).cloned() {
             return self.pass_back(finding, until - env.now, way, env);
         }

@@ -1,26 +1,14 @@
 //! What one group tells a survey: its extents, a page at a time, and the counts of its handoffs.
 
-use rightlink_tree::{Fences, Key, Level};
-use serde::{Deserialize, Serialize};
+use rightlink_tree::{Key, Level};
 
+use crate::base::codec;
 use crate::env::Env;
+use crate::message::routing::Holdings;
 use crate::state::{GroupState, NodeKey, Tally};
-use crate::{MachineId, codec};
 
 /// Every group may have a page on its way to the surveyor at once. This holds about a thousand extents.
 const PAGE_BYTES: usize = 32 << 10;
-
-/// One page of a group's report.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Holdings {
-    /// The machine to ask for the next page.
-    pub leader: MachineId,
-    /// Where this page begins, unless it is the first, and where the next does, unless it is the last.
-    pub from: Option<NodeKey>,
-    pub next: Option<NodeKey>,
-    pub extents: Vec<(Level, Fences)>,
-    pub tally: Tally,
-}
 
 impl Holdings {
     /// Returns the page that begins at `from`. It has at least one extent, and ends when it is full or fills half a frame.

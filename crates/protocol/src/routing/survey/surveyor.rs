@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use rightlink_tree::{Fact, Fences, GroupId, Level, Point, RunMap, Version};
 
-use super::report::{Holdings, combine_tallies};
-use super::{Finding, SurveyMessage, Topic, Way, send};
+use super::report::combine_tallies;
+use super::send;
+use crate::base::ids::HandoffNumber;
+use crate::cluster::leader_cache::Target;
 use crate::env::Env;
 use crate::message::Message;
+use crate::message::routing::{Finding, Holdings, SurveyMessage, Topic, Way};
 use crate::roster::{Roster, is_roster_group};
-use crate::routing::Target;
-use crate::state::{HandoffNumber, NodeKey, Tally};
+use crate::state::{NodeKey, Tally};
 use crate::{Moment, Time};
 
 /// A handoff from the dead group may have been in its receiver's log when the survey came, so the survey is

@@ -1,0 +1,243 @@
+//! The watermark: a copy of the mark that is synced to another disk, and so outlives a reboot.
+//!
+//! It is written after the log's sync and before that sync is reported, so it covers everything that the machine
+//! has promised and nothing that the log may lack. The two syncs cannot run side by side: a log that ended one frame
+//! short of the watermark could then be either a power cut or a restored copy. But the watermark has a thread of its
+//! own, so the log syncs its next frame in the meantime.
+//!
+//! A watermark that some start did not keep would vouch for an old copy of the disk. So each start that keeps it
+//! raises an epoch in the watermark, and then in a file of the data directory, the *link*. A watermark whose epoch
+//! is behind the link's is stale, and is ignored. One that the link does not name proves nothing either. But if its
+//! epoch is ahead, the directory may be a copy from before it was begun, so it is kept as evidence of that.
+//!
+//! A copy of the directory from before such a start still has the old link, which fits the stale watermark. Only the other
+//! machines can tell that pair that it is old. So a start that does not continue its predecessor's watermark gives up the
+//! proofs of its mark too, and has to claim an incarnation that they all record.
+//!
+//! A watermark that was restored file by file, together with the directory, would fit the link too. But such a copy is a new
+//! file, so each slot also says when its file was created. An image of the whole device keeps that time.
+
+use std::ffi::OsStr;
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::UNIX_EPOCH;
+
+use rightlink_protocol::storage::{DiskEvent, Mark, WatermarkPlace};
+use rightlink_protocol::{ClusterId, MachineId};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::error::{DiskError, Doing, Result};
+use crate::fs::{File, FileSystem, Lock, SECTOR_BYTES, aligned, create_dir_durably, retry_read};
+use crate::identity::mark::MarkFile;
+use crate::note::Note;
+use crate::seal::{seal, unseal};
+
+const LINK_FILE: &str = "watermark.link";
+/// The file has two slots of this size, which are written in turn, so that a torn write spares the last value.
+const SLOT_BYTES: usize = 64 << 10;
+/// The types that `statfs` gives for ext4, XFS and tmpfs, on which a file is known to keep its time of creation. On Btrfs,
+/// older kernels lose that time when they replay the log after a power cut, and an overlay may hide any file system.
+const KEEP_TIMES_OF_CREATION: [u32; 3] = [0xef53, 0x5846_5342, 0x0102_1994];
+
+/// Where in `dir` that machine keeps its watermark.
+pub fn watermark_path(dir: &Path, cluster: ClusterId, machine: MachineId) -> PathBuf {
+    dir.join(format!("{cluster}-{machine}.watermark"))
+}
+
+/// What the data directory knows of its watermark.
+#[derive(Default, Serialize, Deserialize)]
+struct Link {
+    /// The watermark that the last start kept, or `None` if it kept none.
+    path: Option<Vec<u8>>,
+    id: Option<WatermarkId>,
+    epoch: u64,
+}
+
+/// Drawn when a watermark is begun. It tells apart two that have had the same path, on two computers or two volumes.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct WatermarkId(u64);
+
+/// One value of the watermark. On disk it is followed by [`Watermark::created`], which earlier builds neither write nor read.
+#[derive(Serialize, Deserialize)]
+struct Slot {
+    id: WatermarkId,
+    epoch: u64,
+    /// Counts the writes, to tell which of the two slots is the newer.
+    number: u64,
+    mark: Option<Mark>,
+}
+
+/// The open watermark file.
+pub(crate) struct Watermark {
+    context: Arc<Context>,
+    path: PathBuf,
+    file: Box<dyn File>,
+    /// The second in which the file was created, if its file system is known to keep that.
+    created: Option<u64>,
+    /// What was found in the file had been written to another.
+    is_copy: bool,
+    slot: Slot,
+    buffer: Vec<u8>,
+    link: Arc<Note>,
+    _lock: Lock,
+}
+
+impl Watermark {
+    /// Opens or creates the watermark at `path`, and invalidates any other that this disk has kept. Call this at
+    /// every start, even with no `path`, before the mark at `mark_path` is read.
+    pub fn open(
+        context: &Arc<Context>,
+        path: Option<&Path>,
+        mark_path: Option<&Path>,
+    ) -> Result<Option<Watermark>> {
+        let has_link = context.exists(LINK_FILE)?;
+        if path.is_none() && !has_link {
+            return Ok(None);
+        }
+        let (note, link) = Note::open::<Link>(context, &[LINK_FILE])?;
+        let note = Arc::new(note);
+        // A damaged link may have said that the watermark is stale.
+        let may_have_kept_one = has_link && link.as_ref().is_none_or(|link| link.id.is_some());
+        let link = link.unwrap_or_default();
+        let mut watermark = path.map(|path| Watermark::read(context, path, note.clone())).transpose()?;
+        let is_continued = watermark.as_ref().is_some_and(|kept| {
+            Some(kept.slot.id) == link.id && kept.slot.epoch >= link.epoch && !kept.is_copy
+        });
+        // This comes before the link is changed, so that a crash cannot undo it.
+        if may_have_kept_one && !is_continued {
+            MarkFile::withdraw_proofs(&context.fs, mark_path)?;
+        }
+        let linked_path = link.path.as_deref().map(|bytes| Path::new(OsStr::from_bytes(bytes)));
+        if let Some(old) = linked_path.filter(|&old| Some(old) != path) {
+            remove_unless_in_use(&*context.fs, old);
+        }
+
+        let mut epoch = link.epoch;
+        if let Some(watermark) = &mut watermark {
+            let slot = &mut watermark.slot;
+            if has_link && !is_continued {
+                let may_be_ahead =
+                    slot.epoch > link.epoch || (slot.epoch == link.epoch && Some(slot.id) == link.id);
+                slot.mark = slot.mark.take().filter(|_| may_be_ahead).map(Mark::without_proofs);
+            }
+            if watermark.is_copy {
+                // It may also be from before a recovery.
+                slot.mark = slot.mark.take().map(|mark| Mark { recovery: None, ..mark.without_proofs() });
+            }
+            epoch = epoch.max(watermark.slot.epoch) + 1;
+            watermark.slot.epoch = epoch;
+            watermark.write_both_slots()?;
+        }
+        let id = watermark.as_ref().map(|kept| kept.slot.id);
+        note.write(&Link { path: path.map(|path| path.as_os_str().as_bytes().to_vec()), id, epoch })?;
+        Ok(watermark)
+    }
+
+    fn read(context: &Arc<Context>, path: &Path, link: Arc<Note>) -> Result<Watermark> {
+        let (fs, dir) = (&*context.fs, parent(path));
+        create_dir_durably(fs, dir).doing("create the watermark's directory", dir)?;
+        let _lock = match fs.lock(path) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                return Err(DiskError::Locked { dir: dir.to_owned() });
+            }
+            result => result.doing("lock", path)?,
+        };
+        let file = fs.open(path).doing("open", path)?;
+        // A killed process may have left the newer slot unsynced, and the older is about to be written over.
+        file.sync().doing("sync", path)?;
+        fs.sync_dir(dir).doing("sync", dir)?;
+        let size = file.size().doing("measure", path)? as usize;
+        let mut bytes = vec![0; size.min(2 * SLOT_BYTES)];
+        retry_read(|| file.read_device(0, &mut bytes)).doing("read", path)?;
+        let slots = bytes.chunks(SLOT_BYTES).filter_map(|bytes| {
+            let without_time = |_| unseal::<Slot>(bytes).map(|slot| (slot, None));
+            unseal::<(Slot, Option<u64>)>(bytes).or_else(without_time).ok()
+        });
+        let blank = || (Slot { id: WatermarkId(fastrand::u64(..)), epoch: 0, number: 0, mark: None }, None);
+        let (slot, recorded) = slots.max_by_key(|(slot, _)| slot.number).unwrap_or_else(blank);
+        let created = path.metadata().and_then(|about| about.created()).ok();
+        let created = created.and_then(|time| time.duration_since(UNIX_EPOCH).ok()).map(|age| age.as_secs());
+        let keeps_time = rustix::fs::statfs(path)
+            .is_ok_and(|about| KEEP_TIMES_OF_CREATION.contains(&(about.f_type as u32)));
+        Ok(Watermark {
+            created: created.filter(|_| keeps_time),
+            is_copy: recorded.zip(created).is_some_and(|(recorded, created)| recorded != created),
+            context: context.clone(),
+            path: path.to_owned(),
+            file,
+            slot,
+            buffer: Vec::new(),
+            link,
+            _lock,
+        })
+    }
+
+    /// The mark that the watermark holds, unless it was missing, damaged or stale.
+    pub fn mark(&self) -> Option<&Mark> {
+        self.slot.mark.as_ref()
+    }
+
+    /// Returns the note that holds the link, for the scrub.
+    pub fn link_note(&self) -> Arc<Note> {
+        self.link.clone()
+    }
+
+    /// Says whether a snapshot of the data's file system would include the watermark.
+    pub fn place(&self) -> WatermarkPlace {
+        let device = |path: &Path| path.metadata().map(|about| about.dev()).ok();
+        if device(&self.path) == device(&self.context.dir) {
+            WatermarkPlace::SameFileSystem
+        } else {
+            WatermarkPlace::OtherFileSystem
+        }
+    }
+
+    /// Saves the newest of the marks that are waiting, and reports its batch as logged, until the log's thread ends.
+    /// A failure stops the machine, because a watermark that has fallen behind must not be left to vouch for it.
+    pub fn run(mut self, marks: &Receiver<Mark>) -> Result<()> {
+        while let Ok(oldest) = marks.recv() {
+            let newest = marks.try_iter().last().unwrap_or(oldest);
+            let synced = newest.synced;
+            self.slot.mark = Some(newest);
+            self.write_next_slot(SECTOR_BYTES)?;
+            self.context.report(DiskEvent::Logged(synced));
+        }
+        Ok(())
+    }
+
+    /// Also gives both slots all of their space, so that no later write needs any.
+    fn write_both_slots(&mut self) -> Result<()> {
+        (0..2).try_for_each(|_| self.write_next_slot(SLOT_BYTES))
+    }
+
+    /// Overwrites the older slot, padded to a multiple of `unit` bytes, and syncs it.
+    fn write_next_slot(&mut self, unit: usize) -> Result<()> {
+        self.slot.number += 1;
+        let sealed = seal(&(&self.slot, self.created));
+        assert!(sealed.len() <= SLOT_BYTES, "a machine has far fewer groups than fit in a slot");
+        let sectors = aligned(&mut self.buffer, sealed.len().next_multiple_of(unit));
+        sectors.fill(0);
+        sectors[..sealed.len()].copy_from_slice(&sealed);
+        let offset = self.slot.number % 2 * SLOT_BYTES as u64;
+        self.file.write_device(offset, sectors).doing("write", &self.path)?;
+        self.context.before_sync(&self.path).and_then(|()| self.file.sync()).doing("sync", &self.path)
+    }
+}
+
+/// Removes a watermark that is no longer kept, unless this directory is a copy and the original is running with it.
+fn remove_unless_in_use(fs: &dyn FileSystem, path: &Path) {
+    let lock = fs.lock(path);
+    if !lock.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+        // Its disk may have failed, which must not prevent a start without it. The new link disowns it anyway.
+        let _ = fs.remove(path).and_then(|()| fs.sync_dir(parent(path)));
+    }
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().expect("a watermark is a file in a directory")
+}

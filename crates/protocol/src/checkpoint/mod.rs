@@ -1,0 +1,276 @@
+//! Checkpoints: when to take one, and the rows that it consists of.
+//!
+//! Saving all that has changed at one moment would stop the machine for milliseconds, and then swamp its disk.
+//! So a checkpoint is gathered all the time: a node that has gone quiet has its page written and its row put
+//! aside. If it changes after all, a later row takes the place of that one. When the checkpoint is due, only
+//! the edges are left.
+
+pub mod restart;
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+use rightlink_wire::Stamp;
+use serde::{Deserialize, Serialize};
+
+use crate::base::codec;
+use crate::base::identity::incarnation::IncarnationMap;
+use crate::base::raft::{Position, Saved};
+use crate::env::Env;
+use crate::persist::Lineage;
+use crate::persist::identity::Token;
+use crate::persist::wal::Witnessed;
+use crate::roster::Roster;
+use crate::state::{Body, GroupMeta, LeafRow, Node, NodeKey, Nodes};
+use crate::storage::{DiskRequest, StoreWrite};
+use crate::{Moment, Start, Time};
+
+/// Bounds the pause that taking a checkpoint causes, when leaves are tiny or writes are scattered.
+const CHANGED_NODES: usize = 16_384;
+/// A group with this many waiting to be saved is in as much of a hurry as if the checkpoint were due.
+const CROWDED: f32 = 2048.0;
+/// Bounds the memory of a checkpoint, likewise.
+const ROWS: usize = 32_768;
+/// For each group and poll, so that no request waits long behind them.
+const QUIET_NODES_A_POLL: usize = 16;
+/// Just after a checkpoint there is no hurry, and a node must have been quiet this many times as long.
+const LEISURE: f32 = 48.0;
+/// Once a checkpoint is this near, interior nodes are gathered too. They are large, and seldom stay quiet.
+const NEARLY_DUE: f32 = 0.9;
+/// A log that is this far behind is only filling the memory.
+const MAX_UNSYNCED_BYTES: usize = 32 << 20;
+/// However short of memory a machine is, it lets the log get this far ahead of the store.
+const LEAST_BACKLOG_BYTES: usize = 32 << 20;
+/// Even an idle machine saves the cluster's clock. If a power cut set it back by more than a minute, the
+/// stamps that clients hold would be refused as lying in the future.
+const IDLE_INTERVAL: Duration = Duration::from_secs(20);
+/// In a large cluster the roster is long, and a repair changes it many times in a second. So it is saved once a
+/// second, or if that is less often, once in so much time for each machine that it lists.
+const ROSTER_INTERVAL: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(10));
+
+#[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a row lives only until it is encoded")]
+pub enum Row<'a> {
+    Machine {
+        lineage: Lineage,
+        clock: Stamp,
+    },
+    Roster(Cow<'a, Roster>),
+    Group {
+        group: GroupId,
+        saved: Saved,
+        forgetful: bool,
+        token: Option<Token>,
+        incarnations: IncarnationMap,
+        ledger: Cow<'a, GroupMeta>,
+        kept_at: Option<Position>,
+    },
+    Node {
+        group: GroupId,
+        node: Node<LeafRow>,
+    },
+    /// This is no field of `Group`, because rows of format 6 must still be read.
+    Witnessed {
+        group: GroupId,
+        witnessed: Witnessed,
+    },
+}
+
+/// The changes of one checkpoint, as they are gathered.
+#[derive(Default)]
+pub struct Checkpoint {
+    rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+impl Checkpoint {
+    pub fn put(&mut self, row: &Row<'_>) {
+        let key = match row {
+            Row::Machine { .. } => b"m".to_vec(),
+            Row::Roster(_) => b"r".to_vec(),
+            Row::Group { group, .. } => group_key(*group),
+            Row::Node { group, node } => node_key(*group, &node.key()),
+            Row::Witnessed { group, .. } => witnessed_key(*group),
+        };
+        self.rows.insert(key, Some(codec::encode(row)));
+    }
+
+    /// Adds the nodes that changed, and returns the leaves that would gain from being written again.
+    pub fn put_nodes(&mut self, nodes: &mut Nodes, env: &mut Env) -> Vec<NodeKey> {
+        let (group, mut untidy) = (nodes.group(), Vec::new());
+        nodes.take_unsaved(|key, node| self.put_node(group, key, node, &mut untidy, env));
+        untidy
+    }
+
+    fn put_node(
+        &mut self,
+        group: GroupId,
+        key: &NodeKey,
+        node: Option<&mut Node>,
+        untidy: &mut Vec<NodeKey>,
+        env: &mut Env,
+    ) {
+        let Some(node) = node else { return self.remove(node_key(group, key)) };
+        let body = match &mut node.body {
+            Body::Interior(children) => Body::Interior(children.clone()),
+            Body::Leaf(leaf) => {
+                let row = leaf.save(node.changed_at, &mut env.pages);
+                if let Some(memory) = leaf.offer_to_cache() {
+                    env.cache.admit(group, key.1.clone(), memory);
+                }
+                untidy.extend(leaf.is_untidy().then(|| key.clone()));
+                Body::Leaf(row)
+            }
+        };
+        let Node { duties, leaving, changed_at, .. } = *node;
+        let (header, undated) = (node.header.clone(), node.undated.clone());
+        self.put(&Row::Node { group, node: Node { header, duties, leaving, changed_at, undated, body } });
+    }
+
+    fn remove(&mut self, key: Vec<u8>) {
+        self.rows.insert(key, None);
+    }
+
+    /// Removes every row of a replica.
+    pub fn remove_group(&mut self, mut nodes: Nodes) {
+        let group = nodes.group();
+        self.remove(group_key(group));
+        self.remove(witnessed_key(group));
+        nodes.iter().for_each(|node| self.remove(node_key(group, &node.key())));
+        nodes.take_unsaved(|key, _| self.remove(node_key(group, key)));
+    }
+}
+
+fn group_key(group: GroupId) -> Vec<u8> {
+    [&b"g"[..], &group.0.to_be_bytes()].concat()
+}
+
+fn witnessed_key(group: GroupId) -> Vec<u8> {
+    [&b"w"[..], &group.0.to_be_bytes()].concat()
+}
+
+fn node_key(group: GroupId, (level, low): &NodeKey) -> Vec<u8> {
+    [&b"n"[..], &group.0.to_be_bytes(), &[level.0], low].concat()
+}
+
+/// Takes one checkpoint at a time.
+pub struct Checkpoints {
+    lineage: Lineage,
+    saved_edition: u64,
+    last_at: Time,
+    writing: bool,
+    /// How much of its allowance the next checkpoint uses. It varies, or a group's replicas would all be slow at once.
+    share: f32,
+    pending: Checkpoint,
+}
+
+impl Checkpoints {
+    pub fn new(now: Time, lineage: Lineage) -> Checkpoints {
+        Checkpoints {
+            lineage,
+            saved_edition: 0,
+            last_at: now,
+            writing: false,
+            share: 1.0,
+            pending: Checkpoint::default(),
+        }
+    }
+
+    pub fn has_run_as(&self, start: Start) -> bool {
+        self.lineage.contains(start)
+    }
+
+    pub fn remove_group(&mut self, nodes: Nodes) {
+        self.pending.remove_group(nodes);
+    }
+
+    /// Adds some nodes that have gone quiet to the next checkpoint, and returns those that are untidy.
+    pub fn gather(&mut self, nodes: &mut Nodes, env: &mut Env) -> Vec<NodeKey> {
+        let (group, progress, mut untidy) = (nodes.group(), self.progress(env), Vec::new());
+        let hurry = progress.max(nodes.unsaved_count() as f32 / CROWDED).min(1.0);
+        let entries = env.limits.quiet_entries as f32 * (1.0 + LEISURE * (1.0 - hurry));
+        let is_wanted = |node: &Node| node.leaf().is_some() || progress >= NEARLY_DUE;
+        nodes.take_quiet(entries as u64, QUIET_NODES_A_POLL, is_wanted, |key, node| {
+            env.moments |= Moment::SavedEarly;
+            if let Some(Node { body: Body::Leaf(leaf), .. }) = node {
+                leaf.tighten();
+            }
+            self.pending.put_node(group, key, node, &mut untidy, env);
+        });
+        untidy
+    }
+
+    /// How near the next checkpoint is, from 0 to 1, if anything has changed.
+    fn progress(&self, env: &Env) -> f32 {
+        let by_bytes = env.log.bytes_since_checkpoint() as f32 / env.limits.checkpoint_bytes as f32;
+        let by_backlog =
+            env.log.replay_bytes_since_checkpoint() as f32 / (Checkpoints::backlog_limit(env) / 4) as f32;
+        let by_log = by_bytes.max(by_backlog);
+        let by_time = (env.now - self.last_at).div_duration_f32(env.limits.checkpoint_interval);
+        by_log.max(by_time).max(self.pending.rows.len() as f32 / ROWS as f32) / self.share
+    }
+
+    /// `awaited` says that a replica can do nothing until the next checkpoint.
+    pub fn is_due(&self, changed_nodes: usize, awaited: bool, env: &Env) -> bool {
+        let pressing = awaited || changed_nodes >= CHANGED_NODES || env.log.room.wants_checkpoint();
+        let anything = env.log.bytes_since_checkpoint() > 0
+            || changed_nodes + self.pending.rows.len() > 0
+            || env.pages.has_released();
+        let roster_interval = ROSTER_INTERVAL.0.max(ROSTER_INTERVAL.1 * env.roster.machines.len() as u32);
+        let new_roster = self.saved_edition != env.roster.edition
+            && (self.saved_edition == 0 || env.now - self.last_at >= roster_interval);
+        let is_time =
+            if anything { self.progress(env) >= 1.0 } else { env.now - self.last_at >= IDLE_INTERVAL };
+        !self.writing && (pressing || new_roster || is_time)
+    }
+
+    /// Returns how far the log may get ahead of the store. That much waits in memory, both now and after a restart,
+    /// beside the entries and buffers through which it passes.
+    fn backlog_limit(env: &Env) -> usize {
+        env.limits.backlog_bytes.min((env.cache.room() / 3).max(LEAST_BACKLOG_BYTES))
+    }
+
+    /// A leader should give way before it has to refuse anything.
+    pub fn is_falling_behind(env: &Env) -> bool {
+        env.log.replay_bytes_since_checkpoint() > Checkpoints::backlog_limit(env) / 2
+            || Checkpoints::is_backlog(env)
+    }
+
+    /// Whether the store has fallen so far behind the log that no more should be taken on.
+    pub fn is_backlog(env: &Env) -> bool {
+        let limit = Checkpoints::backlog_limit(env);
+        env.log.replay_bytes() > limit
+            || env.log.unsynced_bytes() > (limit / 2).min(MAX_UNSYNCED_BYTES)
+            // Pages wait for the store in memory, at the cache's expense for as long as it has any to spare.
+            || (env.cache.is_squeezed() && env.pages.unstored_bytes() > limit)
+    }
+
+    /// Whether there is a backlog, and it is more than a burst that the disk is about to absorb.
+    pub fn is_lasting_backlog(env: &Env) -> bool {
+        Checkpoints::is_backlog(env) && (env.health.is_disk_slow() || env.log.is_swamped(env.now))
+    }
+
+    /// `add_groups` adds each replica's changes.
+    pub fn take(&mut self, env: &mut Env, add_groups: impl FnOnce(&mut Checkpoint, &mut Env)) -> DiskRequest {
+        let mut checkpoint = std::mem::take(&mut self.pending);
+        checkpoint.put(&Row::Machine { lineage: self.lineage.clone(), clock: env.clock.read(env.now) });
+        if std::mem::replace(&mut self.saved_edition, env.roster.edition) != env.roster.edition {
+            checkpoint.put(&Row::Roster(Cow::Borrowed(&env.roster)));
+        }
+        add_groups(&mut checkpoint, env);
+        (self.writing, self.last_at, self.share) = (true, env.now, 1.0 - env.rng.f32() / 4.0);
+        env.counters.checkpoints += 1;
+        env.moments |= Moment::CheckpointTaken;
+        let covers = Some(env.log.cover());
+        env.pages.submit(StoreWrite {
+            rows: checkpoint.rows.into_iter().collect(),
+            covers,
+            ..StoreWrite::default()
+        })
+    }
+
+    pub fn handle_durable(&mut self) {
+        self.writing = false;
+    }
+}

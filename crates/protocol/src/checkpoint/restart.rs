@@ -1,0 +1,270 @@
+//! Reading the disk back after a restart, and judging whether it can be trusted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rightlink_tree::GroupId;
+use rightlink_wire::Stamp;
+
+use super::Row;
+use crate::Start;
+use crate::base::codec;
+use crate::base::identity::incarnation::IncarnationMap;
+use crate::base::planted::planted;
+use crate::base::raft::{Membership, Position, Saved};
+use crate::persist::identity::{Evidence, Token};
+use crate::persist::wal::Witnessed;
+use crate::persist::{Lineage, Log, LogRecord, Page, Pages};
+use crate::roster::{Roster, Settings};
+use crate::state::{GroupState, Leaf};
+use crate::storage::{GroupMark, LogSeq, Mark, PageId, Recovered};
+
+pub struct Recovery {
+    pub replicas: BTreeMap<GroupId, RecoveredReplica>,
+    pub lineage: Lineage,
+    pub roster: Roster,
+    pub clock: Stamp,
+    pub log: Log,
+    pub pages: Pages,
+}
+
+pub struct RecoveredReplica {
+    pub saved: Saved,
+    pub state: GroupState,
+    /// It is known to have lost data.
+    pub forgetful: bool,
+    /// The mark proves that it has lost none.
+    pub proven: bool,
+    /// What speaks for it if it must first ask the other voters.
+    pub evidence: Evidence,
+    /// What its last clean stop left, if it has not taken part since.
+    pub token: Option<Token>,
+    pub incarnations: IncarnationMap,
+    /// The mark shows that this process follows the one that held the machine's incarnation (Rule 12).
+    pub inherits: bool,
+    /// Where its log ended when it was found to have another history than its leader.
+    pub kept_at: Option<Position>,
+    pub witnessed: Witnessed,
+}
+
+impl RecoveredReplica {
+    /// A replica with nothing in it. For all that it knows, it once had something.
+    pub fn empty(group: GroupId, settings: &Settings) -> RecoveredReplica {
+        let state = GroupState::empty(group, settings);
+        RecoveredReplica {
+            saved: Saved::default(),
+            state,
+            forgetful: true,
+            proven: false,
+            evidence: Evidence::Nothing,
+            token: None,
+            incarnations: IncarnationMap::default(),
+            inherits: false,
+            kept_at: None,
+            witnessed: Witnessed::default(),
+        }
+    }
+
+    /// Gives an empty replica the state with which its group began.
+    pub fn found(&mut self, membership: Membership, roster: Option<Box<Roster>>) {
+        self.state.found(roster.map(|roster| *roster));
+        (self.saved, self.forgetful) = (Saved::founded(membership), false);
+    }
+
+    /// Empties a replica that was dropped, in such a way that the next checkpoint removes its rows.
+    fn reset(&mut self) {
+        self.state.nodes.retain(|_| false);
+        (self.token, self.kept_at, self.witnessed) = Default::default();
+        (self.saved, self.forgetful, self.state.ledger) = (Saved::default(), true, Default::default());
+    }
+}
+
+impl Recovery {
+    pub fn new(disk: Recovered, roster: Roster, start: Start) -> Recovery {
+        let last = LogSeq(disk.covered.0 + disk.log.len() as u64);
+        let mut recovery = Recovery {
+            replicas: BTreeMap::new(),
+            lineage: Lineage::default(),
+            roster,
+            clock: Stamp::default(),
+            log: Log::new(last, &disk.log),
+            pages: Pages::default(),
+        };
+        recovery.load_checkpoint(disk.rows, disk.pages);
+        let mut misfits = BTreeSet::new();
+        recovery.lineage.advance(disk.covered);
+        for (seq, batch) in (disk.covered.0 + 1..).zip(disk.log) {
+            recovery.replay(&batch, &mut misfits);
+            recovery.lineage.advance(LogSeq(seq));
+        }
+        let marked: Vec<Start> = disk.mark.iter().chain(&disk.watermark).flat_map(Mark::starts).collect();
+        recovery.judge(disk.mark, disk.watermark, !disk.damaged && misfits.is_empty());
+        for group in misfits {
+            let last = recovery.replica(group).saved.last();
+            recovery.log.append(&LogRecord::Resumed { group, last });
+        }
+        recovery.lineage.push(start);
+        // Any number of starts may reach a checkpoint and die before their first sync moves the mark.
+        recovery.lineage.trim(&marked);
+        recovery.log.append(&LogRecord::Started(start));
+        recovery
+    }
+
+    fn replica(&mut self, group: GroupId) -> &mut RecoveredReplica {
+        self.replicas.entry(group).or_insert_with(|| RecoveredReplica::empty(group, &self.roster.settings))
+    }
+
+    fn load_checkpoint(&mut self, rows: Vec<(Vec<u8>, Vec<u8>)>, stored: Vec<PageId>) {
+        // The claims on pages that no leaf turns out to name are dropped with this map, which frees them.
+        let mut claims: BTreeMap<PageId, Page> =
+            stored.into_iter().map(|id| (id, self.pages.adopt(id))).collect();
+        for (_, row) in rows {
+            match codec::decode(&row).expect("the store checks its rows and their format") {
+                Row::Machine { lineage, clock } => (self.lineage, self.clock) = (lineage, clock),
+                Row::Roster(roster) if roster.edition > self.roster.edition => {
+                    self.roster = roster.into_owned()
+                }
+                Row::Roster(_) => {}
+                Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at } => {
+                    let replica = self.replica(group);
+                    (replica.token, replica.incarnations, replica.kept_at) = (token, incarnations, kept_at);
+                    (replica.saved, replica.forgetful, replica.state.ledger) =
+                        (saved, forgetful, ledger.into_owned());
+                }
+                Row::Witnessed { group, witnessed } => self.replica(group).witnessed = witnessed,
+                Row::Node { group, node } => {
+                    let mut claim = |id| claims.entry(id).or_insert_with(|| self.pages.adopt(id)).clone();
+                    let node = node.map_leaf(|row| Leaf::from_row(row, &mut claim));
+                    self.replica(group).state.nodes.insert(node);
+                }
+            }
+        }
+        self.replicas.values_mut().for_each(|replica| replica.state.nodes.take_unsaved(|_, _| {}));
+    }
+
+    /// `misfits` are the groups whose log does not follow on from the checkpoint, as when only one of the two
+    /// was restored from a copy.
+    fn replay(&mut self, mut batch: &[u8], misfits: &mut BTreeSet<GroupId>) {
+        while !batch.is_empty() {
+            match codec::decode_next(&mut batch).expect("the log checks its batches and their format") {
+                LogRecord::Started(start) => self.lineage.push(start),
+                // Only a start that ran on this very store ends a misfit. One that ran on the newer store noticed nothing.
+                LogRecord::Resumed { group, last } if self.replica(group).saved.last() == last => {
+                    misfits.remove(&group);
+                }
+                LogRecord::Resumed { group, .. } => _ = misfits.insert(group),
+                LogRecord::Founded { group, membership, roster } => {
+                    self.replica(group).found(membership, roster);
+                }
+                LogRecord::Ballot { group, ballot } => self.replica(group).saved.ballot = ballot,
+                LogRecord::Forgetful { group, forgetful } => self.replica(group).forgetful = forgetful,
+                LogRecord::Token { group, token } => self.replica(group).token = token,
+                // These speak of a log that the store does not have, so they add no entry and commit none.
+                LogRecord::Entries { group, .. } | LogRecord::Committed { group, .. }
+                    if misfits.contains(&group) => {}
+                LogRecord::Entries { group, after, entries, committed } => {
+                    let fits = self.replica(group).saved.replay(after, entries.into_owned(), committed);
+                    misfits.extend((!fits).then_some(group));
+                }
+                LogRecord::Installed { group, index } => {
+                    misfits.extend((self.replica(group).saved.applied.index < index).then_some(group));
+                }
+                LogRecord::Committed { group, position } => {
+                    misfits.extend((!self.replica(group).saved.replay_commit(position)).then_some(group));
+                }
+                LogRecord::Incarnations { group, map } => drop(self.replica(group).incarnations.merge(&map)),
+                LogRecord::Kept { group, last } => self.replica(group).kept_at = Some(last),
+                LogRecord::Witnessed { group, witnessed } => self.replica(group).witnessed = witnessed,
+                LogRecord::Dropped { group } => self.replica(group).reset(),
+                LogRecord::Roster(roster) if roster.edition > self.roster.edition => self.roster = *roster,
+                LogRecord::Roster(_) => {}
+            }
+        }
+    }
+
+    /// The first proof of Rule 9: the mark moved with every sync, so a disk that is not behind it has
+    /// forgotten nothing. The watermark is a copy of the mark that outlives a reboot. Without either, the disk
+    /// may be an old copy.
+    fn judge(&mut self, mark: Option<Mark>, watermark: Option<Mark>, whole: bool) {
+        // A watermark may have been restored with the disk, so it is never proof by itself.
+        let marks: Vec<Mark> = mark.into_iter().chain(watermark.map(Mark::into_watermarked)).collect();
+        for (&group, replica) in &mut self.replicas {
+            let marks = || marks.iter().filter_map(|mark| mark.about(group));
+            let went_back =
+                marks().map(|mark| mark.reached).any(|(start, seq)| !self.lineage.holds(start, seq));
+            // A disk that has claimed an incarnation since did so on another computer, and may have gone further there
+            // than this copy shows. Such a mark says nothing in its favour.
+            let has_not_claimed_since = |mark: &GroupMark| {
+                self.lineage
+                    .starts_after(mark.reached.0)
+                    .is_some_and(|starts| !replica.incarnations.has_claim_by(&starts))
+            };
+            let current = || marks().filter(has_not_claimed_since);
+            let best = if planted!(StaleMarkCounts) {
+                marks().map(Evidence::of).max()
+            } else {
+                current().map(Evidence::of).max()
+            };
+            replica.inherits = !replica.forgetful && current().any(|mark| mark.proven);
+            if went_back || !whole {
+                // The next sync moves the mark, so this must be on disk by then to survive another restart.
+                replica.forgetful = true;
+                self.log.append(&LogRecord::Forgetful { group, forgetful: true });
+            }
+            replica.evidence = best.filter(|_| !replica.forgetful).unwrap_or(Evidence::Nothing);
+            replica.proven = !replica.forgetful && replica.token.is_none() && replica.inherits;
+        }
+        self.log.succeed(marks);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::base::raft::{Entry, Payload};
+    use crate::roster::{Applicant, FIRST_GROUP};
+    use crate::state::GroupMeta;
+    use crate::{ClusterId, Index, Term};
+
+    /// A group's row stays on disk until the group changes, so this layout must be read for as long as format 6 is.
+    #[test]
+    fn a_groups_row_of_format_6_is_read() {
+        let saved = Saved::founded(Membership::default());
+        let (variant, forgetful, token, kept_at) = (2u32, false, None::<Token>, Some(saved.applied));
+        let (incarnations, ledger) = (IncarnationMap::default(), GroupMeta::default());
+        let row = (variant, FIRST_GROUP, &saved, forgetful, token, incarnations, ledger, kept_at);
+        let applicant = Applicant { address: "a:1".into(), zone: String::new(), start: Start(1) };
+        let roster = Roster::found(ClusterId(1), Settings::default(), &[applicant]);
+        let disk = Recovered { rows: vec![(b"g".to_vec(), codec::encode(&row))], ..Recovered::default() };
+        let replica = &Recovery::new(disk, roster, Start(2)).replicas[&FIRST_GROUP];
+        assert_eq!((replica.saved.applied, replica.kept_at), (saved.applied, kept_at));
+        assert_eq!(replica.witnessed, Witnessed::default());
+    }
+
+    /// The store is from before a snapshot, and so has a deposed leader's entries, which that snapshot discarded.
+    #[test]
+    fn a_log_that_does_not_fit_its_store_commits_nothing() {
+        let (group, at) = (FIRST_GROUP, |term, index| Position { term: Term(term), index: Index(index) });
+        let founded = Saved::founded(Membership::default()).applied;
+        let dead = Entry { term: Term(2), payload: Payload::Commands(Bytes::new()), leader: None };
+        let applicant = Applicant { address: "a:1".into(), zone: String::new(), start: Start(1) };
+        let roster = Roster::found(ClusterId(1), Settings::default(), &[applicant]);
+        for restart in [None, Some(LogRecord::Started(Start(2)))] {
+            let entries = vec![dead.clone(); 20].into();
+            let before = [
+                LogRecord::Founded { group, membership: Membership::default(), roster: None },
+                LogRecord::Entries { group, after: founded, entries, committed: founded.index },
+                LogRecord::Installed { group, index: Index(10) },
+            ];
+            let records = before
+                .into_iter()
+                .chain(restart)
+                .chain([LogRecord::Committed { group, position: at(3, 12) }]);
+            let log = records.map(|record| codec::encode(&record).into()).collect();
+            let recovery = Recovery::new(Recovered { log, ..Recovered::default() }, roster.clone(), Start(3));
+            let replica = &recovery.replicas[&group];
+            assert_eq!((replica.saved.committed, replica.forgetful), (founded.index, true));
+        }
+    }
+}

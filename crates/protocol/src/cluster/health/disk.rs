@@ -1,0 +1,110 @@
+//! How long work waits for this machine's disk, and whether the disk has failed.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::base::condition::Symptom;
+use crate::env::Env;
+
+/// A burst is absorbed sooner than this. Checkpoints or reads that are behind for longer hold up requests.
+const LASTING_BACKLOG: Duration = Duration::from_millis(200);
+/// A log that is this far behind has stalled, whatever the other disks do.
+const STALLED_LOG: Duration = Duration::from_millis(500);
+/// A disk has hung once it has finished no sync, or no read, for this long, or one read has been stuck for as long.
+const HUNG: Duration = Duration::from_secs(5);
+/// The same for a write to the page store, which may hold a whole checkpoint.
+const HUNG_STORE: Duration = Duration::from_secs(30);
+
+/// How far the disk has got with each kind of work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskProgress {
+    /// How long the log's batches have waited to be synced, however long ago the last one was.
+    sync_time: Duration,
+    /// They have waited so long, and so lately, that an election would be slow.
+    is_swamped: bool,
+    /// How long the oldest batch that is not yet synced has waited.
+    sync_stall: Duration,
+    /// For how long reads have been outstanding with none finished.
+    read_stall: Duration,
+    /// The same for writes to the page store.
+    store_stall: Duration,
+    /// For how long one read has been outstanding although later ones have finished.
+    stuck_read: Duration,
+    /// Checkpoints do not keep up with the log.
+    is_behind: bool,
+    /// Most of the latest reads have failed.
+    fails_reads: bool,
+}
+
+impl DiskProgress {
+    /// Reads the figures from the log and the page store.
+    pub fn measure(is_behind: bool, env: &Env) -> DiskProgress {
+        DiskProgress {
+            sync_time: env.log.sync_time(env.now),
+            is_swamped: env.log.is_swamped(env.now),
+            sync_stall: env.log.lag(env.now),
+            read_stall: env.pages.read_stall(env.now),
+            store_stall: env.pages.store_stall(env.now),
+            stuck_read: env.pages.stuck_for(env.now),
+            is_behind,
+            fails_reads: env.pages.fails_reads(),
+        }
+    }
+}
+
+/// Turns the disk's progress into one delay, and into a fault if it makes none.
+#[derive(Default)]
+pub struct DiskMonitor {
+    progress: DiskProgress,
+    /// Since when checkpoints have been behind at every tick.
+    behind_since: Option<Time>,
+    /// For how long checkpoints or reads have been behind.
+    backlog: Duration,
+}
+
+impl DiskMonitor {
+    pub fn tick(&mut self, now: Time, progress: DiskProgress) {
+        self.progress = progress;
+        self.behind_since = progress.is_behind.then(|| self.behind_since.unwrap_or(now));
+        self.backlog = (now - self.behind_since.unwrap_or(now)).max(progress.read_stall);
+    }
+
+    /// The longest that any work is waiting at this moment.
+    pub fn delay(&self) -> Duration {
+        self.progress.sync_stall.max(self.backlog)
+    }
+
+    /// For how long a sync, or every read, has been outstanding.
+    pub fn stall(&self) -> Duration {
+        self.progress.sync_stall.max(self.progress.read_stall)
+    }
+
+    /// How long work would probably wait if there were some.
+    pub fn expected_delay(&self) -> Duration {
+        self.progress.sync_time.max(self.backlog)
+    }
+
+    /// Whether a vote or an append would be synced soon.
+    pub fn is_prompt(&self) -> bool {
+        !self.progress.is_swamped && !self.is_stalled()
+    }
+
+    /// Whether the disk is further behind than a burst would leave it.
+    pub fn is_stalled(&self) -> bool {
+        self.backlog >= LASTING_BACKLOG || self.progress.sync_stall >= STALLED_LOG
+    }
+
+    pub fn has_hung_log(&self) -> bool {
+        self.progress.sync_stall >= HUNG
+    }
+
+    /// How the disk has failed, if it has.
+    pub fn fault(&self) -> Option<Symptom> {
+        let DiskProgress { store_stall, stuck_read, fails_reads, .. } = self.progress;
+        if self.stall().max(stuck_read) >= HUNG || store_stall >= HUNG_STORE {
+            Some(Symptom::HungDisk)
+        } else {
+            fails_reads.then_some(Symptom::FailingReads)
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! This machine as a judge of its peers: it times each one, and accuses one that is much slower than the others.
+//!
+//! A peer's *latency* is the round trip to it plus the wait for its disk. It is compared with the median of the other
+//! peers. So a judge that is slow itself, and finds all of its peers equally slow, accuses nobody. Neither does any judge
+//! in a cluster that is overloaded as a whole, or spread over distant regions.
+//!
+//! A machine that is short of processor time still answers heartbeats quickly, since they go ahead of its requests. The
+//! queue of those requests is no sign either, since a sound machine has one when it is overloaded. What sets the two
+//! apart is the thread's *slowdown*: how much longer its work takes because it has to wait for a core. Where many machines
+//! are short of it at once, they are competing with each other, and then the judge abstains, except about a disk that has
+//! stopped altogether.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::clock_rate::ClockRate;
+use crate::message::heartbeat::{CpuUse, MachineHeartbeat, SelfReport};
+use crate::{MachineId, Time};
+
+/// A peer is an *outlier* while its latency exceeds this many times the median of the others, plus a margin.
+const LATENCY_FACTOR: u32 = 3;
+/// The margin is this much times the usual slowdown, since a crowded computer makes all timings erratic, or else the least.
+const MARGIN_PER_SLOWDOWN: Duration = Duration::from_millis(10);
+const LEAST_MARGIN: Duration = Duration::from_millis(20);
+/// A peer is an outlier too while its slowdown is this many times the median, if it waits for this share of the time.
+const SLOWDOWN_FACTOR: f32 = 2.5;
+const HARMFUL_WAITING: f32 = 0.3;
+/// Processors are scarce in general if one in so many of the judge and its peers is starved, and at least two.
+const SCARCE_IF_ONE_IN: usize = 4;
+/// The judge abstains for this long afterwards. Machines work off their backlogs at different times.
+const ABSTENTION: Duration = Duration::from_secs(3);
+/// No competition for cores explains a disk that has stalled for this much longer than an outlier's latency.
+const INEXCUSABLE_STALL: Duration = Duration::from_millis(200);
+/// A peer is accused once it has been an outlier for this long. One slow sync or one lost packet takes less.
+const ENOUGH_EVIDENCE: Duration = Duration::from_millis(400);
+/// Evidence stops growing here, so that an accusation outlasts its cause by long enough to be heard, and no longer.
+const MOST_EVIDENCE: Duration = Duration::from_millis(500);
+/// Evidence fades this many times more slowly than it grows. So a peer that stutters is accused too, if it is an
+/// outlier for more than a fifth of the time.
+const FADE_DIVISOR: u32 = 4;
+/// The longest interval between the ticks, and so the heartbeats, of a machine that is well.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A peer that has been silent for this long may be dead, and is no yardstick for the others.
+const SILENT: Duration = Duration::from_millis(300);
+/// A peer is forgotten once this machine has sent it no heartbeat for this long, since they no longer share a group.
+const FORGET_AFTER: Duration = Duration::from_secs(2);
+
+impl CpuUse {
+    /// One for a thread that never waits, and five for one that has lost 80% of its core.
+    fn slowdown(self) -> f32 {
+        /// Keeps the figure finite for a thread that has not run at all.
+        const LEAST_RUNNING: f32 = 0.001;
+        1.0 + self.waiting / self.running.max(LEAST_RUNNING)
+    }
+
+    /// Whether the thread has to share its cores: it waits for one a good part of the time, however much it runs.
+    pub fn is_contended(self) -> bool {
+        self.waiting >= HARMFUL_WAITING
+    }
+
+    /// Whether the thread spends much of its time waiting for a core.
+    pub fn is_starved(self) -> bool {
+        self.is_starved_beside(1.0)
+    }
+
+    /// Whether the thread waits long enough to matter, and much longer than one with the `usual_slowdown` would.
+    fn is_starved_beside(self, usual_slowdown: f32) -> bool {
+        self.is_contended() && self.slowdown() > SLOWDOWN_FACTOR * usual_slowdown
+    }
+}
+
+/// What this machine has measured of its peers.
+#[derive(Default)]
+pub struct Judge {
+    peers: BTreeMap<MachineId, Peer>,
+    ticked_at: Time,
+    abstains_until: Time,
+}
+
+#[derive(Default)]
+struct Peer {
+    heard_at: Time,
+    addressed_at: Time,
+    /// The `sent_at` of the heartbeat that is to be echoed next, and when that arrived.
+    to_echo: Option<(Time, Time)>,
+    round_trip: Duration,
+    clock_rate: ClockRate,
+    report: SelfReport,
+    /// For how long it has lately been an outlier.
+    evidence: Duration,
+}
+
+impl Peer {
+    /// The round trip, or the time by which its heartbeat is overdue. So a paused peer is judged while it is silent.
+    fn response_time(&self, now: Time) -> Duration {
+        self.round_trip.max(now - (self.heard_at + self.clock_rate.to_local(HEARTBEAT_INTERVAL)))
+    }
+
+    /// Whether it is much slower than a machine with the usual latency and slowdown.
+    fn is_outlier(&self, now: Time, usual_latency: Duration, usual_slowdown: f32) -> bool {
+        self.response_time(now) + self.report.disk_delay > latency_limit(usual_latency, usual_slowdown)
+            || self.report.cpu.is_starved_beside(usual_slowdown)
+    }
+}
+
+/// Returns the latency beyond which a peer is an outlier.
+fn latency_limit(usual_latency: Duration, usual_slowdown: f32) -> Duration {
+    LATENCY_FACTOR * usual_latency + MARGIN_PER_SLOWDOWN.mul_f32(usual_slowdown).max(LEAST_MARGIN)
+}
+
+impl Judge {
+    /// Returns what the heartbeat that is being sent to `peer` should carry.
+    pub fn vitals_for(&mut self, peer: MachineId, report: SelfReport, now: Time) -> MachineHeartbeat {
+        let mut vitals =
+            MachineHeartbeat { sent_at: now.as_micros(), echo: None, report, accuses_you: false };
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            peer.addressed_at = now;
+            vitals.echo = peer
+                .to_echo
+                .take()
+                .map(|(sent_at, arrived)| (sent_at.as_micros(), (now - arrived).as_micros() as u64));
+            vitals.accuses_you = peer.evidence >= ENOUGH_EVIDENCE;
+        }
+        vitals
+    }
+
+    /// Takes in what a heartbeat from `from` carried.
+    pub fn handle_vitals(&mut self, from: MachineId, vitals: MachineHeartbeat, now: Time) {
+        let peer = self.peers.entry(from).or_insert_with(|| Peer { addressed_at: now, ..Peer::default() });
+        (peer.heard_at, peer.report) = (now, vitals.report);
+        // Of several heartbeats, the one that took longest is echoed. Any other could hide a pause of this machine.
+        let sent_at = Time::from_micros(vitals.sent_at);
+        if peer.to_echo.is_none_or(|(earlier, arrived)| sent_at < earlier + (now - arrived)) {
+            peer.to_echo = Some((sent_at, now));
+        }
+        peer.clock_rate.observe(sent_at, now);
+        if let Some((echoed, held)) = vitals.echo {
+            let held = peer.clock_rate.to_local(Duration::from_micros(held));
+            peer.round_trip = now - (Time::from_micros(echoed) + held);
+        }
+    }
+
+    /// Drops all that was measured of `peer`.
+    pub fn forget(&mut self, peer: MachineId) {
+        self.peers.remove(&peer);
+    }
+
+    /// The latest round trip to `peer`, or zero if none was measured.
+    pub fn round_trip(&self, peer: MachineId) -> Duration {
+        self.peers.get(&peer).map_or(Duration::ZERO, |peer| peer.round_trip)
+    }
+
+    /// Compares each peer with the others, and adds to the evidence against it or takes some away.
+    pub fn tick(&mut self, now: Time, own: SelfReport) {
+        // If this machine was paused, it has seen nothing of what the peers did meanwhile.
+        let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).min(HEARTBEAT_INTERVAL);
+        self.peers.retain(|_, peer| now - peer.addressed_at < FORGET_AFTER);
+        let heard = || self.peers.iter().filter(|(_, peer)| now - peer.heard_at < SILENT);
+        let latencies = Ranking::of(
+            heard().map(|(&id, peer)| (id, peer.response_time(now) + peer.report.expected_disk_delay)),
+        );
+        let slowdowns = Ranking::of(heard().map(|(&id, peer)| (id, peer.report.cpu.slowdown())));
+        let starved = heard().filter(|(_, peer)| peer.report.cpu.is_starved()).count()
+            + usize::from(own.cpu.is_starved());
+        if starved >= 2 && starved * SCARCE_IF_ONE_IN > heard().count() {
+            self.abstains_until = now + ABSTENTION;
+        }
+        for (&id, peer) in &mut self.peers {
+            let usual = latencies.median_without(id).zip(slowdowns.median_without(id));
+            let is_outlier = usual.is_some_and(|(latency, slowdown)| {
+                // The judge's own network shows in every round trip. Its own disk and processor must be allowed for.
+                let (latency, slowdown) =
+                    (latency.max(own.expected_disk_delay), slowdown.max(own.cpu.slowdown()));
+                if now < self.abstains_until {
+                    peer.report.disk_stall > latency_limit(latency, slowdown) + INEXCUSABLE_STALL
+                } else {
+                    peer.is_outlier(now, latency, slowdown)
+                }
+            });
+            peer.evidence = if is_outlier {
+                (peer.evidence + elapsed).min(MOST_EVIDENCE)
+            } else {
+                peer.evidence.saturating_sub(elapsed / FADE_DIVISOR)
+            };
+        }
+    }
+}
+
+/// One figure for each peer, in ascending order.
+struct Ranking<T>(Vec<(MachineId, T)>);
+
+impl<T: Copy + PartialOrd> Ranking<T> {
+    fn of(figures: impl Iterator<Item = (MachineId, T)>) -> Ranking<T> {
+        let mut figures: Vec<_> = figures.collect();
+        figures.sort_by(|(_, a), (_, b)| a.partial_cmp(b).unwrap_or(std::cmp::Ordering::Equal));
+        Ranking(figures)
+    }
+
+    /// The median of all but one peer. Of two middle figures it takes the higher.
+    fn median_without(&self, left_out: MachineId) -> Option<T> {
+        let mut others = self.0.iter().filter(|&&(id, _)| id != left_out);
+        let count = others.clone().count();
+        others.nth(count / 2).map(|&(_, figure)| figure)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STARVED: CpuUse = CpuUse { running: 0.2, waiting: 0.8 };
+    const SATURATED: CpuUse = CpuUse { running: 1.0, waiting: 0.0 };
+    const IDLE: CpuUse = CpuUse { running: 0.01, waiting: 0.0 };
+
+    /// Returns the positions of the peers that an idle judge accuses after hearing these figures for a second.
+    fn accused_among(peers: &[CpuUse]) -> Vec<u32> {
+        let (mut judge, mut accused) = (Judge::default(), Vec::new());
+        for tick in 0..20 {
+            let now = Time::ZERO + tick * Duration::from_millis(50);
+            judge.tick(now, SelfReport::default());
+            accused.clear();
+            for (position, &cpu) in (0..).zip(peers) {
+                let report = SelfReport { cpu, ..SelfReport::default() };
+                let vitals =
+                    MachineHeartbeat { sent_at: now.as_micros(), echo: None, report, accuses_you: false };
+                judge.handle_vitals(MachineId(position), vitals, now);
+                let reply = judge.vitals_for(MachineId(position), SelfReport::default(), now);
+                accused.extend(reply.accuses_you.then_some(position));
+            }
+        }
+        accused
+    }
+
+    /// Runs a judge and three peers for five seconds, and returns whether the first peer was ever accused. Its clock runs at
+    /// `rate` times that of the others, and its heartbeats take `delay_ms` to arrive.
+    fn is_accused_with(rate: f64, delay_ms: u64) -> bool {
+        let (mut judge, mut peers) = (Judge::default(), [(); 3].map(|()| Judge::default()));
+        let (me, report) = (MachineId(9), SelfReport::default());
+        let (mut due, mut on_the_way, mut is_accused) = ([Time::ZERO; 3], Vec::new(), false);
+        for millis in 0..5000 {
+            let now = Time::from_micros(millis * 1000);
+            if millis % 70 == 0 {
+                judge.tick(now, report);
+            }
+            for (position, peer) in peers.iter_mut().enumerate() {
+                let (rate, delay_ms) = if position == 0 { (rate, delay_ms) } else { (1.0, 0) };
+                let (id, clock) =
+                    (MachineId(position as u32), Time::from_micros((millis as f64 * 1e3 * rate) as u64));
+                if millis % 70 == 0 {
+                    let vitals = judge.vitals_for(id, report, now);
+                    is_accused |= vitals.accuses_you;
+                    peer.handle_vitals(me, vitals, clock);
+                }
+                if clock >= due[position] {
+                    due[position] = clock + Duration::from_millis(70);
+                    on_the_way.push((millis + delay_ms, id, peer.vitals_for(me, report, clock)));
+                }
+            }
+            for (_, id, vitals) in on_the_way.extract_if(.., |(arrival, ..)| *arrival <= millis) {
+                judge.handle_vitals(id, vitals, now);
+            }
+        }
+        is_accused
+    }
+
+    #[test]
+    fn the_rate_of_a_peers_clock_neither_convicts_nor_excuses_it() {
+        for rate in [0.5, 0.57, 0.8, 1.0, 1.3, 2.0] {
+            assert!(!is_accused_with(rate, 0), "a sound peer is accused at {rate}");
+            assert!(is_accused_with(rate, 30), "a slow peer is not accused at {rate}");
+        }
+    }
+
+    #[test]
+    fn a_starved_machine_is_accused_and_an_overloaded_one_is_not() {
+        assert_eq!(accused_among(&[SATURATED, STARVED, IDLE, IDLE, IDLE]), [1]);
+    }
+
+    #[test]
+    fn nobody_is_accused_while_the_busy_machines_compete_for_cores() {
+        assert_eq!(accused_among(&[STARVED, STARVED, IDLE, IDLE, IDLE]), [0; 0]);
+    }
+}

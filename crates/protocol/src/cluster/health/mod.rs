@@ -1,0 +1,159 @@
+//! Whether this machine is fit to lead.
+//!
+//! A machine cannot tell whether it is slow or everyone is, and it cannot see its own network. So its peers, the
+//! machines with which it shares a group, compare it with the others. They measure the round trip to it, and it reports
+//! how long it waits for its own disk and for a processor.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | [`disk`] | measures how long work waits for this machine's disk, and notices when the disk has failed |
+//! | [`judge`] | times each peer, and accuses one that stands out from the others |
+//! | [`probation`] | counts the accusations against this machine, and keeps it from leading for a while afterwards |
+//!
+//! The result is the machine's [`Condition`], which its heartbeats carry. It decides who leads and when a replica is
+//! replaced. No answer to a client depends on it.
+
+mod clock_rate;
+mod disk;
+mod judge;
+mod probation;
+
+use std::time::Duration;
+
+use self::disk::DiskMonitor;
+pub use self::disk::DiskProgress;
+use self::judge::Judge;
+use self::probation::Probation;
+use crate::base::condition::{Condition, Symptom};
+use crate::message::heartbeat::{CpuUse, MachineHeartbeat, SelfReport};
+use crate::storage::WatermarkPlace;
+use crate::{MachineId, Time};
+
+/// The least that its own disk must delay a slow machine to be named as the cause.
+const NOTABLE_DELAY: Duration = Duration::from_millis(20);
+
+/// What this machine knows of its own state and of its peers' latency.
+#[derive(Default)]
+pub struct Health {
+    pub disk_full: bool,
+    pub free_bytes: Option<u64>,
+    /// How much more the disk can take before it counts as full.
+    pub headroom_bytes: Option<u64>,
+    pub watermark: WatermarkPlace,
+    /// The operator has said that the watermark is never restored together with the data.
+    pub trusts_watermark: bool,
+    /// The machine is about to be stopped.
+    pub stopping: bool,
+    disk: DiskMonitor,
+    cpu: CpuUse,
+    judge: Judge,
+    probation: Probation,
+    /// What makes it slow, if its peers found it so at the last tick.
+    slowness: Option<Symptom>,
+}
+
+impl Health {
+    /// Takes in the shares of a recent interval in which this machine's thread ran, and waited for a processor.
+    pub fn handle_cpu_use(&mut self, running: f32, waiting: f32) {
+        self.cpu = CpuUse { running, waiting };
+    }
+
+    /// Whether this machine's thread competes with others for its cores.
+    pub fn is_cpu_contended(&self) -> bool {
+        self.cpu.is_contended()
+    }
+
+    /// Returns what the heartbeat that is being sent to `peer` should carry.
+    pub fn vitals_for(&mut self, peer: MachineId, now: Time) -> MachineHeartbeat {
+        self.judge.vitals_for(peer, self.self_report(), now)
+    }
+
+    /// Takes in what a heartbeat from `peer` carried.
+    pub fn handle_vitals(&mut self, peer: MachineId, vitals: MachineHeartbeat, now: Time) {
+        self.probation.handle_verdict(peer, vitals.accuses_you, now);
+        self.judge.handle_vitals(peer, vitals, now);
+    }
+
+    /// Forgets what was measured of an earlier process of `peer`. The time for which it was down is not held against it.
+    pub fn handle_restart(&mut self, peer: MachineId) {
+        self.judge.forget(peer);
+    }
+
+    /// Judges the peers and this machine afresh. Returns whether a term of probation has just begun.
+    pub fn tick(&mut self, now: Time, disk: DiskProgress) -> bool {
+        self.disk.tick(now, disk);
+        self.judge.tick(now, self.self_report());
+        self.slowness = self.probation.is_convicted(now).then(|| self.likeliest_cause());
+        self.fault().or(self.slowness).is_some_and(|symptom| self.probation.impose(symptom, now))
+    }
+
+    /// How well this machine can lead.
+    pub fn condition(&self, now: Time) -> Condition {
+        if self.stopping {
+            Condition::Stopping
+        } else if self.fault().is_some() {
+            Condition::Faulty
+        } else if self.slowness.is_some() {
+            Condition::Slow
+        } else if self.probation.remaining(now).is_some() {
+            Condition::OnProbation
+        } else {
+            Condition::Fit
+        }
+    }
+
+    /// Whether this machine may be given work: the lead of a group, or a busy range.
+    pub fn is_fit(&self, now: Time) -> bool {
+        self.condition(now) == Condition::Fit
+    }
+
+    /// Whether this machine would answer a vote or an append soon, so that a change of leader would be quick.
+    pub fn is_prompt(&self, now: Time) -> bool {
+        self.condition(now) < Condition::Slow && self.disk.is_prompt()
+    }
+
+    /// Whether the disk has stalled, or is the reason for which the peers find this machine slow.
+    pub fn is_disk_slow(&self) -> bool {
+        self.disk.is_stalled() || self.slowness == Some(Symptom::SlowDisk)
+    }
+
+    /// Whether the disk has hung in a sync, so that this machine can neither vote nor acknowledge.
+    pub fn has_hung_log(&self) -> bool {
+        self.disk.has_hung_log()
+    }
+
+    /// The latest round trip to `peer`, or zero if none was measured.
+    pub fn round_trip(&self, peer: MachineId) -> Duration {
+        self.judge.round_trip(peer)
+    }
+
+    /// Why the machine is on probation, and for how much longer if the symptom does not return.
+    pub fn probation(&self, now: Time) -> Option<(Symptom, Duration)> {
+        self.probation.remaining(now)
+    }
+
+    /// A failure of the disk. It takes no peer to confirm one.
+    fn fault(&self) -> Option<Symptom> {
+        if self.disk_full { Some(Symptom::FullDisk) } else { self.disk.fault() }
+    }
+
+    /// What only this machine can measure of itself.
+    fn self_report(&self) -> SelfReport {
+        SelfReport {
+            disk_delay: self.disk.delay(),
+            disk_stall: self.disk.stall(),
+            expected_disk_delay: self.disk.expected_delay(),
+            cpu: self.cpu,
+        }
+    }
+
+    /// Names what the peers are complaining of. Their verdict outlasts its cause by a moment, so the cause that was found
+    /// first stands for as long as the verdict does.
+    fn likeliest_cause(&self) -> Symptom {
+        match self.slowness {
+            _ if self.cpu.is_starved() => Symptom::StarvedOfCpu,
+            _ if self.disk.delay() >= NOTABLE_DELAY => Symptom::SlowDisk,
+            known => known.unwrap_or(Symptom::Unresponsive),
+        }
+    }
+}

@@ -1,0 +1,4 @@
+//! Whether this process may speak for its machine.
+
+pub(crate) mod roster_check;
+pub(crate) mod twins;

@@ -1,0 +1,194 @@
+//! How much this machine carries, and how well it copes.
+//!
+//! Machines are compared by counting requests, since a count is steady where a thread's busy time is not:
+//! the more that arrives, the larger the batches and the less each request costs. But the rate that a machine can bear
+//! depends on its cores, its host and its network, and the witness to that is queueing delay. A machine whose work
+//! queues takes on a *handicap*, by which each of its requests weighs more. Its rate times its handicap is its *strain*.
+//!
+//! Work also queues when all machines share one bottleneck, such as a host's cores. The cure for that is fewer leaders
+//! and not more, so a machine takes on a handicap only while few others are congested.
+
+use std::time::Duration;
+
+use super::Loads;
+use crate::message::load::MachineLoad;
+use crate::{Limits, MachineId, Time};
+
+const READING_SPAN: Duration = Duration::from_secs(1);
+/// A thread that is busy for more than this share of the time keeps most requests waiting.
+const SATURATED: f32 = 0.9;
+/// A thread that waits this long for a core, on average, shares its host with more work than there are cores for.
+const LONG_CORE_WAIT: Duration = Duration::from_micros(250);
+/// A read has queued if its quorum took this much longer than three round trips at their quickest. Between virtual
+/// machines, rounds of several times the quickest are usual at any load.
+const READ_QUEUEING: Duration = Duration::from_millis(15);
+/// The quickest round trip is taken to grow by this factor at each reading, so that a changed network is learnt.
+const ROUND_TRIP_DRIFT: f32 = 1.005;
+/// Work must queue for this many readings in a row. By then gossip has shown whether it queues everywhere.
+const READINGS_BEFORE_HANDICAP: u32 = 3;
+/// No more than this share of the other leaders may be congested meanwhile.
+const FEW: f32 = 0.25;
+/// A handicap rises by this factor, which about halves the rate even if only two others can take the rest.
+const HANDICAP_RISE: f32 = 2.5;
+/// It rises at least until the strain is this many times the most that a machine may bear.
+const OVERSHOOT: f32 = 1.25;
+const MAX_HANDICAP: f32 = 8.0;
+/// A handicap halves in six minutes of calm readings. Load that returns to a weak machine must leave it again.
+const HANDICAP_FADE: f32 = 1.002;
+/// One thread runs the machine, and keeps only so many others busy.
+const USEFUL_CORES: usize = 8;
+
+/// Keeps this machine's [`MachineLoad`] up to date, with one reading a second.
+#[derive(Default)]
+pub struct LoadMeter {
+    pub burden: MachineLoad,
+    /// The time of the last reading, and the bytes that the machine then held.
+    last_reading: Option<(Time, f32)>,
+    core_wait: Duration,
+    quickest_round: Option<Duration>,
+    /// The rounds of reads since the last reading that queued, less those that did not.
+    queued_rounds: i32,
+    /// Whether requests queued at the last reading. A wait for a core does not count, if the thread then keeps up.
+    requests_queued: bool,
+    congested_readings: u32,
+    /// Until this time the machine counts as having more requests than it can take.
+    backlog_until: Time,
+}
+
+impl LoadMeter {
+    /// Notes that the machine holds `bytes`, and takes a reading if one is due.
+    pub fn tick(&mut self, now: Time, bytes: usize, me: MachineId, loads: &Loads, limits: &Limits) {
+        self.burden.bytes = bytes as f32;
+        let (at, before) = *self.last_reading.get_or_insert((now, self.burden.bytes));
+        if now - at >= READING_SPAN {
+            self.burden.growth = (self.burden.bytes - before) / (now - at).as_secs_f32();
+            self.last_reading = Some((now, self.burden.bytes));
+            self.read_congestion(loads.congested_share(Some(me)) > FEW, limits.most_strain());
+        }
+    }
+
+    pub fn handle_cores(&mut self, cores: usize) {
+        self.burden.cores = cores.clamp(1, USEFUL_CORES) as f32;
+    }
+
+    /// Notes how long the thread has lately waited for a core, each time that it had work.
+    pub fn handle_core_wait(&mut self, wait: Duration) {
+        self.core_wait = wait;
+    }
+
+    /// Notes how long a batch of reads waited for its quorum. That spans the network and two machines' queues.
+    pub fn handle_read_round(&mut self, waited: Duration) {
+        let quickest = self.quickest_round.map_or(waited, |quickest| quickest.min(waited));
+        self.quickest_round = Some(quickest);
+        self.queued_rounds += if waited > 3 * quickest + READ_QUEUEING { 1 } else { -1 };
+    }
+
+    /// Returns whether this machine has more requests than it keeps up with, and most other leaders are congested too.
+    /// On a host that is merely shared with other work, all of them wait for cores at any load.
+    pub fn is_overloaded_with_others(&self, loads: &Loads) -> bool {
+        self.requests_queued && loads.is_mostly_congested()
+    }
+
+    /// Notes that the queue of clients' requests is full or long.
+    pub fn note_backlog(&mut self, now: Time) {
+        self.backlog_until = now + READING_SPAN;
+    }
+
+    /// Returns whether that has just been so. The machine's rate then says what it can serve, and not what it is asked for.
+    pub fn has_backlog(&self, now: Time) -> bool {
+        now < self.backlog_until
+    }
+
+    /// Notes that an edge is on its way here. Its clients will connect all at once, which shows nothing about the machine.
+    pub fn expect_edge(&mut self) {
+        self.congested_readings = 0;
+    }
+
+    /// Takes on the handicap of a machine whose load this one is taking over. Until it is known to be stronger, it
+    /// would otherwise be given more than the last could bear, at every move. A giver with more requests than any
+    /// machine is meant to bear has shown nothing about the next.
+    pub fn inherit(&mut self, giver: &MachineLoad, limits: &Limits) {
+        if giver.rate <= limits.most_strain() {
+            self.burden.handicap = self.burden.handicap.max(giver.handicap);
+        }
+    }
+
+    fn read_congestion(&mut self, is_widespread: bool, most_strain: f32) {
+        let own = &mut self.burden;
+        let requests_queued = std::mem::take(&mut self.queued_rounds) > 0 || own.busy > SATURATED;
+        self.requests_queued = requests_queued;
+        own.is_congested = requests_queued || self.core_wait > LONG_CORE_WAIT;
+        self.quickest_round =
+            self.quickest_round.map(|quickest| quickest.mul_f32(ROUND_TRIP_DRIFT) + Duration::from_micros(1));
+        // A machine that is congested with hardly any requests would gain nothing by giving them away.
+        let is_overloaded = requests_queued && !is_widespread && own.rate * MAX_HANDICAP > most_strain;
+        self.congested_readings = if is_overloaded { self.congested_readings + 1 } else { 0 };
+        if self.congested_readings >= READINGS_BEFORE_HANDICAP {
+            let before = own.handicap;
+            own.handicap =
+                (HANDICAP_RISE * own.handicap).max(OVERSHOOT * most_strain / own.rate).min(MAX_HANDICAP);
+            // One edge that is too much for any machine would otherwise leave a trail of useless machines behind it.
+            if own.rate > most_strain {
+                own.handicap = own.handicap.min(HANDICAP_RISE.max(before));
+            }
+            self.congested_readings = 0;
+        } else if !own.is_congested {
+            own.handicap = (own.handicap / HANDICAP_FADE).max(1.0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::load::tests::load;
+    use crate::message::load::Load;
+
+    /// Returns the handicap of a machine with 20,000 requests a second, whose reads took so many milliseconds in each
+    /// second, among five others.
+    fn handicap_after(round_millis: &[u64], others_are_congested: bool) -> f32 {
+        let (mut loads, mut gauge) = (Loads::default(), LoadMeter::default());
+        for number in 1..=5 {
+            let burden = MachineLoad { is_congested: others_are_congested, ..MachineLoad::default() };
+            loads.hear(Load { burden, ..load(number, 0.0, 0.0) });
+        }
+        gauge.burden.rate = 20_000.0;
+        for (second, &millis) in (0..).zip(round_millis) {
+            gauge.handle_read_round(Duration::from_millis(millis));
+            gauge.tick(Time::ZERO + READING_SPAN * second, 0, MachineId(9), &loads, &Limits::default());
+        }
+        gauge.burden.handicap
+    }
+
+    #[test]
+    fn lasting_queues_earn_a_handicap_and_a_long_round_trip_does_not() {
+        assert!(handicap_after(&[3, 3, 40, 40, 40], false) * 20_000.0 > Limits::default().most_strain());
+        assert_eq!(handicap_after(&[3, 40, 40, 3, 40, 40, 3], false), 1.0);
+        assert_eq!(handicap_after(&[1, 7, 11, 8, 9, 12], false), 1.0);
+        assert_eq!(handicap_after(&[160, 170, 200, 190, 180], false), 1.0);
+    }
+
+    #[test]
+    fn queues_that_all_machines_have_earn_none() {
+        assert_eq!(handicap_after(&[3, 3, 40, 40, 40, 40, 40], true), 1.0);
+    }
+
+    #[test]
+    fn waiting_for_cores_is_no_overload_while_the_thread_keeps_up() {
+        let is_overloaded = |busy| {
+            let (mut loads, mut gauge) = (Loads::default(), LoadMeter::default());
+            let burden = MachineLoad { is_congested: true, ..MachineLoad::default() };
+            loads.hear(Load { burden, ..load(1, 0.0, 0.0) });
+            gauge.burden.busy = busy;
+            gauge.handle_core_wait(4 * LONG_CORE_WAIT);
+            gauge.read_congestion(true, Limits::default().most_strain());
+            gauge.is_overloaded_with_others(&loads)
+        };
+        assert_eq!([is_overloaded(0.7), is_overloaded(1.0)], [false, true]);
+    }
+
+    #[test]
+    fn a_handicap_fades_once_nothing_queues() {
+        assert_eq!(handicap_after(&[&[3, 3, 40, 40, 40][..], &[3; 600]].concat(), false), 1.0);
+    }
+}

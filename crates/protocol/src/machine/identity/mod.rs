@@ -1,0 +1,8 @@
+//! Joining, leaving, and recoveries.
+
+pub(crate) mod admissions;
+mod farewell;
+mod recovery;
+pub(crate) mod rivals;
+pub(crate) mod roll_call;
+pub(crate) mod roster_sync;

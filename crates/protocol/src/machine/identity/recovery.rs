@@ -1,0 +1,146 @@
+//! A machine's part in a [recovery](crate::recovery) from a lost majority.
+
+use rightlink_tree::{Fences, GroupId};
+use rightlink_wire::{FailureKind, Outcome};
+
+use crate::admin::{AdminReply, Position};
+use crate::base::identity::history::History;
+use crate::env::Env;
+use crate::machine::Machine;
+use crate::machine::operator::{Sequel, invalid};
+use crate::machine::replicas::Replicas;
+use crate::message::query::Ask;
+use crate::ops::identity::recover;
+use crate::persist::{LogRecord, Unread};
+use crate::recovery::{RecoveryReply, RecoveryRequest};
+use crate::replica::Replica;
+use crate::roster::{Change, Roster};
+
+impl Machine {
+    /// Answers a request of a recovery, or says which group must.
+    pub(crate) fn recover(&mut self, request: RecoveryRequest) -> Result<Sequel, Outcome> {
+        Ok(match request {
+            RecoveryRequest::KeepRoster(roster) => self.keep_roster(*roster)?,
+            RecoveryRequest::Begin(loss) => Sequel::Search(Ask::Roster(Change::BeginRecovery(loss))),
+            RecoveryRequest::Conclude(run) => Sequel::Search(Ask::Roster(Change::ConcludeRecovery(run))),
+            RecoveryRequest::Live(group, request) => Sequel::Search(Ask::Recover(group, Box::new(request))),
+            RecoveryRequest::Note(run, finding) => {
+                Sequel::Search(Ask::Roster(Change::NoteRecovery(run, finding)))
+            }
+            RecoveryRequest::Remains(group, keys, seen) => self.read_remains(group, keys, seen)?,
+            RecoveryRequest::OlderCopy(group, keys, history) => {
+                self.read_older_copy(group, &keys, &history)?
+            }
+            RecoveryRequest::NoteSalvage(read, endings) => {
+                Sequel::Search(Ask::Roster(Change::NoteSalvage(read, endings)))
+            }
+            RecoveryRequest::Discard(group) => self.discard(group)?,
+            RecoveryRequest::SoundPart(group, keys) => self.read_sound_part(group, &keys)?,
+            RecoveryRequest::History(group) => {
+                let history = replica_to_read(group, &self.replicas, &self.env)?.core().consensus.history();
+                Sequel::Reply(AdminReply::Recovery(RecoveryReply::History(history.clone())))
+            }
+        })
+    }
+
+    /// A roster usually reaches the disk with some later checkpoint. This one goes through the log, so that the
+    /// machine can say when no restart will bring back the groups that it retires.
+    fn keep_roster(&mut self, roster: Roster) -> Result<Sequel, Outcome> {
+        if roster.cluster != self.env.roster.cluster {
+            return Err(invalid(format!("this machine belongs to cluster {}", self.env.roster.cluster)));
+        }
+        if self.env.roster.is_rival_of(roster.edition, roster.lineage()) {
+            return Err(invalid(
+                "this machine descends from another recovery, of which this one has not heard",
+            ));
+        }
+        if self.env.roster.has_forked_from(roster.edition, roster.ancestry()) {
+            return Err(invalid("this machine has another history of the roster"));
+        }
+        if roster.has_overlooked_machine(self.env.me) {
+            return Err(invalid(
+                "this machine was admitted by a roster of which this recovery has not heard",
+            ));
+        }
+        let wanted = roster.edition;
+        self.adopt_roster(roster);
+        // The operator has chosen to go on from this roster.
+        self.env.roster_check.vouch();
+        let env = &mut self.env;
+        let logged = self.logged_roster.filter(|&(edition, _)| edition >= wanted).unwrap_or_else(|| {
+            (env.roster.edition, env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone()))))
+        });
+        self.logged_roster = Some(logged);
+        if logged.1 > env.log.synced() {
+            return Err(Outcome::failed(FailureKind::Busy, "the machine has not synced the roster yet"));
+        }
+        Ok(Sequel::Reply(AdminReply::Done))
+    }
+
+    /// Drops an unsalvaged replica. If the machine crashes before that is synced, the replica is reported again.
+    fn discard(&mut self, group: GroupId) -> Result<Sequel, Outcome> {
+        match self.replicas.get(group).map(|replica| replica.is_unsalvaged(&self.env)) {
+            Some(true) => self.replicas.drop_replica(group, &mut self.env),
+            Some(false) => return Err(invalid(format!("the replica of group {group} is not unsalvaged"))),
+            // The request was sent twice.
+            None => {}
+        }
+        Ok(Sequel::Reply(AdminReply::Done))
+    }
+
+    fn read_older_copy(
+        &mut self,
+        group: GroupId,
+        keys: &Fences,
+        history: &History,
+    ) -> Result<Sequel, Outcome> {
+        let part =
+            replica_to_read(group, &self.replicas, &self.env)?.read_older_copy(keys, history, &mut self.env);
+        self.reply_with_sound_part(part)
+    }
+
+    fn read_sound_part(&mut self, group: GroupId, keys: &Fences) -> Result<Sequel, Outcome> {
+        let nodes = &replica_to_read(group, &self.replicas, &self.env)?.core().state.nodes;
+        let part = recover::read_sound_part(keys, nodes, &mut self.env.pages);
+        self.reply_with_sound_part(part)
+    }
+
+    fn reply_with_sound_part(&self, part: Result<RecoveryReply, Unread>) -> Result<Sequel, Outcome> {
+        if self.env.pages.may_have_stalled() {
+            return Err(Outcome::failed(FailureKind::Busy, "the machine's disk may have stalled"));
+        }
+        part.map(|part| Sequel::Reply(AdminReply::Recovery(part)))
+            .map_err(|_| Outcome::failed(FailureKind::Busy, "the machine is still reading its copy"))
+    }
+
+    fn read_remains(&mut self, group: GroupId, keys: Fences, seen: Position) -> Result<Sequel, Outcome> {
+        let is_lost = self.env.roster.salvaged_up_to(group).is_some();
+        let replica =
+            self.replicas.get_mut(group).filter(|replica| is_lost || replica.is_unsalvaged(&self.env));
+        let replica =
+            replica.ok_or_else(|| invalid(format!("this machine has no remains of group {group}")))?;
+        if replica.core().consensus.last() < seen {
+            return Err(invalid(format!(
+                "this machine holds less of group {group} than it did. Check its volume"
+            )));
+        }
+        let busy =
+            || Outcome::failed(FailureKind::Busy, "the machine is still reading what is left of the group");
+        replica.read_remains(keys, &mut self.env).map(Sequel::Answer).ok_or_else(busy)
+    }
+}
+
+/// Returns the replica of `group`, unless the group lives on with another history. Its pages are dated by its own log, and
+/// so could not be put in order with those of the other replicas.
+fn replica_to_read<'a>(group: GroupId, replicas: &'a Replicas, env: &Env) -> Result<&'a Replica, Outcome> {
+    let replica = replicas
+        .get(group)
+        .ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
+    if replica.is_kept() || (!replica.is_halted() && replica.has_other_history(env)) {
+        return Err(invalid(format!(
+            "this machine has another history of group {group}, and no older copy. To go on without it, stop it, and \
+             ask `rightlink status` again"
+        )));
+    }
+    Ok(replica)
+}

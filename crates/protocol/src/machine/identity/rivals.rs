@@ -1,0 +1,169 @@
+//! Meeting a machine that descends from a recovery of which this one has not heard (Rule 11).
+//!
+//! Nothing that such a machine says is acted on, since its numbers may name other groups. The two compare
+//! [lineages](crate::roster::Lineage) instead. Usually one is merely behind, and is sent the roster. If they are rivals,
+//! each may hold acknowledged writes that the other lacks, and only an operator can choose. The one that started later
+//! is the one that has returned, so it *stands aside*: until it is restarted it hears no machine, speaks to none, and
+//! refuses every request. To its disk and its groups, that is no different from being cut off.
+//!
+//! A machine may hold only the claim of an era, from a run that was abandoned before it founded anything. Its edition
+//! keeps it from following a later recovery, but it has no history of its own. So it stands aside whenever it started.
+//!
+//! A machine that a recovery [overlooked](crate::roster::Roster::has_overlooked_machine) always stands aside too. It may
+//! belong to a whole cluster of which the recovery found only one forgotten disk.
+//!
+//! A disk that was copied while its machine was the whole cluster has a history of its own too (Rule 9). It knows of
+//! nobody who could show that it is old, and commits by itself. It stands aside when a machine that joined later calls.
+//!
+//! Machines whose rosters have [forked](crate::roster::Ancestry) are rivals as well, and the same rule decides between them.
+
+use std::time::Duration;
+
+use rightlink_wire::{FailureKind, Outcome};
+
+use crate::base::raft::Payload;
+use crate::cluster::gossip::Gossiper;
+use crate::machine::Machine;
+use crate::message::identity::Descent;
+use crate::message::{Envelope, Message};
+use crate::{MachineId, Start, Time};
+
+/// Why a machine has stood aside, and what an operator can do. Its log, its refusals and `status` all say this.
+pub const RIVAL_HISTORIES: &str = "A loss was accepted twice, on machines that knew nothing of each other, or on \
+    disks from before some machines joined, or a machine runs on a copy of its disk from when it was alone, or \
+    most machines were restored from images and some were not. So the \
+    cluster has two histories, and each may hold writes that the other lacks. Where they meet, the machine that has \
+    returned stops serving, and keeps its data. To keep the \
+    history that is serving, stop each machine that has stood aside, move its directory away, and start it with --join. \
+    To keep the other, or to back it up first, stop the machines that are serving, and then restart those that have \
+    stood aside.";
+
+/// The least time between two requests to compare lineages.
+const COMPARE_EVERY: Duration = Duration::from_millis(50);
+
+/// A machine's state in these meetings.
+pub struct Rivals {
+    started_at: Time,
+    may_compare_at: Time,
+    pub stands_aside: bool,
+}
+
+impl Rivals {
+    pub fn new(now: Time) -> Rivals {
+        Rivals { started_at: now, may_compare_at: now, stands_aside: false }
+    }
+}
+
+/// The answer to any request. It makes a client try another machine.
+pub fn refusal_while_aside() -> Outcome {
+    Outcome::failed(FailureKind::Busy, format!("this machine has stood aside. {RIVAL_HISTORIES}"))
+}
+
+impl Machine {
+    /// Whether this machine has met a rival history, and so serves nothing until it is restarted.
+    pub fn stands_aside(&self) -> bool {
+        self.rivals.stands_aside
+    }
+
+    /// Stands aside if this machine takes itself for the whole cluster, and has never admitted `caller`. Nobody else could
+    /// have, so its disk is an old copy. Returns whether the caller must be ignored.
+    pub(crate) fn screens_out(&mut self, caller: MachineId) -> bool {
+        if self.env.roster.machines.len() > 1 {
+            return false;
+        }
+        // One that knows that it has lost data has committed nothing since, and catches up as any other.
+        let Some(home) = self.replicas.get(self.env.roster.home()).filter(|home| !home.is_forgetful()) else {
+            return false;
+        };
+        let (consensus, roster) = (&home.core().consensus, home.core().state.ledger.roster.as_ref());
+        let is_alone =
+            consensus.membership().voters == [self.env.me] && consensus.coming_memberships().next().is_none();
+        let is_unknown = roster.is_some_and(|roster| {
+            !roster.machines.contains_key(&caller) && !roster.has_removed_machine(caller)
+        });
+        if !is_alone || !is_unknown {
+            return false;
+        }
+        // The admission may be in an entry that is not applied yet.
+        let mut unapplied = consensus.entries_after(consensus.applied().index);
+        self.rivals.stands_aside = unapplied
+            .all(|entry| matches!(entry.payload, Payload::Commands(commands) if commands.is_empty()));
+        // A proven replica is about to apply its log. One that is not needs the caller's roster, to know whom to ask.
+        self.rivals.stands_aside || home.is_proven()
+    }
+
+    /// Takes from an envelope of unknown lineage only what it takes to compare rosters, and asks to compare them.
+    pub(crate) fn handle_stranger(&mut self, envelope: Envelope) {
+        let Envelope { from, from_start, to_start, clock, lineage_head, messages, .. } = envelope;
+        for message in messages {
+            match message {
+                Message::Descent(descent) => self.handle_descent(from, from_start, &descent),
+                Message::StandAside => self.handle_stand_aside(to_start),
+                Message::Gossip(gossip) => gossip.keep_address(from, &mut self.env),
+                // A roster may come in pieces. The envelope that they make up is judged in its turn.
+                Message::Roster(_) | Message::Piece(_) | Message::Pull(_) => {
+                    self.handle_message(from, message)
+                }
+                _ => {}
+            }
+        }
+        let env = &mut self.env;
+        if env.roster.shares_numbers_with(lineage_head) {
+            // The envelope brought the roster. The clock leapt with the recovery, and new writes need stamps from after that.
+            env.clock.hear(env.now, clock);
+        } else if let Some(descent) = self.descent_if_due() {
+            self.env.peers.send_to_start(from, from_start, descent);
+        }
+    }
+
+    /// Has a machine whose roster has forked from this one decide which of the two stands aside.
+    pub(crate) fn compare_descent(&mut self, with: MachineId) {
+        if let Some(descent) = self.descent_if_due() {
+            self.env.send(with, descent);
+        }
+    }
+
+    fn descent_if_due(&mut self) -> Option<Message> {
+        let (now, roster) = (self.env.now, &self.env.roster);
+        (now >= self.rivals.may_compare_at).then(|| {
+            self.rivals.may_compare_at = now + COMPARE_EVERY;
+            Message::Descent(Box::new(Descent {
+                edition: roster.edition,
+                lineage: roster.lineage().clone(),
+                uptime: now - self.rivals.started_at,
+                ancestry: roster.ancestry().clone(),
+            }))
+        })
+    }
+
+    /// Brings the sender up to date, or if it is a rival, sees to it that one of the two stands aside.
+    ///
+    /// A message that was slow makes its sender look younger, so each may take itself for the elder. That is why the
+    /// elder gives an order: both then stand aside, and never neither.
+    pub(crate) fn handle_descent(&mut self, from: MachineId, start: Start, theirs: &Descent) {
+        let env = &mut self.env;
+        let has_forked = env.roster.has_forked_from(theirs.edition, &theirs.ancestry);
+        if !has_forked && !env.roster.is_rival_of(theirs.edition, &theirs.lineage) {
+            if env.roster.edition > theirs.edition && Gossiper::may_send_roster(from, env) {
+                env.peers.send_to_start(from, start, Message::Roster(Box::new((*env.roster).clone())));
+            }
+            return;
+        }
+        let own = env.roster.lineage();
+        let prevails = match (own.descends_from(&theirs.lineage), theirs.lineage.descends_from(own)) {
+            (true, false) => true,
+            (false, true) => false,
+            _ => env.now - self.rivals.started_at > theirs.uptime,
+        };
+        if prevails {
+            env.peers.send_to_start(from, start, Message::StandAside);
+        } else {
+            self.rivals.stands_aside = true;
+        }
+    }
+
+    /// An order that was meant for an earlier start is void, since the operator may have chosen this history since.
+    pub(crate) fn handle_stand_aside(&mut self, to_start: Option<Start>) {
+        self.rivals.stands_aside |= to_start == Some(self.env.start);
+    }
+}

@@ -1,0 +1,322 @@
+//! A machine's dealings with the roster: keeping its copy current, and telling it what no group can.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+
+use super::farewell::{Departure, Herald};
+use crate::base::condition::Condition;
+use crate::env::Env;
+use crate::machine::Machine;
+use crate::machine::overload::surplus::Surplus;
+use crate::machine::replicas::Replicas;
+use crate::message::Message;
+use crate::message::query::LeaderStatus;
+use crate::persist::LogRecord;
+use crate::persist::identity::Evidence;
+use crate::replica::Replica;
+use crate::roster::{Change, Description, Room, Roster, RosterDelta, Stage};
+use crate::state::Nodes;
+use crate::{MachineId, Moment, Start, Time};
+
+const REPEAT: Duration = Duration::from_millis(250);
+/// A machine that is short of memory corrects its entry once that is wrong by this much.
+const PERCENT_WORTH_TELLING: u32 = 5;
+
+#[derive(Default)]
+pub struct RosterSync {
+    due_at: Time,
+    /// The last edition that asked nothing of this machine.
+    content_with: u64,
+    unborn_since: BTreeMap<GroupId, Time>,
+    herald: Herald,
+    surplus: Surplus,
+    pub departure: Departure,
+    wants_confirmation: bool,
+    /// The zone with which this process was started, if its driver has said.
+    zone: Option<String>,
+}
+
+impl RosterSync {
+    pub fn new(env: &Env) -> RosterSync {
+        let mut upkeep = RosterSync::default();
+        // The roster on the disk may be one that an earlier start took from a seed.
+        upkeep.departure.doubt_removal(env);
+        upkeep
+    }
+
+    pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
+        if env.now >= self.due_at {
+            self.due_at = env.now + REPEAT;
+            self.speak_up(replicas, env);
+            self.describe_machine(replicas, env);
+            self.abandon_stillborn(replicas, env);
+            abandon_unfounded(replicas, env);
+            report_incarnations(replicas, env);
+            report_vouched_claims(replicas, env);
+            self.herald.tick(replicas, env);
+            self.departure.tick(replicas, env);
+            let is_wanted = self.wants_confirmation || env.roster.settings.retention.is_some();
+            if env.confirmed_edition.is_none() && is_wanted {
+                env.doubt_if_silent(env.roster.home(), 2 * REPEAT);
+                env.send_to_leader(env.roster.home(), Message::WhichEdition(env.start));
+            }
+        }
+    }
+
+    pub fn name_edition(to: MachineId, start: Start, replicas: &Replicas, env: &mut Env) {
+        match replicas.current_state(env.roster.home(), env) {
+            Ok(_) => env.send(to, Message::Edition(start, env.roster.edition)),
+            Err(outlook) => env.send(to, Message::LeaderStatus(env.roster.home(), outlook)),
+        }
+    }
+
+    fn speak_up(&mut self, replicas: &Replicas, env: &mut Env) {
+        // A machine with a faulty disk must not call off its own replacement.
+        if self.content_with == env.roster.edition || env.health.condition(env.now) >= Condition::Faulty {
+            return;
+        }
+        if !env.roster.is_missing(env.me) && !env.roster.owes_a_group(env.me) {
+            return self.content_with = env.roster.edition;
+        }
+        // A machine that reaches the roster but not one of its leaders would otherwise call off its own
+        // replacement every time.
+        let is_cut_off = replicas.iter().any(|replica| {
+            let entry = env.roster.groups.get(&replica.core().state.group());
+            entry.is_some_and(|entry| entry.holders().any(|holder| holder == env.me))
+                && replica.outlook(env) == LeaderStatus::Electing
+        });
+        if !is_cut_off {
+            env.petition(Change::Present(env.me, env.start));
+        }
+    }
+
+    /// Corrects the roster's entry for this machine. Groups are of much the same size, so its own replicas show how much room
+    /// another would take. It asks for more before it says that it has room again, so that the entry does not flap.
+    fn describe_machine(&mut self, replicas: &Replicas, env: &mut Env) {
+        let Some(entry) = env.roster.machines.get(&env.me) else { return };
+        let needed = |size: fn(&Nodes) -> usize, was_short: bool| {
+            let largest =
+                replicas.iter().map(|replica| size(&replica.core().state.nodes)).max().unwrap_or(0) as u64;
+            if was_short { 2 * largest } else { largest + largest / 2 }
+        };
+        let disk_needed = needed(|nodes| nodes.total().bytes, entry.room == Room::LittleDisk);
+        let memory_needed = needed(Nodes::metadata_bytes, !entry.room.takes_replicas());
+        let metadata = env.cache.metadata(&env.limits);
+        // A disk counts as full while it still has a reserve, which may be larger than any replica.
+        let is_nearly_full = env.health.headroom_bytes.is_some_and(|headroom| headroom < disk_needed / 3);
+        let has_surplus = self.surplus.exists(entry.room == Room::Enough, env);
+        let room = if env.health.disk_full
+            || is_nearly_full
+            || env.health.free_bytes.is_some_and(|free| free < disk_needed)
+        {
+            Room::LittleDisk
+        } else if metadata.bytes + memory_needed <= metadata.limit_bytes {
+            if has_surplus { Room::Enough } else { Room::NoSurplus }
+        } else if let Room::LittleMemory { percent_used } = entry.room
+            && percent_used.abs_diff(metadata.percent_used()) < PERCENT_WORTH_TELLING
+        {
+            entry.room
+        } else {
+            Room::LittleMemory { percent_used: metadata.percent_used() }
+        };
+        let zone = self.zone.as_ref().unwrap_or(&entry.zone);
+        if (zone, room) != (&entry.zone, entry.room) {
+            env.petition(Change::Describe(env.me, Description { zone: zone.clone(), room }));
+        }
+    }
+
+    fn abandon_stillborn(&mut self, replicas: &Replicas, env: &mut Env) {
+        if replicas.outlook(env.roster.home(), env) != LeaderStatus::Leading {
+            return self.unborn_since.clear();
+        }
+        let unborn = env.roster.groups.iter().filter(|(_, entry)| entry.stage == Stage::Unborn);
+        let since = |group| self.unborn_since.get(&group).copied().unwrap_or(env.now);
+        self.unborn_since = unborn.map(|(&group, _)| (group, since(group))).collect();
+        for (&group, &since) in &self.unborn_since {
+            if env.now - since >= env.limits.stillborn_after {
+                env.moments |= Moment::GroupAbandoned;
+                env.petition(Change::Abandon(group));
+            }
+        }
+    }
+}
+
+/// Gives up the new groups that an earlier start of this machine was to found, and of which its disk has nothing. Nobody
+/// else may found them, so there is no point in waiting.
+fn abandon_unfounded(replicas: &Replicas, env: &mut Env) {
+    for replica in replicas.iter().filter(|replica| replica.is_forgetful()) {
+        let group = replica.core().state.group();
+        let Some(entry) = env.roster.groups.get(&group).filter(|entry| entry.stage == Stage::Unborn) else {
+            continue;
+        };
+        if entry.founders.iter().any(|&(founder, start)| founder == env.me && start != env.start) {
+            env.petition(Change::Abandon(group));
+        }
+    }
+}
+
+/// Has the roster's leader make an edition after a member's disk may have gone back. See [`crate::roster::Ancestry`].
+fn report_incarnations(replicas: &Replicas, env: &mut Env) {
+    let home = replicas.get(env.roster.home()).filter(|home| home.core().is_current());
+    if let Some(digest) = home.map(Replica::incarnation_digest).filter(|&now| now != env.roster.incarnations)
+    {
+        env.hand_in(Change::Incarnations(digest));
+    }
+}
+
+/// Has the roster record the claims that an operator's word has let count, for the voters that were silent.
+fn report_vouched_claims(replicas: &Replicas, env: &mut Env) {
+    for replica in replicas.active() {
+        if let Some(claim) = replica.unrecorded_claim(env) {
+            env.petition(Change::Vouched(replica.core().state.group(), claim));
+        }
+    }
+}
+
+impl Machine {
+    /// Finds out whether the roster changed while this machine was down.
+    pub fn confirm_roster(&mut self) {
+        self.upkeep.wants_confirmation = true;
+    }
+
+    /// Says which zone the machine is in now. If that has changed, its replicas are placed anew.
+    pub fn declare_zone(&mut self, zone: String) {
+        self.upkeep.zone = Some(zone);
+    }
+
+    /// Says that the driver is asking machines which the roster does not list for theirs. No election is held before
+    /// [`Machine::handle_seeds_asked`], or a timeout.
+    pub fn await_seeds(&mut self) {
+        self.env.roster_check.await_seeds();
+    }
+
+    /// Takes the roster of one such machine.
+    pub fn handle_seed_roster(&mut self, now: Time, roster: Roster) {
+        self.env.set_time(now);
+        // A machine that has run alone on an old disk may have acknowledged writes, and must keep them.
+        let is_ours = roster.cluster == self.env.roster.cluster && !self.stands_aside();
+        if is_ours && !roster.machines.keys().any(|&machine| self.screens_out(machine)) {
+            let knew_of_removal = self.env.roster.has_removed_machine(self.env.me);
+            self.adopt_roster(roster);
+            // A late answer must not undo a member's word: the machine may have said farewell, and be stopping.
+            if !knew_of_removal {
+                self.upkeep.departure.doubt_removal(&self.env);
+            }
+        }
+    }
+
+    /// Says that every seed has answered or failed, and whether some seed has never answered during this start.
+    pub fn handle_seeds_asked(&mut self, has_silent_seed: bool) {
+        self.env.roster_check.handle_seeds_asked(has_silent_seed);
+    }
+
+    /// Whether a replica may be waiting for a silent seed, which the driver should then ask again.
+    pub fn needs_silent_seeds(&self) -> bool {
+        let may_wait = |replica: &Replica| {
+            let core = replica.core();
+            replica.evidence() == Evidence::Watermark
+                && core.consensus.membership().voters.len() <= 1
+                && self.env.roster_check.may_have_missed_growth(core.state.group(), &self.env.roster)
+        };
+        !self.env.health.trusts_watermark && self.replicas.active().any(may_wait)
+    }
+
+    pub fn is_roster_confirmed(&self) -> bool {
+        self.env.is_roster_confirmed()
+    }
+
+    /// Whether the roster is as new as that of a machine which kept running, or as those of all machines. It takes no
+    /// particular group to find that out.
+    pub fn has_compared_rosters(&self) -> bool {
+        !self.env.roster_check.is_pending()
+    }
+
+    /// Says which machines are waited for, while [`MachineStatus::lacks_roster_proof`](crate::admin::MachineStatus) holds.
+    pub fn describe_roster_wait(&self) -> String {
+        self.env.roster_check.describe_wait(&self.env.roster)
+    }
+
+    pub(crate) fn adopt_roster(&mut self, roster: Roster) {
+        let own = &self.env.roster;
+        if roster.edition <= own.edition
+            || own.is_rival_of(roster.edition, roster.lineage())
+            || own.has_forked_from(roster.edition, roster.ancestry())
+        {
+            return;
+        }
+        if roster.has_overlooked_machine(self.env.me) {
+            // No operator has given this machine up, so it keeps its own history. A mere claim has none to conflict with.
+            self.rivals.stands_aside |= !roster.is_claim();
+            return;
+        }
+        self.edit_roster(|own| {
+            *own = roster;
+            true
+        });
+    }
+
+    pub(crate) fn handle_peer_roster(&mut self, from: MachineId, roster: Roster) {
+        let edition = roster.edition;
+        self.adopt_roster(roster);
+        self.upkeep.departure.hear_edition(from, edition, &self.env);
+    }
+
+    pub(crate) fn handle_amendment(&mut self, from: MachineId, amendment: RosterDelta) {
+        let edition = amendment.edition();
+        self.edit_roster(|own| own.amend(amendment));
+        self.upkeep.departure.hear_edition(from, edition, &self.env);
+    }
+
+    /// `edit` returns whether it changed anything.
+    fn edit_roster(&mut self, edit: impl FnOnce(&mut Roster) -> bool) {
+        let env = &mut self.env;
+        let known = env.peers.known().filter_map(|peer| Some((peer, env.roster.address_of(peer)?.clone())));
+        let known: Vec<_> = known.collect();
+        let history = |roster: &Roster| (roster.lineage().head(), roster.home(), roster.recoveries());
+        let (before, revoked) = (history(&env.roster), env.roster.settings.revoked.clone());
+        let last_departure = env.roster.last_departure();
+        let newest_machine = env.roster.machines.keys().next_back().copied();
+        if !edit(Arc::make_mut(&mut env.roster)) {
+            return;
+        }
+        let is_gone = |replica: &Replica| env.roster.has_removed_group(replica.core().state.group());
+        let halts_any = self.replicas.active().any(is_gone);
+        let removes_machine = env.roster.last_departure() != last_departure;
+        // One disk is enough for a restart of the whole cluster to hear of a newcomer, so only the roster's members log it.
+        let admits_machine = env.roster.machines.keys().next_back().copied() > newest_machine
+            && env.roster.members_of(env.roster.home()).contains(&env.me);
+        if history(&env.roster) != before
+            || halts_any
+            || env.roster.settings.revoked != revoked
+            || removes_machine
+            || admits_machine
+        {
+            // No restart may find a replica of this lineage beside an older roster, which a rival's could replace. Nor may
+            // it take a group for live whose replica has applied its whole log. And a restart that cannot reach the
+            // roster's group goes by the revoked names on its disk. A restart of the whole cluster waits for every machine
+            // that is listed, so it must not list one that has erased itself, nor lack one on which a loss could be accepted.
+            let batch = env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
+            if removes_machine {
+                env.removal_logged_in = batch;
+            }
+        }
+        for (peer, address) in known.into_iter().filter(|&(peer, _)| env.roster.has_removed_machine(peer)) {
+            env.peers.keep_address(peer, address, env.now);
+        }
+        env.leader_cache.forget_removed(&env.roster);
+        env.overlay.follow_roster(&env.roster, env.me);
+        self.gossiper.announce_roster(env);
+        self.replicas.follow_roster(env);
+    }
+
+    /// Whether the machine has been drained and removed, and has dropped every replica. Each was proved to be elsewhere,
+    /// so nothing on its disk is of use any more. Some member's disk has the removal, so no restart will wait for it.
+    pub fn is_removed(&self) -> bool {
+        self.env.roster.has_removed_machine(self.env.me)
+            && self.replicas.iter().next().is_none()
+            && !self.upkeep.departure.awaits_member()
+    }
+}

@@ -1,0 +1,238 @@
+//! What passes between machines: each message that arrives goes to the part that it is for.
+
+use std::time::Duration;
+
+use super::identity::roster_sync::RosterSync;
+use super::{Effect, Machine};
+use crate::admin::Chore;
+use crate::base::overload::value_budget::Claim;
+use crate::cluster::gossip::Gossiper;
+use crate::cluster::identity::roster_check::RosterCheck;
+use crate::cluster::identity::twins::Eviction;
+use crate::cluster::peers::{Echo, Fit, Verdict};
+use crate::env::Env;
+use crate::message::query::{Answer, Ask, LeaderStatus, Origin, Query};
+use crate::message::{Envelope, Message};
+use crate::roster::Change;
+use crate::storage::LogSeq;
+use crate::{MachineId, Moment, Start, Time};
+
+impl Machine {
+    pub fn handle_envelope(&mut self, now: Time, envelope: Envelope) {
+        self.env.set_time(now);
+        if self.stands_aside() {
+            return;
+        }
+        if !self.env.roster.shares_numbers_with(envelope.lineage_head) {
+            return self.handle_stranger(envelope);
+        }
+        if self.screens_out(envelope.from) {
+            return;
+        }
+        let Envelope { from, from_start, to_start, clock, slack_ms, messages, .. } = envelope;
+        self.env.clock.hear(now, clock);
+        self.env.peers.hear(now, from, from_start, Duration::from_millis(slack_ms.into()));
+        // Replies are addressed to the present start, so one that is out of date matters even if no group is shared.
+        let is_handshake = matches!(messages[..], [Message::Challenge(_) | Message::Echo(..)]);
+        let mut must_challenge = !is_handshake && self.env.peers.start_of(from).is_some();
+        let mut prompted = false;
+        for message in messages {
+            if self.stands_aside() {
+                return;
+            }
+            let is_present_start = self.env.peers.start_of(from) == Some(from_start);
+            match message {
+                Message::Challenge(number) => {
+                    let echo = Message::Echo(number, self.replicas.seniority(&self.env));
+                    self.env.peers.send_to_start(from, from_start, echo);
+                }
+                Message::Echo(number, seniority) => {
+                    self.handle_echo(from, Echo { start: from_start, number, seniority })
+                }
+                Message::Refused if to_start == Some(self.env.start) => {
+                    self.env.twins.evict(Eviction::Twin { witness: from }, LogSeq::default())
+                }
+                Message::Descent(descent) => self.handle_descent(from, from_start, &descent),
+                Message::StandAside => self.handle_stand_aside(to_start),
+                // The clock readings in it mean nothing to any other pair of processes.
+                Message::MachineHeartbeat(_) if !is_present_start || to_start != Some(self.env.start) => {}
+                Message::Heartbeat(_) | Message::Replica(..) if !is_present_start => must_challenge = true,
+                Message::Heartbeat(standings) if standings.is_empty() => {}
+                // Rule 9: a vote or an acknowledgment for an earlier start means nothing to this one. Only a
+                // pulse makes the sender ask which start this is, and it may share no group that would send one.
+                Message::Heartbeat(_) | Message::Replica(..) if to_start != Some(self.env.start) => {
+                    if !std::mem::replace(&mut prompted, true) {
+                        self.env.send(from, Message::Heartbeat(Vec::new()));
+                    }
+                }
+                message => self.handle_message(from, message),
+            }
+        }
+        if must_challenge && self.env.peers.start_of(from) != Some(from_start) {
+            self.env.peers.challenge(from, from_start, &mut self.env.rng);
+        }
+    }
+
+    /// Acts on a process's proof that it is alive, which may settle which start of its machine is the present one.
+    fn handle_echo(&mut self, from: MachineId, echo: Echo) {
+        let env = &mut self.env;
+        let Verdict { has_restarted, refused_twin } =
+            env.peers.handle_echo(env.now, from, echo, &mut env.rng);
+        if refused_twin {
+            env.twins.note(from, env.now);
+            env.moments |= Moment::TwinRefused;
+        }
+        if has_restarted {
+            env.health.handle_restart(from);
+            self.replicas.handle_restart(from, env);
+        }
+    }
+
+    pub(super) fn handle_message(&mut self, from: MachineId, message: Message) {
+        let env = &mut self.env;
+        if !message.is_routine() {
+            self.beat.stir(env.now);
+        }
+        match message {
+            Message::Challenge(_) | Message::Echo(..) | Message::Refused => {}
+            Message::Descent(_) | Message::StandAside => {}
+            Message::Evicted => env.twins.note(from, env.now),
+            Message::Heartbeat(standings) => self.replicas.handle_pulse(from, standings, env),
+            Message::MachineHeartbeat(vitals) => env.health.handle_vitals(from, vitals, env.now),
+            Message::Replica(group, digest, message) => match self.replicas.active_mut(group) {
+                Some(replica) => replica.handle_message(from, digest, message, env),
+                None => message.answer_without_replica(from, group, digest, env),
+            },
+            Message::Handoff { from: other, to, message } => match self.replicas.get_mut(to) {
+                Some(replica) => replica.handle_handoff((from, other), message, env),
+                None => env.send(from, Message::LeaderStatus(to, LeaderStatus::NoMajority)),
+            },
+            Message::Query { ticket, group, ask, followed, time_left, party } => {
+                let admitted = match ask {
+                    Ask::Op(_) if from != env.me => self.intake.admit_forwarded(env.now, from, time_left),
+                    // This machine's own searches were admitted as they began, and upkeep must not be starved.
+                    _ => Ok(Time::NEVER),
+                };
+                let deadline = match admitted {
+                    Ok(deadline) => deadline,
+                    Err(outcome) => {
+                        return env.send(
+                            from,
+                            Message::Answer { ticket, answer: Answer::Done { outcome, found: None } },
+                        );
+                    }
+                };
+                let asker = Origin::Search { machine: from, ticket, followed, party };
+                let query = Query { asker, ask, arrived: env.now, deadline, claim: Claim::None };
+                match self.replicas.get_mut(group) {
+                    Some(replica) => replica.handle_query(query, env),
+                    None => env.answer(query, Answer::NotLeader(LeaderStatus::NoMajority)),
+                }
+            }
+            Message::Answer { ticket, answer } => {
+                self.with_searches(|searches, guide| searches.handle_answer(from, ticket, answer, guide));
+            }
+            Message::Piece(piece) => {
+                if let Some(envelope) = self.large_envelopes.handle_piece(from, piece, env) {
+                    self.handle_envelope(self.env.now, envelope);
+                }
+            }
+            Message::Pull(pull) => self.large_envelopes.handle_pull(from, pull, env),
+            Message::Farewell => env.petition(Change::Told(from)),
+            Message::LivenessReports(changes) => env.petitions.gather(changes),
+            Message::WhoLeads(group) => {
+                self.inquirers.answer(from, group, self.replicas.outlook_for_searches(group, env), env)
+            }
+            Message::LeaderStatus(group, outlook) => {
+                self.replicas.roll_call.hear(group, outlook);
+                env.leader_cache.hear(group, from, outlook, env.now, &env.roster)
+            }
+            Message::Ping => env.send(from, Message::Here),
+            Message::Here => env.overlay.handle_here(from),
+            Message::Survey(message) => {
+                self.survey.handle(from, message, &self.replicas.current_states(env), env)
+            }
+            Message::Relay(_) if env.is_held(Chore::Relays) => {}
+            Message::Relay(message) => self.relays.handle(from, message, &mut self.copies, env),
+            Message::Gossip(gossip) if gossip.has_forked_from(&env.roster) => {
+                gossip.keep_address(from, env);
+                self.compare_descent(from);
+            }
+            Message::Gossip(gossip) => {
+                if let Some(digest) = gossip.digest.filter(|_| !env.is_held(Chore::Relays)) {
+                    self.relays.handle_digest(from, digest, &self.copies, env);
+                }
+                self.upkeep.departure.hear(from, gossip.address.as_ref(), env);
+                self.gossiper.handle(from, gossip, env);
+            }
+            Message::WantRoster { since } => Gossiper::send_roster(from, since, env),
+            Message::WhichEdition(start) => RosterSync::name_edition(from, start, &self.replicas, env),
+            Message::Edition(start, edition) if start == env.start => env.confirmed_edition = Some(edition),
+            Message::Edition(..) => {}
+            Message::CompareRosters(start) => RosterCheck::answer(from, start, env),
+            Message::RostersCompared(comparison) => RosterCheck::handle_answer(from, *comparison, env),
+            Message::RosterDelta(amendment) if amendment.has_forked_from(&env.roster) => {
+                self.compare_descent(from)
+            }
+            Message::RosterDelta(amendment) => self.handle_amendment(from, *amendment),
+            Message::Roster(roster) if env.roster.has_forked_from(roster.edition, roster.ancestry()) => {
+                self.compare_descent(from)
+            }
+            Message::Roster(roster) => self.handle_peer_roster(from, *roster),
+        }
+    }
+
+    /// A connection to `peer` was closed or refused, so its process is probably gone. `start` is the process at the
+    /// other end, if that is known. The end of one that is not the present start says nothing about the machine.
+    pub fn handle_link_closed(&mut self, now: Time, peer: MachineId, start: Option<Start>) {
+        let is_another =
+            start.zip(self.env.peers.start_of(peer)).is_some_and(|(gone, present)| gone != present);
+        if peer == self.env.me || is_another {
+            return;
+        }
+        self.env.set_time(now);
+        self.env.peers.close(peer);
+        self.replicas.handle_link_closed(peer, &mut self.env);
+        self.searches.handle_link_closed(peer);
+        self.link_closed = true;
+    }
+
+    /// Packs the queued messages into envelopes, none of which is larger than a frame.
+    pub(super) fn post_envelopes(&mut self, effects: &mut Vec<Effect>) {
+        let is_silent = self.stands_aside();
+        let Env { me, start, peers, roster, counters, clock, now, limits, .. } = &mut self.env;
+        let slack_ms = peers.lenience().as_millis() as u16;
+        let mut too_large = Vec::new();
+        peers.flush(
+            *now,
+            roster,
+            limits.frame_bytes - Envelope::HEADER_BYTES,
+            |to, address, to_start, messages, fit| {
+                if is_silent {
+                    return;
+                }
+                let envelope = Envelope {
+                    from: *me,
+                    from_start: *start,
+                    to_start,
+                    clock: clock.read(*now),
+                    slack_ms,
+                    lineage_head: roster.lineage().head(),
+                    messages,
+                };
+                if fit == Fit::TooLarge {
+                    return too_large.push((to, envelope));
+                }
+                counters.envelopes_sent += 1;
+                effects.push(Effect::Send { to, address: address.clone(), envelope });
+            },
+        );
+        if !too_large.is_empty() {
+            too_large
+                .iter()
+                .for_each(|(to, envelope)| self.large_envelopes.send(*to, envelope, &mut self.env));
+            // Only their first pieces are queued now, and those fit.
+            self.post_envelopes(effects);
+        }
+    }
+}

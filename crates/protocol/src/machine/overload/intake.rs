@@ -1,0 +1,109 @@
+//! Which requests a machine takes on when they queue. The rule is the same for its own clients' requests and for
+//! those that other machines forward to it.
+//!
+//! A request says how much time it has left, never when it expires, so no two clocks are ever compared. It is judged
+//! before any replica sees it, so a refusal here has certainly changed nothing (Rule 8).
+
+use std::time::Duration;
+
+use rightlink_wire::{FailureKind, Outcome, Response};
+
+use crate::base::limits::MODEST_REQUESTS;
+use crate::{MachineId, Time};
+
+/// From this delay on, the machine's answers say that its queue is long.
+const LONG_DELAY: Duration = Duration::from_secs(1);
+
+/// The state of the queue in which the driver keeps clients' requests until the machine takes them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RequestQueue {
+    /// How long the requests that leave it now have waited.
+    pub delay: Duration,
+    /// The driver is refusing clients' requests for want of room.
+    pub is_full: bool,
+}
+
+impl RequestQueue {
+    /// Whether a request with so much time left would be answered too late to be of use.
+    pub fn is_too_slow_for(&self, time_left: Option<Duration>) -> bool {
+        time_left.is_some_and(|time_left| time_left <= self.delay)
+    }
+
+    /// The answer to a client's request that finds the queue full.
+    pub fn response_when_full(id: u64) -> Response {
+        Response { queue_is_full: true, ..Response::plain(id, RequestQueue::refusal_when_full()) }
+    }
+
+    fn refusal_when_full() -> Outcome {
+        let message = "this machine has more requests than it can serve. Nothing was changed. Slow down.";
+        Outcome::failed(FailureKind::Overloaded, message)
+    }
+}
+
+/// Admits or refuses requests, by the state of the queue.
+#[derive(Default)]
+pub struct Intake {
+    queue: RequestQueue,
+    /// The machine whose requests are being read, and how many it has forwarded in this turn.
+    forwarder: Option<(MachineId, usize)>,
+}
+
+impl Intake {
+    /// Begins a turn of the driver.
+    pub fn new(queue: RequestQueue) -> Intake {
+        Intake { queue, forwarder: None }
+    }
+
+    /// Has a successful response say whether the queue is long. A client cannot tell that from a slow disk or link.
+    pub fn annotate(&self, mut response: Response) -> Response {
+        response.queue_is_full |=
+            self.queue.delay >= LONG_DELAY && !matches!(response.outcome, Outcome::Failed(_));
+        response
+    }
+
+    /// Returns the deadline of a request that has passed the queue, or the refusal to answer it with.
+    pub fn admit(&self, now: Time, time_left: Option<Duration>) -> Result<Time, Outcome> {
+        if self.queue.is_too_slow_for(time_left) {
+            let message = "this machine's queue is longer than the time that the request has left. Nothing was changed.";
+            return Err(Outcome::failed(FailureKind::Overloaded, message));
+        }
+        Ok(time_left.map_or(Time::NEVER, |time_left| now + (time_left - self.queue.delay)))
+    }
+
+    /// Does the same for a request that `from` has forwarded. That one does not pass the queue, so it is judged as
+    /// if it had to. Otherwise a client that was refused could get ahead by asking another machine.
+    pub fn admit_forwarded(
+        &mut self,
+        now: Time,
+        from: MachineId,
+        time_left: Option<Duration>,
+    ) -> Result<Time, Outcome> {
+        let earlier = self.forwarder.filter(|&(machine, _)| machine == from).map_or(0, |(_, count)| count);
+        self.forwarder = Some((from, earlier + 1));
+        if self.queue.is_full && earlier >= MODEST_REQUESTS {
+            return Err(RequestQueue::refusal_when_full());
+        }
+        self.admit(now, time_left)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// On a refusal the same field would have the client ration its requests.
+    #[test]
+    fn only_successes_say_that_the_queue_is_long() {
+        let says_so = |delay, outcome| {
+            Intake::new(RequestQueue { delay, is_full: false })
+                .annotate(Response::plain(1, outcome))
+                .queue_is_full
+        };
+        assert!(says_so(LONG_DELAY, Outcome::Value(None)));
+        assert!(!says_so(LONG_DELAY / 2, Outcome::Value(None)));
+        assert!(!says_so(
+            LONG_DELAY,
+            Outcome::failed(FailureKind::Overloaded, "the group has too much work")
+        ));
+    }
+}

@@ -1,0 +1,147 @@
+//! A client's request: who takes it on, and how the reply gets back.
+
+use rightlink_tree::{Fences, GroupId, Point};
+use rightlink_wire::{FailureKind, Op, Outcome, Page, Request, Response, Route, Write};
+
+use super::Machine;
+use super::identity::rivals::refusal_while_aside;
+use crate::base::overload::value_budget::Claim;
+use crate::env::Env;
+use crate::message::Message;
+use crate::message::query::{Answer, Ask, Found, Origin, Query};
+use crate::routing::{Finished, Owner};
+use crate::{ClientId, MachineId, Time};
+
+impl Machine {
+    /// Every request gets exactly one reply.
+    pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
+        self.env.set_time(now);
+        self.beat.stir(now);
+        let Request { id, group, any_replica, caller, time_left, mut op } = request;
+        if let Err(problem) = op.validate() {
+            return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
+        }
+        if let Op::Admin(request) = op {
+            return self.handle_admin(client, id, &request);
+        }
+        if op == Op::Ping {
+            return self.env.reply(client, id, Outcome::Pong);
+        }
+        if self.stands_aside() {
+            return self.env.reply(client, id, refusal_while_aside());
+        }
+        if let Some(outcome) = answer_if_empty(&op) {
+            return self.env.reply(client, id, outcome);
+        }
+        let deadline = match self.intake.admit(now, time_left) {
+            Ok(deadline) => deadline,
+            Err(refusal) => return self.env.reply(client, id, refusal),
+        };
+
+        // A caller that could use up a machine's write ids would have other callers' writes taken for repeats.
+        if let Op::Write { id: Some(id), .. } = &mut op {
+            id.session = id.session.of_caller();
+        }
+
+        let query = |op, knows_route| Query {
+            asker: Origin::Client { client, id, caller, knows_route },
+            ask: Ask::Op(op),
+            arrived: now,
+            deadline,
+            claim: Claim::None,
+        };
+        let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Scan(_));
+        // It is a search that gives a write its id, and that knows the path to a key.
+        let needs_search = matches!(op, Op::Write { id: None, .. } | Op::Locate { .. });
+        if is_shared_read && let Some(replica) = group.and_then(|group| self.replicas.get_mut(group)) {
+            replica.handle_shared_read(query(op, true), &mut self.env);
+        } else if !needs_search && let Some((replica, knows_route)) = self.replicas.leading_for(group, &op) {
+            replica.handle_query(query(op, knows_route), &mut self.env);
+        } else {
+            self.search(Owner::Client(client, id, caller), Ask::Op(op), deadline);
+        }
+    }
+
+    /// Passes on what this machine's replicas have answered.
+    pub(super) fn deliver_answers(&mut self) {
+        let mut answered = std::mem::take(&mut self.env.answered);
+        for (Query { asker, ask, deadline, .. }, answer) in answered.drain(..) {
+            match (asker, answer) {
+                (Origin::Search { machine, ticket, .. }, answer) => {
+                    self.env.send(machine, Message::Answer { ticket, answer })
+                }
+                (Origin::Client { client, id, .. }, Answer::Done { outcome, found }) => {
+                    let found = found.map(|found| (found, self.env.me));
+                    self.env.replies.push((client, response(id, outcome, found, &self.env)));
+                }
+                // The client's route was stale, so the machine finds the way for it.
+                (Origin::Client { client, id, caller, .. }, _) => {
+                    self.search(Owner::Client(client, id, caller), ask, deadline)
+                }
+            }
+        }
+        answered.append(&mut self.env.answered);
+        self.env.answered = answered;
+    }
+
+    /// Passes on the outcomes of this machine's searches.
+    pub(super) fn deliver_finished(&mut self) {
+        for finished in self.searches.take_finished() {
+            match finished.owner {
+                Owner::Client(client, id, _) => {
+                    let response = self.response_after_search(id, finished);
+                    self.env.replies.push((client, response));
+                }
+                Owner::InternalQuery(group, errand) => {
+                    if let Some(replica) = self.replicas.get_mut(group) {
+                        replica.handle_errand(errand, !matches!(finished.outcome, Outcome::Failed(_)));
+                        self.env.wake_at(self.env.now);
+                    }
+                }
+            }
+        }
+    }
+
+    fn response_after_search(&mut self, id: u64, finished: Finished) -> Response {
+        let Finished { mut outcome, found, last_group, forwards, root_restarts, .. } = finished;
+        self.env.counters.searches += 1;
+        self.env.counters.forwards += u64::from(forwards);
+        if let (Outcome::Located { path }, Some((found, _))) = (&mut outcome, &found) {
+            let above = self.copies.descend(Point::At(&found.leaf.fences.low));
+            *path = above.chain([found.leaf.clone()]).collect();
+        }
+        if let Outcome::Failed(failure) = &mut outcome {
+            failure.may_be_cut_off = self.replicas.has_no_majority(&self.env);
+        }
+        let mut response = Response { forwards, root_restarts, ..response(id, outcome, found, &self.env) };
+        if let (Outcome::Failed(_), Some(group)) = (&response.outcome, last_group) {
+            // This machine may be the one that is cut off, and the only one that its client knows.
+            response.route = introduction(group, self.env.roster.members_of(group), &self.env).map(Box::new);
+        }
+        response
+    }
+}
+
+/// A range that holds no keys has no place in the tree to be sent to.
+fn answer_if_empty(op: &Op) -> Option<Outcome> {
+    match op {
+        Op::Scan(scan) if scan.is_empty() => Some(Outcome::Page(Page::default())),
+        Op::Write { write: Write::Clear { from, to: Some(to) }, .. } if to <= from => {
+            Some(Outcome::Cleared { cursor: None })
+        }
+        _ => None,
+    }
+}
+
+fn response(id: u64, outcome: Outcome, found: Option<(Box<Found>, MachineId)>, env: &Env) -> Response {
+    let route =
+        found.and_then(|(found, leader)| env.route(found.extent, found.leaf.group, leader)).map(Box::new);
+    Response { route, ..env.response(id, outcome) }
+}
+
+/// A route for no keys, which only tells a client of `machines` that it can ask about `group`.
+pub(super) fn introduction(group: GroupId, machines: &[MachineId], env: &Env) -> Option<Route> {
+    let replicas: Vec<_> =
+        machines.iter().filter_map(|&machine| env.roster.address_of(machine).cloned()).collect();
+    Some(Route { fences: Fences::new(&[], Some(&[])), group, leader: replicas.first()?.clone(), replicas })
+}

@@ -1,0 +1,95 @@
+//! What a heartbeat carries.
+
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::base::condition::Condition;
+use crate::base::dated::TimeOfDay;
+use crate::base::identity::history::Prefix;
+use crate::base::identity::incarnation::IncarnationDigest;
+use crate::base::ids::{Index, Term};
+use crate::message::load::MachineLoad;
+
+/// One replica's line in its machine's pulse.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReplicaHeartbeat {
+    pub group: GroupId,
+    pub(crate) incarnations: IncarnationDigest,
+    pub(crate) term: Term,
+    pub(crate) leads: bool,
+    pub(crate) ability: RejoinPhase,
+    pub(crate) committed: Index,
+    pub(crate) applied: Prefix,
+    /// The size of its nodes.
+    pub(crate) bytes: u64,
+    /// What the receiver last said that it had applied, if the sender has applied other entries. See [`crate::replica::identity::fork`].
+    pub(crate) refutes: Option<Prefix>,
+    pub(crate) condition: Condition,
+    /// It would answer a vote or an append soon.
+    pub(crate) is_prompt: bool,
+    pub(crate) disk_slow: bool,
+    pub(crate) disk_full: bool,
+    pub(crate) log_full: bool,
+    pub(crate) has_damaged_pages: bool,
+    pub(crate) sync_time: Duration,
+    pub(crate) time_of_day: TimeOfDay,
+    pub(crate) burden: MachineLoad,
+    /// The generation of the sender's membership, and whether the receiver is in it.
+    pub(crate) generation: u64,
+    pub(crate) counts_you: bool,
+    /// The sender would still have that membership after a restart.
+    pub(crate) has_kept: bool,
+    /// It leads, and the group will never need the receiver's vote again.
+    pub(crate) dismisses_you: bool,
+    pub(crate) has_hung_log: bool,
+    /// It has won an election and serves nothing, and there is no telling when it will.
+    pub(crate) leads_in_vain: bool,
+    /// It has no memory for more leaves.
+    pub(crate) memory_full: bool,
+    /// Its disk has synced a record since it heard that the receiver is stopping.
+    pub(crate) has_tried_disk: bool,
+    /// Its store has room only for checkpoints that free pages.
+    pub(crate) store_full: bool,
+}
+
+/// How far a replica has got with proving its disk. See [`crate::replica::identity::rejoin`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RejoinPhase {
+    Asking,
+    CatchingUp,
+    Proven,
+}
+
+/// What each heartbeat carries for the sake of judging. Times are in microseconds, each by one machine's own clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MachineHeartbeat {
+    pub(crate) sent_at: u64,
+    /// The `sent_at` of a heartbeat from the receiver, and the time for which the sender has held it. The receiver
+    /// subtracts both from its clock to get the round trip, which so costs no packet of its own.
+    pub(crate) echo: Option<(u64, u64)>,
+    pub(crate) report: SelfReport,
+    /// The sender finds the receiver much slower than its other peers.
+    pub(crate) accuses_you: bool,
+}
+
+/// What a machine has measured of itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SelfReport {
+    /// How long work is waiting for its disk now. It is accused only for this, so the accusation ends with the trouble.
+    pub disk_delay: Duration,
+    /// The part of that in which the disk has finished nothing. Checkpoints that are merely behind do not count.
+    pub disk_stall: Duration,
+    /// How long work would wait if there were some. This is the yardstick for others. Otherwise, where all disks are
+    /// slow, the machines that have something to write would stand out from those that do not.
+    pub expected_disk_delay: Duration,
+    pub cpu: CpuUse,
+}
+
+/// The shares of a recent interval in which a machine's thread ran, and in which it waited for a core.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CpuUse {
+    pub running: f32,
+    pub waiting: f32,
+}

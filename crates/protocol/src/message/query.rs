@@ -1,0 +1,185 @@
+//! What one group is asked, and what it answers. A search is a series of these.
+
+use bytes::Bytes;
+use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
+use rightlink_wire::{CallerNumber, FailureKind, Op, Outcome};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::Move;
+use crate::base::overload::value_budget::Claim;
+use crate::recovery::{GroupRequest, Listing};
+use crate::roster::{Change, Roster};
+use crate::{ClientId, MachineId, PartyId, Time};
+
+#[derive(Debug)]
+pub struct Query {
+    pub asker: Origin,
+    pub ask: Ask,
+    pub arrived: Time,
+    /// When its asker stops waiting. It may be [`Time::NEVER`].
+    pub deadline: Time,
+    pub claim: Claim,
+}
+
+#[derive(Debug)]
+pub enum Origin {
+    /// A client that came straight to the leader. `knows_route` if it named the right group.
+    Client { client: ClientId, id: u64, caller: Option<CallerNumber>, knows_route: bool },
+    /// A search on some machine, the fact that led it here, and for a write the party that it serves there.
+    Search { machine: MachineId, ticket: Ticket, followed: Option<Box<Fact>>, party: Option<PartyId> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SearchId(pub u64);
+
+/// Ties an answer to one step of one search.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub search: SearchId,
+    pub step: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    Op(Op),
+    /// Which child of the interior node on this level covers the point?
+    Descend(Level, OwnedPoint),
+    /// Facts from left to right, for the level above theirs.
+    Post(Vec<Fact>),
+    /// A fact for the right link of the node to its left.
+    Relink(Fact),
+    /// Will the home of the node to the left of this one take it in?
+    Adopt(Fact),
+    Roster(Change),
+    Move(Move),
+    Scatter(Fences),
+    /// A request of a recovery, for this group whatever keys it has.
+    Recover(GroupId, Box<GroupRequest>),
+    /// An operator gives up leaves that this group has let go of, and so no longer serves.
+    EmptyLeaving(GroupId, Fences),
+}
+
+/// A [`Point`] that owns its key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OwnedPoint {
+    At(Bytes),
+    Below(Option<Bytes>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Done {
+        outcome: Outcome,
+        found: Option<Box<Found>>,
+    },
+    /// The facts of a post that are still to be delivered.
+    Rest(Vec<Fact>),
+    /// The run of the child that covers the point, and the interior node's own fact.
+    Child(Vec<Fact>),
+    /// The forwarding fact of a handoff.
+    Moved(Fact),
+    /// The node has split, and its right link leaves the group.
+    Right(Fact),
+    /// The node is being handed to this group.
+    NotYet,
+    NotHere,
+    NotLeader(LeaderStatus),
+}
+
+/// What corrects whoever was misled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    pub leaf: Fact,
+    pub extent: Fences,
+}
+
+/// How one replica sees its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaderStatus {
+    Leading,
+    Following(MachineId),
+    /// It hears from a majority, so there should be a leader soon.
+    Electing,
+    NoMajority,
+}
+
+/// A search that a group's leader wants made.
+#[derive(Debug)]
+pub struct InternalQuery {
+    pub group: GroupId,
+    pub id: InternalQueryId,
+    pub ask: Ask,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct InternalQueryId(pub u64);
+
+impl Ask {
+    /// The size of the value that it carries, if it is a put.
+    pub fn value_bytes(&self) -> usize {
+        let Ask::Op(Op::Write { write, .. }) = self else { return 0 };
+        write.value().map_or(0, Bytes::len)
+    }
+
+    /// The place in the tree whose node must answer. The roster has none.
+    pub fn place(&self) -> Option<(Level, Point<'_>)> {
+        match self {
+            Ask::Op(op) => Some((Level::LEAF, op.point()?)),
+            Ask::Descend(level, aim) => Some((*level, aim.point())),
+            Ask::Post(facts) => facts.first().map(|fact| (fact.level.above(), Point::At(&fact.fences.low))),
+            Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
+            Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
+            Ask::Scatter(keys) => Some((Level::LEAF, Point::At(&keys.low))),
+            Ask::Roster(_) | Ask::Recover(..) | Ask::EmptyLeaving(..) => None,
+        }
+    }
+
+    /// The group that must answer a question which has no place in the tree.
+    pub fn addressee(&self, roster: &Roster) -> GroupId {
+        if let Ask::Recover(group, _) | Ask::EmptyLeaving(group, _) = self { *group } else { roster.home() }
+    }
+
+    /// What a recovery wants read, if this is such a request.
+    pub fn listing(&self) -> Option<&Listing> {
+        let Ask::Recover(_, request) = self else { return None };
+        if let GroupRequest::List(listing) = &**request { Some(listing) } else { None }
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(self, Ask::Op(Op::Write { .. }))
+    }
+}
+
+impl OwnedPoint {
+    pub fn point(&self) -> Point<'_> {
+        match self {
+            OwnedPoint::At(key) => Point::At(key),
+            OwnedPoint::Below(bound) => Point::below(bound.as_deref()),
+        }
+    }
+}
+
+impl From<Point<'_>> for OwnedPoint {
+    fn from(point: Point<'_>) -> OwnedPoint {
+        match point {
+            Point::At(key) => OwnedPoint::At(Bytes::copy_from_slice(key)),
+            Point::Below(key) => OwnedPoint::Below(Some(Bytes::copy_from_slice(key))),
+            Point::End => OwnedPoint::Below(None),
+        }
+    }
+}
+
+impl Query {
+    pub fn followed(&self) -> Option<&Fact> {
+        match &self.asker {
+            Origin::Search { followed, .. } => followed.as_deref(),
+            Origin::Client { .. } => None,
+        }
+    }
+}
+
+impl Answer {
+    pub fn failed(kind: FailureKind, message: impl Into<String>) -> Answer {
+        Answer::Done { outcome: Outcome::failed(kind, message), found: None }
+    }
+}

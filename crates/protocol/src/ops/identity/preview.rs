@@ -1,0 +1,66 @@
+//! What some of a replica's leaves would hold if it applied the rest of its log.
+//!
+//! A follower hears late of what is committed, so the end of its log may hold acknowledged writes, or the last copy of a
+//! run that was handed over. A replica of a live group must not apply those entries on its own word. So they are applied
+//! to a copy of its state, by the usual rules. The copy has only the nodes that are wanted and those that the entries name,
+//! so its size does not depend on how many leaves the group has.
+
+use rightlink_tree::{Fences, Level, Point};
+
+use crate::base::codec;
+use crate::base::raft::{Entry, Payload};
+use crate::ops::{Command, apply};
+use crate::roster::Settings;
+use crate::state::{GroupState, Node, Nodes};
+use crate::{Index, Limits};
+
+/// Returns the nodes as they would be after the `unapplied` entries, which follow the one at `applied`. Only the leaves
+/// within `keys` are complete.
+pub fn leaves_after(
+    keys: &Fences,
+    applied: Index,
+    unapplied: &[Entry],
+    state: &GroupState,
+    settings: &Settings,
+    limits: &Limits,
+) -> Nodes {
+    let mut commands = Vec::new();
+    for (at, entry) in (applied.next().0..).map(Index).zip(unapplied) {
+        let Payload::Commands(encoded) = &entry.payload else { continue };
+        let mut encoded = &encoded[..];
+        while !encoded.is_empty() {
+            commands.push((at, codec::decode_next(&mut encoded).expect("a leader encoded it")));
+        }
+    }
+    let mut copy = GroupState { ledger: state.ledger.clone(), ..GroupState::empty(state.group(), settings) };
+    let named = commands.iter().flat_map(|(_, command)| nodes_named_by(command, &state.nodes, limits));
+    for node in state.nodes.overlapping(Level::LEAF, keys).chain(named) {
+        if copy.nodes.get(&node.key()).is_none() {
+            copy.nodes.insert(node.clone());
+        }
+    }
+    for (at, command) in commands {
+        apply(command, at, &mut copy, limits);
+    }
+    copy.nodes
+}
+
+/// Returns the nodes that decide what `command` does to other leaves, to the write ids, or to the handoffs.
+fn nodes_named_by<'a>(command: &Command<'_>, nodes: &'a Nodes, limits: &Limits) -> Vec<&'a Node> {
+    match command {
+        Command::Write { key, .. } | Command::PutIfAbsent { key, .. } => {
+            nodes.covering(Level::LEAF, Point::At(key)).into_iter().collect()
+        }
+        Command::Clear { fences, .. } => {
+            nodes.overlapping(Level::LEAF, fences).take(limits.leaves_a_clear).collect()
+        }
+        Command::ClearInPlace(step) => nodes.overlapping(Level::LEAF, &step.fences).collect(),
+        Command::LetGo(run, _) => nodes.overlapping(run.level, &run.fences).collect(),
+        Command::Merge(merge) => {
+            let (level, low) = merge.node();
+            let points = [Point::below(Some(low)), Point::At(low)];
+            points.into_iter().filter_map(|point| nodes.covering(*level, point)).collect()
+        }
+        _ => Vec::new(),
+    }
+}

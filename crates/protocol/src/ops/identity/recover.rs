@@ -1,0 +1,392 @@
+//! A group's part in a [recovery](crate::recovery) from the loss of other groups (Rule 11).
+//!
+//! A live group logs a fence, lists what it serves, and resumes its handoffs when the roster shows that the recovery
+//! is over. The successor is a live group too, and also adopts the nodes that the recovery builds. A replica of a
+//! lost group only lists its leaves.
+
+use std::sync::Arc;
+
+use rightlink_tree::{Fact, Fences, High, Level, Point};
+use rightlink_wire::{FailureKind, Outcome};
+
+use super::preview;
+use crate::admin::AdminReply;
+use crate::admin::recovery::{SOUND_PART_BYTES, SoundPart, end_of_part};
+use crate::base::dated::TimeOfDay;
+use crate::base::identity::history::History;
+use crate::base::planted::planted;
+use crate::consensus::Consensus;
+use crate::env::Env;
+use crate::ops::tree::{handoff, split};
+use crate::ops::{Applied, Command, Proposals};
+use crate::persist::{Pages, Unread};
+use crate::recovery::{
+    Adoption, Contents, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, Remnant, Reversion,
+    overhead,
+};
+use crate::roster::RecoveryNumber;
+use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
+use crate::{Index, Moment};
+
+/// With the longest keys, so many facts take about 256 KiB.
+const FACTS_PER_PAGE: usize = 128;
+/// How many leaves one page may ask the disk for.
+const LEAVES_PER_PAGE: usize = 64;
+/// The disk begins no read while a few more than this hang.
+const MAX_HUNG_READS: usize = 1024;
+
+/// Stops the group's dealings with the lost groups for good, and its own handoffs until the recovery is over.
+///
+/// A handoff that is open towards a lost group is *stranded*. It is not taken back, because the lost group may have
+/// taken it and passed it on. Its nodes stay, out of service, only so that their records can be salvaged.
+pub fn fence(fence: &Fence, state: &mut GroupState) -> Applied {
+    let handoffs = &mut state.ledger.handoffs;
+    if !handoffs.pause(fence.recovery, fence.edition) {
+        return superseded();
+    }
+    // A group that is newer than that roster is the successor of a later run.
+    let is_unlisted = |group: &_| fence.spent.contains(*group) && fence.live.binary_search(group).is_err();
+    for lost in handoffs.partners().filter(is_unlisted).chain(fence.barred.clone()).collect::<Vec<_>>() {
+        handoffs.bar(lost);
+    }
+    let stranded =
+        handoffs.outgoing().iter().filter(|open| handoffs.is_barred(open.forwarding.group)).count();
+    let (moving, is_sealed) = (handoffs.outgoing().len() - stranded, handoffs.is_sealed());
+    if stranded > 0 {
+        state.nodes.note(Moment::HandoffStranded);
+    }
+    state.nodes.note(Moment::Fenced);
+    reply(RecoveryReply::Fenced(Fenced { moving, stranded, is_sealed, top: top(&state.nodes) }))
+}
+
+/// The highest level on which the group serves a node, and whether that node is the root.
+fn top(nodes: &Nodes) -> Option<(Level, bool)> {
+    let level = (0..nodes.count_by_level().len() as u8)
+        .map(Level)
+        .rfind(|&level| nodes.extents_within(level, &Fences::all()).next().is_some())?;
+    Some((level, nodes.serving(level, Point::At(&[])).is_some_and(|node| node.header.is_root)))
+}
+
+/// Makes the successor the home of nodes that the recovery has built.
+pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
+    let Adoption { recovery, nodes } = adoption;
+    if !state.ledger.handoffs.is_paused_by(recovery) {
+        return superseded();
+    }
+    // The lost groups' memory of write ids is gone with them, so no retry from before may be applied.
+    if !planted!(KeepWriteIdsAfterLoss) {
+        state.ledger.sessions.raise_floor(recovery.first_stamp());
+    }
+    for (position, NewNode { header, contents }) in nodes.into_iter().enumerate() {
+        let is_above_root = top(&state.nodes).is_some_and(|(top, is_root)| is_root && top < header.level);
+        if is_above_root || state.nodes.overlapping(header.level, &header.fences).next().is_some() {
+            if state
+                .nodes
+                .extent(header.level, header.fences.top())
+                .is_some_and(|own| own.encloses(&header.fences))
+            {
+                // This request was sent twice, and the node may have been written to since.
+                continue;
+            }
+            return superseded();
+        }
+        state.nodes.note(if header.is_root { Moment::RootRebuilt } else { Moment::NodeRebuilt });
+        let duties =
+            Duties { unposted: !header.is_root, unlinked: position == 0 && !header.fences.low.is_empty() };
+        state.nodes.insert(Node { duties, ..build(header, contents, at) });
+    }
+    Applied::Done(AdminReply::Done.into())
+}
+
+fn build(header: rightlink_tree::Header, contents: Contents, at: Index) -> Node {
+    match contents {
+        Contents::Children(children) => Node::new(header, Body::Interior(children.into()), at),
+        Contents::Records(records) => {
+            let mut leaf = Node::new(header, Body::Leaf(Leaf::new(records.clone())), at);
+            let undated = records.iter().filter(|record| TimeOfDay::of_key(record.key).is_none());
+            undated.for_each(|record| leaf.note_undated(record.key));
+            leaf
+        }
+    }
+}
+
+/// Whether `request` is to revert leaves that have been repaired or reverted since the operator saw them.
+pub fn is_needless_revert(request: &GroupRequest, nodes: &Nodes, pages: &Pages) -> bool {
+    let GroupRequest::Revert(Reversion { keys, .. }) = request else { return false };
+    !nodes.overlapping(Level::LEAF, keys).any(|leaf| leaf.is_unreadable(pages))
+}
+
+/// Gives a leaf other records, unless that would undo a write. It stays in its handoff if it is in one.
+///
+/// A leaf that is too large for one entry is split. One in a handoff cannot be, so its parts are gathered until the last.
+pub fn revert(mut reversion: Reversion, at: Index, state: &mut GroupState) -> Applied {
+    let GroupState { nodes, ledger, .. } = state;
+    let leaf = nodes.covering(Level::LEAF, Point::At(&reversion.keys.low));
+    let Some(leaf) = leaf
+        .filter(|leaf| leaf.changed_at == reversion.changed_at && leaf.fences().encloses(&reversion.keys))
+    else {
+        return reply(RecoveryReply::Outdated);
+    };
+    let is_of_leaf =
+        |begun: &mut Reversion| begun.changed_at == leaf.changed_at && begun.keys.low == leaf.fences().low;
+    if let Some(begun) = ledger.partial_reversion.take_if(is_of_leaf) {
+        reversion = reversion.joined_to(&begun);
+    }
+    if leaf.fences().low != reversion.keys.low {
+        return Applied::Done(Outcome::failed(FailureKind::Invalid, Reversion::NOT_WHOLE));
+    }
+    let (key, is_partial) = (leaf.key(), reversion.keys.high < leaf.fences().high);
+    if is_partial && leaf.leaving {
+        ledger.partial_reversion = Some(reversion);
+        return reply(RecoveryReply::Incomplete);
+    }
+    if let Some(cut) = reversion.keys.high.key().filter(|_| is_partial) {
+        split::half_split(&key, std::slice::from_ref(cut), at, nodes);
+    }
+    let Node { header, duties, leaving, .. } = nodes.remove(&key);
+    nodes.insert(Node { duties, leaving, ..build(header, Contents::Records(reversion.records), at) });
+    Applied::Done(AdminReply::Done.into())
+}
+
+/// Reads what is sound of the leaf at the start of `keys`, as far as it fits into one answer.
+pub fn read_sound_part(keys: &Fences, nodes: &Nodes, pages: &mut Pages) -> Result<RecoveryReply, Unread> {
+    let node = nodes.covering(Level::LEAF, Point::At(&keys.low));
+    let Some((node, mut keys)) = node.and_then(|node| Some((node, node.fences().intersect(keys)?))) else {
+        return Ok(RecoveryReply::Outdated);
+    };
+    let mut part = node.leaf().expect("the lowest level").sound_part(&keys, node.changed_at, pages)?;
+    keys.high = end_of_part(&part.changes(), &keys, SOUND_PART_BYTES);
+    part.deltas.iter_mut().for_each(|delta| delta.changes = delta.changes.clip(&keys));
+    Ok(RecoveryReply::SoundPart { keys, changed_at: node.changed_at, part })
+}
+
+/// The leader's half of resuming. A roster that has not heard of the recovery cannot say that it is over.
+pub fn resume_if_over(state: &GroupState, proposals: &mut Proposals, env: &Env) {
+    if let Some(recovery) = state.ledger.handoffs.paused_by()
+        && env.roster.recoveries() >= recovery
+        && env.roster.recovery().is_none()
+    {
+        proposals.push(&Command::Resume(recovery));
+    }
+}
+
+/// Lets the group give nodes away again, and drops the stranded ones, whose keys all have an owner by now.
+pub fn resume(recovery: RecoveryNumber, state: &mut GroupState) -> Applied {
+    if state.ledger.handoffs.is_paused_by(recovery) {
+        state.ledger.handoffs.resume();
+        let barred = state.ledger.handoffs.barred().clone();
+        handoff::drop_nodes(state, Moment::StrandedDropped, |open| barred.contains(&open.forwarding.group));
+    }
+    Applied::Nothing
+}
+
+/// Reads one page of a listing. The leaves that it names as unreadable may be given up.
+pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outcome, Unread> {
+    let group = nodes.group();
+    let reply = match listing {
+        Listing::Extents(level, keys) => {
+            let first_node = |extent: &Fences| nodes.serving(*level, Point::At(&extent.low));
+            let fact = |extent| first_node(&extent).expect("it is served").header.fact(group).about(extent);
+            page_of_facts(nodes.extents_within(*level, keys).map(fact))
+        }
+        Listing::Nodes(level, keys) => {
+            let served = nodes.overlapping(*level, keys).filter(|node| !node.leaving);
+            page_of_facts(served.filter_map(|node| node.header.fact(group).clip(keys)))
+        }
+        Listing::Leaves(keys) => {
+            let is_lost = |pages: &Pages, unread| pages.is_unreadable(unread) && !pages.may_be_sound(unread);
+            match page_of_leaves(keys, is_lost, nodes, env) {
+                Err(unread) if env.pages.is_unreadable(unread) => return Ok(stalled()),
+                page => page?,
+            }
+        }
+    };
+    Ok(AdminReply::Recovery(reply).into())
+}
+
+/// Reads one page of leaves for an operator who saves them. That gives nothing up, so it waits for no disk that has stalled.
+pub fn list_for_saving(keys: &Fences, nodes: &mut Nodes, env: &mut Env) -> Result<Outcome, Unread> {
+    page_of_leaves(keys, Pages::is_unreadable, nodes, env).map(|page| AdminReply::Recovery(page).into())
+}
+
+fn stalled() -> Outcome {
+    Outcome::failed(
+        FailureKind::Busy,
+        "a read hangs, and the machine's disk has not been seen to write and read a page since, so the leaf may be \
+         sound. See that the disk has room, restart that node, and run the command again",
+    )
+}
+
+/// Does as [`read_sound_part`] for a replica that is behind, with the leaf as it would be after the
+/// [rest of its log](preview). For keys of which it has no leaf, the part has no delta.
+///
+/// Entries that the group's `history` has replaced are left out. They were never committed, and their indices would make
+/// the copy seem newer than pages with writes that it lacks.
+pub fn read_older_copy(
+    keys: &Fences,
+    history: &History,
+    consensus: &Consensus,
+    state: &GroupState,
+    env: &mut Env,
+) -> Result<RecoveryReply, Unread> {
+    let mut keys = keys.clone();
+    if let Some(first) = state.nodes.overlapping(Level::LEAF, &keys).next() {
+        keys.high = keys.high.min(first.fences().high.clone());
+    }
+    let applied = consensus.applied().index;
+    let unapplied: Vec<_> = consensus.unapplied_entries_of(history).collect();
+    let nodes = preview::leaves_after(&keys, applied, &unapplied, state, &env.roster.settings, &env.limits);
+    match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
+        Some(low) if *low <= keys.low => return read_sound_part(&keys, &nodes, &mut env.pages),
+        Some(low) => keys.high = High::Key(low.clone()),
+        None => {}
+    }
+    Ok(RecoveryReply::SoundPart { keys, changed_at: Index::default(), part: SoundPart::default() })
+}
+
+fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {
+    let facts = all.by_ref().take(FACTS_PER_PAGE).collect();
+    RecoveryReply::Facts { facts, next: all.next().map(|fact| fact.fences.low) }
+}
+
+/// Reads leaves until the page is full. One that `is_lost` is only named. The page ends early at
+/// one that is still being read, and within one that is too large for it.
+fn page_of_leaves(
+    keys: &Fences,
+    is_lost: fn(&Pages, Unread) -> bool,
+    nodes: &mut Nodes,
+    env: &mut Env,
+) -> Result<RecoveryReply, Unread> {
+    // A run needs a page from every lost group before it can name any leaf. Reading ahead for them all must not stall the disk.
+    let spare_reads = MAX_HUNG_READS.saturating_sub(env.pages.unfinished_reads());
+    let ahead = (LEAVES_PER_PAGE * spare_reads).div_ceil(MAX_HUNG_READS);
+    let leaves = nodes.overlapping(Level::LEAF, keys).take(ahead);
+    leaves.filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(&mut env.pages));
+    let (mut remnants, mut room, mut rest) = (Vec::new(), env.limits.piece_bytes, Some(keys.clone()));
+    let mut unreadable = Vec::new();
+    for passed in 0..LEAVES_PER_PAGE {
+        let Some(open) = rest.as_ref().filter(|_| room > 0) else { break };
+        let Some(mut fences) =
+            nodes.overlapping(Level::LEAF, open).find_map(|leaf| leaf.fences().intersect(open))
+        else {
+            rest = None;
+            break;
+        };
+        match nodes.fetch(Point::At(&fences.low), &mut env.pages, &mut env.cache).expect("the leaf is here") {
+            (leaf, Ok(records)) => {
+                fences.high = end_of_part(records, &fences, room);
+                let records = Arc::new(records.clip(&fences));
+                room = room.saturating_sub(overhead(&fences) + records.bytes());
+                remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
+            }
+            (_, Err(unread)) if is_lost(&env.pages, unread) => unreadable.push(fences.clone()),
+            (_, Err(unread)) if passed == 0 => return Err(unread),
+            (_, Err(_)) => break,
+        }
+        rest = fences.high.key().and_then(|low| keys.intersect(&Fences::new(low, None)));
+    }
+    Ok(RecoveryReply::Remnants { remnants, unreadable, next: rest.map(|rest| rest.low) })
+}
+
+fn reply(reply: RecoveryReply) -> Applied {
+    Applied::Done(AdminReply::Recovery(reply).into())
+}
+
+fn superseded() -> Applied {
+    Applied::Done(Outcome::failed(
+        FailureKind::Invalid,
+        "another run of the recovery has taken over from this one",
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_tree::{GroupId, Header, Record, Records};
+
+    use super::*;
+    use crate::base::ids::HandoffNumber;
+    use crate::ops::records::expire::Expiry;
+    use crate::roster::{Settings, SpentGroups};
+
+    const LOST: GroupId = GroupId(2);
+    const LIVE: GroupId = GroupId(3);
+    const OWN: GroupId = GroupId(4);
+
+    /// Returns a group that has no nodes, and that the first run of a recovery has fenced.
+    fn fenced_group() -> (GroupState, RecoveryNumber) {
+        let mut state = GroupState::empty(OWN, &Settings::default());
+        let recovery = RecoveryNumber::default().next();
+        fence_for(recovery, &mut state);
+        (state, recovery)
+    }
+
+    fn fence_for(recovery: RecoveryNumber, state: &mut GroupState) {
+        let spent = SpentGroups::below(GroupId(OWN.0 + 1));
+        fence(&Fence { recovery, edition: 1, barred: [LOST].into(), live: vec![LIVE, OWN], spent }, state);
+    }
+
+    /// Adopts one leaf for all keys. Its only record has a key without a date.
+    fn adopt_a_leaf(recovery: RecoveryNumber, state: &mut GroupState) {
+        let mut records = Records::default();
+        records.insert(Record { key: b"undated", value: Some(b"") });
+        let leaf = NewNode { header: Header::root(Level::LEAF), contents: Contents::Records(records.into()) };
+        adopt(Adoption { recovery, nodes: vec![leaf] }, Index(10), state);
+    }
+
+    fn record_count(state: &GroupState) -> usize {
+        state.nodes.iter().filter_map(Node::leaf).map(|leaf| leaf.size().records).sum()
+    }
+
+    #[test]
+    fn a_fenced_group_never_again_takes_a_handoff_from_a_lost_group() {
+        let (mut state, recovery) = fenced_group();
+        let first = HandoffNumber::default().next();
+        assert!(!state.ledger.handoffs.take(LOST, first));
+        resume(recovery, &mut state);
+        assert!(!state.ledger.handoffs.take(LOST, first));
+        assert!(state.ledger.handoffs.take(LIVE, first));
+    }
+
+    /// Only an edition that was lost with the roster listed that group, so the recovery rebuilds its keys too.
+    #[test]
+    fn a_fence_also_bars_a_partner_that_the_surviving_roster_does_not_list() {
+        let (unlisted, later_successor) = (GroupId(1), GroupId(OWN.0 + 1));
+        let (mut state, first) =
+            (GroupState::empty(OWN, &Settings::default()), HandoffNumber::default().next());
+        let partners = [unlisted, LIVE, later_successor];
+        assert_eq!(partners.map(|partner| state.ledger.handoffs.take(partner, first)), [true; 3]);
+        let recovery = RecoveryNumber::default().next();
+        fence_for(recovery, &mut state);
+        resume(recovery, &mut state);
+        assert_eq!(
+            partners.map(|partner| state.ledger.handoffs.take(partner, first.next())),
+            [false, true, true]
+        );
+        assert!(!state.ledger.handoffs.take(unlisted, first));
+    }
+
+    #[test]
+    fn a_fenced_group_gives_nothing_away_until_the_recovery_is_over() {
+        let (mut state, recovery) = fenced_group();
+        assert!(!state.ledger.handoffs.may_give(LIVE));
+        resume(recovery, &mut state);
+        assert!(state.ledger.handoffs.may_give(LIVE) && !state.ledger.handoffs.may_give(LOST));
+    }
+
+    /// The later run has found those keys without an owner, and gives them to a successor of its own.
+    #[test]
+    fn a_successor_adopts_nothing_more_once_a_later_run_has_fenced_it() {
+        let (mut state, first_run) = fenced_group();
+        fence_for(first_run.next(), &mut state);
+        adopt_a_leaf(first_run, &mut state);
+        assert_eq!(record_count(&state), 0);
+    }
+
+    #[test]
+    fn expiry_spares_a_salvaged_key_that_has_no_date() {
+        let (mut state, recovery) = fenced_group();
+        adopt_a_leaf(recovery, &mut state);
+        Expiry::Range(Fences::all()).apply(Index(11), &mut state.nodes);
+        assert_eq!(record_count(&state), 1);
+    }
+}

@@ -1,0 +1,87 @@
+//! Deleting a range. Whole leaves are dropped without being read.
+
+use bytes::Bytes;
+use rightlink_tree::{Fences, Header, Key, Level, Point};
+use rightlink_wire::{FailureKind, Outcome, WriteId};
+
+use super::write;
+use crate::base::depots::bound_as_key;
+use crate::ops::Applied;
+use crate::ops::tree::split;
+use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes, Verdict};
+use crate::{Index, Limits};
+
+pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
+    let Some(extent) = state.nodes.extent(Level::LEAF, Point::At(&fences.low)) else {
+        return Applied::Elsewhere;
+    };
+    let Some(mut here) = extent.intersect(fences) else {
+        return Applied::Done(Outcome::Cleared { cursor: None });
+    };
+    if let Some(last) = state.nodes.overlapping(Level::LEAF, &here).nth(limits.leaves_a_clear - 1) {
+        here.high = here.high.min(last.fences().high.clone());
+    }
+    let cursor = here.high.key().filter(|_| here.high < fences.high).cloned();
+    step(id, &fences.low, cursor, state, |nodes| empty(&here, at, nodes))
+}
+
+/// Takes one step of a range delete that begins at `low`, unless it is a repeat.
+pub fn step(
+    id: &WriteId,
+    low: &Key,
+    cursor: Option<Key>,
+    state: &mut GroupState,
+    remove: impl FnOnce(&mut Nodes),
+) -> Applied {
+    let cleared =
+        |upto: Option<&Key>| Outcome::Cleared { cursor: upto.map(|key| Bytes::copy_from_slice(key)) };
+    let (bound, low) = (low, &*bound_as_key(low));
+    Applied::Done(match state.ledger.sessions.admit(id, low) {
+        Verdict::New => {
+            remove(&mut state.nodes);
+            let outcome = cleared(cursor.as_ref());
+            state.ledger.sessions.note_cursor(id, low, cursor);
+            // Every attempt finds its leaf by the bound, so that is the key with which the id must travel.
+            state.ledger.sessions.note_reach(id, low, bound);
+            outcome
+        }
+        // The client goes on from the cursor under a new id, so any but the first attempt's would have it remove
+        // some keys twice, or skip them.
+        Verdict::AlreadyApplied => match state.ledger.sessions.cursor(id, low).map(cleared) {
+            Some(outcome) => write::repeat(id, low, outcome, state),
+            None => Outcome::failed(
+                FailureKind::Forgotten,
+                "the step was applied, but how far it got is forgotten",
+            ),
+        },
+        Verdict::TooOld => write::too_old(state),
+    })
+}
+
+/// Makes the parts of the leaves that `fences` will cut share their pages. The parts of a cached leaf would each be
+/// written anew, and a full disk may not have the room for that before the checkpoint that frees the old pages.
+pub fn uncache_cut_leaves(fences: &Fences, nodes: &mut Nodes) {
+    for bound in fences.bounds() {
+        if nodes.serving(Level::LEAF, Point::At(bound)).is_some_and(|node| node.fences().low != *bound) {
+            nodes.rearrange(Point::At(bound), |leaf| *leaf = leaf.clone().uncached());
+        }
+    }
+}
+
+/// Replaces the keys in `fences`, which the group serves, with one empty leaf.
+pub fn empty(fences: &Fences, at: Index, nodes: &mut Nodes) {
+    for bound in fences.bounds() {
+        let straddling =
+            nodes.serving(Level::LEAF, Point::At(bound)).filter(|node| node.fences().low != *bound);
+        if let Some(key) = straddling.map(Node::key) {
+            split::half_split(&key, std::slice::from_ref(bound), at, nodes);
+        }
+    }
+    let dropped = nodes.remove_overlapping(Level::LEAF, fences);
+    let (first, last) = (&dropped[0], &dropped[dropped.len() - 1]);
+    let version =
+        dropped.iter().map(|node| node.header.version).max().expect("the group serves these keys").next();
+    let header = Header { fences: fences.clone(), version, ..last.header.clone() };
+    let duties = Duties { unposted: !header.is_root, unlinked: first.duties.unlinked };
+    nodes.insert(Node { duties, ..Node::new(header, Body::Leaf(Leaf::empty()), at) });
+}

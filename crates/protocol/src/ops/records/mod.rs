@@ -1,0 +1,8 @@
+//! Clients' operations on records.
+
+pub mod clear;
+pub mod clear_in_place;
+pub mod expire;
+pub mod put_if_absent;
+pub mod read;
+pub mod write;

@@ -1,0 +1,177 @@
+//! The giver's leader: it offers a run, lets go of it, and sends its payload until that is taken.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_tree::{Fences, GroupId, Point};
+use rightlink_wire::{FailureKind, Outcome};
+
+use super::payload::{PayloadCursor, PayloadItem};
+use super::send;
+use crate::admin::{AdminReply, Chore, Move};
+use crate::base::ids::HandoffNumber;
+use crate::env::Env;
+use crate::message::leaves::{HandoffMessage, Run};
+use crate::message::load::MoveProposal;
+use crate::ops::{Command, Proposals};
+use crate::persist::Unread;
+use crate::state::{GroupState, Nodes, Outgoing};
+use crate::transfer::{Pull, Sender, StreamId};
+use crate::{Moment, Time};
+
+pub(super) const OFFER_LIFE: Duration = Duration::from_secs(2);
+/// With neither a pull nor a receipt for this long, a piece was lost or the receiver has a new leader.
+const PROBE_AFTER: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Giver {
+    /// To whom, and until when.
+    offered: Vec<(Run, GroupId, Time)>,
+    /// The offers that their receivers are ready for, while their leaves are being read.
+    accepted: Vec<(Run, GroupId, Time)>,
+    /// One for each handoff that the replicated state shows as open.
+    shipments: BTreeMap<(GroupId, HandoffNumber), Shipment>,
+}
+
+enum Shipment {
+    Sending(PayloadStream),
+    /// The receiver is known to have the run, and is next asked for its receipt at this time.
+    AwaitingReceipt(Time),
+    /// The receipt has come, and `Arrived` is proposed.
+    Taken,
+}
+
+/// One attempt to send a payload.
+struct PayloadStream {
+    sender: Sender<PayloadItem>,
+    cursor: PayloadCursor,
+    /// When the latest piece was sent, unless a probe has been made due since.
+    sent_at: Option<Time>,
+}
+
+impl Giver {
+    /// Returns whether the offer went out.
+    pub fn offer(
+        &mut self,
+        run: Run,
+        receiver: GroupId,
+        bid: Option<MoveProposal>,
+        nodes: &Nodes,
+        env: &mut Env,
+    ) -> bool {
+        let sent = run.fits(env.limits.run_bytes, nodes)
+            && send(nodes.group(), receiver, HandoffMessage::Offer(run.clone(), bid), env);
+        self.offered.extend(sent.then_some((run, receiver, env.now + OFFER_LIFE)));
+        sent
+    }
+
+    /// The group must serve the wish's key.
+    pub fn offer_as_wished(&mut self, wish: &Move, nodes: &Nodes, env: &mut Env) -> Outcome {
+        let extent = nodes.extent(wish.level, Point::At(&wish.key)).expect("the key is served");
+        let onward = Fences { low: wish.key.clone(), high: extent.high };
+        let each = nodes.overlapping(wish.level, &onward).take(1 + wish.neighbours as usize);
+        let joined =
+            each.map(|node| node.fences().clone()).reduce(|run, next| Fences { high: next.high, ..run });
+        let run = Run { level: wish.level, fences: joined.expect("the key is served") };
+        if !run.fits(env.limits.run_bytes, nodes) {
+            Outcome::failed(FailureKind::Invalid, "those nodes are too large to move at once; name fewer")
+        } else if wish.to == nodes.group() || self.offer(run, wish.to, None, nodes, env) {
+            AdminReply::Done.into()
+        } else {
+            Outcome::failed(FailureKind::Busy, "the receiving group's leader is not known yet")
+        }
+    }
+
+    pub fn handle_ready(&mut self, run: Run, receiver: GroupId) {
+        let offers = self.offered.extract_if(.., |(offered, to, _)| *offered == run && *to == receiver);
+        self.accepted.extend(offers.last());
+    }
+
+    /// Lets go of each accepted run once it has been read. If no replica could read one of its pages, the run would
+    /// never arrive, nor would any later one, and no group could even delete its keys.
+    fn let_go_when_read(&mut self, nodes: &Nodes, proposals: &mut Proposals, env: &mut Env) {
+        self.accepted.retain(|(run, receiver, until)| {
+            if env.now >= *until || env.is_held(Chore::Moves) || !run.fits(2 * env.limits.run_bytes, nodes) {
+                return false;
+            }
+            let read = run.request_pages(nodes, &mut env.pages);
+            if read.is_ok() {
+                env.moments |= Moment::LetGoProposed;
+                proposals.push(&Command::LetGo(run.clone(), *receiver));
+            }
+            matches!(read, Err(Unread::Reading(_)))
+        });
+    }
+
+    pub fn handle_pull(&mut self, receiver: GroupId, number: HandoffNumber, pull: Pull, env: &Env) {
+        if let Some(Shipment::Sending(stream)) = self.shipments.get_mut(&(receiver, number)) {
+            stream.sender.handle_pull(pull, env.now);
+        }
+    }
+
+    /// Abandons `stream` if it is still being sent. The next poll opens another for the same handoff.
+    pub fn start_over(&mut self, receiver: GroupId, number: HandoffNumber, stream: StreamId, env: &mut Env) {
+        let key = (receiver, number);
+        if matches!(self.shipments.get(&key), Some(Shipment::Sending(open)) if open.sender.stream() == stream)
+        {
+            env.moments |= Moment::HandoffStartedOver;
+            self.shipments.remove(&key);
+        }
+    }
+
+    pub fn handle_taken(&mut self, receiver: GroupId, number: HandoffNumber, proposals: &mut Proposals) {
+        let shipments = self.shipments.range_mut((receiver, HandoffNumber::default())..=(receiver, number));
+        let news = shipments.map(|(_, shipment)| std::mem::replace(shipment, Shipment::Taken));
+        if news.filter(|before| !matches!(before, Shipment::Taken)).count() > 0 {
+            proposals.push(&Command::Arrived { at: receiver, number });
+        }
+    }
+
+    pub fn poll(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
+        self.offered.retain(|(.., until)| env.now < *until);
+        self.let_go_when_read(&state.nodes, proposals, env);
+        let open = state.ledger.handoffs.outgoing();
+        let key = |outgoing: &Outgoing| (outgoing.forwarding.group, outgoing.number);
+        self.shipments.retain(|shipped, _| open.iter().any(|outgoing| key(outgoing) == *shipped));
+        for outgoing in open {
+            let open = || Shipment::Sending(PayloadStream::new(outgoing, env));
+            let shipment = self.shipments.entry(key(outgoing)).or_insert_with(open);
+            match shipment {
+                Shipment::Sending(_) if outgoing.was_taken => *shipment = Shipment::AwaitingReceipt(env.now),
+                Shipment::Sending(stream) => stream.poll(outgoing, state, env),
+                Shipment::AwaitingReceipt(ask_at) if env.now >= *ask_at => {
+                    *ask_at = env.now + PROBE_AFTER;
+                    env.doubt_if_silent(outgoing.forwarding.group, 2 * PROBE_AFTER);
+                    send(state.group(), outgoing.forwarding.group, HandoffMessage::WantReceipt, env);
+                }
+                Shipment::AwaitingReceipt(_) | Shipment::Taken => {}
+            }
+        }
+    }
+}
+
+impl PayloadStream {
+    /// Opens a stream whose first piece is of the full size, because requests are waiting for the run.
+    fn new(outgoing: &Outgoing, env: &mut Env) -> PayloadStream {
+        let sender = Sender::new(env.limits.piece_bytes, env.now, &mut env.rng);
+        let cursor = PayloadCursor::NodesFrom(outgoing.forwarding.fences.low.clone());
+        PayloadStream { sender, cursor, sent_at: None }
+    }
+
+    fn poll(&mut self, Outgoing { number, forwarding, .. }: &Outgoing, state: &GroupState, env: &mut Env) {
+        let receiver = forwarding.group;
+        self.cursor.fill(&mut self.sender, forwarding, state, env);
+        if self.sent_at.take_if(|at| env.now - *at >= PROBE_AFTER).is_some() {
+            env.doubt(receiver);
+            self.sender.probe(env.now);
+        }
+        if !env.leader_of(receiver).is_known() {
+            return;
+        }
+        for piece in self.sender.poll_pieces(env.now) {
+            send(state.group(), receiver, HandoffMessage::Piece(*number, piece), env);
+            env.moments |= Moment::ParcelSent;
+            self.sent_at = Some(env.now);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Moving a run of nodes from one group to another, so that at most one serves them at any time (Rule 10).
+//!
+//! ```text
+//! giver                          receiver
+//!   ── Offer ───────────────────►  logs a Probe, which shows that it can commit
+//!   ◄──────────────────── Ready ──
+//!   logs LetGo
+//!   ── a Piece of payload n ────►  logs it, if n is the next from this giver
+//!   ◄───────────────────── Pull ──
+//!   ── the last Piece ──────────►  logs it, and so takes the run over
+//!   ◄────────────────── Taken n ──
+//!   logs Arrived, and drops the nodes
+//! ```
+//!
+//! The *payload* is the run's nodes and the write ids that concern them. It is a [stream](crate::transfer), and most fit
+//! in one piece. Only two log entries matter for safety: `LetGo`, and the one with the last piece. After `LetGo` there is
+//! no way back: whoever leads the giver sends the payload until it is taken. This file and [`payload`] have what every
+//! replica does with those entries, and [`Giver`] and [`Receiver`] are the two leaders.
+
+mod damage;
+mod giver;
+mod payload;
+mod receiver;
+
+use rightlink_tree::{Fact, GroupId, Level, Link, Point, Version};
+
+pub use self::damage::{empty_leaving, may_empty};
+pub use self::giver::Giver;
+pub use self::payload::take_piece;
+pub use self::receiver::Receiver;
+use crate::base::ids::HandoffNumber;
+use crate::base::planted::planted;
+use crate::env::Env;
+use crate::message::Message;
+use crate::message::leaves::{HandoffMessage, Run};
+use crate::ops::Applied;
+use crate::persist::{Pages, Unread};
+use crate::state::{Duties, GroupState, Leaf, Node, Nodes, Outgoing};
+use crate::{Index, Limits, Moment};
+
+impl Run {
+    pub fn of(fact: &Fact) -> Run {
+        Run { level: fact.level, fences: fact.fences.clone() }
+    }
+
+    /// Whether the run is whole nodes that the group serves. They may have split since it was chosen.
+    pub fn is_whole_in(&self, nodes: &Nodes) -> bool {
+        let served = nodes
+            .extent(self.level, Point::At(&self.fences.low))
+            .is_some_and(|run| run.encloses(&self.fences));
+        served && nodes.overlapping(self.level, &self.fences).all(|node| self.fences.encloses(node.fences()))
+    }
+
+    fn bytes_in(&self, nodes: &Nodes) -> usize {
+        nodes.overlapping(self.level, &self.fences).map(Node::bytes).sum()
+    }
+
+    /// One node may always move, however large.
+    fn fits(&self, bytes: usize, nodes: &Nodes) -> bool {
+        self.bytes_in(nodes) <= bytes || nodes.overlapping(self.level, &self.fences).count() == 1
+    }
+
+    /// Asks for the pages of those of the run's leaves that are not in memory, and says whether they are all at hand.
+    /// It is one request, so that the pages which come first are kept until the last has come.
+    fn request_pages(&self, nodes: &Nodes, pages: &mut Pages) -> Result<(), Unread> {
+        let leaves = nodes.overlapping(self.level, &self.fences).filter_map(Node::leaf);
+        let ids: Vec<_> = leaves.filter(|leaf| leaf.image().is_none()).flat_map(Leaf::pages).collect();
+        pages.request(ids.iter().copied())
+    }
+
+    /// Brings the run's leaves into memory, and says whether they all are.
+    pub fn load(&self, nodes: &mut Nodes, env: &mut Env) -> bool {
+        let unread = nodes
+            .overlapping(self.level, &self.fences)
+            .filter(|node| node.leaf().is_some_and(|leaf| leaf.image().is_none()));
+        let lows: Vec<_> = unread.map(|node| node.fences().low.clone()).collect();
+        let mut fetch = |low| {
+            nodes.fetch(Point::At(low), &mut env.pages, &mut env.cache).is_some_and(|(_, read)| read.is_ok())
+        };
+        lows.iter().filter(|low| !fetch(low)).count() == 0
+    }
+}
+
+pub fn let_go(run: &Run, receiver: GroupId, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
+    if !run.is_whole_in(&state.nodes)
+        || receiver == state.group()
+        || !state.ledger.handoffs.may_give(receiver)
+    {
+        return Applied::Nothing;
+    }
+    let mut newest = Version::default();
+    for node in state.nodes.remove_overlapping(run.level, &run.fences) {
+        newest = newest.max(node.header.version);
+        state.nodes.insert(Node { leaving: true, changed_at: at, ..node });
+    }
+    let forwarding =
+        Fact { level: run.level, fences: run.fences.clone(), version: newest.after_move(), group: receiver };
+    state.ledger.handoffs.give(forwarding, limits.forwarding_facts_kept);
+    state.nodes.note(Moment::LetGo);
+    Applied::Reshaped(|counters| &mut counters.handoffs)
+}
+
+/// Makes this group the home of a run that was let go of with `forwarding`.
+pub fn settle_in(run: impl IntoIterator<Item = Node>, forwarding: &Fact, at: Index, nodes: &mut Nodes) {
+    let link = Link { version: forwarding.version.next(), group: nodes.group() };
+    for Node { mut header, body, undated, .. } in run {
+        header.version = link.version;
+        if header.fences.high < forwarding.fences.high {
+            header.right = Some(link);
+        }
+        if header.level > Level::LEAF {
+            nodes.note(if header.is_root { Moment::RootMoved } else { Moment::InteriorMoved });
+        }
+        let unlinked = header.fences.low == forwarding.fences.low && !header.fences.low.is_empty();
+        let duties = Duties { unposted: !header.is_root, unlinked };
+        nodes.insert(Node { duties, undated, ..Node::new(header, body, at) });
+    }
+}
+
+pub fn drop_arrived(receiver: GroupId, number: HandoffNumber, state: &mut GroupState) -> Applied {
+    drop_nodes(state, Moment::HandoffConfirmed, |outgoing| {
+        outgoing.forwarding.group == receiver
+            && (outgoing.number <= number || planted!(ReceiptCoversEveryHandoff))
+    });
+    Applied::Nothing
+}
+
+/// Closes some open handoffs, and drops the nodes that were kept for them.
+pub(crate) fn drop_nodes(state: &mut GroupState, moment: Moment, arrived: impl Fn(&Outgoing) -> bool) {
+    for Outgoing { forwarding, .. } in state.ledger.handoffs.confirm(arrived) {
+        state.nodes.note(moment);
+        let dropped = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
+        assert!(dropped.iter().all(|node| node.leaving), "a handoff's clean-up met a live node");
+    }
+}
+
+pub fn send(from: GroupId, to: GroupId, message: HandoffMessage, env: &mut Env) -> bool {
+    env.send_to_leader(to, Message::Handoff { from, to, message })
+}

@@ -1,0 +1,161 @@
+//! What a handoff carries: the giver's leader writes it into a stream, and every replica of the receiver applies it.
+
+use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level};
+use serde::{Deserialize, Serialize};
+
+use super::settle_in;
+use crate::base::ids::HandoffNumber;
+use crate::base::planted::planted;
+use crate::env::Env;
+use crate::ops::Applied;
+use crate::state::{Body, GroupState, Leaf, Node, NodeImage, Outgoing, Sessions, read_ahead};
+use crate::transfer::{Piece, Sender};
+use crate::{Index, Moment};
+
+/// Bounds the work of one poll, when few of a group's sessions concern the run.
+const STEPS_PER_POLL: usize = 256;
+
+/// The items of a payload, in the order in which they are sent.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PayloadItem {
+    Node(NodeImage),
+    /// Without these, a retry that followed the leaves would be applied a second time.
+    Sessions(Sessions),
+    /// The payload is complete. This is the forwarding fact of its run.
+    End(Fact),
+}
+
+/// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
+/// operator [gives one up](super::damage), so it reads them from the group's state as the stream has room.
+pub enum PayloadCursor {
+    NodesFrom(Key),
+    /// See [`Sessions::batch_before`].
+    SessionsBefore(usize),
+    End,
+}
+
+impl PayloadCursor {
+    /// Writes the next items of the run that was let go of with `forwarding`, as far as they are in memory.
+    pub fn fill(
+        &mut self,
+        sender: &mut Sender<PayloadItem>,
+        forwarding: &Fact,
+        state: &GroupState,
+        env: &mut Env,
+    ) {
+        for _ in 0..STEPS_PER_POLL {
+            if !sender.has_room() {
+                return;
+            }
+            match self {
+                PayloadCursor::NodesFrom(low) => {
+                    let rest = Fences { low: low.clone(), high: forwarding.fences.high.clone() };
+                    let mut nodes = state.nodes.overlapping(forwarding.level, &rest);
+                    let node = nodes.next().expect("a run stays until it has arrived");
+                    let Ok(image) = node.image(&mut env.pages) else {
+                        // The page is being read or repaired.
+                        return read_ahead(nodes, &mut env.pages);
+                    };
+                    sender.push(&PayloadItem::Node(image));
+                    env.counters.handoff_bytes += node.bytes() as u64;
+                    *self = match node.fences().high.key().filter(|high| rest.contains(high)) {
+                        Some(high) => PayloadCursor::NodesFrom(high.clone()),
+                        None if forwarding.level == Level::LEAF => PayloadCursor::SessionsBefore(usize::MAX),
+                        None => PayloadCursor::End,
+                    };
+                }
+                PayloadCursor::SessionsBefore(end) => {
+                    let (batch, start) =
+                        state.ledger.sessions.batch_before(*end, &forwarding.fences, &env.limits);
+                    env.counters.handoff_sessions += batch.stamps().len() as u64;
+                    // The last batch goes even if it is empty, because it has the newest floor.
+                    if batch.stamps().len() > 0 || start == 0 {
+                        sender.push(&PayloadItem::Sessions(batch));
+                    }
+                    if start > 0 {
+                        env.moments |= Moment::SessionsInBatches;
+                    }
+                    *self = if start > 0 { PayloadCursor::SessionsBefore(start) } else { PayloadCursor::End };
+                }
+                PayloadCursor::End => {
+                    sender.push(&PayloadItem::End(forwarding.clone()));
+                    sender.close();
+                }
+            }
+        }
+        env.wake_at(env.now);
+    }
+}
+
+/// Applies one piece of the payload of handoff `number`. With the last piece, the group takes the run over.
+pub fn take_piece(
+    giver: GroupId,
+    number: HandoffNumber,
+    piece: &Piece,
+    at: Index,
+    state: &mut GroupState,
+) -> Applied {
+    let ledger = &mut state.ledger;
+    if number != ledger.handoffs.taken_from(giver).next() && !planted!(TakeAnyHandoff) {
+        return Applied::Nothing;
+    }
+    let Some(payload) = ledger.incoming.continued_by(giver, piece) else { return Applied::Nothing };
+    for item in payload.decoder.decode(piece) {
+        match item {
+            PayloadItem::Node(node) => payload.nodes.push(node),
+            PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
+            // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.
+            PayloadItem::Sessions(sessions) => ledger.sessions.merge(sessions),
+            PayloadItem::End(forwarding) => {
+                let nodes = std::mem::take(&mut payload.nodes);
+                ledger.incoming.forget(giver);
+                return take_over(giver, number, &forwarding, nodes, at, state);
+            }
+        }
+    }
+    state.nodes.note(Moment::HandoffPieceApplied);
+    Applied::Nothing
+}
+
+/// Makes this group the home of the run, unless it may not take the handoff.
+fn take_over(
+    giver: GroupId,
+    number: HandoffNumber,
+    forwarding: &Fact,
+    nodes: Vec<NodeImage>,
+    at: Index,
+    state: &mut GroupState,
+) -> Applied {
+    if !state.ledger.handoffs.take(giver, number) && !planted!(TakeAnyHandoff) {
+        return Applied::Nothing;
+    }
+    state.nodes.note(Moment::TakenOver);
+    make_room(forwarding, at, state);
+    settle_in(nodes.into_iter().map(|image| image.map_leaf(Leaf::new)), forwarding, at, &mut state.nodes);
+    Applied::Nothing
+}
+
+/// Drops what the group still keeps of keys that left here and have come back before the receipt of their handoff.
+///
+/// The other leaves of that handoff stay. Only a receipt shows that their receiver lives, and if it has been lost, these
+/// are the copies that a recovery salvages.
+fn make_room(returned: &Fact, at: Index, state: &mut GroupState) {
+    for Outgoing { forwarding, .. } in state.ledger.handoffs.note_returned(returned) {
+        state.nodes.note(Moment::NodesReturned);
+        for node in state.nodes.remove_overlapping(forwarding.level, &forwarding.fences) {
+            assert!(node.leaving, "a handoff's clean-up met a live node");
+            let Some(leaf) = node.leaf() else { continue };
+            if !node.fences().overlaps(&returned.fences) {
+                state.nodes.insert(node);
+                continue;
+            }
+            // The leaf has split since it left, so it may have come back only in part.
+            for fences in node.fences().without(&returned.fences) {
+                let body = Body::Leaf(leaf.part(&fences, 2));
+                let right = fences.high.key().map(|_| forwarding.link());
+                let header = Header { fences, right, is_root: false, ..node.header.clone() };
+                state.nodes.insert(Node { leaving: true, ..Node::new(header, body, at) });
+            }
+        }
+    }
+}

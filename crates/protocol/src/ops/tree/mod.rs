@@ -1,0 +1,7 @@
+//! Changes to the shape of the tree.
+
+pub mod handoff;
+pub mod merge;
+pub mod post;
+pub mod retire;
+pub mod split;

@@ -1,0 +1,110 @@
+//! The first half of a split (Rule 2): one entry in one group's log, on any level of the tree.
+//!
+//! The parts stay in the group, linked from left to right and marked as unposted. Nothing waits for the
+//! second half, which is in [`super::post`].
+
+use std::collections::BTreeMap;
+
+use rightlink_tree::{Header, Key, Level, Point, Version, interior_cuts, leaf_cuts};
+use serde::{Deserialize, Serialize};
+
+use crate::base::codec;
+use crate::base::planted::planted;
+use crate::env::Env;
+use crate::ops::{Applied, Command, Proposals};
+use crate::state::{Body, Duties, Node, NodeKey, Nodes};
+use crate::{Index, Moment};
+
+/// The leader chooses the cuts and the log carries them, so every replica splits at the same keys.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Split {
+    node: NodeKey,
+    version: Version,
+    cuts: Vec<Key>,
+}
+
+impl Split {
+    pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
+        if nodes.get(&self.node).is_none_or(|node| node.leaving || node.header.version != self.version) {
+            return Applied::Nothing;
+        }
+        half_split(&self.node, &self.cuts, at, nodes);
+        match self.node.0.below() {
+            None => Applied::Reshaped(|counters| &mut counters.leaf_splits),
+            Some(_) => Applied::Reshaped(|counters| &mut counters.interior_splits),
+        }
+    }
+}
+
+/// Makes a leaf begin at `key`. It names no version, since a busy leaf splits faster than the log commits.
+pub fn cut(key: &Key, at: Index, nodes: &mut Nodes) -> Applied {
+    let leaf = nodes.serving(Level::LEAF, Point::At(key)).filter(|leaf| leaf.fences().low != *key);
+    let Some(leaf) = leaf.map(Node::key) else { return Applied::Nothing };
+    half_split(&leaf, std::slice::from_ref(key), at, nodes);
+    nodes.note(Moment::CutAhead);
+    Applied::Reshaped(|counters| &mut counters.leaf_splits)
+}
+
+pub fn half_split(key: &NodeKey, cuts: &[Key], at: Index, nodes: &mut Nodes) {
+    let (group, whole) = (nodes.group(), nodes.remove(key));
+    let headers = whole.header.half_split(cuts, group);
+    nodes.note(if key.0 == Level::LEAF { Moment::LeafSplit } else { Moment::InteriorSplit });
+    if whole.header.is_root {
+        nodes.note(Moment::RootSplit);
+        // The same entry makes the new root, so there is never a level without a parent.
+        let children = headers.iter().map(|header| header.fact(group)).collect();
+        let version = whole.header.version.of_new_root();
+        let root = Header { version, ..Header::root(whole.header.level.above()) };
+        nodes.insert(Node::new(root, Body::Interior(children), at));
+    }
+    for (position, header) in headers.into_iter().enumerate() {
+        let body = match &whole.body {
+            Body::Leaf(leaf) => Body::Leaf(leaf.part(&header.fences, cuts.len() + 1)),
+            Body::Interior(children) => Body::Interior(children.within(&header.fences).collect()),
+        };
+        let duties = Duties {
+            unposted: !whole.header.is_root && !planted!(ForgetPost),
+            unlinked: position == 0 && whole.duties.unlinked,
+        };
+        let undated = whole.undated.as_ref().and_then(|span| span.intersect(&header.fences)).map(Box::new);
+        nodes.insert(Node { duties, undated, ..Node::new(header, body, at) });
+    }
+}
+
+/// The leader's half: proposes a split for each node that has grown too large.
+#[derive(Default)]
+pub struct Splitter {
+    proposed: BTreeMap<NodeKey, Version>,
+}
+
+impl Splitter {
+    pub fn poll(&mut self, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) {
+        self.proposed
+            .retain(|key, version| nodes.get(key).is_some_and(|node| node.header.version == *version));
+        let due = nodes.overfull().iter().filter(|key| !self.proposed.contains_key(key));
+        for key in due.cloned().collect::<Vec<_>>() {
+            if let Some(split) = plan(key, nodes, env) {
+                self.proposed.insert(split.node.clone(), split.version);
+                env.moments |= Moment::SplitProposed;
+                proposals.push(&Command::Split(split));
+            }
+        }
+    }
+}
+
+/// `None` while a leaf is being read, or if reading it shows that it is not too large after all.
+fn plan(key: NodeKey, nodes: &mut Nodes, env: &mut Env) -> Option<Split> {
+    let (node, settings) = (nodes.get(&key)?, &env.roster.settings);
+    let version = node.header.version;
+    let mut cuts = match node.children() {
+        Some(children) => interior_cuts(children, settings.fanout as usize),
+        None => {
+            let records = nodes.fetch(Point::At(&key.1), &mut env.pages, &mut env.cache)?.1.ok()?;
+            let limits = settings.leaf_limits();
+            limits.exceeded_by(records.len(), records.bytes()).then(|| leaf_cuts(records, limits))?
+        }
+    };
+    // The command must stay small. The last part then remains too large, and is split in its turn.
+    codec::truncate_to(&mut cuts, env.limits.piece_bytes);
+    Some(Split { node: key, version, cuts })
+}

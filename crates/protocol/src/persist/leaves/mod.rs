@@ -1,0 +1,4 @@
+//! Leaves on their way between memory and the disk.
+
+pub(crate) mod cache;
+pub(crate) mod pages;

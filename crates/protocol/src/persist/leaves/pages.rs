@@ -1,0 +1,462 @@
+//! Pages on their way to and from the store.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use rightlink_tree::Records;
+
+use crate::Time;
+use crate::base::planted::planted;
+use crate::storage::{DiskRequest, PageId, StoreWrite};
+
+/// A page that was read for somebody who has not come back for it is dropped after this long.
+const UNCLAIMED: Duration = Duration::from_secs(1);
+/// The disk counts as failing its reads once failures outnumber successes by this many. One bad sector causes fewer.
+const FAILING_READS: u32 = 8;
+/// A failed read may have had a passing cause. So some of the damaged pages are read again at this interval.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const RETRIES_PER_INTERVAL: usize = 1024;
+/// A read that has taken this long is taken to hang. It may still finish.
+const READ_HANGS_AFTER: Duration = Duration::from_secs(2);
+/// Snapshots and repairs pull no more while this much waits in memory for the store.
+const BEHIND_BYTES: usize = 16 << 20;
+/// What a page takes in memory unless it is its leaf's first: a claim, a layer, and an entry in the disk's directory.
+const FURTHER_PAGE_BYTES: usize = 144;
+
+/// A claim on a page. When the last one is dropped, the next checkpoint frees the page.
+#[derive(Clone, Debug)]
+pub struct Page(Arc<Claim>);
+
+#[derive(Debug)]
+struct Claim {
+    id: PageId,
+    released: Arc<Mutex<Vec<PageId>>>,
+}
+
+impl Page {
+    pub fn id(&self) -> PageId {
+        self.0.id
+    }
+
+    #[cfg(test)]
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if let Ok(mut released) = self.released.lock() {
+            released.push(self.id);
+        }
+    }
+}
+
+/// Why a page is not at hand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unread {
+    Reading(PageId),
+    /// The last read of it failed. It is read again from time to time, until that works or no leaf needs it.
+    Damaged(PageId),
+}
+
+#[derive(Default)]
+pub struct Pages {
+    last_id: u64,
+    released: Arc<Mutex<Vec<PageId>>>,
+    /// Saved and not yet durable, with their sizes in `unstored_bytes`.
+    unstored: BTreeMap<PageId, Arc<Records>>,
+    unstored_bytes: usize,
+    unsubmitted: Vec<PageId>,
+    unsubmitted_bytes: usize,
+    /// For each write that the store has not reported, its pages, and whether it is a checkpoint.
+    submitted: VecDeque<(Vec<PageId>, bool)>,
+    /// The reads that are outstanding, each with the last tick before it began.
+    reading: BTreeMap<PageId, Time>,
+    /// When the latest of the reads that have finished began. The disk takes reads in turn, so one that is much older
+    /// than this is stuck, and not just waiting in a long queue.
+    served_up_to: Time,
+    /// The reads that are stuck, which are no longer in `reading`. Their pages count as damaged, and are not read again.
+    stuck: BTreeMap<PageId, Time>,
+    /// When a read last finished, or none was outstanding.
+    progress_at: Time,
+    /// The last tick by which a write had finished, or none was outstanding.
+    stored_at: Time,
+    /// Rises with each page that is found damaged and falls with each that is read, between zero and a small bound.
+    failed_reads: u32,
+    /// While the disk fails its reads, a page that is written only to be read back. It shows when the disk has
+    /// recovered, even if the machine has been replaced and holds no other page. While a read hangs, it shows whether
+    /// only that one does.
+    canary: Option<Page>,
+    next_canary_at: Time,
+    /// When the latest read of a canary that has finished began.
+    canary_read_at: Time,
+    ticked_at: Time,
+    to_read: Vec<DiskRequest>,
+    arrived: BTreeMap<PageId, (Arc<Records>, Time)>,
+    damaged: BTreeSet<PageId>,
+    /// When the next of the damaged pages are read again, and the id from which they are taken.
+    retry_at: Time,
+    retry_from: u64,
+}
+
+impl Pages {
+    /// Claims a page that was found in the store.
+    pub fn adopt(&mut self, id: PageId) -> Page {
+        self.last_id = self.last_id.max(id.0);
+        Page(Arc::new(Claim { id, released: self.released.clone() }))
+    }
+
+    /// Roughly the memory that keeps track of the pages that are claimed, beyond one for each of so many `leaves`.
+    pub fn metadata_bytes_beyond(&self, leaves: usize) -> usize {
+        // Each claim holds the list to which it will be released.
+        let claimed = Arc::strong_count(&self.released) - 1;
+        claimed.saturating_sub(leaves) * FURTHER_PAGE_BYTES
+    }
+
+    pub fn save(&mut self, records: Arc<Records>) -> Page {
+        let page = self.adopt(PageId(self.last_id + 1));
+        self.unstored_bytes += records.bytes();
+        self.unsubmitted_bytes += records.bytes();
+        self.unsubmitted.push(page.id());
+        self.unstored.insert(page.id(), records);
+        page
+    }
+
+    /// Begins to read those of the pages that are not at hand, and says whether all are.
+    pub fn request(&mut self, ids: impl Iterator<Item = PageId> + Clone) -> Result<(), Unread> {
+        let mut result = Ok(());
+        for id in ids.clone() {
+            if self.unstored.contains_key(&id) || self.arrived.contains_key(&id) {
+                continue;
+            }
+            if self.is_damaged(id) {
+                return Err(Unread::Damaged(id));
+            }
+            self.begin_read(id, DiskRequest::Read);
+            result = Err(Unread::Reading(id));
+        }
+        // Those at hand wait for the rest. If they lapsed in turn, there might never be all of them at once.
+        for id in ids.take_while(|_| result.is_err()) {
+            self.arrived.entry(id).and_modify(|(_, at)| *at = self.ticked_at.max(*at));
+        }
+        result
+    }
+
+    /// Has the page read from the device, only to see whether it is damaged. That it was sound a moment ago says nothing.
+    pub fn verify(&mut self, id: PageId) {
+        if !self.unstored.contains_key(&id) && !self.is_damaged(id) {
+            self.begin_read(id, DiskRequest::Verify);
+        }
+    }
+
+    /// A stuck page that was written off, and that some leaf turns out to need, becomes damaged again.
+    fn is_damaged(&mut self, id: PageId) -> bool {
+        if self.stuck.contains_key(&id) {
+            self.damaged.insert(id);
+        }
+        self.damaged.contains(&id)
+    }
+
+    /// Asks the disk for a page, unless it has been asked already.
+    fn begin_read(&mut self, id: PageId, request: fn(PageId) -> DiskRequest) {
+        if !self.reading.contains_key(&id) && !self.stuck.contains_key(&id) {
+            self.reading.insert(id, self.ticked_at);
+            self.to_read.push(request(id));
+        }
+    }
+
+    /// A page that [`Pages::request`] has just found at hand.
+    pub fn take(&mut self, id: PageId) -> Arc<Records> {
+        let records = self.share(id);
+        self.arrived.remove(&id);
+        records
+    }
+
+    /// The same, but the page stays at hand for a while. The other leaves that share it tend to be read next.
+    pub fn share(&self, id: PageId) -> Arc<Records> {
+        let arrived = self.arrived.get(&id).map(|(records, _)| records);
+        arrived.or_else(|| self.unstored.get(&id)).expect("the page is at hand").clone()
+    }
+
+    /// Whether there is still no point in asking again.
+    pub fn is_still(&self, unread: Unread) -> bool {
+        match unread {
+            Unread::Reading(id) => self.reading.contains_key(&id),
+            Unread::Damaged(id) => self.damaged.contains(&id),
+        }
+    }
+
+    /// Whether the page's last read failed, or its present one seems to hang.
+    pub fn is_unreadable(&self, unread: Unread) -> bool {
+        match unread {
+            Unread::Reading(id) => {
+                self.reading.get(&id).is_some_and(|&since| self.ticked_at - since >= READ_HANGS_AFTER)
+            }
+            Unread::Damaged(_) => true,
+        }
+    }
+
+    /// Whether the page's read has not ended, and may only be waiting for a disk that serves none. That is so until a
+    /// canary has been read whose read began much later.
+    pub fn may_be_sound(&self, unread: Unread) -> bool {
+        let since = match unread {
+            Unread::Reading(id) => self.reading.get(&id),
+            Unread::Damaged(id) => self.stuck.get(&id),
+        };
+        since.is_some_and(|&since| since + READ_HANGS_AFTER > self.canary_read_at)
+    }
+
+    /// How many reads have been asked for and have not ended.
+    pub fn unfinished_reads(&self) -> usize {
+        self.reading.len() + self.stuck.len()
+    }
+
+    pub fn damaged(&self) -> &BTreeSet<PageId> {
+        &self.damaged
+    }
+
+    /// No leaf needs this damaged page any more.
+    pub fn write_off(&mut self, id: PageId) {
+        self.damaged.remove(&id);
+    }
+
+    pub fn unstored_bytes(&self) -> usize {
+        self.unstored_bytes
+    }
+
+    /// Whether so much waits for the store that nothing should be fetched for it.
+    pub fn is_store_behind(&self) -> bool {
+        self.unstored_bytes > BEHIND_BYTES
+    }
+
+    /// Whether work that can wait should, to leave the store to snapshots and repairs.
+    pub fn is_store_busy(&self) -> bool {
+        self.unstored_bytes > BEHIND_BYTES / 2
+    }
+
+    /// For how long reads have been outstanding with none finished.
+    pub fn read_stall(&self, now: Time) -> Duration {
+        if self.reading.is_empty() { Duration::ZERO } else { now - self.progress_at }
+    }
+
+    /// For how long the oldest of the stuck reads has been outstanding.
+    pub fn stuck_for(&self, now: Time) -> Duration {
+        self.stuck.values().min().map_or(Duration::ZERO, |&since| now - since)
+    }
+
+    /// Whether a stuck read may only be waiting for a device that serves none. The read that overtook it may have come
+    /// from the system's cache, and a canary's does not. Until one has finished, no page may be given up.
+    pub fn may_have_stalled(&self) -> bool {
+        self.stuck.values().any(|&since| since + READ_HANGS_AFTER > self.canary_read_at)
+    }
+
+    /// Takes the pages whose reads are stuck for damaged, so that they are fetched from a peer. Returns how many are new.
+    pub fn give_up_stuck_reads(&mut self) -> u64 {
+        let mut news = 0;
+        let overtaken =
+            self.reading.iter().filter(|(_, since)| **since + READ_HANGS_AFTER <= self.served_up_to);
+        for (id, since) in overtaken.map(|(&id, &since)| (id, since)).collect::<Vec<_>>() {
+            self.reading.remove(&id);
+            self.stuck.insert(id, since);
+            if self.canary.take_if(|canary| canary.id() == id).is_none() {
+                news += u64::from(self.damaged.insert(id));
+            }
+        }
+        news
+    }
+
+    /// For how long writes have been outstanding with none finished.
+    pub fn store_stall(&self, now: Time) -> Duration {
+        now - self.stored_at
+    }
+
+    /// Whether most of the latest reads have failed. Only reads that succeed, such as the canary's, change that.
+    pub fn fails_reads(&self) -> bool {
+        self.failed_reads >= FAILING_READS
+    }
+
+    pub fn has_released(&self) -> bool {
+        let needs_checkpoint = |id: &PageId| !self.stuck.contains_key(id) || self.damaged.contains(id);
+        self.released.lock().is_ok_and(|released| released.iter().any(needs_checkpoint))
+    }
+
+    /// Takes in the outcome of a read. Returns whether it has found damage that was not yet known.
+    pub fn handle_read(&mut self, now: Time, id: PageId, records: Option<Records>) -> bool {
+        let began = self.reading.remove(&id).or_else(|| self.stuck.remove(&id));
+        self.served_up_to = self.served_up_to.max(began.unwrap_or_default());
+        self.progress_at = now;
+        if self.canary.take_if(|canary| canary.id() == id).is_some() {
+            self.canary_read_at = began.unwrap_or_default();
+            self.failed_reads = if records.is_some() { 0 } else { self.failed_reads };
+            return false;
+        }
+        let Some(records) = records.or_else(|| planted!(ServeDamagedPage).then(Records::default)) else {
+            let is_news = self.damaged.insert(id);
+            self.failed_reads = (self.failed_reads + u32::from(is_news)).min(2 * FAILING_READS);
+            return is_news;
+        };
+        self.failed_reads = self.failed_reads.saturating_sub(1);
+        self.damaged.remove(&id);
+        self.arrived.insert(id, (Arc::new(records), now));
+        false
+    }
+
+    /// Returns whether the write that is now durable was a checkpoint.
+    pub fn handle_stored(&mut self) -> bool {
+        let (ids, was_checkpoint) = self.submitted.pop_front().expect("a write was submitted");
+        self.stored_at = self.ticked_at;
+        for records in ids.iter().filter_map(|id| self.unstored.remove(id)) {
+            self.unstored_bytes -= records.bytes();
+        }
+        was_checkpoint
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.ticked_at = now;
+        if self.reading.is_empty() {
+            self.progress_at = now;
+        }
+        if self.submitted.is_empty() {
+            self.stored_at = now;
+        }
+        self.arrived.retain(|_, (_, at)| now - *at < UNCLAIMED);
+        if now >= self.retry_at {
+            self.retry_at = now + RETRY_INTERVAL;
+            self.retry_damaged();
+        }
+    }
+
+    /// While the disk fails its reads or one hangs, writes a canary from time to time, and reads it back once it is stored.
+    pub fn test_failing_disk(&mut self, now: Time) {
+        let has_hung_read =
+            || self.may_have_stalled() || self.reading.values().any(|&since| now - since >= READ_HANGS_AFTER);
+        if self.canary.is_none() && (self.fails_reads() || has_hung_read()) && now >= self.next_canary_at {
+            self.canary = Some(self.save(Arc::default()));
+            self.next_canary_at = now + RETRY_INTERVAL;
+        }
+        if let Some(canary) = &self.canary {
+            self.verify(canary.id());
+        }
+    }
+
+    /// Reads the next of the damaged pages again. A sound copy in the system's cache must not pass for a cure.
+    fn retry_damaged(&mut self) {
+        let from = PageId(self.retry_from);
+        let due = self.damaged.range(from..).chain(self.damaged.range(..from)).take(RETRIES_PER_INTERVAL);
+        for id in due.copied().collect::<Vec<_>>() {
+            self.retry_from = id.0 + 1;
+            self.begin_read(id, DiskRequest::Verify);
+        }
+    }
+
+    /// Adds to `write` the pages that were saved since the last one.
+    pub fn submit(&mut self, mut write: StoreWrite) -> DiskRequest {
+        let ids = std::mem::take(&mut self.unsubmitted);
+        self.unsubmitted_bytes = 0;
+        write.pages = ids.iter().map(|id| (*id, self.unstored[id].clone())).collect();
+        // The disk writes whole blocks, and small pages share them only if they come together.
+        write.pages.sort_by_key(|(_, records)| records.bytes());
+        if write.covers.is_some() || planted!(FreePageEarly) {
+            // Only a checkpoint may free a page: until then, the rows on disk may still name it.
+            let mut released = self.released.lock().expect("no holder panics");
+            let is_in_use = |id: &PageId| {
+                self.reading.contains_key(id) || self.stuck.contains_key(id) || self.unstored.contains_key(id)
+            };
+            write.free = released.extract_if(.., |id| !is_in_use(id)).collect();
+            let stuck = released.iter().filter(|id| self.stuck.contains_key(id));
+            write.free.iter().chain(stuck).for_each(|id| _ = self.damaged.remove(id));
+        }
+        self.submitted.push_back((ids, write.covers.is_some()));
+        DiskRequest::Store(write)
+    }
+
+    pub fn poll(&mut self, stage_bytes: usize, mut request: impl FnMut(DiskRequest)) {
+        self.to_read.drain(..).for_each(&mut request);
+        // Each write costs several syncs, so behind a slow one they gather. A checkpoint would wait for them all.
+        let has_canary = self.canary.as_ref().is_some_and(|canary| self.unstored.contains_key(&canary.id()));
+        if (self.unsubmitted_bytes >= stage_bytes || has_canary) && self.submitted.is_empty() {
+            request(self.submit(StoreWrite::default()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_that_is_still_at_hand_is_verified_on_the_disk() {
+        let (mut pages, mut reads) = (Pages::default(), 0);
+        let page = pages.adopt(PageId(1));
+        for _ in 0..2 {
+            pages.verify(page.id());
+            pages.poll(usize::MAX, |request| reads += usize::from(matches!(request, DiskRequest::Verify(_))));
+            pages.handle_read(Time::ZERO, page.id(), Some(Records::default()));
+        }
+        assert_eq!(reads, 2);
+    }
+
+    #[test]
+    fn a_read_is_stuck_once_a_much_later_one_has_finished_and_not_while_it_waits_its_turn() {
+        let (mut pages, late) = (Pages::default(), Time::ZERO + 10 * READ_HANGS_AFTER);
+        let [first, stuck, later] = [1, 2, 3].map(PageId);
+        [first, stuck].into_iter().for_each(|id| pages.verify(id));
+        pages.tick(late);
+        pages.verify(later);
+        pages.handle_read(late, first, Some(Records::default()));
+        assert_eq!(pages.give_up_stuck_reads(), 0);
+        pages.handle_read(late, later, Some(Records::default()));
+        assert_eq!(pages.give_up_stuck_reads(), 1);
+        pages.write_off(stuck);
+        assert_eq!(pages.request([stuck].into_iter()), Err(Unread::Damaged(stuck)));
+
+        pages.handle_read(late, stuck, Some(Records::default()));
+        assert_eq!(pages.request([stuck].into_iter()), Ok(()));
+        assert_eq!(pages.stuck_for(late), Duration::ZERO);
+    }
+
+    #[test]
+    fn only_a_canary_shows_that_a_read_is_stuck_on_a_device_that_works() {
+        let (mut pages, late) = (Pages::default(), Time::ZERO + 10 * READ_HANGS_AFTER);
+        let [cold, cached] = [1, 2].map(|id| pages.adopt(PageId(id)));
+        pages.verify(cold.id());
+        pages.tick(late);
+        assert!(pages.request([cached.id()].into_iter()).is_err());
+        pages.handle_read(late, cached.id(), Some(Records::default()));
+        assert_eq!(pages.give_up_stuck_reads(), 1);
+        assert!(pages.may_have_stalled());
+
+        pages.test_failing_disk(late);
+        let canary = pages.canary.as_ref().expect("the device is put to the test").id();
+        pages.poll(usize::MAX, drop);
+        pages.handle_stored();
+        pages.test_failing_disk(late);
+        assert!(pages.may_have_stalled());
+        pages.handle_read(late, canary, Some(Records::default()));
+        assert!(!pages.may_have_stalled());
+    }
+
+    #[test]
+    fn every_damaged_page_is_read_again_though_many_before_it_stay_damaged() {
+        let (mut pages, mut now) = (Pages::default(), Time::ZERO);
+        let last = PageId(3 * RETRIES_PER_INTERVAL as u64);
+        (1..=last.0).for_each(|id| assert!(pages.handle_read(now, PageId(id), None)));
+        for _ in 0..3 {
+            now = now + RETRY_INTERVAL;
+            pages.tick(now);
+            let mut requests = Vec::new();
+            pages.poll(usize::MAX, |request| requests.push(request));
+            assert_eq!(requests.len(), RETRIES_PER_INTERVAL);
+            for request in requests {
+                let DiskRequest::Verify(id) = request else {
+                    panic!("{request:?} may be served from the cache")
+                };
+                assert!(!pages.handle_read(now, id, (id == last).then(Records::default)));
+            }
+        }
+        assert_eq!(pages.request([last].into_iter()), Ok(()));
+        assert_eq!(pages.request([PageId(1)].into_iter()), Err(Unread::Damaged(PageId(1))));
+    }
+}

@@ -1,0 +1,101 @@
+//! Two replicas of one group that have applied different entries at one index. See [`History`](crate::base::identity::history::History).
+//!
+//! Each pulse says what its sender has applied. The replica that is further on can compare, and its own pulse then
+//! tells the other. From then on neither follows the other, counts on it, or takes a page from it.
+//!
+//! One of the two has a history that is not the group's. If it is known to have lost data, and the other leads, it
+//! is emptied and rebuilt as a wiped disk is. Otherwise it may hold the last copy of acknowledged writes, as when
+//! a majority has gone back together. It is then *kept*: it stays as it is, even once it has lost its seat or its group is
+//! removed, takes no part, and tells operators so. It has nothing of the group's history to bear witness to, so it reports
+//! as an empty disk does. The finding is logged, and holds until the replica follows a leader of its own history, which takes an
+//! operator who chooses that.
+
+use std::time::Duration;
+
+use crate::base::identity::history::Comparison;
+use crate::env::Env;
+use crate::message::heartbeat::ReplicaHeartbeat;
+use crate::persist::LogRecord;
+use crate::replica::{Core, Replica};
+
+/// By this time after a start, a replica has been compared with any leader that it can reach.
+pub const TIME_TO_COMPARE: Duration = Duration::from_secs(1);
+
+impl Core {
+    pub(crate) fn is_kept(&self) -> bool {
+        self.kept_at.is_some_and(|last| last == self.consensus.last())
+    }
+}
+
+impl ReplicaHeartbeat {
+    /// Whether the sender's history and this replica's are known to differ.
+    pub(crate) fn shows_fork(&self, core: &Core) -> bool {
+        core.consensus.has_forked_from(self.applied)
+            || self.refutes.is_some_and(|prefix| core.consensus.has_applied(prefix))
+    }
+}
+
+impl Replica {
+    /// Whether the group is led by a replica with another history, on a membership no older than this one's.
+    fn has_forked_from_leader(&self, env: &Env) -> bool {
+        let generation = self.core.consensus.membership().generation;
+        self.core.mates.live_leaders(generation, env).any(|leader| leader.shows_fork(&self.core))
+    }
+
+    /// Whether it has another history than its leader, or was found to have earlier.
+    pub fn has_other_history(&self, env: &Env) -> bool {
+        self.is_kept() || self.has_forked_from_leader(env)
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.core.is_kept() && !self.is_forgetful()
+    }
+
+    /// Records the finding, or withdraws it, by the pulse of a leader. A replica that has a leader of its own is not kept.
+    pub(crate) fn compare_with_leader(&mut self, leader: &ReplicaHeartbeat, env: &mut Env) {
+        let consensus = &self.core.consensus;
+        let is_leaderless = consensus.leader().is_none() && !self.is_forgetful();
+        self.has_agreed_with_leader |= consensus.compare(leader.applied) == Comparison::Shared;
+        if leader.applied == consensus.applied_prefix() {
+            self.core.kept_at = None;
+        } else if is_leaderless && self.has_forked_from_leader(env) {
+            self.keep(env);
+        }
+    }
+
+    /// Records that the replica may have another history than its group.
+    pub fn keep(&mut self, env: &mut Env) {
+        let (group, last) = (self.core.state.group(), self.core.consensus.last());
+        if self.core.kept_at.replace(last) != Some(last) {
+            env.log.append(&LogRecord::Kept { group, last });
+        }
+    }
+
+    /// Whether the copies may be told what this replica knows of the tree. The facts of another history could outrank the
+    /// true ones. So after a start, a follower waits until it agrees with a leader, or has had time to differ from one.
+    pub fn may_announce(&self, uptime: Duration, env: &Env) -> bool {
+        let is_compared = self.has_agreed_with_leader || uptime >= TIME_TO_COMPARE;
+        self.leads() || (is_compared && !self.has_other_history(env))
+    }
+
+    /// A replica of the roster's group has lost data if it has made an edition of which its machine has heard otherwise.
+    pub fn check_roster(&mut self, env: &mut Env) {
+        let made = self.core.state.ledger.roster.as_ref();
+        if made.is_some_and(|made| env.roster.has_forked_from(made.edition, made.ancestry()))
+            && !self.is_forgetful()
+        {
+            self.admit_loss(env);
+        }
+    }
+
+    /// Whether any replica that is in touch has another history, even if nobody leads.
+    pub fn has_forked_mate(&self, env: &Env) -> bool {
+        let mates = self.mates(env).into_iter();
+        mates.filter_map(|mate| self.core.mates.live(mate, env)).any(|mate| mate.shows_fork(&self.core))
+    }
+
+    /// Whether this replica must be dropped, so that an empty one can take its place.
+    pub fn needs_rebuilding(&self, env: &Env) -> bool {
+        self.is_forgetful() && !self.is_halted && self.proxy.is_idle() && self.has_forked_from_leader(env)
+    }
+}

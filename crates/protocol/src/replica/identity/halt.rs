@@ -1,0 +1,93 @@
+//! A replica whose group the roster has removed. It takes no part in anything again (Rule 11).
+//!
+//! Usually it is dropped a moment later. If the group was lost, it is kept until the [recovery](crate::recovery) has
+//! read its leaves. One that holds more than the recovery read is *unsalvaged*, and only an operator can have it dropped.
+
+use rightlink_tree::{Fences, Level};
+use rightlink_wire::Outcome;
+
+use crate::env::Env;
+use crate::ops::identity::recover;
+use crate::recovery::Listing;
+use crate::replica::{Core, Replica, apply};
+use crate::roster::is_roster_group;
+
+impl Replica {
+    /// Makes the replica step down, and from now on neither send nor hear anything.
+    pub fn halt(&mut self, env: &mut Env) {
+        self.is_halted = true;
+        self.committed_at_halt.get_or_insert_with(|| self.core.consensus.committed_prefix());
+        // This disk may stand in for one that was not mounted. The mark must no longer prove that one for this group.
+        env.log.touch(self.core.state.group());
+        self.core.consensus.follow(self.core.consensus.term(), None);
+        self.change_role(env);
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.is_halted
+    }
+
+    /// Whether it has a leaf, or log entries that may give it one.
+    pub fn may_hold_records(&self) -> bool {
+        let Core { consensus, state, .. } = &self.core;
+        let has_leaf = state.nodes.overlapping(Level::LEAF, &Fences::all()).next().is_some();
+        !is_roster_group(state.group()) && (has_leaf || consensus.last().index > consensus.applied().index)
+    }
+
+    /// Whether its group is gone, and it may hold writes that a recovery did not read, or that the group never had.
+    pub fn is_unsalvaged(&self, env: &Env) -> bool {
+        let group = self.core.state.group();
+        let goes_further =
+            || env.roster.salvaged_up_to(group).is_some_and(|read| self.core.consensus.last() > read);
+        let may_have_forked =
+            || self.committed_at_halt.is_some_and(|committed| !env.roster.accounts_for(group, committed));
+        self.is_halted
+            && !env.roster.is_salvaging(group)
+            && (goes_further() || may_have_forked() || self.is_kept() || self.may_hold_unfound_leaf(env))
+            && self.may_hold_records()
+    }
+
+    /// Whether it has a leaf of keys for which some recovery found none, or log entries that may give it one.
+    fn may_hold_unfound_leaf(&self, env: &Env) -> bool {
+        let Core { consensus, state, .. } = &self.core;
+        env.roster.unfound().any(|(keys, replaced_at)| {
+            consensus.last().index > consensus.applied().index
+                || state.nodes.overlapping(Level::LEAF, keys).any(|leaf| leaf.header.version < replaced_at)
+        })
+    }
+
+    /// Passes on the reads that were waiting, and lets what is in the log reach the disk.
+    pub(crate) fn poll_halted(&mut self, env: &mut Env) {
+        if self.is_unsalvaged(env) {
+            // Only then can it tell the operator how many records it has, or find that it has none.
+            self.apply_whole_log(env);
+        }
+        self.proxy.poll(None, &mut self.core, env);
+        self.core.consensus.flush(&mut env.log, |_, _| {});
+        // What it applies from here on may never have been committed, so no copy must learn of it.
+        self.core.state.nodes.take_news();
+    }
+
+    /// Reads a page of the leaves, or returns `None` if the disk has yet to deliver them.
+    ///
+    /// The whole log is applied first. A follower hears late of what is committed, so the last writes that were
+    /// acknowledged may be in no other place. The clients of the rest were told that their outcome is unknown.
+    pub fn read_remains(&mut self, keys: Fences, env: &mut Env) -> Option<Outcome> {
+        if !self.apply_whole_log(env) {
+            return None;
+        }
+        if self.is_unsalvaged(env) {
+            return recover::list_for_saving(&keys, &mut self.core.state.nodes, env).ok();
+        }
+        recover::list(&Listing::Leaves(keys), &mut self.core.state.nodes, env).ok()
+    }
+
+    /// Returns false if some entry waits for the disk.
+    fn apply_whole_log(&mut self, env: &mut Env) -> bool {
+        assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
+        let last = self.core.consensus.last();
+        self.core.consensus.learn_committed(last);
+        apply::all_committed(&mut self.core, None, env);
+        self.core.consensus.applied().index >= last.index
+    }
+}

@@ -1,0 +1,312 @@
+//! Rule 12: of all the processes that have run as one machine, only the latest counts in a group.
+//!
+//! A machine is known by its address, so several processes may answer to its number: a replacement and the hung
+//! process that it replaced, or a disk and a copy of it. Were both to count, one could acknowledge a write and the
+//! other elect a leader without it.
+//!
+//! An *incarnation* is the right to act as a machine in one group. A restart inherits it if the mark shows that
+//! it follows the process which held it. Any other process claims a higher one, which fences all before it:
+//!
+//! 1. Each replica keeps a durable map of the highest incarnation that it knows of each member.
+//! 2. Every message between replicas carries a digest of the sender's map. If the receiver's differs, it drops the
+//!    message, and the two exchange and merge their maps. So a process that was replaced can work only with
+//!    replicas that do not know it, and learns of it from the first that does.
+//! 3. The claim is a step of [`super::rejoin`], whose witnesses report only once they cannot forget it. So
+//!    every other voter has recorded a claim before the claimant counts.
+//!
+//! A claim is a *renewal* if the disk may be [trusted](super::trust) without some voter, and otherwise a *replacement*.
+//! A renewal need not reach every voter, and may rest on reports from before a long pause. So it ranks below every
+//! replacement that its disk has not heard of, and cannot hide that from it.
+//!
+//! An operator's word lets a claimant count although some voter is silent. That voter and the disk that was replaced would be a
+//! majority which knows nothing of the claim. So the claim is also put in the roster, which both compare when they restart. The
+//! claimant does not wait for that, since the roster's group may need the same word.
+//!
+//! A process claims only when nothing else stands between it and its proof. One that starts on an empty disk while
+//! the group has no sound majority therefore changes nothing, and the real disk can still return. Nor does its
+//! report help another claimant, which the real disk would not know of: the two would be more than a group of three tolerates.
+
+use rightlink_tree::GroupId;
+
+use super::rejoin::Rejoin;
+use super::trust::Trust;
+use crate::base::identity::incarnation::{Claim, Incarnation, IncarnationDigest, IncarnationMap};
+use crate::base::planted::planted;
+use crate::cluster::identity::twins::Eviction;
+use crate::consensus::Consensus;
+use crate::env::Env;
+use crate::message::Message;
+use crate::message::heartbeat::RejoinPhase;
+use crate::message::replica::ReplicaMessage;
+use crate::persist::LogRecord;
+use crate::persist::identity::Evidence;
+use crate::replica::Replica;
+use crate::storage::LogSeq;
+use crate::{MachineId, Moment};
+
+/// Whether something other than the reports of all the voters speaks for a claimant's disk.
+#[derive(Clone, Copy)]
+pub enum ClaimKind {
+    Renewal,
+    Replacement,
+}
+
+/// Whether this process holds the incarnation that the map shows for its own machine.
+enum Tenure {
+    Unclaimed,
+    /// It has logged this claim in this batch. Nobody hears of the claim before that is synced, since a disk that
+    /// does not know its machine's latest incarnation is taken to have lost data.
+    Claiming(IncarnationMap, LogSeq),
+    Held,
+}
+
+/// One replica's map, and its own place in it.
+pub struct Incarnations {
+    map: IncarnationMap,
+    digest: IncarnationDigest,
+    tenure: Tenure,
+    /// The number of this process's latest claim. Even one that it gave up is in the log, and must not be the highest.
+    last_claimed: u64,
+    /// The batch that holds the latest change to the map, until it is synced.
+    unsynced: Option<LogSeq>,
+    /// The machines that are to be sent the map at the next poll.
+    owed_to: Vec<MachineId>,
+    /// An operator's word has let this process go on without some voter.
+    is_owed_to_roster: bool,
+}
+
+impl Incarnations {
+    /// `is_inherited` says that this process follows the one that last held the machine's incarnation.
+    pub fn new(map: IncarnationMap, is_inherited: bool) -> Incarnations {
+        let tenure = if is_inherited { Tenure::Held } else { Tenure::Unclaimed };
+        Incarnations {
+            digest: map.digest(),
+            map,
+            tenure,
+            last_claimed: 0,
+            unsynced: None,
+            owed_to: Vec::new(),
+            is_owed_to_roster: false,
+        }
+    }
+
+    pub fn digest(&self) -> IncarnationDigest {
+        self.digest
+    }
+
+    /// Whether this process holds its machine's latest incarnation, as far as it knows.
+    pub fn is_held(&self) -> bool {
+        matches!(self.tenure, Tenure::Held)
+    }
+
+    /// Whether the map would survive a crash.
+    pub fn is_synced(&self) -> bool {
+        self.unsynced.is_none()
+    }
+
+    /// Notes that some voter may not have recorded this process's claim, so that the roster should.
+    pub fn owe_to_roster(&mut self) {
+        self.is_owed_to_roster = true;
+    }
+
+    /// What a checkpoint must save. It may cover the batch of a claim that is not in the map yet.
+    pub fn to_save(&self) -> IncarnationMap {
+        let mut map = self.map.clone();
+        if let Tenure::Claiming(claim, _) = &self.tenure {
+            map.merge(claim);
+        }
+        map
+    }
+
+    /// Whether a message with this digest may be heeded. If not, its sender will be sent the map.
+    pub fn admits(&mut self, from: MachineId, digest: IncarnationDigest) -> bool {
+        let agrees = digest == self.digest || planted!(HeedReplacedProcess);
+        if !agrees && !self.owed_to.contains(&from) {
+            self.owed_to.push(from);
+        }
+        agrees
+    }
+
+    /// Begins to claim an incarnation above all that are known, unless this process has one or is being evicted.
+    pub fn claim(&mut self, kind: ClaimKind, group: GroupId, env: &mut Env) {
+        if !matches!(self.tenure, Tenure::Unclaimed) || env.twins.is_evicted() {
+            return;
+        }
+        // Safety needs no clock. But a dead process may have told its claim to a machine that this one has not heard
+        // from, and with the time of day as a floor, that claim will not later evict this one.
+        let known = self.map.of(env.me);
+        let highest = known.latest_claim().map_or(0, |claim| claim.number).max(self.last_claimed);
+        let number = (highest + 1).max(env.time_of_day.0);
+        let claim = Some(Claim { number, start: env.start });
+        let incarnation = match kind {
+            ClaimKind::Renewal => Incarnation { renewal: claim, ..known },
+            ClaimKind::Replacement => Incarnation { replacement: claim, renewal: None },
+        };
+        let map = IncarnationMap([(env.me, incarnation)].into());
+        env.log.touch(group);
+        let batch = env.log.append(&LogRecord::Incarnations { group, map: map.clone() });
+        (self.tenure, self.last_claimed) = (Tenure::Claiming(map, batch), number);
+        env.moments |= Moment::IncarnationClaimed;
+    }
+
+    /// Merges `other` into the map, and returns the machines that turn out to have a later incarnation. The replica's
+    /// votes and acknowledgments wait until the change is synced.
+    fn learn(
+        &mut self,
+        other: &IncarnationMap,
+        group: GroupId,
+        consensus: &mut Consensus,
+        env: &mut Env,
+    ) -> Vec<MachineId> {
+        let raised = self.map.merge(other);
+        if !raised.is_empty() {
+            self.digest = self.map.digest();
+            let record = LogRecord::Incarnations { group, map: self.map.clone() };
+            self.unsynced = Some(consensus.record(&record, &mut env.log));
+            env.moments |= Moment::IncarnationRecorded;
+        }
+        raised
+    }
+}
+
+impl Replica {
+    /// Takes another replica's map.
+    pub(crate) fn handle_incarnations(&mut self, from: MachineId, map: &IncarnationMap, env: &mut Env) {
+        self.merge_incarnations(from, map, env);
+        if self.core.incarnations.admits(from, map.digest()) && !self.intake.is_installing() {
+            // The sender may have dropped a request for its report, while it disagreed or its map was not synced.
+            self.proof.tick(&mut self.core, env);
+        }
+    }
+
+    /// Takes the claims that the roster has recorded for this group.
+    pub fn handle_vouched_claims(&mut self, claims: &IncarnationMap, env: &mut Env) {
+        let mut keepers = env.roster.members_of(env.roster.home()).iter().copied();
+        let witness = keepers.find(|&keeper| keeper != env.me).unwrap_or(env.me);
+        self.merge_incarnations(witness, claims, env);
+    }
+
+    /// Returns this process's claim, if the roster should record it and has not.
+    pub fn unrecorded_claim(&self, env: &Env) -> Option<IncarnationMap> {
+        let incarnations = &self.core.incarnations;
+        let entry = env.roster.groups.get(&self.core.state.group())?;
+        let own = incarnations.map.of(env.me);
+        let is_owed = incarnations.is_owed_to_roster && entry.holders().any(|holder| holder == env.me);
+        (is_owed && entry.vouched.of(env.me) < own).then(|| IncarnationMap([(env.me, own)].into()))
+    }
+
+    /// Merges a map that `from` has recorded into this one's, and drops whatever was promised by a process that it fences.
+    fn merge_incarnations(&mut self, from: MachineId, map: &IncarnationMap, env: &mut Env) {
+        let (group, core) = (self.core.state.group(), &mut self.core);
+        let raised = core.incarnations.learn(map, group, &mut core.consensus, env);
+        for &machine in &raised {
+            if machine == env.me {
+                self.give_up_incarnation(from, env)
+            } else if env.peers.start_of(machine) != map.of(machine).latest_claim().map(|claim| claim.start) {
+                self.handle_restart(machine, env)
+            }
+        }
+        if !raised.is_empty() {
+            self.announce_incarnations(env);
+        }
+    }
+
+    /// Another process has claimed this machine's place, and may have promised things that this disk knows nothing of.
+    fn give_up_incarnation(&mut self, witness: MachineId, env: &mut Env) {
+        let (group, took_part) = (self.core.state.group(), self.proof.ability() > RejoinPhase::Asking);
+        self.core.incarnations.tenure = Tenure::Unclaimed;
+        // A token that was used twice would be caught here too, so that planted bug takes out both safeguards.
+        if planted!(TokenUsedTwice) {
+            return;
+        }
+        let batch = self.admit_loss(env);
+        if took_part {
+            env.twins.evict(Eviction::Replaced { group, witness }, batch);
+            env.send(witness, Message::Evicted);
+            env.moments |= Moment::ProcessFenced;
+        }
+    }
+
+    /// Makes this a replica that is known to have lost data, and returns the batch that records it.
+    pub(crate) fn admit_loss(&mut self, env: &mut Env) -> LogSeq {
+        self.proof = Rejoin::new(false, true, Trust::new(Evidence::Nothing, self.proof.token()), env);
+        let (group, consensus) = (self.core.state.group(), &mut self.core.consensus);
+        consensus.follow(consensus.term(), None);
+        consensus.record(&LogRecord::Forgetful { group, forgetful: true }, &mut env.log)
+    }
+
+    /// Sends the map to every other replica, ahead of the messages that will carry its new digest.
+    fn announce_incarnations(&mut self, env: &mut Env) {
+        self.core.incarnations.owed_to = self.mates(env);
+        self.send_owed_incarnations(env);
+        env.heartbeat_now = true;
+        // What was on its way under the old digest is lost, and requests should not wait a tick for that.
+        if let Some(leader) = &self.leader {
+            self.core.consensus.ping();
+            leader.rounds.ask(&[], &self.core, env);
+        }
+    }
+
+    fn send_owed_incarnations(&mut self, env: &mut Env) {
+        for machine in std::mem::take(&mut self.core.incarnations.owed_to) {
+            self.core.send(machine, ReplicaMessage::Incarnations(self.core.incarnations.map.clone()), env);
+        }
+    }
+
+    /// Acts on the claim, and on the changes to the map, that the disk has synced since the last poll.
+    pub(crate) fn poll_incarnations(&mut self, env: &mut Env) {
+        let (incarnations, synced) = (&mut self.core.incarnations, env.log.synced());
+        let is_saved = incarnations.unsynced.take_if(|batch| *batch <= synced).is_some();
+        if let Tenure::Claiming(claim, batch) = &incarnations.tenure
+            && *batch <= synced
+        {
+            let raised = incarnations.map.merge(claim);
+            assert_eq!(raised, [env.me], "a higher incarnation would have ended the claim");
+            (incarnations.digest, incarnations.tenure) = (incarnations.map.digest(), Tenure::Held);
+            self.announce_incarnations(env);
+            self.proof.handle_claim(&self.core, env);
+        } else if is_saved {
+            // It can now report, and whoever is waiting for that will ask again.
+            self.core.incarnations.owed_to = self.mates(env);
+        }
+        self.send_owed_incarnations(env);
+    }
+
+    /// Returns the digest that this replica's messages carry.
+    pub fn incarnation_digest(&self) -> IncarnationDigest {
+        self.core.incarnations.digest
+    }
+
+    /// The incarnation that this replica's disk belongs to, unless it has lost data and holds none.
+    pub fn incarnation(&self, me: MachineId) -> Option<Incarnation> {
+        let incarnations = &self.core.incarnations;
+        (incarnations.is_held() || !self.is_forgetful()).then(|| incarnations.map.of(me))
+    }
+
+    /// Keeps the mark from speaking of this disk for the group, if the disk may be standing in for the real one. That
+    /// is so if it is known to have lost data, or if no mark says either way. This ends when it claims an
+    /// incarnation or, having inherited one, begins to catch up.
+    pub fn spare_mark(&self, env: &mut Env) {
+        let group = self.core.state.group();
+        let is_marked = env.log.found_mark(group).is_some();
+        if self.is_forgetful() || (!self.is_proven() && !is_marked) {
+            env.log.leave_untouched(group);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::base::ids::Start;
+
+    /// The checkpoint lets the log drop the claim, which the other replicas are about to be told of.
+    #[test]
+    fn a_checkpoint_saves_a_claim_that_is_not_synced_yet() {
+        let replacement = Some(Claim { number: 1, start: Start(7) });
+        let claim = IncarnationMap([(MachineId(1), Incarnation { replacement, renewal: None })].into());
+        let mut incarnations = Incarnations::new(IncarnationMap::default(), false);
+        incarnations.tenure = Tenure::Claiming(claim.clone(), LogSeq(1));
+        assert_eq!(incarnations.to_save(), claim);
+    }
+}

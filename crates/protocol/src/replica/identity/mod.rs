@@ -1,0 +1,8 @@
+//! Whether a replica may take part after a restart.
+
+pub(crate) mod fork;
+mod halt;
+pub(crate) mod incarnation;
+pub(crate) mod rejoin;
+pub(crate) mod token;
+pub(crate) mod trust;

@@ -1,0 +1,740 @@
+//! Rule 9: a replica takes part only with proof that its disk has forgotten nothing.
+//!
+//! A disk that was restored from a backup looks sound, but its replica may have voted or acknowledged since.
+//! Usually the mark settles the matter at start-up (see [`crate::checkpoint::restart`]). Otherwise the replica
+//! needs the others' word. Whatever it promised, it promised to one of them, so:
+//!
+//! 1. It asks every other voter for its term and its last position, and takes no part until all have said.
+//!    Then it asks them all again, because only now can nobody still be counting its old promises.
+//!    Unless it has inherited an incarnation, it claims one before these two rounds (see [`super::incarnation`]).
+//! 2. It never again votes in a term up to the highest reported.
+//! 3. It is proven once its log is as new as the newest reported, and has what they had applied. Until then it does not
+//!    campaign or confirm reads, its acknowledgments commit nothing, and it votes only for a log that is that new.
+//!
+//! That is sound only while few enough voters have forgotten. A disk that nothing speaks for counts as one that has.
+//! Such a voter no longer knows what it acknowledged, so a watermark excuses it no more than it excuses a silent one.
+//!
+//! While a voter is silent, [`super::trust`] may let the replica go on with the reports that it has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rightlink_tree::GroupId;
+
+use super::incarnation::ClaimKind;
+use super::token::{Departure, Deposits, RollCall};
+use super::trust::Trust;
+use crate::admin::ProofStatus;
+use crate::base::identity::incarnation::IncarnationDigest;
+use crate::base::planted::planted;
+use crate::base::raft::{Kind, Position, RaftMessage};
+use crate::env::Env;
+use crate::message::Message;
+use crate::message::heartbeat::RejoinPhase;
+use crate::message::identity::{RejoinMessage, Report};
+use crate::message::replica::ReplicaMessage;
+use crate::persist::LogRecord;
+use crate::persist::identity::{Evidence, Token};
+use crate::replica::Core;
+use crate::roster::GroupEntry;
+use crate::storage::LogSeq;
+use crate::{MachineId, Moment, Time};
+
+/// Whether a replica may take part in its group.
+pub struct Rejoin {
+    /// `None` once the disk is proven.
+    inquiry: Option<Inquiry>,
+    /// Set once the replica has logged a token, and so takes part no more.
+    departure: Option<Departure>,
+    deposits: Deposits,
+}
+
+struct Inquiry {
+    number: u64,
+    /// This replica knows that it has lost data.
+    forgetful: bool,
+    reports: BTreeMap<MachineId, Report>,
+    /// Those that answered an earlier number, and so had dropped all that this replica's last start said.
+    fenced: BTreeSet<MachineId>,
+    /// Set once the reports suffice: the log that this replica must match.
+    newest: Option<Position>,
+    trust: Trust,
+    /// The batch which records that a forgetful replica has caught up.
+    recovered_in: Option<LogSeq>,
+}
+
+impl Report {
+    pub fn blank(group: GroupId, env: &Env) -> Report {
+        Report { may_have_forgotten: true, successors: holders(group, env), ..Report::default() }
+    }
+
+    fn of(core: &Core, may_have_forgotten: bool, env: &Env) -> Report {
+        let consensus = &core.consensus;
+        let (membership, coming) = (consensus.membership().clone(), consensus.coming_memberships().collect());
+        Report {
+            term: consensus.term(),
+            leads: consensus.leads(),
+            last: consensus.last(),
+            applied: consensus.applied_prefix(),
+            membership,
+            coming,
+            may_have_forgotten,
+            successors: successors(core, env),
+            ..Report::default()
+        }
+    }
+
+    /// A replica with [another history](super::fork) can say no more of the group than an empty disk. But if its own disk
+    /// is sound, then it has acknowledged nothing since the histories parted.
+    fn of_kept(self, core: &Core, env: &Env) -> Report {
+        let goal = (!self.may_have_forgotten).then(Position::default);
+        Report { goal, ..Report::blank(core.state.group(), env) }
+    }
+
+    /// The report that a stopping replica leaves with its token.
+    pub(crate) fn last(core: &Core, env: &Env) -> Report {
+        Report { is_last: true, ..Report::of(core, false, env) }
+    }
+
+    /// The generation of the newest membership in the reporter's log, whether applied or not.
+    pub(crate) fn newest_generation(&self) -> u64 {
+        self.coming.last().unwrap_or(&self.membership).generation
+    }
+
+    fn has_as_voter(&self, machine: MachineId) -> bool {
+        self.coming.iter().chain([&self.membership]).any(|membership| membership.voters.contains(&machine))
+    }
+}
+
+fn successors(core: &Core, env: &Env) -> Vec<MachineId> {
+    let is_empty = core.consensus.membership().generation == 0;
+    if is_empty { holders(core.state.group(), env) } else { Vec::new() }
+}
+
+fn holders(group: GroupId, env: &Env) -> Vec<MachineId> {
+    env.roster.groups.get(&group).into_iter().flat_map(GroupEntry::holders).collect()
+}
+
+impl Rejoin {
+    pub fn new(proven: bool, forgetful: bool, trust: Trust, env: &mut Env) -> Rejoin {
+        let number = env.rng.u64(..);
+        let inquiry = (!proven && !planted!(VoteWithoutProof)).then(|| Inquiry {
+            number,
+            forgetful,
+            reports: BTreeMap::new(),
+            fenced: BTreeSet::new(),
+            newest: None,
+            trust,
+            recovered_in: None,
+        });
+        Rejoin { inquiry, departure: None, deposits: Deposits::default() }
+    }
+
+    pub fn ability(&self) -> RejoinPhase {
+        match &self.inquiry {
+            None if self.departure.is_some() => RejoinPhase::Asking,
+            None => RejoinPhase::Proven,
+            Some(Inquiry { newest: Some(_), .. }) => RejoinPhase::CatchingUp,
+            Some(_) => RejoinPhase::Asking,
+        }
+    }
+
+    pub fn is_forgetful(&self) -> bool {
+        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.forgetful)
+    }
+
+    /// What says that the disk has forgotten nothing, while the replica does not take part.
+    pub fn evidence(&self) -> Evidence {
+        match &self.inquiry {
+            Some(inquiry) => inquiry.trust.evidence,
+            None if self.departure.is_some() => Evidence::Mark,
+            None => Evidence::Nothing,
+        }
+    }
+
+    /// The token that belongs on the disk.
+    pub fn token(&self) -> Option<Token> {
+        let found = self.inquiry.as_ref().and_then(|inquiry| inquiry.trust.token);
+        found.or(self.departure.as_ref().map(|departure| departure.token))
+    }
+
+    /// The members for which this replica holds a token that they have not come back with.
+    pub fn holds_tokens_of(&self) -> Vec<MachineId> {
+        self.deposits.awaited_owners()
+    }
+
+    /// Ends a proven replica's part in its group with a token, if it will need one to return.
+    pub fn leave_token(&mut self, roll_call: RollCall, core: &mut Core, env: &mut Env) {
+        if self.ability() == RejoinPhase::Proven {
+            self.departure = Departure::begin(roll_call, core, env);
+            // Its last report says for good that it confirms nobody's token.
+            self.deposits = Deposits::default();
+        }
+    }
+
+    /// Whether it has a token that the holder has not acknowledged yet.
+    pub fn is_leaving_token(&self) -> bool {
+        self.departure.as_ref().is_some_and(|departure| !departure.is_delivered())
+    }
+
+    pub fn admits(&self, message: &RaftMessage) -> bool {
+        let Some(inquiry) = &self.inquiry else { return self.departure.is_none() };
+        inquiry.newest.is_some_and(|newest| match message.kind {
+            Kind::Append | Kind::Heartbeat => true,
+            // After a power cut there is no leader to catch up from, so one has to be elected first.
+            Kind::PreVote | Kind::Vote | Kind::SuccessorVote => {
+                message.position >= newest || planted!(VoteForOlderLog)
+            }
+            _ => false,
+        })
+    }
+
+    pub fn handle(&mut self, from: MachineId, message: RejoinMessage, core: &mut Core, env: &mut Env) {
+        let proven = self.ability() == RejoinPhase::Proven;
+        let group = core.state.group();
+        self.deposits.note_time(env.now);
+        if let RejoinMessage::Ask { has_token, .. } = message {
+            self.deposits.handle_question(from, has_token);
+        }
+        let may_return_alone = core.incarnations.is_held()
+            || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.trust.may_excuse_silence(env))
+            || self.token().is_some()
+            || (self.is_forgetful() && env.log.is_untouched(group))
+            || env.log.is_standing_in(group);
+        match (message, &mut self.inquiry) {
+            // Rule 12: a report also promises that this replica will never count on an older incarnation. One that would
+            // need everyone's word after a crash keeps that promise anyway, so its hung disk need delay nobody.
+            (RejoinMessage::Ask { .. }, _) if may_return_alone && !core.incarnations.is_synced() => {}
+            (RejoinMessage::Ask { number, .. }, _) => {
+                let confirms = self.deposits.reserved_for(from);
+                let own = self.inquiry.as_ref().map(|inquiry| inquiry.own_report(core, env));
+                let own = own.unwrap_or_else(|| Report::of(core, false, env));
+                let report = Report { proven, confirms, ..own };
+                let report = Box::new(if core.is_kept() { report.of_kept(core, env) } else { report });
+                core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Report(number, report)), env);
+                for (owner, report) in self.deposits.last_reports() {
+                    core.send(
+                        from,
+                        ReplicaMessage::Rejoin(RejoinMessage::ReportFor(number, owner, report)),
+                        env,
+                    );
+                }
+            }
+            (RejoinMessage::Report(number, report), Some(inquiry)) if number == inquiry.number => {
+                // Under load, a goal that moved with every report would never be reached.
+                if inquiry.wants_report_of(from) {
+                    inquiry.reports.insert(from, *report);
+                    inquiry.conclude(core, env);
+                }
+            }
+            (RejoinMessage::ReportFor(number, owner, report), Some(inquiry)) if number == inquiry.number => {
+                // The stopped member records no claim. So a disk that may be replacing another must wait for it, or the
+                // holder would be the only one to know of that. An image may be replacing its original.
+                // A disk with its mark replaces none, so this may be how it hears from the holder of its own token.
+                let may_be_other_disk = inquiry.may_have_forgotten() || inquiry.trust.has_only_watermark(env);
+                let may_use = !may_be_other_disk || planted!(RelayedReportServesAnyDisk);
+                if may_use
+                    && inquiry.newest.is_none()
+                    && owner != env.me
+                    && !inquiry.reports.contains_key(&owner)
+                {
+                    env.moments |= Moment::ReportRelayed;
+                    inquiry.reports.insert(owner, *report);
+                    inquiry.conclude(core, env);
+                }
+            }
+            (RejoinMessage::Deposit(token, report, nonce), _) if proven => {
+                let answer = self.deposits.handle_deposit(from, token, report, nonce, env);
+                core.send(from, ReplicaMessage::Rejoin(answer), env);
+            }
+            (RejoinMessage::Challenge(token, nonce), _) => {
+                if let Some(departure) = &mut self.departure {
+                    departure.handle_challenge(token, nonce, core, env);
+                }
+            }
+            (RejoinMessage::Deposited(token), _) => {
+                self.departure.iter_mut().for_each(|departure| departure.handle_acknowledgment(token));
+            }
+            (RejoinMessage::Report(..) | RejoinMessage::ReportFor(..) | RejoinMessage::Deposit(..), _) => {}
+            (RejoinMessage::Receipt(term, index), _) => core.consensus.handle_receipt(from, term, index),
+        }
+    }
+
+    /// A witness that starts again may have lost the unsynced end of the log that it reported. Ask it anew,
+    /// or no log might ever be new enough.
+    pub fn handle_restart(&mut self, peer: MachineId) {
+        self.deposits.handle_restart(peer);
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.reports.remove(&peer);
+        }
+    }
+
+    /// Asks every witness afresh, now that this replica has a new incarnation. Until a witness has recorded that, it
+    /// may still be counting on an earlier process of this machine that is alive.
+    pub fn handle_claim(&mut self, core: &Core, env: &mut Env) {
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| inquiry.trust.granted().is_none()) {
+            inquiry.number = env.rng.u64(..);
+            inquiry.ask(core, env);
+            (inquiry.reports, inquiry.fenced) = Default::default();
+        }
+    }
+
+    pub fn vouch(&mut self, now: Time) {
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.trust.vouch(now);
+        }
+    }
+
+    pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
+        self.deposits.note_time(env.now);
+        if let Some(departure) = &self.departure {
+            departure.tick(core, env);
+        }
+        let Some(inquiry) = &mut self.inquiry else { return };
+        inquiry.ask(core, env);
+        if inquiry.newest.is_none() {
+            inquiry.conclude(core, env);
+        } else {
+            inquiry.give_up_unreachable_logs(core, env);
+        }
+    }
+
+    pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
+        let Some(inquiry) = &mut self.inquiry else { return };
+        if inquiry.newest.is_none_or(|newest| core.consensus.last_synced() < newest) {
+            return;
+        }
+        if !inquiry.unmatched_witnesses(core, env).is_empty() {
+            return;
+        }
+        let record = LogRecord::Forgetful { group: core.state.group(), forgetful: false };
+        // A newcomer is promoted once it says that it is proven. If a crash could still undo that, it would
+        // come back as a voter that has lost data. For the same reason, that batch's mark speaks for the disk.
+        if std::mem::take(&mut inquiry.forgetful) {
+            inquiry.recovered_in = Some(env.log.append(&record));
+            inquiry.trust.evidence = Evidence::Watermark;
+        }
+        if inquiry.recovered_in.is_none_or(|batch| batch <= env.log.synced()) {
+            env.moments |= inquiry.recovered_in.map_or(Moment::ProvenByWord, |_| Moment::ProvenAfterLoss);
+            if inquiry.trust.token.is_some() {
+                env.log.append(&LogRecord::Token { group: core.state.group(), token: None });
+            }
+            self.inquiry = None;
+            // The batch that holds this record also enters the group in the mark.
+            core.consensus.record(&record, &mut env.log);
+            env.heartbeat_now = true;
+        }
+    }
+
+    pub fn status(&self, core: &Core, env: &Env) -> ProofStatus {
+        match &self.inquiry {
+            None => ProofStatus::Proven,
+            Some(inquiry) if inquiry.newest.is_some() => inquiry.catch_up_status(core, env),
+            Some(inquiry) => inquiry.obstacle(core, env).unwrap_or_else(|| {
+                // It is claiming an incarnation, and will then ask them all again.
+                let from = inquiry.reports.keys().copied().collect();
+                ProofStatus::AwaitingWord { from, forgetful: inquiry.forgetful }
+            }),
+        }
+    }
+}
+
+struct Witnesses {
+    /// Without this replica.
+    voters: BTreeSet<MachineId>,
+    /// Those of them that are voters only by an entry which nobody has applied. It may never be committed.
+    nominees: BTreeSet<MachineId>,
+    is_voter: bool,
+    /// How many voters may forget, with every committed entry still on another.
+    tolerated: usize,
+}
+
+impl Witnesses {
+    /// Whether this replica and those that have reported are a majority of the voters.
+    fn has_majority_in(&self, reports: &BTreeMap<MachineId, Report>) -> bool {
+        let heard = self.voters.iter().filter(|voter| reports.contains_key(voter)).count();
+        let me = usize::from(self.is_voter);
+        2 * (heard + me) > self.voters.len() + me
+    }
+
+    /// The log to catch up with. One that only a learner or a former member has could never be elected. A nominee whose
+    /// own log does not promote it is such a learner: whatever was committed with its help came after that entry.
+    fn newest_log(&self, reports: &BTreeMap<MachineId, Report>) -> Position {
+        let counts = |voter: &MachineId, report: &Report| {
+            self.voters.contains(voter) && (!self.nominees.contains(voter) || report.has_as_voter(*voter))
+        };
+        reports
+            .iter()
+            .filter(|(voter, report)| counts(voter, report))
+            .map(|(_, report)| report.last)
+            .max()
+            .unwrap_or_default()
+    }
+}
+
+impl Inquiry {
+    fn may_have_forgotten(&self) -> bool {
+        self.forgetful || self.trust.is_lacking(&self.reports)
+    }
+
+    fn own_report(&self, core: &Core, env: &Env) -> Report {
+        let may_have_forgotten = self.may_have_forgotten();
+        let may_be_image = !may_have_forgotten && self.trust.may_be_image(&self.reports, env);
+        Report { may_be_image, goal: self.newest, ..Report::of(core, may_have_forgotten, env) }
+    }
+
+    /// The voters of the newest membership that anyone has applied, and of any that may have followed it.
+    fn witnesses(&self, core: &Core, env: &Env) -> Witnesses {
+        let own = Report::of(core, self.may_have_forgotten(), env);
+        let reports = || self.reports.values().chain([&own]);
+        let newest =
+            reports().map(|report| &report.membership).max_by_key(|membership| membership.generation);
+        let newest = newest.expect("there is our own");
+        let coming =
+            reports().flat_map(|report| &report.coming).filter(|next| next.generation > newest.generation);
+        let memberships = coming.chain([newest]).map(|membership| &membership.voters);
+        let mut voters: BTreeSet<_> = memberships.clone().flatten().copied().collect();
+        let nominees = voters.iter().copied().filter(|voter| !newest.voters.contains(voter)).collect();
+        if voters.is_empty() {
+            voters.extend(env.roster.members_of(core.state.group()));
+        }
+        let tolerated = tolerated_losses(memberships.map(Vec::len)).unwrap_or(voters.len() / 2);
+        Witnesses { is_voter: voters.remove(&env.me), voters, nominees, tolerated }
+    }
+
+    /// The sound voters that had applied what this log lacks. One with another history may look new enough without it.
+    /// An operator who vouches for this disk has chosen its history over that of a voter which cannot lead it.
+    fn unmatched_witnesses(&self, core: &Core, env: &Env) -> Vec<MachineId> {
+        let is_unmatched = |report: &Report| {
+            !report.may_have_forgotten && !core.consensus.compare(report.applied).is_covered()
+        };
+        let voters = self.witnesses(core, env).voters.into_iter();
+        voters
+            .filter(|voter| self.reports.get(voter).is_some_and(is_unmatched))
+            .filter(|&voter| !self.trust.is_vouched() || self.trust.waits_for(voter, core, env))
+            .collect()
+    }
+
+    /// Why the reports do not suffice yet.
+    fn obstacle(&self, core: &Core, env: &Env) -> Option<ProofStatus> {
+        let witnesses = self.witnesses(core, env);
+        let (silent, forgetful) = (self.silent(&witnesses, core, env), self.forgetful);
+        let Witnesses { voters, is_voter, tolerated, .. } = witnesses;
+        let heard = || voters.iter().filter_map(|voter| self.reports.get(voter));
+        let lossy = heard().filter(|report| report.may_have_forgotten).count();
+
+        // A voter needs them all: the one that stays silent may be the one that holds its forgotten vote.
+        // A newcomer has not voted, and needs only enough to meet every majority.
+        let has_word = if is_voter {
+            silent.is_empty()
+        } else {
+            !voters.is_empty() && silent.len() + lossy <= tolerated
+        };
+        if !has_word {
+            return Some(ProofStatus::AwaitingWord { from: silent, forgetful });
+        }
+        // Its acknowledgments count once it is promoted, though, so the leader must have dropped them.
+        let newest = heard().map(|report| (report.term, report.leads)).max();
+        if !is_voter && !newest.is_some_and(|(_, leads)| leads) {
+            return Some(ProofStatus::CatchingUp);
+        }
+        let own = self.own_report(core, env);
+        // No voter could give away the image of a sole voter, but a seed that has joined since could.
+        if own.may_be_image
+            && voters.is_empty()
+            && env.roster_check.may_have_missed_growth(core.state.group(), &env.roster)
+        {
+            return Some(ProofStatus::MayBeImage);
+        }
+        let reports = || heard().chain(is_voter.then_some(&own));
+        let forgotten = || reports().filter(|report| report.may_have_forgotten);
+        // An entry that a lost disk acknowledged may have had its only other copy on a disk that is now an image. If either
+        // of the two has a goal that some log meets, then that log has every such entry.
+        let newest_log = reports().map(|report| report.last).max();
+        let may_miss_entry = |report: &Report| report.goal.is_none() || report.goal > newest_log;
+        let may_hide_image = forgotten().any(may_miss_entry)
+            && reports().any(|report| report.may_be_image && may_miss_entry(report))
+            && !planted!(WatermarkExcusesLostDisk);
+        if forgotten().count() + usize::from(may_hide_image) <= tolerated {
+            None
+        } else if own.may_be_image && forgotten().count() <= tolerated {
+            Some(ProofStatus::MayBeImage)
+        } else {
+            Some(ProofStatus::MajorityForgot { forgetful })
+        }
+    }
+
+    /// The machines whose word matters, and that have not given it.
+    fn silent(&self, witnesses: &Witnesses, core: &Core, env: &Env) -> Vec<MachineId> {
+        let Witnesses { voters, is_voter, .. } = witnesses;
+        let is_silent = |machine: &&MachineId| **machine != env.me && !self.reports.contains_key(machine);
+        let mut silent: Vec<MachineId> = voters.iter().filter(is_silent).copied().collect();
+        if *is_voter && voters.is_empty() {
+            // A sole voter adds others on no word but its own, so it may have forgotten that it did.
+            silent.extend(env.roster.members_of(core.state.group()).iter().filter(is_silent));
+        }
+        // If one of the voters has left the group since, they are those of an old disk, and the rest may lag.
+        // That voter may be this machine.
+        let own = if *is_voter { successors(core, env) } else { Vec::new() };
+        let reported =
+            voters.iter().filter_map(|voter| self.reports.get(voter)).flat_map(|report| &report.successors);
+        let successors: BTreeSet<_> =
+            reported.chain(&own).filter(|member| !voters.contains(member)).collect();
+        silent.extend(successors.into_iter().filter(is_silent));
+        silent
+    }
+
+    /// A relayed report gives way to the member's own, for that member may have returned with less than it left.
+    fn wants_report_of(&self, witness: MachineId) -> bool {
+        self.newest.is_none() || self.reports.get(&witness).is_none_or(|report| report.is_last)
+    }
+
+    fn ask(&self, core: &Core, env: &mut Env) {
+        let mut witnesses = self.witnesses(core, env).voters;
+        witnesses.extend(core.mates.all(core, env));
+        witnesses.extend(&self.fenced);
+        witnesses.extend(self.reports.values().flat_map(|report| &report.successors));
+        witnesses.extend(successors(core, env));
+        witnesses.remove(&env.me);
+        witnesses.retain(|&witness| self.wants_report_of(witness));
+        let (number, has_token) = (self.number, self.trust.token.is_some());
+        for witness in witnesses {
+            core.send(witness, ReplicaMessage::Rejoin(RejoinMessage::Ask { number, has_token }), env);
+        }
+    }
+
+    fn conclude(&mut self, core: &mut Core, env: &mut Env) {
+        // A stopped member may have returned without its holder's knowledge if the membership has changed.
+        let generation = self.reports.values().map(Report::newest_generation).max().unwrap_or_default();
+        self.reports.retain(|_, report| !report.is_last || report.newest_generation() == generation);
+        // A sole voter's only witnesses are the members in its roster, so that must not be an old one.
+        if env.roster_check.awaits_callers() && self.witnesses(core, env).voters.is_empty() {
+            return;
+        }
+        let trusted = self.review_trust(core, env);
+        let is_spoken_for = trusted.is_some()
+            || (!self.forgetful && self.trust.has_confirmed_token(&self.reports, core, env));
+        if !is_spoken_for && self.obstacle(core, env).is_some() {
+            return;
+        }
+        if !core.incarnations.is_held() {
+            // After a crash, a claim by a start that the mark does not name would look like one made on another computer.
+            let is_marked = env.log.is_start_marked() || planted!(ClaimBeforeMark);
+            if self.trust.evidence > Evidence::Nothing && !is_marked {
+                return;
+            }
+            let renews = is_spoken_for || self.trust.may_excuse_silence(env);
+            let kind = if renews { ClaimKind::Renewal } else { ClaimKind::Replacement };
+            return core.incarnations.claim(kind, core.state.group(), env);
+        }
+        let is_fenced = self.reports.keys().all(|witness| self.fenced.contains(witness));
+        if trusted.is_none() && self.newest.is_none() && !is_fenced {
+            // Between one report and the next, a leader may have committed with a forgotten acknowledgment.
+            // If it then lost its own copy, no report of this round shows the entry.
+            self.fenced.extend(std::mem::take(&mut self.reports).into_keys());
+            self.number = env.rng.u64(..);
+            return self.ask(core, env);
+        }
+        if self.trust.is_vouched() && !self.silent(&self.witnesses(core, env), core, env).is_empty() {
+            core.incarnations.owe_to_roster();
+        }
+        env.moments |= trusted.unwrap_or(Moment::WordGiven);
+        env.log.touch(core.state.group());
+        core.consensus
+            .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
+        self.newest = Some(self.witnesses(core, env).newest_log(&self.reports));
+        env.heartbeat_now = true;
+    }
+
+    /// Returns the ground on which the disk is trusted, if there is one by now.
+    fn review_trust(&mut self, core: &Core, env: &Env) -> Option<Moment> {
+        if !self.forgetful {
+            let hears_majority = self.witnesses(core, env).has_majority_in(&self.reports);
+            self.trust.review(&self.reports, hears_majority, core, env);
+        }
+        self.trust.granted()
+    }
+
+    /// Lowers the goal to the newest log that a witness can still supply. Only a replica whose disk is trusted
+    /// may do this, for the entries that it gives up might otherwise be some that it acknowledged and forgot.
+    fn give_up_unreachable_logs(&mut self, core: &Core, env: &mut Env) {
+        let Some(trusted) = self.review_trust(core, env) else { return };
+        let mut reports = self.reports.clone();
+        reports.retain(|&witness, _| self.trust.waits_for(witness, core, env));
+        let reachable = Some(self.witnesses(core, env).newest_log(&reports));
+        if reachable < self.newest {
+            self.newest = reachable;
+            env.moments |= trusted;
+        }
+    }
+
+    /// Names the witnesses whose log this replica waits for, if they are all silent and there is no leader.
+    fn catch_up_status(&self, core: &Core, env: &Env) -> ProofStatus {
+        let unmatched = self.unmatched_witnesses(core, env);
+        if Some(core.consensus.last()) >= self.newest && unmatched.iter().any(|&witness| !env.hears(witness))
+        {
+            return ProofStatus::AwaitingWord { from: unmatched, forgetful: self.forgetful };
+        }
+        let holders = self.reports.iter().filter(|(_, report)| Some(report.last) >= self.newest);
+        let holders: Vec<MachineId> = holders.map(|(&witness, _)| witness).collect();
+        // The only witness with that log may have returned without it. Then waiting will not help either.
+        let has_no_source =
+            holders.is_empty() && !core.consensus.leader().is_some_and(|leader| env.hears(leader));
+        if has_no_source
+            && Some(core.consensus.last()) < self.newest
+            && let Some(obstacle) = self.obstacle(core, env)
+        {
+            return obstacle;
+        }
+        let mut sources = holders.iter().copied().chain(core.consensus.leader());
+        if holders.is_empty() || sources.any(|source| env.hears(source)) {
+            return ProofStatus::CatchingUp;
+        }
+        ProofStatus::AwaitingWord { from: holders, forgetful: self.forgetful }
+    }
+}
+
+/// How many voters may forget, if entries may have been committed under memberships of these sizes. Four voters
+/// were three a moment ago, when two were a majority. Fewer than three came before any data, and have no say.
+fn tolerated_losses(sizes: impl Iterator<Item = usize>) -> Option<usize> {
+    sizes.filter(|&voters| voters >= 3).map(|voters| (voters - 1) / 2).min()
+}
+
+/// What [`without_weight`] takes out of an acknowledgment. The leader needs it to know what to send next: it would
+/// otherwise repeat the first append of a long uncommitted tail for ever.
+pub fn receipt_for(message: &RaftMessage) -> Option<RejoinMessage> {
+    let is_acknowledgment = message.kind == Kind::AppendReply && message.rejected.is_none();
+    (is_acknowledgment && message.position.index > message.committed.index)
+        .then_some(RejoinMessage::Receipt(message.term, message.position.index))
+}
+
+/// An unproven replica's acknowledgment stops at what is committed already, so the leader can commit nothing on
+/// the strength of it.
+pub fn without_weight(mut message: RaftMessage) -> RaftMessage {
+    if message.kind == Kind::AppendReply && message.rejected.is_none() {
+        message.position.index = message.position.index.min(message.committed.index);
+    }
+    message
+}
+
+impl ReplicaMessage {
+    /// A crash can take a group's voters back to before they applied a member's removal. They then need the word
+    /// of a machine that has dropped its replica, and that word is what a wiped disk would give.
+    ///
+    /// A group that was removed gets no word. It has no successors to name, so an old disk could bring it back.
+    pub fn answer_without_replica(
+        self,
+        from: MachineId,
+        group: GroupId,
+        digest: IncarnationDigest,
+        env: &mut Env,
+    ) {
+        if let ReplicaMessage::Rejoin(RejoinMessage::Ask { number, .. }) = self
+            && !env.roster.has_removed_group(group)
+        {
+            let report = RejoinMessage::Report(number, Box::new(Report::blank(group, env)));
+            env.send(from, Message::Replica(group, digest, ReplicaMessage::Rejoin(report)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use rightlink_tree::GroupId;
+
+    use super::*;
+    use crate::Start;
+    use crate::base::ids::{Index, Term};
+    use crate::base::raft::{Membership, Payload, Saved};
+    use crate::consensus::Consensus;
+    use crate::persist::Log;
+    use crate::storage::LogSeq;
+
+    const LEADER: MachineId = MachineId(1);
+    const FOLLOWER: MachineId = MachineId(2);
+
+    /// Two of three voters. The third is down.
+    struct Pair([(MachineId, Consensus, Log); 2]);
+
+    impl Pair {
+        fn new() -> Pair {
+            let voters = vec![LEADER, FOLLOWER, MachineId(3)];
+            let saved = Saved::founded(Membership { voters, generation: 1, ..Membership::default() });
+            let member = |id| {
+                (
+                    id,
+                    Consensus::new(GroupId(1), id, Start(0), saved.clone(), &crate::Limits::default()),
+                    Log::new(LogSeq(0), &[]),
+                )
+            };
+            Pair([member(LEADER), member(FOLLOWER)])
+        }
+
+        fn leader(&mut self) -> &mut Consensus {
+            &mut self.0[0].1
+        }
+
+        /// Syncs and delivers until all is quiet, passing what the follower says through `filter`.
+        fn exchange(&mut self, filter: fn(RaftMessage) -> RaftMessage) {
+            for side in (0..2).cycle().take(40) {
+                let ((from, consensus, log), mut sent) = (&mut self.0[side], Vec::new());
+                consensus.flush(log, |to, message| sent.push((*from, to, message)));
+                if let Some(batch) = log.seal(Time::ZERO, Start(0), Vec::new) {
+                    log.handle_logged(batch.seq, Time::ZERO);
+                    consensus.handle_logged(batch.seq);
+                }
+                let (other, consensus, _) = &mut self.0[1 - side];
+                for (from, _, message) in sent.into_iter().filter(|(_, to, _)| to == other) {
+                    consensus.step(from, if from == FOLLOWER { filter(message) } else { message });
+                }
+            }
+        }
+    }
+
+    /// A deposed leader's log may hold a promotion that was overwritten everywhere else.
+    #[test]
+    fn a_nominees_log_is_waited_for_only_if_it_holds_the_promotion() {
+        let (nominee, at) = (MachineId(4), |index| Position { term: Term(4), index: Index(index) });
+        let witnesses = Witnesses {
+            voters: [LEADER, FOLLOWER, nominee].into(),
+            nominees: [nominee].into(),
+            is_voter: true,
+            tolerated: 2,
+        };
+        let promotion =
+            Membership { voters: vec![LEADER, FOLLOWER, MachineId(3), nominee], ..Membership::default() };
+        let report = |index, coming| Report { last: at(index), coming, ..Report::default() };
+        let mut reports = BTreeMap::from([
+            (LEADER, report(20, vec![promotion.clone()])),
+            (FOLLOWER, report(30, Vec::new())),
+            (nominee, report(35, Vec::new())),
+        ]);
+        assert_eq!(witnesses.newest_log(&reports), at(30));
+
+        reports.insert(nominee, report(35, vec![promotion]));
+        assert_eq!(witnesses.newest_log(&reports), at(35));
+    }
+
+    #[test]
+    fn a_fourth_voter_does_not_make_two_losses_tolerable() {
+        let tolerated = |sizes: &[usize]| tolerated_losses(sizes.iter().copied());
+        assert_eq!([&[3][..], &[3, 4], &[4], &[4, 5]].map(tolerated), [Some(1); 4]);
+        assert_eq!([&[5][..], &[5, 6]].map(tolerated), [Some(2); 2]);
+    }
+
+    #[test]
+    fn an_unproven_replica_receives_the_log_and_commits_none_of_it() {
+        let mut pair = Pair::new();
+        pair.leader().campaign();
+        pair.exchange(|message| message);
+        let index = pair.leader().propose(Payload::Commands(Bytes::from_static(b"x"))).unwrap();
+
+        pair.exchange(without_weight);
+        assert_eq!(pair.0[1].1.last_synced().index, index);
+        assert!(pair.leader().committed() < index);
+
+        pair.leader().ping();
+        pair.exchange(|message| message);
+        assert_eq!(pair.leader().committed(), index);
+    }
+}

@@ -1,0 +1,98 @@
+//! Rewriting leaves that are spread over too many pages, or that share one.
+//!
+//! Each replica does this as fast as its disk allows. If writes still come faster, the leader makes those wait that
+//! would add a page to a leaf which has its fill.
+
+use std::collections::VecDeque;
+
+use rightlink_tree::{Fences, Key, Level, Point};
+
+use crate::env::Env;
+use crate::persist::Unread;
+use crate::state::{Leaf, Node, NodeKey, Nodes};
+
+/// Clients' reads queue behind the reads of so many leaves. This also bounds the work of one poll.
+const TIDIES_AT_ONCE: usize = 32;
+const MAX_UNTIDY: usize = 1 << 16;
+/// Among how many leaves one tick looks for those that are missing from the queue.
+const LOOKS_A_TICK: usize = 4096;
+
+pub struct LeafCompactor {
+    /// Their low keys.
+    untidy: VecDeque<Key>,
+    reading: Vec<(Key, Unread)>,
+    /// Some untidy leaves may be missing from the queue, as after a start or once it has been full.
+    has_missed_some: bool,
+    /// How far the look for those has come, if it is under way.
+    looking_from: Option<Key>,
+}
+
+impl Default for LeafCompactor {
+    fn default() -> LeafCompactor {
+        LeafCompactor {
+            untidy: VecDeque::new(),
+            reading: Vec::new(),
+            has_missed_some: true,
+            looking_from: None,
+        }
+    }
+}
+
+impl LeafCompactor {
+    pub fn add(&mut self, leaves: Vec<NodeKey>) {
+        let room = MAX_UNTIDY.saturating_sub(self.untidy.len());
+        self.has_missed_some |= leaves.len() > room;
+        self.untidy.extend(leaves.into_iter().take(room).map(|(_, low)| low));
+    }
+
+    /// Goes on with the look for leaves that are missing from the queue, if that has room for them.
+    pub fn tick(&mut self, nodes: &Nodes) {
+        if self.looking_from.is_none() && std::mem::take(&mut self.has_missed_some) {
+            self.looking_from = Some(Key::first());
+        }
+        let Some(from) = self.looking_from.take_if(|_| self.untidy.len() < MAX_UNTIDY / 2) else { return };
+        let mut leaves = nodes.overlapping(Level::LEAF, &Fences::new(&from, None));
+        let untidy =
+            leaves.by_ref().take(LOOKS_A_TICK).filter(|node| node.leaf().is_some_and(Leaf::is_untidy));
+        self.untidy.extend(untidy.map(|node| node.fences().low.clone()));
+        self.looking_from = leaves.next().map(|node| node.fences().low.clone());
+    }
+
+    pub fn poll(&mut self, nodes: &mut Nodes, env: &mut Env) {
+        let read = self.reading.extract_if(.., |(_, unread)| !env.pages.is_still(*unread));
+        read.for_each(|(low, _)| self.untidy.push_front(low));
+        for _ in self.reading.len()..TIDIES_AT_ONCE {
+            if env.pages.is_store_busy() || !env.log.room.may_rewrite() {
+                return;
+            }
+            let Some(low) = self.untidy.pop_front() else { return };
+            if let Err(unread @ Unread::Reading(_)) = tidy(Point::At(&low), nodes, env) {
+                self.reading.push((low, unread));
+            }
+        }
+    }
+}
+
+/// Returns the page for which a write at `point` must wait, since it would give its leaf a page too many. The leaf is
+/// tidied as soon as it has been read. A write needs no page, so it does not wait for one that is damaged or hangs.
+pub fn obstacle_to_write(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> Option<Unread> {
+    leaf_at(point, nodes).filter(|leaf| leaf.has_most_pages())?;
+    tidy(point, nodes, env).err().filter(|&unread| !env.pages.is_unreadable(unread))
+}
+
+/// Rewrites the leaf at `point` if it is untidy, or says what that is waiting for.
+fn tidy(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> Result<(), Unread> {
+    if leaf_at(point, nodes).is_some_and(Leaf::is_untidy) {
+        let (node, fetched) = nodes.fetch(point, &mut env.pages, &mut env.cache).expect("the leaf is here");
+        let changed_at = fetched.map(|_| node.changed_at)?;
+        // The new page is made now and not by the next checkpoint, so that it counts among those that wait for the store.
+        let unstored_bytes = env.pages.unstored_bytes();
+        nodes.rearrange(point, |leaf| drop(leaf.save(changed_at, &mut env.pages)));
+        env.log.room.note_rewrite(env.pages.unstored_bytes() - unstored_bytes);
+    }
+    Ok(())
+}
+
+fn leaf_at<'a>(point: Point<'_>, nodes: &'a Nodes) -> Option<&'a Leaf> {
+    nodes.covering(Level::LEAF, point).and_then(Node::leaf)
+}

@@ -1,0 +1,82 @@
+//! Reading pages that nobody is asking for, so that damage is found while other replicas are still sound.
+
+use rightlink_tree::{Fences, High, Key, Level};
+
+use super::repair::{MEND_BYTES_A_TICK, MENDS_A_TICK};
+use crate::Time;
+use crate::env::Env;
+use crate::persist::Unread;
+use crate::replica::Core;
+use crate::state::Node;
+use crate::storage::PageId;
+
+/// At twenty ticks a second, the scrub reads 5 GB in about twenty minutes.
+const SCRUBS_A_TICK: usize = 8;
+/// After damage has been found, the rest of it must be found before another replica fails. Then the scrub keeps
+/// pace with the mending, in leaves and in bytes.
+const ALARMED_SCRUBS_A_TICK: usize = 2 * MENDS_A_TICK;
+/// The scrub rests for this many times as long as a pass took.
+const REST_FACTOR: u32 = 10;
+
+#[derive(Default)]
+pub struct Scrub {
+    next: Key,
+    /// The keys whose pages were asked for last, and the last of those pages.
+    reading: Option<(Fences, PageId)>,
+    began: Option<Time>,
+    rest_until: Time,
+    /// Damage has been found since the last pass began. It seldom comes alone, so another follows at once.
+    is_alarmed: bool,
+    /// This pass has met damage, or follows one that did.
+    is_hurried: bool,
+}
+
+impl Scrub {
+    pub fn alarm(&mut self) {
+        self.is_alarmed = true;
+    }
+
+    /// Returns the keys whose pages have been read since the last call.
+    pub fn tick(&mut self, core: &Core, env: &mut Env) -> Option<Fences> {
+        // Clients' reads queue behind these, so a slow disk sets the pace.
+        if self.reading.as_ref().is_some_and(|(_, last)| env.pages.is_still(Unread::Reading(*last))) {
+            return None;
+        }
+        let verified = self.reading.take().map(|(keys, _)| keys);
+        if env.now >= self.rest_until || self.is_alarmed {
+            self.read_on(core, env);
+        }
+        verified
+    }
+
+    fn read_on(&mut self, core: &Core, env: &mut Env) {
+        self.is_hurried |= self.is_alarmed;
+        if self.began.is_none() {
+            (self.is_alarmed, self.rest_until) = (false, env.now);
+        }
+        let began = *self.began.get_or_insert(env.now);
+        let mut keys = Fences::new(&self.next, None);
+        let mut leaves = core.state.nodes.overlapping(Level::LEAF, &keys);
+        let most = if self.is_hurried { ALARMED_SCRUBS_A_TICK } else { SCRUBS_A_TICK };
+        let (mut bytes, mut last) = (0, None);
+        for leaf in leaves.by_ref().take(most).filter_map(Node::leaf) {
+            last = leaf.pages().inspect(|&page| env.pages.verify(page)).last().or(last);
+            bytes += leaf.size().bytes;
+            if bytes >= 2 * MEND_BYTES_A_TICK {
+                break;
+            }
+        }
+        match leaves.next() {
+            Some(node) => {
+                self.next = node.fences().low.clone();
+                keys.high = High::Key(self.next.clone());
+            }
+            None => {
+                let rest_until =
+                    env.now + ((env.now - began) * REST_FACTOR).max(env.limits.shortest_scrub_rest);
+                *self = Scrub { rest_until, is_alarmed: self.is_alarmed, ..Scrub::default() };
+            }
+        }
+        self.reading = last.map(|last| (keys, last));
+    }
+}

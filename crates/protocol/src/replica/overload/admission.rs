@@ -1,0 +1,253 @@
+//! What a leader takes on, and which of its entries a follower takes. Work is refused before anything is done for it,
+//! so a refusal always means that nothing changed.
+
+use std::time::Duration;
+
+use rightlink_tree::{Level, Point};
+use rightlink_wire::{FailureKind, Op, Write, WriteId};
+
+use super::session_reserve::SessionReserve;
+use crate::admin::Chore;
+use crate::base::raft::{Payload, RaftMessage};
+use crate::checkpoint::Checkpoints;
+use crate::env::Env;
+use crate::message::query::{Answer, Ask, Origin, Query};
+use crate::ops::{Command, Proposals};
+use crate::persist::Purpose;
+use crate::recovery::GroupRequest;
+use crate::replica::Core;
+use crate::replica::raft::membership;
+use crate::replica::reads::read_index::ReadIndex;
+use crate::{Term, Time, VALUE_BUDGET_BYTES, ops};
+
+/// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
+const STAMP_LEAD: u64 = 60_000;
+/// Bounds a leader's uncommitted deletes while its group's disks are full. If the followers stop logging, the next
+/// leader must still fit all of them into the room that those keep for elections.
+const PENDING_BYTES_WHEN_FULL: usize = 32 << 10;
+/// Just after an election, a member that is alive may not have been heard yet. A follower whose disk is far behind
+/// waits this long for that news before it takes a long run of entries.
+const NEED_SETTLES: Duration = Duration::from_millis(10);
+/// A follower takes no more of its group's commands while this much of them waits for its disk. It is what a leader may have
+/// in flight. A checkpoint saves those entries in one row, which is in memory several times while it is written.
+const UNSYNCED_BYTES_A_GROUP: usize = VALUE_BUDGET_BYTES / 2;
+pub const STALLED: &str =
+    "the group can commit nothing, since most of its replicas have stopped writing to their disks";
+const MEMORY_FULL: &str = "a machine of the key's group has as many leaves as its memory allows, and needs a larger \
+                           --cache-mb or fewer records. `rightlink status` names it";
+
+pub struct Admission {
+    /// As of the last tick.
+    pub majority_has_room: bool,
+    majority_can_log: bool,
+    all_have_memory: bool,
+    majority_can_store: bool,
+    session_reserve: SessionReserve,
+}
+
+impl Admission {
+    pub fn new(core: &Core, env: &Env) -> Admission {
+        Admission {
+            majority_has_room: core.mates.majority_has_room(core, env),
+            majority_can_log: core.mates.majority_can_log(core, env),
+            all_have_memory: core.mates.all_have_memory(core, env),
+            majority_can_store: core.mates.majority_can_store(core, env),
+            session_reserve: SessionReserve::default(),
+        }
+    }
+
+    pub fn tick(&mut self, core: &Core, env: &Env) {
+        let session_reserve = std::mem::take(&mut self.session_reserve);
+        *self = Admission { session_reserve, ..Admission::new(core, env) };
+        self.session_reserve.tick(&core.state.ledger.sessions, &env.limits, env.now);
+    }
+
+    #[inline]
+    pub fn refusal(
+        &mut self,
+        query: &Query,
+        rounds: &ReadIndex,
+        proposals: &Proposals,
+        core: &Core,
+        env: &Env,
+    ) -> Option<Answer> {
+        let is_overloaded = match &query.ask {
+            Ask::Op(Op::Write { id, write }) => {
+                if let Some((kind, reason)) = self.obstacle_to_write(&query.asker, *id, write, core, env) {
+                    return Some(Answer::failed(kind, reason));
+                }
+                if !self.majority_has_room && proposals.pending_bytes() > PENDING_BYTES_WHEN_FULL {
+                    return Some(Answer::failed(
+                        FailureKind::Busy,
+                        "the group's disks are full, and take few deletes at once",
+                    ));
+                }
+                query.claim.is_denied() || proposals.is_backlog() || Checkpoints::is_backlog(env)
+            }
+            // A recovery's new nodes are records like any others, and come faster than any client sends them.
+            Ask::Recover(_, request) if matches!(**request, GroupRequest::Adopt(_)) => {
+                if !self.majority_has_room {
+                    return Some(Answer::failed(
+                        FailureKind::DiskFull,
+                        "the disks of the new group are full",
+                    ));
+                }
+                proposals.is_backlog() || Checkpoints::is_backlog(env)
+            }
+            Ask::Op(_) => rounds.is_full(),
+            // A descent needs no entry, and the key below may be in a healthy group.
+            Ask::Descend(..) => false,
+            Ask::Post(_) | Ask::Relink(_) | Ask::Roster(_) if core.has_stalled() => {
+                return Some(Answer::failed(FailureKind::Unavailable, STALLED));
+            }
+            _ => proposals.is_backlog(),
+        };
+        is_overloaded.then(|| {
+            Answer::failed(FailureKind::Overloaded, "the group's leader has more work than it can queue")
+        })
+    }
+
+    /// Clients take `DiskFull` as final, and soon give up on `Overloaded`. So a trouble that only this machine has is
+    /// called `Busy`: the others will serve as soon as one of them leads. So is a burst that the disk is about to absorb.
+    #[inline]
+    fn obstacle_to_write(
+        &mut self,
+        asker: &Origin,
+        id: Option<WriteId>,
+        write: &Write,
+        core: &Core,
+        env: &Env,
+    ) -> Option<(FailureKind, &'static str)> {
+        let (needs_room, is_log_full) = (write.value().is_some(), env.log.room.is_low());
+        if id.is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
+            Some((FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
+        } else if membership::has_too_few_voters_to_write(core, env) {
+            Some((FailureKind::Busy, "the key's group is on one disk until a second machine has copied it"))
+        } else if !self.majority_can_log || ((needs_room || is_log_full) && !self.majority_has_room) {
+            Some((FailureKind::DiskFull, "the disks of the key's group are full"))
+        } else if needs_room && !self.all_have_memory {
+            Some((FailureKind::DiskFull, MEMORY_FULL))
+        } else if !self.majority_can_store && !matches!(write, Write::Clear { .. }) {
+            Some((
+                FailureKind::DiskFull,
+                "the disks of the key's group are too full for anything but range deletes",
+            ))
+        } else if core.has_stalled() {
+            Some((FailureKind::Unavailable, STALLED))
+        } else if is_log_full || (needs_room && env.health.disk_full) {
+            Some((FailureKind::Busy, "the leader's disk is full, and it is handing over"))
+        } else if needs_room && may_be_lost_with_leaf(write.key(), core, env) {
+            Some((
+                FailureKind::Busy,
+                "the key's leaf is damaged, and no replica is known to have a sound copy",
+            ))
+        } else if id.is_some_and(|id| !self.can_remember(asker, &id, write, core, env)) {
+            Some((
+                FailureKind::Overloaded,
+                "this depot's writers have more sessions than the key's group can remember",
+            ))
+        } else if !Checkpoints::is_backlog(env) {
+            None
+        } else if core.mates.majority_is_well(core, env) {
+            Some((FailureKind::Busy, "the leader's disk has fallen behind, and it is handing over"))
+        } else if !Checkpoints::is_lasting_backlog(env) {
+            Some((FailureKind::Busy, "the leader's disk is writing a burst"))
+        } else {
+            None
+        }
+    }
+
+    /// Whether there is room for the write's id, in its depot's allowance or else in its party's share of the reserve.
+    #[inline]
+    fn can_remember(&mut self, asker: &Origin, id: &WriteId, write: &Write, core: &Core, env: &Env) -> bool {
+        let sessions = &core.state.ledger.sessions;
+        let sender = || match *asker {
+            Origin::Client { client, caller, .. } => Some((env.me, client.party().with_caller(caller))),
+            Origin::Search { machine, party, .. } => party.map(|party| (machine, party)),
+        };
+        sessions.has_room_for(id, write, &env.limits)
+            || sender()
+                .is_some_and(|sender| self.session_reserve.admits(sender, id, write, sessions, &env.limits))
+    }
+
+    /// Whether the group can take nodes from another.
+    pub fn is_open(&self, core: &Core, env: &Env) -> bool {
+        !env.is_held(Chore::Moves)
+            && env.roster.is_open(core.state.group())
+            && membership::is_whole(core, env)
+            && self.majority_has_room
+            && self.all_have_memory
+            && !core.has_stalled()
+    }
+}
+
+/// Decides which appends a follower takes. One that it drops is sent again, like one that the network lost.
+#[derive(Default)]
+pub struct FollowerAdmission {
+    /// The term of the last leader that seemed unable to commit without this follower, and when it first seemed so.
+    needed_since: (Term, Time),
+}
+
+impl FollowerAdmission {
+    /// A follower whose disk has fallen far behind would only fill its memory, and one whose disk is full would use up
+    /// the room that it keeps for elections. But a new leader serves nothing, not even reads, until its first entry is
+    /// committed. So the follower takes what that needs, unless the other members can commit it without this one.
+    pub fn takes(&mut self, append: &RaftMessage, core: &Core, env: &mut Env) -> bool {
+        // A mere burst is no reason to drop anything: one group's bursts could come just before each of another's
+        // appends, and starve it.
+        let (bytes, is_behind) = (append.command_bytes(), Checkpoints::is_lasting_backlog(env));
+        // This holds for a new leader too. Only the group's own entries count, and they need nothing but the disk to go.
+        if bytes > 0 && core.consensus.unsynced_bytes() > UNSYNCED_BYTES_A_GROUP {
+            return false;
+        }
+        let is_needed =
+            core.consensus.last_committed().term < append.term && !core.mates.majority_can_commit(core, env);
+        if !is_needed {
+            return !is_behind && env.log.room.claim(bytes, Purpose::Writes);
+        }
+        if self.needed_since.0 != append.term {
+            self.needed_since = (append.term, env.now);
+        }
+        let may_be_mistaken = env.now - self.needed_since.1 < NEED_SETTLES;
+        !(is_behind && bytes > env.limits.entry_bytes && may_be_mistaken)
+            && env.log.room.claim(bytes, Purpose::Election)
+    }
+}
+
+/// Whether a follower has room to checkpoint what the append holds. Once its disk is down to its reserves, it keeps them
+/// for the checkpoints that free room, and takes records only if its group needs it to.
+pub fn store_takes(append: &RaftMessage, core: &Core, env: &Env) -> bool {
+    if env.log.room.store_bytes().is_none() {
+        return true;
+    }
+    let commands = append.entries.iter().flat_map(|entry| match &entry.payload {
+        Payload::Commands(encoded) => ops::commands(encoded),
+        Payload::Membership(_) => ops::commands(&[]),
+    });
+    let (mut has_records, mut has_tombstones) = (false, false);
+    for command in commands {
+        match command {
+            Command::Write { value: None, .. } => has_tombstones = true,
+            Command::Write { .. } | Command::PutIfAbsent { .. } => has_records = true,
+            Command::TakeOver { .. } | Command::Adopt(_) | Command::Revert(_) => has_records = true,
+            _ => {}
+        }
+    }
+    // Their leader took these before it knew that the disks were full. No delete can be committed until they are.
+    let is_awaited =
+        append.committed.index <= append.position.index && !core.mates.majority_has_room(core, env);
+    let is_wanted = !has_records || !core.mates.majority_can_commit(core, env);
+    !(has_records || has_tombstones)
+        || is_awaited
+        || (is_wanted && env.log.room.store_takes(append.command_bytes()))
+}
+
+/// Whether the key's leaf may be beyond repair. A put needs no page, so the leaf would take it. But the record could
+/// not be read back until an operator had given up the damaged page.
+#[inline]
+fn may_be_lost_with_leaf(key: &[u8], core: &Core, env: &Env) -> bool {
+    let leaf = || core.state.nodes.covering(Level::LEAF, Point::At(key));
+    !env.pages.damaged().is_empty()
+        && leaf().is_some_and(|leaf| leaf.is_unreadable(&env.pages))
+        && !core.mates.has_sound_copy(core, env)
+}

@@ -1,0 +1,163 @@
+//! Reads whose round is confirmed, and whose answers are not yet built.
+//!
+//! A scan of forty bytes asks for a page of 256 KiB, and a round may hold thousands. So a replica builds only so many bytes
+//! of answers in one poll, and the driver sends those before the next. The other reads wait as the small requests that they
+//! are, and their askers take turns by bytes (deficit round robin). A read may wait as long as it likes after its round,
+//! since the state that it then sees is only newer (Rule 7).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rightlink_wire::{FailureKind, Op, Outcome};
+
+use crate::env::Env;
+use crate::message::query::{Answer, Ask, Origin, Query};
+use crate::{MachineId, PartyId};
+
+/// Takes about a millisecond to build, and is far below what a link to a peer may have unsent.
+const BYTES_A_POLL: usize = 2 << 20;
+const BYTES_A_TURN: usize = 256 << 10;
+/// A scan may look at hundreds of leaves and find nothing.
+const LEAST_SCAN_BYTES: usize = 1024;
+const LEAST_READ_BYTES: usize = 64;
+/// An asker's reads are refused beyond this many, or once they have waited for so long. A search then has time to report that.
+const MAX_READS_A_QUEUE: usize = 32_768;
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+/// How much one replica has built in the present poll.
+#[derive(Default)]
+pub struct AnswerBudget {
+    poll: u64,
+    spent: usize,
+}
+
+impl AnswerBudget {
+    /// Whether the answer to this read may be built now.
+    pub fn allows(&self, query: &Query, env: &Env) -> bool {
+        !self.is_spent(env) && !Source::of(query).is_congested(env)
+    }
+
+    /// Returns what the answer cost.
+    pub fn spend(&mut self, outcome: &Outcome, env: &Env) -> usize {
+        let least = if matches!(outcome, Outcome::Page(_)) { LEAST_SCAN_BYTES } else { LEAST_READ_BYTES };
+        let (cost, earlier) =
+            (outcome.payload_bytes().max(least), if self.poll == env.polls { self.spent } else { 0 });
+        *self = AnswerBudget { poll: env.polls, spent: earlier + cost };
+        cost
+    }
+
+    fn is_spent(&self, env: &Env) -> bool {
+        self.poll == env.polls && self.spent >= BYTES_A_POLL
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Client(PartyId),
+    Machine(MachineId),
+}
+
+impl Source {
+    fn of(query: &Query) -> Source {
+        match query.asker {
+            Origin::Client { client, .. } => Source::Client(client.party()),
+            Origin::Search { machine, .. } => Source::Machine(machine),
+        }
+    }
+
+    fn is_congested(self, env: &Env) -> bool {
+        matches!(self, Source::Machine(machine) if env.congested.contains(&machine))
+    }
+}
+
+/// A proxy or another machine asks for many callers, so one's scans are kept apart from the others' lookups.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct QueueId {
+    source: Source,
+    is_for_scans: bool,
+}
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct ReadBacklog {
+    budget: AnswerBudget,
+    /// None of these is empty.
+    queues: BTreeMap<QueueId, VecDeque<Query>>,
+    /// Each queue once. It is the turn of the first.
+    turns: VecDeque<QueueId>,
+    spent_in_turn: usize,
+}
+
+impl ReadBacklog {
+    /// Hands the read back if it may be served at once. Otherwise it comes from [`ReadBacklog::next`], or is refused.
+    #[inline]
+    pub fn admit(&mut self, query: Query, env: &mut Env) -> Option<Query> {
+        if self.turns.is_empty() && self.budget.allows(&query, env) {
+            return Some(query);
+        }
+        let id =
+            QueueId { source: Source::of(&query), is_for_scans: matches!(query.ask, Ask::Op(Op::Scan(_))) };
+        let queue = self.queues.entry(id).or_default();
+        if queue.is_empty() {
+            self.turns.push_back(id);
+        }
+        if queue.len() < MAX_READS_A_QUEUE {
+            queue.push_back(query)
+        } else {
+            refuse(query, env)
+        }
+        None
+    }
+
+    /// Notes the answer to the read that was handed out last.
+    #[inline]
+    pub fn spend(&mut self, outcome: &Outcome, env: &Env) {
+        let cost = self.budget.spend(outcome, env);
+        self.spent_in_turn += if self.turns.is_empty() { 0 } else { cost };
+    }
+
+    /// Returns the waiting read whose turn it is, if this poll may build its answer.
+    pub fn next(&mut self, env: &mut Env) -> Option<Query> {
+        if !self.turns.is_empty() && self.budget.is_spent(env) {
+            env.wake_at(env.now);
+            return None;
+        }
+        if self.spent_in_turn >= BYTES_A_TURN {
+            self.turns.rotate_left(self.turns.len().min(1));
+            self.spent_in_turn = 0;
+        }
+        // The driver polls again when a congested link has drained.
+        let passed_over = self.turns.iter().position(|id| !id.source.is_congested(env))?;
+        self.turns.rotate_left(passed_over);
+        let queue = self.queues.get_mut(&self.turns[0]).expect("every turn has its queue");
+        let query = queue.pop_front();
+        if queue.is_empty() {
+            self.queues.remove(&self.turns[0]);
+            self.turns.pop_front();
+            self.spent_in_turn = 0;
+        }
+        query
+    }
+
+    /// Refuses the reads that have waited for too long.
+    pub fn tick(&mut self, env: &mut Env) {
+        self.queues.retain(|_, queue| {
+            while queue.front().is_some_and(|query| env.now - query.arrived >= LONGEST_WAIT) {
+                queue.pop_front().into_iter().for_each(|query| refuse(query, env));
+            }
+            !queue.is_empty()
+        });
+        self.turns.retain(|id| self.queues.contains_key(id));
+    }
+
+    pub fn abandon(self) -> impl Iterator<Item = Query> {
+        self.queues.into_values().flatten()
+    }
+}
+
+fn refuse(query: Query, env: &mut Env) {
+    env.counters.refusals += 1;
+    let reason =
+        "this caller has asked for more rows at once than the group's leader can send. Nothing was changed.";
+    env.answer(query, Answer::failed(FailureKind::Overloaded, reason));
+}

@@ -1,0 +1,283 @@
+//! What a replica knows of the others in its group, from their pulses.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+
+use crate::admin::is_far_behind;
+use crate::base::condition::Condition;
+use crate::base::dated::TimeOfDay;
+use crate::env::Env;
+use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat};
+use crate::persist::{LogRecord, SWAMPED};
+use crate::replica::Core;
+use crate::storage::LogSeq;
+use crate::{ClockReading, Index, MachineId, Retention, Time};
+
+/// A machine that is heard from but no longer mentions the group has dropped its replica.
+const STANDING_LIFE: Duration = Duration::from_secs(1);
+
+impl ReplicaHeartbeat {
+    pub(crate) fn new(
+        core: &Core,
+        ability: RejoinPhase,
+        leads_in_vain: bool,
+        mate: MachineId,
+        env: &Env,
+    ) -> ReplicaHeartbeat {
+        let consensus = &core.consensus;
+        let counts_you = consensus.membership().includes(mate);
+        let theirs = core.mates.standings.get(&mate).map(|(standing, _)| standing.applied);
+        ReplicaHeartbeat {
+            group: core.state.group(),
+            incarnations: core.incarnations.digest(),
+            term: consensus.term(),
+            leads: consensus.leads(),
+            ability,
+            committed: consensus.committed(),
+            applied: consensus.applied_prefix(),
+            bytes: core.state.nodes.total().bytes as u64,
+            refutes: theirs.filter(|&prefix| consensus.has_forked_from(prefix)),
+            condition: env.health.condition(env.now),
+            is_prompt: env.health.is_prompt(env.now),
+            disk_slow: env.health.is_disk_slow(),
+            disk_full: env.health.disk_full,
+            log_full: env.log.room.is_low(),
+            has_damaged_pages: !env.pages.damaged().is_empty(),
+            sync_time: env.log.sync_time(env.now),
+            time_of_day: env.time_of_day,
+            burden: env.gauge.burden,
+            generation: consensus.membership().generation,
+            counts_you,
+            has_kept: consensus.has_kept_membership(&env.log),
+            dismisses_you: consensus.leads() && !counts_you && core.mates.have_kept_membership(core, env),
+            has_hung_log: env.health.has_hung_log(),
+            leads_in_vain,
+            memory_full: env.cache.metadata(&env.limits).is_at_limit(),
+            has_tried_disk: core.mates.trials.get(&mate).is_some_and(|&batch| batch <= env.log.synced()),
+            store_full: !env.log.room.store_takes(0),
+        }
+    }
+
+    /// Whether the sender can be expected to write what it is sent, and to stay.
+    pub(crate) fn keeps_up(&self) -> bool {
+        !self.disk_full && !self.disk_slow && self.condition != Condition::Stopping
+    }
+
+    /// Whether the sender's disk would sync a vote soon, however slow its network or its processor is.
+    pub(crate) fn has_prompt_disk(&self) -> bool {
+        self.keeps_up() && self.sync_time < SWAMPED
+    }
+
+    /// Whether the group's leader expects the receiver to have a replica.
+    pub fn is_summons(&self) -> bool {
+        self.leads && self.counts_you
+    }
+}
+
+/// Why a group can expire nothing just now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoHorizon {
+    TooFewClocks,
+    ClocksDisagree,
+}
+
+#[derive(Default)]
+pub struct GroupPeers {
+    standings: BTreeMap<MachineId, (ReplicaHeartbeat, Time)>,
+    /// For each mate that is stopping, the batch by which this machine's disk shows that it has not hung.
+    trials: BTreeMap<MachineId, LogSeq>,
+}
+
+impl GroupPeers {
+    pub fn hear(&mut self, from: MachineId, standing: ReplicaHeartbeat, now: Time) {
+        self.standings.insert(from, (standing, now));
+    }
+
+    pub fn forget(&mut self, machine: MachineId) {
+        self.standings.remove(&machine);
+        self.trials.remove(&machine);
+    }
+
+    /// Writes a record that changes nothing, once for each mate that is stopping. That mate may need this replica's report
+    /// after a reboot, and an idle disk would not show that it has hung.
+    pub fn try_disk_for(&mut self, mate: MachineId, group: GroupId, env: &mut Env) {
+        let record = LogRecord::Incarnations { group, map: Default::default() };
+        self.trials.entry(mate).or_insert_with(|| env.log.append(&record));
+    }
+
+    pub fn expire(&mut self, env: &Env) {
+        self.standings
+            .retain(|&mate, (_, heard_at)| env.now - *heard_at < STANDING_LIFE + env.peers.slack_with(mate));
+    }
+
+    /// The standing of a mate that is in touch.
+    pub fn live(&self, machine: MachineId, env: &Env) -> Option<&ReplicaHeartbeat> {
+        let (standing, _) = self.standings.get(&machine)?;
+        env.hears(machine).then_some(standing)
+    }
+
+    /// The mates that are in touch and say that they lead, with a membership of this generation or a later one.
+    pub fn live_leaders(&self, generation: u64, env: &Env) -> impl Iterator<Item = &ReplicaHeartbeat> {
+        let live = self.standings.keys().filter_map(|&mate| self.live(mate, env));
+        live.filter(move |standing| standing.leads && standing.generation >= generation)
+    }
+
+    /// Whether this replica is far behind some mate. A pulse is never newer than the truth, so it errs only toward no.
+    pub fn are_far_ahead(&self, core: &Core) -> bool {
+        let (applied, bytes) = (core.consensus.applied().index, core.state.nodes.total().bytes as u64);
+        self.standings.values().any(|(mate, _)| {
+            is_far_behind(mate.applied.index.0.saturating_sub(applied.0), mate.bytes.saturating_sub(bytes))
+        })
+    }
+
+    /// Whether this replica would be smaller if it had the state of `mate`.
+    pub fn is_smaller(&self, mate: MachineId, core: &Core, env: &Env) -> bool {
+        self.live(mate, env).is_some_and(|mate| mate.bytes < core.state.nodes.total().bytes as u64)
+    }
+
+    /// Whether a pulse of this mate has arrived since `time`.
+    pub fn was_heard_after(&self, machine: MachineId, time: Time) -> bool {
+        self.standings.get(&machine).is_some_and(|(_, heard_at)| *heard_at > time)
+    }
+
+    /// Whether some mate that is in touch has a full disk.
+    pub fn is_any_full(&self, env: &Env) -> bool {
+        self.standings.keys().filter_map(|&mate| self.live(mate, env)).any(|mate| mate.disk_full)
+    }
+
+    /// False if full disks are what keeps the group from a majority. A silent voter is no help then.
+    pub fn majority_has_room(&self, core: &Core, env: &Env) -> bool {
+        self.majority_is_not(env.health.disk_full, |mate| mate.disk_full, core, env)
+    }
+
+    /// Likewise of full logs.
+    pub fn majority_can_log(&self, core: &Core, env: &Env) -> bool {
+        self.majority_is_not(env.log.room.is_low(), |mate| mate.log_full, core, env)
+    }
+
+    /// Likewise of stores that have no room for tombstones.
+    pub fn majority_can_store(&self, core: &Core, env: &Env) -> bool {
+        self.majority_is_not(!env.log.room.store_takes(0), |mate| mate.store_full, core, env)
+    }
+
+    /// Likewise of hung logs.
+    pub fn majority_can_sync(&self, core: &Core, env: &Env) -> bool {
+        self.majority_is_not(env.health.has_hung_log(), |mate| mate.has_hung_log, core, env)
+    }
+
+    fn majority_is_not(
+        &self,
+        am_full: bool,
+        says_full: fn(&ReplicaHeartbeat) -> bool,
+        core: &Core,
+        env: &Env,
+    ) -> bool {
+        let is_full =
+            |voter| if voter == env.me { Some(am_full) } else { self.live(voter, env).map(says_full) };
+        let membership = core.consensus.membership();
+        membership.voters.iter().all(|&voter| is_full(voter) != Some(true))
+            || membership.has_majority(|voter| is_full(voter) == Some(false))
+    }
+
+    /// Whether every member that is in touch has the memory for more leaves. A majority is not enough, since the others
+    /// must apply whatever it commits.
+    pub fn all_have_memory(&self, core: &Core, env: &Env) -> bool {
+        let is_full = |member| self.live(member, env).is_some_and(|mate| mate.memory_full);
+        !env.cache.metadata(&env.limits).is_at_limit() && !core.consensus.membership().members().any(is_full)
+    }
+
+    /// Whether some mate is in touch, follows the log and has met no damaged page, and so can be expected to repair any leaf.
+    pub fn has_sound_copy(&self, core: &Core, env: &Env) -> bool {
+        core.consensus.membership().members().any(|member| {
+            self.live(member, env).is_some_and(|mate| !mate.has_damaged_pages && !mate.shows_fork(core))
+                && !core.consensus.needs_snapshot(member)
+        })
+    }
+
+    /// How long the quickest majority that is in touch takes to sync a record and say so. Zero if there is no majority.
+    pub fn majority_latency(&self, core: &Core, env: &Env) -> Duration {
+        let latency = |&voter: &MachineId| match self.live(voter, env) {
+            _ if voter == env.me => Some(env.log.sync_time(env.now)),
+            mate => mate.map(|mate| mate.sync_time + env.health.round_trip(voter)),
+        };
+        let membership = core.consensus.membership();
+        let mut latencies: Vec<_> = membership.voters.iter().filter_map(latency).collect();
+        latencies.sort_unstable();
+        latencies.get(membership.majority() - 1).copied().unwrap_or_default()
+    }
+
+    /// Whether a majority, without this replica, is in touch and keeping up.
+    pub fn majority_is_well(&self, core: &Core, env: &Env) -> bool {
+        core.consensus
+            .membership()
+            .has_majority(|voter| self.live(voter, env).is_some_and(ReplicaHeartbeat::keeps_up))
+    }
+
+    /// Whether a majority, without this replica, can commit entries.
+    pub fn majority_can_commit(&self, core: &Core, env: &Env) -> bool {
+        let can_commit = |mate: &ReplicaHeartbeat| mate.ability == RejoinPhase::Proven && mate.keeps_up();
+        core.consensus.membership().has_majority(|voter| self.live(voter, env).is_some_and(can_commit))
+    }
+
+    /// Everyone who is in the group by its log or by the roster, or who believes that it is.
+    pub fn all(&self, core: &Core, env: &Env) -> Vec<MachineId> {
+        let listed = env.roster.members_of(core.state.group()).iter().copied();
+        let mut all: Vec<_> = core
+            .consensus
+            .membership()
+            .members()
+            .chain(listed)
+            .chain(self.standings.keys().copied())
+            .collect();
+        all.sort_unstable();
+        all.dedup();
+        all.retain(|&machine| machine != env.me);
+        all
+    }
+
+    /// Returns the time before which the group's records have expired, by the slowest clock of the voters in touch.
+    /// That clock, and those of a majority, must agree with the time that has elapsed. A delayed pulse only makes
+    /// the result earlier.
+    pub fn horizon(&self, retention: &Retention, core: &Core, env: &Env) -> Result<TimeOfDay, NoHorizon> {
+        let (membership, elapsed) = (core.consensus.membership(), env.clock.read(env.now));
+        let reading = |voter| match self.live(voter, env) {
+            _ if voter == env.me => Some(env.time_of_day),
+            mate => mate.map(|mate| mate.time_of_day),
+        };
+        if !membership.has_majority(|voter| reading(voter).is_some()) {
+            return Err(NoHorizon::TooFewClocks);
+        }
+        let horizon = |time_of_day| retention.horizon(ClockReading { time_of_day, elapsed });
+        // Clocks that are far ahead are no witnesses, or one that is only a little ahead would decide alone.
+        let is_witnessed = membership.has_majority(|voter| reading(voter).and_then(horizon).is_some());
+        let earliest = membership.voters.iter().filter_map(|&voter| reading(voter)).min();
+        earliest.and_then(horizon).filter(|_| is_witnessed).ok_or(NoHorizon::ClocksDisagree)
+    }
+
+    /// No member will ever need the log up to here.
+    pub fn committed_by_all(&self, core: &Core, env: &Env) -> Index {
+        let others = core.consensus.membership().members().filter(|&member| member != env.me);
+        let committed =
+            |member| self.standings.get(&member).map_or(Index(0), |(standing, _)| standing.committed);
+        others.map(committed).min().unwrap_or(core.consensus.committed())
+    }
+
+    /// Whether every majority includes a voter that knows the membership to be committed. Until then an
+    /// election may still be counted by the last one, and fail for want of a member that has left.
+    pub fn have_kept_membership(&self, core: &Core, env: &Env) -> bool {
+        let membership = core.consensus.membership();
+        membership.has_majority(|voter| match self.standings.get(&voter) {
+            _ if voter == env.me => core.consensus.has_kept_membership(&env.log),
+            mate => mate.is_some_and(|(mate, _)| mate.has_kept && mate.generation >= membership.generation),
+        })
+    }
+
+    /// Whether a leader has settled on a membership without this replica, no older than any that it knows.
+    pub fn dismiss(&self, core: &Core, env: &Env) -> bool {
+        let known = core.consensus.membership().generation;
+        let mut live = self.standings.keys().filter_map(|&mate| self.live(mate, env));
+        live.any(|standing| standing.dismisses_you && standing.generation >= known)
+    }
+}

@@ -1,0 +1,176 @@
+//! How a leader keeps its followers with it, and when it steps down or transfers its leadership.
+//!
+//! A leader has three reasons for a transfer. It *escapes* when a member is in a better [`Condition`] than its own
+//! machine. It *goes home* to a member that the roster lists before it, which spreads the leaders over the machines. And
+//! it seeks *relief* when the group is too busy for its machine.
+
+use std::time::Duration;
+
+use crate::base::condition::Condition;
+use crate::base::planted::planted;
+use crate::cluster::lateness::CALM_SLACK;
+use crate::cluster::load::is_clear_gain;
+use crate::env::Env;
+use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat};
+use crate::replica::Core;
+use crate::{MachineId, Moment, Time};
+
+/// Writes wait during a transfer, so an attempt is given up after this long, plus a few round trips.
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(150);
+/// One round trip brings the transferee up to date, and a second tells it to campaign and brings its request for a vote.
+const TRANSFER_ROUND_TRIPS: u32 = 3;
+/// How long the roster's choice must have been ready before it gets the lead back, and how long a leader waits after an
+/// attempt that failed.
+const STEADY: Duration = Duration::from_secs(2);
+/// Makes the test for keeping the lead a little easier than the one by which it came, so that it stays.
+const HOME_ADVANTAGE: f32 = 0.9;
+
+/// A leader's state for deciding whether it should go on leading.
+pub struct LeaderTransfer {
+    elected_at: Time,
+    /// When the transfer that is under way is given up.
+    give_up_at: Time,
+    /// No transfer begins before this time, unless the machine is stopping.
+    retry_at: Time,
+    /// The member to which the lead should go home, and since when it has been ready for that.
+    home: Option<(MachineId, Time)>,
+}
+
+impl LeaderTransfer {
+    pub fn new(now: Time) -> LeaderTransfer {
+        LeaderTransfer { elected_at: now, give_up_at: now, retry_at: now, home: None }
+    }
+
+    /// Whether the followers' pulses have had time to show the election.
+    pub fn has_settled(&self, env: &Env) -> bool {
+        env.now - self.elected_at >= env.peers.silence()
+    }
+
+    /// `wants_relief` says that the group is too busy for this machine, and has no edge to give.
+    pub fn tick(&mut self, wants_relief: bool, core: &mut Core, env: &mut Env) {
+        let is_deserted = self.has_settled(env) && !core.hears_majority(RejoinPhase::CatchingUp, env);
+        if is_deserted || env.roster.has_removed_group(core.state.group()) {
+            return core.consensus.follow(core.consensus.term(), None);
+        }
+        if any_follower_lags(core, env) {
+            core.consensus.ping();
+        }
+        if core.consensus.is_handing_over() {
+            if env.now >= self.give_up_at {
+                core.consensus.hand_over(None);
+                self.retry_at = env.now + STEADY;
+            }
+        } else if let Some(transferee) = self.choose_transferee(wants_relief, core, env) {
+            self.give_up_at =
+                env.now + TRANSFER_TIMEOUT + TRANSFER_ROUND_TRIPS * env.health.round_trip(transferee);
+            env.moments |= Moment::HandingOver;
+            env.counters.leads_offered += 1;
+            core.consensus.hand_over(Some(transferee));
+        }
+    }
+
+    /// Returns the member that should be given the lead now, if any.
+    fn choose_transferee(&mut self, wants_relief: bool, core: &Core, env: &mut Env) -> Option<MachineId> {
+        let home = self.home_due(core, env);
+        if env.now < self.retry_at && !env.health.stopping {
+            return None;
+        }
+        escape(core, env).or(home).or_else(|| {
+            let may_shed = wants_relief && env.now - self.elected_at >= STEADY;
+            may_shed.then(|| relief(core, env))?.inspect(|_| env.moments |= Moment::LeadShed)
+        })
+    }
+
+    /// Returns the first member that the roster lists before this machine, once it has been ready for a while.
+    fn home_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
+        let listed = env.roster.members_of(core.state.group()).iter().copied();
+        let mut ahead = listed.take_while(|&member| member != env.me);
+        let home = ahead.find(|&member| is_spare(member, core, env) && !is_too_busy(member, core, env));
+        self.home = home.map(|home| self.home.filter(|&(same, _)| same == home).unwrap_or((home, env.now)));
+        self.home.filter(|&(_, since)| env.now - since >= STEADY).map(|(home, _)| home)
+    }
+}
+
+/// Returns the member in the best condition, if that is better than this machine's.
+///
+/// A leader that is merely slow stays unless the rest of the group is prompt. With a slow disk in every majority, the
+/// writes would be no quicker under another leader, and reads would stop for the several syncs that an election takes.
+/// But a voter that is only far away does not keep a slow disk in the lead.
+fn escape(core: &Core, env: &Env) -> Option<MachineId> {
+    let listed = env.roster.members_of(core.state.group());
+    let own = match env.health.condition(env.now) {
+        // The roster has replaced it, so it has no future in this group.
+        _ if !listed.contains(&env.me) => Condition::Stopping,
+        _ if planted!(SickLeaderStays) => Condition::Fit,
+        own => own,
+    };
+    let candidates = listed.iter().filter_map(|&member| Some((member, candidate(member, core, env)?)));
+    let (best, standing) =
+        candidates.min_by_key(|(_, standing)| (standing.condition, !standing.is_prompt))?;
+    let is_election_quick = || {
+        let has_prompt_disk =
+            |voter| core.mates.live(voter, env).is_some_and(ReplicaHeartbeat::has_prompt_disk);
+        is_majority_prompt(core, env)
+            || (env.health.is_disk_slow() && core.consensus.membership().has_majority(has_prompt_disk))
+    };
+    let is_worth_it = own >= Condition::Faulty || (standing.is_prompt && is_election_quick());
+    (standing.condition < own && is_worth_it).then_some(best)
+}
+
+/// Returns a member that has clearly more time for the group.
+fn relief(core: &Core, env: &Env) -> Option<MachineId> {
+    let listed = env.roster.members_of(core.state.group()).iter().copied();
+    let able = listed.filter(|&member| is_spare(member, core, env));
+    let strained = able.filter_map(|member| Some((member, strains(member, core, env)?)));
+    let gaining = strained.filter(|&(_, (here, there))| is_clear_gain(here, there));
+    gaining.min_by(|(_, (_, a)), (_, (_, b))| a.total_cmp(b)).map(|(member, _)| member)
+}
+
+/// Returns the standing of another member that could be elected after one more round of appends.
+fn candidate<'a>(member: MachineId, core: &'a Core, env: &Env) -> Option<&'a ReplicaHeartbeat> {
+    let consensus = &core.consensus;
+    // Compared with the end of the log, every follower of a leader with a slow network would seem far behind.
+    let is_near = consensus.is_near(member, consensus.committed());
+    let standing = core.mates.live(member, env).filter(|standing| standing.ability == RejoinPhase::Proven)?;
+    (is_near && consensus.membership().voters.contains(&member)).then_some(standing)
+}
+
+/// Whether `member` may be given the lead although this machine could keep it: it is fit, and clients would hardly notice.
+fn is_spare(member: MachineId, core: &Core, env: &Env) -> bool {
+    let is_ready = |standing: &ReplicaHeartbeat| standing.condition == Condition::Fit && standing.is_prompt;
+    candidate(member, core, env).is_some_and(is_ready)
+        // Between machines that wait for cores, a transfer is slow and only adds to the overload.
+        && env.peers.slack_with(member) < CALM_SLACK
+        && core.consensus.is_near(member, core.consensus.last().index)
+        && is_majority_prompt(core, env)
+}
+
+/// Whether an election, and the new leader's first entry, would find a majority that answers soon.
+fn is_majority_prompt(core: &Core, env: &Env) -> bool {
+    core.consensus.membership().has_majority(|voter| match core.mates.live(voter, env) {
+        _ if voter == env.me => env.health.is_prompt(env.now),
+        standing => standing.is_some_and(|standing| standing.is_prompt),
+    })
+}
+
+/// What this machine bears now, and what `member` would bear if it led the group.
+fn strains(member: MachineId, core: &Core, env: &Env) -> Option<(f32, f32)> {
+    let rate = env.loads.get(core.state.group())?.rate;
+    Some((env.gauge.burden.strain_with(0.0), core.burden_of(member, env)?.strain_with(rate)))
+}
+
+/// Whether `member` would only want to hand the lead back.
+fn is_too_busy(member: MachineId, core: &Core, env: &Env) -> bool {
+    strains(member, core, env).is_some_and(|(here, there)| is_clear_gain(there, here * HOME_ADVANTAGE))
+}
+
+/// While all are up to date, pulses are the only heartbeat.
+fn any_follower_lags(core: &Core, env: &Env) -> bool {
+    let consensus = &core.consensus;
+    consensus.membership().members().any(|member| {
+        let behind = |mate: &ReplicaHeartbeat| mate.committed < consensus.committed();
+        core.mates
+            .live(member, env)
+            .is_some_and(|mate| behind(mate) || consensus.matched(member) < consensus.last().index)
+    })
+}

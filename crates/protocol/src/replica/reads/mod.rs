@@ -1,0 +1,6 @@
+//! Linearizable reads.
+
+pub(crate) mod follower_reads;
+pub(crate) mod read_index;
+pub(crate) mod read_queue;
+pub(crate) mod undecided;

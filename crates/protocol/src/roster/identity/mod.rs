@@ -1,0 +1,9 @@
+//! What the roster remembers of recoveries and of removed groups.
+
+pub(crate) mod ancestry;
+pub(crate) mod endings;
+pub(crate) mod era;
+pub(crate) mod findings;
+pub(crate) mod lineage;
+pub(crate) mod loss;
+mod remains;

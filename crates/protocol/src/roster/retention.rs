@@ -1,0 +1,129 @@
+//! The retention setting: which records expire, and by which clock.
+//!
+//! A record that expires is gone for good, so no wall clock is believed by itself. When the operator sets a
+//! retention, the time of day that they were shown is noted beside a reading of the cluster's own
+//! [clock](crate::base::clock), which counts elapsed time and ignores the date. From then on there are two ways to tell
+//! the time: by the wall clocks, and by the noted time plus what has elapsed. Expiry goes by the earlier of the two,
+//! and stops while they disagree.
+//!
+//! The cluster's clock stands still while every machine is down. So a long outage of the whole cluster looks like a
+//! jump of the wall clocks, and only the operator can tell which it was, by setting the retention again.
+
+use std::time::Duration;
+
+use rightlink_tree::{Fences, first_bytes};
+use rightlink_wire::Stamp;
+use serde::{Deserialize, Serialize};
+
+use crate::{Depots, TimeOfDay};
+
+/// The start of 1990. A smaller number in a key is no date, but a counter or a time in seconds or milliseconds.
+const EARLIEST_DATE: TimeOfDay = TimeOfDay(631_152_000_000_000);
+
+/// Records of these depots are removed once the time in their keys is older than `span`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub span: Duration,
+    pub depots: Depots,
+    pub anchor: ClockReading,
+}
+
+/// The time of day and the cluster's clock, read at one instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub time_of_day: TimeOfDay,
+    pub elapsed: Stamp,
+}
+
+impl ClockReading {
+    /// How far the time of day is ahead of the cluster's clock, in microseconds. It is constant while both run true.
+    pub fn offset(self) -> i128 {
+        i128::from(self.time_of_day.0) - i128::from(self.elapsed.0) * 1000
+    }
+}
+
+impl Retention {
+    /// How far the two ways to tell the time may differ. It allows for a reboot of the whole cluster.
+    pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(5 * 60);
+
+    /// Returns the time before which records have expired, or `None` if the clocks disagree and nothing may expire.
+    pub fn horizon(&self, now: ClockReading) -> Option<TimeOfDay> {
+        (self.gained(now).unsigned_abs() <= Retention::CLOCK_TOLERANCE.as_micros())
+            .then(|| now.time_of_day.earlier_by(self.delay(now) + self.span))
+    }
+
+    /// How late records expire, because the time of day has passed by more than the cluster's clock has counted.
+    pub fn delay(&self, now: ClockReading) -> Duration {
+        Duration::from_micros(self.gained(now).clamp(0, u64::MAX.into()) as u64)
+    }
+
+    /// How many microseconds the time of day has gained on the cluster's clock since the retention was set.
+    pub fn gained(&self, now: ClockReading) -> i128 {
+        now.offset() - self.anchor.offset()
+    }
+
+    /// Whether the record under this key has expired.
+    pub fn has_expired(&self, key: &[u8], horizon: TimeOfDay) -> bool {
+        TimeOfDay::of_key(key).is_some_and(|time| (EARLIEST_DATE..horizon).contains(&time))
+            && self.depots.run_around(key).is_some()
+    }
+
+    /// Returns the first range that ends after `key` and in which every dated key has expired. Each depot has one.
+    pub fn expired_range_from(&self, key: &[u8], horizon: TimeOfDay) -> Option<Fences> {
+        let range_from = |depot: u32| {
+            let depot = self.depots.first_from(depot)?.to_be_bytes();
+            let [low, high] =
+                [EARLIEST_DATE, horizon].map(|time| [&depot[..], &time.0.to_be_bytes()].concat());
+            Some(Fences::new(&low, Some(&high))).filter(|range| !range.is_empty())
+        };
+        let depot = u32::from_be_bytes(first_bytes(key));
+        range_from(depot)
+            .filter(|range| range.high.is_above(key))
+            .or_else(|| range_from(depot.checked_add(1)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+    const SET_AT: u64 = 1_800_000_000 * SECOND;
+
+    fn retention() -> Retention {
+        let anchor = ClockReading { time_of_day: TimeOfDay(SET_AT), elapsed: Stamp(7_000) };
+        Retention { span: Duration::from_secs(100), depots: "2,4-5,4294967295".parse().unwrap(), anchor }
+    }
+
+    #[test]
+    fn the_horizon_follows_the_slower_clock_and_there_is_none_while_they_disagree() {
+        // Each is given in seconds since the retention was set.
+        let horizon = |by_wall: u64, elapsed: u64| {
+            let time_of_day = TimeOfDay(SET_AT + by_wall * SECOND);
+            let now = ClockReading { time_of_day, elapsed: Stamp(7_000 + elapsed * 1000) };
+            retention().horizon(now).map(|horizon| (horizon.0 - SET_AT) / SECOND)
+        };
+        assert_eq!([horizon(1000, 1000), horizon(1300, 1000), horizon(1000, 1300)], [Some(900); 3]);
+        assert_eq!([horizon(1301, 1000), horizon(1000, 1301), horizon(1000, 1 << 42)], [None; 3]);
+    }
+
+    #[test]
+    fn the_expired_ranges_hold_exactly_the_expired_keys() {
+        let (retention, horizon) = (retention(), TimeOfDay(SET_AT));
+        let mut expired = Vec::new();
+        for depot in [0, 2, 3, 4, 5, 6, u32::MAX] {
+            for time in [0, SET_AT / 1000, EARLIEST_DATE.0 - 1, EARLIEST_DATE.0, SET_AT - 1, SET_AT, u64::MAX]
+            {
+                let key = [&u32::to_be_bytes(depot)[..], &time.to_be_bytes(), b"p"].concat();
+                let range = retention.expired_range_from(&key, horizon);
+                assert!(range.as_ref().is_none_or(|range| range.high.is_above(&key)));
+                let has_expired = retention.has_expired(&key, horizon);
+                assert_eq!(range.is_some_and(|range| range.contains(&key)), has_expired, "{depot}/{time}");
+                assert!(!retention.has_expired(&key[..12], horizon), "a key without a parcel has no date");
+                expired.extend(has_expired.then_some((depot, time)));
+            }
+        }
+        assert_eq!(expired, [2, 4, 5, u32::MAX].map(|d| [(d, EARLIEST_DATE.0), (d, SET_AT - 1)]).concat());
+        assert_eq!(retention.expired_range_from(b"", EARLIEST_DATE), None);
+    }
+}

@@ -1,0 +1,388 @@
+//! A leaf's records, wherever they are.
+//!
+//! On disk a leaf is a stack of immutable pages, each holding changes to those beneath it. That lets every
+//! log entry be applied without reading the disk: a write to a cold leaf joins its patch, and the parts of a
+//! cold leaf that splits share its pages. So a slow or damaged page never holds up a group's log, and a late
+//! upload costs a small page rather than a rewritten leaf.
+
+use std::sync::Arc;
+
+use rightlink_tree::{Fences, Record, Records};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Index;
+use crate::admin::recovery::{Delta, SoundPart};
+use crate::persist::{Page, Pages, Unread};
+use crate::storage::PageId;
+
+/// A leaf with more pages than this is read, so that those above the first can be written again as one.
+const MAX_LAYERS: usize = 4;
+/// A busy edge takes in several leaves' worth while its split is being committed.
+const EDGE_ROOM: usize = 256 << 10;
+
+#[derive(Clone, Debug)]
+pub struct Leaf {
+    /// Oldest first. If there are none, `image` is the only copy.
+    layers: Layers,
+    /// Changes that are in no layer yet.
+    patch: Option<Arc<Records>>,
+    /// The layers and the patch, combined.
+    image: Option<Arc<Records>>,
+    /// What all the layers above the first hold, while there is no patch. The next patch starts from this and
+    /// replaces them, so that late uploads do not pile up until the whole leaf has to be rewritten.
+    upper: Option<Arc<Records>>,
+    size: Size,
+    /// See [`SoundPart::merged_at`].
+    merged_at: Index,
+    /// Read since the cache last looked.
+    used: bool,
+    /// How many bytes of the image the cache has counted.
+    cached: u32,
+}
+
+/// Most leaves have one page, which then needs no allocation of its own.
+type Layers = SmallVec<[Layer<Page>; 1]>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Layer<P> {
+    page: P,
+    /// Set if only a part of the page belongs to this leaf.
+    clip: Option<Box<Fences>>,
+    /// The entry that had last changed the leaf when the page was made.
+    as_of: Index,
+}
+
+/// Exact while the leaf is in memory. Otherwise each write is taken for a new key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    pub records: usize,
+    pub bytes: usize,
+}
+
+/// A leaf as a checkpoint names it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeafRow {
+    layers: Vec<Layer<PageId>>,
+    size: Size,
+    merged_at: Index,
+}
+
+impl<P> Layer<P> {
+    fn map_page<Q>(&self, convert: impl FnOnce(&P) -> Q) -> Layer<Q> {
+        Layer { page: convert(&self.page), clip: self.clip.clone(), as_of: self.as_of }
+    }
+}
+
+impl Size {
+    fn of(records: &Records) -> Size {
+        Size { records: records.len(), bytes: records.bytes() }
+    }
+}
+
+impl Leaf {
+    pub fn empty() -> Leaf {
+        Leaf::new(Arc::default())
+    }
+
+    pub fn new(image: Arc<Records>) -> Leaf {
+        Leaf { size: Size::of(&image), image: Some(image), ..Leaf::stacked(Layers::new(), Size::default()) }
+    }
+
+    /// A leaf that goes straight to disk.
+    pub fn spilled(image: Arc<Records>, changed_at: Index, pages: &mut Pages) -> Leaf {
+        let mut leaf = Leaf::new(image);
+        leaf.save(changed_at, pages);
+        leaf.evict();
+        leaf
+    }
+
+    pub fn from_row(row: LeafRow, mut adopt: impl FnMut(PageId) -> Page) -> Leaf {
+        if row.layers.is_empty() {
+            return Leaf::empty();
+        }
+        let layers = row.layers.iter().map(|layer| layer.map_page(|&id| adopt(id)));
+        Leaf { merged_at: row.merged_at, ..Leaf::stacked(layers.collect(), row.size) }
+    }
+
+    fn stacked(layers: Layers, size: Size) -> Leaf {
+        let merged_at = Index::default();
+        Leaf { layers, patch: None, image: None, upper: None, size, merged_at, used: false, cached: 0 }
+    }
+
+    pub fn size(&self) -> Size {
+        self.size
+    }
+
+    /// Whether something else holds one of its pages, as a clone of the leaf does.
+    #[cfg(test)]
+    pub fn shares_a_page(&self) -> bool {
+        self.layers.iter().any(|layer| layer.page.is_shared())
+    }
+
+    pub fn image(&self) -> Option<&Arc<Records>> {
+        self.image.as_ref()
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = PageId> + Clone {
+        self.layers.iter().map(|layer| layer.page.id())
+    }
+
+    pub fn write(&mut self, change: Record<'_>) {
+        match &mut self.image {
+            Some(image) => {
+                Arc::make_mut(image).apply(change);
+                self.size = Size::of(image);
+            }
+            None if change.value.is_some() => {
+                self.size.records += 1;
+                self.size.bytes += change.packed_len();
+            }
+            None => self.size.records = self.size.records.saturating_sub(1),
+        }
+        if !self.layers.is_empty() {
+            self.reopen_upper();
+            let patch = Arc::make_mut(self.patch.get_or_insert_default());
+            patch.insert(change);
+            if patch.bytes() > self.size.bytes / 4 {
+                self.flatten();
+            }
+        }
+    }
+
+    /// Notes that the entry `at` has given the leaf the keys of an empty neighbour.
+    pub fn note_merge(&mut self, at: Index) {
+        self.merged_at = at;
+    }
+
+    pub fn merged_at(&self) -> Index {
+        self.merged_at
+    }
+
+    fn reopen_upper(&mut self) {
+        if let Some(upper) = self.upper.take() {
+            self.layers.truncate(1);
+            self.patch = Some(upper);
+        }
+    }
+
+    /// The part of this leaf inside `fences`, which is one of `parts`.
+    pub fn part(&self, fences: &Fences, parts: usize) -> Leaf {
+        if let Some(image) = &self.image {
+            // The last part is usually an edge, and will be as large as the whole within moments.
+            let room = if image.iter().next_back().is_some_and(|last| fences.contains(last.key)) {
+                (self.size.bytes + self.size.bytes / 8).min(EDGE_ROOM)
+            } else {
+                0
+            };
+            return Leaf::new(Arc::new(image.clip_with_room(fences, room)));
+        }
+        let share = |layer: &Layer<Page>| {
+            let clip = layer.clip.as_ref().map_or(Some(fences.clone()), |clip| clip.intersect(fences))?;
+            Some(Layer { page: layer.page.clone(), clip: Some(Box::new(clip)), as_of: layer.as_of })
+        };
+        let size = Size { records: self.size.records / parts, bytes: self.size.bytes / parts };
+        let mut part = Leaf::stacked(self.layers.iter().filter_map(share).collect(), size);
+        part.merged_at = self.merged_at;
+        part.patch = self.patch.as_ref().map(|patch| Arc::new(patch.clip(fences)));
+        if part.layers.is_empty() { Leaf::new(part.combine(Vec::new())) } else { part }
+    }
+
+    /// The same leaf, without the records that its pages can bring back.
+    pub fn uncached(self) -> Leaf {
+        if self.layers.is_empty() { self } else { Leaf { image: None, upper: None, ..self } }
+    }
+
+    /// Asks for the pages that [`Leaf::fetch`] needs, and says whether they are all at hand.
+    pub fn request_pages(&self, pages: &mut Pages) -> Result<(), Unread> {
+        if self.image.is_some() { Ok(()) } else { pages.request(self.pages()) }
+    }
+
+    /// The leaf's records, or what they are waiting for.
+    pub fn fetch(&mut self, pages: &mut Pages) -> Result<&Arc<Records>, Unread> {
+        self.request_pages(pages)?;
+        if self.image.is_none() {
+            let read = |layer: &Layer<Page>| match layer.clip {
+                Some(_) => pages.share(layer.page.id()),
+                None => pages.take(layer.page.id()),
+            };
+            let pages: Vec<_> = self.layers.iter().map(read).collect();
+            if pages.len() > 1 && !self.is_clipped() {
+                self.gather_upper(&pages[1..]);
+            }
+            let image = self.combine(pages);
+            self.size = Size::of(&image);
+            self.image = Some(image);
+        } else {
+            self.used = true;
+        }
+        Ok(self.image.as_ref().expect("just set"))
+    }
+
+    fn gather_upper(&mut self, pages: &[Arc<Records>]) {
+        let mut upper = pages[0].clone();
+        for changes in pages[1..].iter().chain(&self.patch) {
+            changes.iter().for_each(|change| _ = Arc::make_mut(&mut upper).insert(change));
+        }
+        self.upper = Some(upper);
+        if self.patch.is_some() {
+            self.reopen_upper();
+        }
+    }
+
+    /// Lays the patch over `pages`, which are those of the layers.
+    fn combine(&self, pages: Vec<Arc<Records>>) -> Arc<Records> {
+        let clipped = pages.into_iter().zip(&self.layers).map(|(page, layer)| match &layer.clip {
+            Some(clip) => Arc::new(page.clip(clip)),
+            None => page,
+        });
+        let mut stack = clipped.chain(self.patch.clone()).peekable();
+        // A patch can end up at the bottom, when a split leaves it nothing to lie on.
+        let mut image = stack.next_if(|page| !page.has_deletions()).unwrap_or_default();
+        for changes in stack {
+            let image = Arc::make_mut(&mut image);
+            changes.iter().for_each(|change| image.apply(change));
+        }
+        image
+    }
+
+    /// Reads the pages that are not damaged, and returns what they and the patch hold within `keys`.
+    pub fn sound_part(
+        &self,
+        keys: &Fences,
+        changed_at: Index,
+        pages: &mut Pages,
+    ) -> Result<SoundPart, Unread> {
+        let begin = |after| Delta { after, up_to: changed_at, changes: Records::default() };
+        if let Some(image) = &self.image {
+            let deltas = vec![Delta { changes: image.clip(keys), ..begin(None) }];
+            return Ok(SoundPart { deltas, merged_at: self.merged_at });
+        }
+        let sound: Vec<_> = self.pages().filter(|page| !pages.damaged().contains(page)).collect();
+        pages.request(sound.iter().copied())?;
+        let (mut deltas, mut top, mut beneath) = (Vec::<Delta>::new(), begin(None), None);
+        let add = |change: Record<'_>, top: &mut Delta, earlier: &mut Vec<Delta>| {
+            earlier.iter_mut().for_each(|delta| delta.changes.remove(change.key));
+            top.changes.insert(change);
+        };
+        for layer in &self.layers {
+            if !sound.contains(&layer.page.id()) {
+                let ended = std::mem::replace(&mut top, begin(Some(layer.as_of)));
+                deltas.extend(beneath.take().map(|up_to| Delta { up_to, ..ended }));
+                continue;
+            }
+            beneath = Some(layer.as_of);
+            if let Some(clip) = keys.intersect(layer.clip.as_deref().unwrap_or(keys)) {
+                pages
+                    .share(layer.page.id())
+                    .within(&clip)
+                    .for_each(|change| add(change, &mut top, &mut deltas));
+            }
+        }
+        let patch = self.patch.iter().flat_map(|patch| patch.within(keys));
+        patch.for_each(|change| add(change, &mut top, &mut deltas));
+        deltas.push(top);
+        Ok(SoundPart { deltas, merged_at: self.merged_at })
+    }
+
+    /// Whether reading the leaf and writing it again would save reads or free a shared page.
+    pub fn is_untidy(&self) -> bool {
+        self.has_most_pages() || self.is_clipped()
+    }
+
+    /// Whether it has as many pages as a read may need, so that it should be tidied before it is changed again.
+    pub fn has_most_pages(&self) -> bool {
+        self.layers.len() > MAX_LAYERS
+    }
+
+    fn is_clipped(&self) -> bool {
+        self.layers.iter().any(|layer| layer.clip.is_some())
+    }
+
+    /// Gives up the pages that make it untidy, if it has been read. The next save makes up for them.
+    pub fn tidy(&mut self) {
+        if self.is_untidy() {
+            self.reopen_upper();
+        }
+        if self.is_untidy() {
+            self.flatten();
+        }
+    }
+
+    /// Gives up the pages if the image can stand in for them, so that the next save writes it whole.
+    pub fn flatten(&mut self) {
+        if self.image.is_some() {
+            self.layers = Layers::new();
+            (self.patch, self.upper) = (None, None);
+        }
+    }
+
+    /// Gives back the room that was kept for an edge, once the edge has passed.
+    pub fn tighten(&mut self) {
+        if let Some(image) = self.image.as_mut().filter(|image| image.is_loose()) {
+            *image = Arc::new(image.clip(&Fences::all()));
+        }
+    }
+
+    /// Puts whatever is only in memory into a page. `changed_at` is the entry that last changed the leaf.
+    pub fn save(&mut self, changed_at: Index, pages: &mut Pages) -> LeafRow {
+        self.tidy();
+        let unsaved = if self.layers.is_empty() { self.image.clone() } else { self.patch.take() };
+        if let Some(records) = unsaved.filter(|records| !records.is_empty()) {
+            let is_all_upper = self.layers.len() == 1 && self.image.is_some() && !self.is_clipped();
+            self.upper = is_all_upper.then(|| records.clone());
+            self.layers.push(Layer { page: pages.save(records), clip: None, as_of: changed_at });
+        }
+        let layers = self.layers.iter().map(|layer| layer.map_page(Page::id));
+        LeafRow { layers: layers.collect(), size: self.size, merged_at: self.merged_at }
+    }
+
+    /// Replaces the pages that were made up to the entry `as_of` with `sound`, which has another replica's records for all
+    /// of the leaf's `fences` as of that entry. The leaf must have absorbed no neighbour since.
+    ///
+    /// No earlier page stays above `sound`, since its writes would pass for the newer ones if the page after it went bad.
+    pub fn mend(&mut self, sound: &Page, fences: Fences, as_of: Index) {
+        let replaced = self.layers.partition_point(|layer| layer.as_of <= as_of);
+        self.upper = None;
+        self.layers.drain(..replaced);
+        self.layers.insert(0, Layer { page: sound.clone(), clip: Some(Box::new(fences)), as_of });
+    }
+
+    /// The memory that the cache could win back from this leaf, and has not counted yet. Growth is offered only once it
+    /// comes to an eighth, since each offer takes an entry in the cache's queue.
+    pub fn offer_to_cache(&mut self) -> Option<usize> {
+        let memory = self.image.as_ref().filter(|_| !self.layers.is_empty())?.memory();
+        let counted = self.cached as usize;
+        (memory > counted + counted / 8).then(|| {
+            self.cached = u32::try_from(memory).unwrap_or(u32::MAX);
+            memory - counted
+        })
+    }
+
+    /// Drops the image unless it was read lately or is the only copy. Returns its memory if it stays cached.
+    pub fn evict(&mut self) -> Option<usize> {
+        self.cached = 0;
+        if !std::mem::take(&mut self.used) && !self.layers.is_empty() {
+            (self.image, self.upper) = (None, None);
+        }
+        self.offer_to_cache()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_counts_what_a_leaf_has_grown_by_since_it_was_admitted() {
+        let (mut leaf, mut pages, mut counted) = (Leaf::empty(), Pages::default(), 0);
+        for value_bytes in [1, 100, 10_000, 30_000] {
+            leaf.write(Record { key: b"key", value: Some(&vec![0; value_bytes]) });
+            leaf.save(Index::FOUNDING, &mut pages);
+            counted += leaf.offer_to_cache().unwrap_or(0);
+            assert!(counted >= value_bytes, "{counted} bytes are counted of {value_bytes}");
+            assert_eq!(leaf.offer_to_cache(), None);
+        }
+        assert_eq!(Some(counted), leaf.image().map(|image| image.memory()));
+    }
+}

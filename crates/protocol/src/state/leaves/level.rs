@@ -1,0 +1,57 @@
+//! The nodes of one level of one group, in key order.
+
+use rightlink_tree::{Finger, KeyMap, Point, VISITS, Visit, prefetch, prefetch_visits};
+use smallvec::SmallVec;
+
+use crate::state::Node;
+
+#[derive(Default)]
+pub struct LevelNodes {
+    pub slots: KeyMap<Box<Slot>>,
+    /// Where the coming visits will find their leaves, the next one last. Each is checked before it is believed.
+    expected: Vec<Finger>,
+}
+
+pub struct Slot {
+    pub node: Node,
+    /// Whether it has changed since it was last saved.
+    pub unsaved: bool,
+}
+
+impl LevelNodes {
+    /// Readies the processor's cache for up to [`VISITS`] visits. Each loop only begins fetches for the next.
+    pub fn expect<'a>(&mut self, visits: impl Iterator<Item = (&'a [u8], Visit)>) {
+        self.expected.clear();
+        let mut nodes = SmallVec::<[_; VISITS]>::new();
+        for (key, visit) in visits {
+            let Some(finger) = self.slots.finger_on_floor(Point::At(key)) else { continue };
+            let node = &self.slots.at(finger).expect("just found").node;
+            prefetch(&node.header);
+            prefetch(&node.body);
+            prefetch(&node.leaving);
+            nodes.push((node, key, visit));
+            self.expected.push(finger);
+        }
+        self.expected.reverse();
+        let images =
+            nodes.iter().filter_map(|&(node, key, visit)| Some((&**node.leaf()?.image()?, key, visit)));
+        let images: SmallVec<[_; VISITS]> = images.inspect(|(image, ..)| prefetch(*image)).collect();
+        prefetch_visits(&images);
+    }
+
+    /// The node whose fences cover `point`.
+    #[inline]
+    pub fn covering(&mut self, point: Point<'_>) -> Option<&mut Slot> {
+        let covers =
+            |finger: &Finger| self.slots.at(*finger).is_some_and(|slot| slot.node.fences().covers(point));
+        let finger = match self.expected.pop_if(|finger| covers(finger)) {
+            Some(finger) => finger,
+            None => self.slots.finger_on_floor(point).filter(covers)?,
+        };
+        self.slots.at_mut(finger).map(|slot| &mut **slot)
+    }
+}
+
+/// The allocator's next size is 224 bytes. What a node is counted for rests on these sizes.
+#[cfg(target_pointer_width = "64")]
+const _: () = assert!(size_of::<Slot>() <= 192 && size_of::<rightlink_tree::Fact>() <= 48);

@@ -1,0 +1,7 @@
+//! The nodes of the tree that one group holds.
+
+pub(crate) mod leaf;
+mod level;
+pub(crate) mod node;
+pub(crate) mod nodes;
+pub(crate) mod view;

@@ -1,0 +1,148 @@
+//! The primary copy of one node of the tree.
+
+use std::sync::Arc;
+
+use rightlink_tree::{FactMap, Fences, Header, Key, Records};
+use serde::{Deserialize, Serialize};
+
+use crate::Index;
+use crate::persist::{Pages, Unread};
+use crate::state::{Leaf, NodeKey};
+
+/// How many leaves to ask the disk for at once, when many are read in turn.
+const READ_AHEAD: usize = 32;
+/// What a node with short keys takes, with its entries in the map of nodes, in its parent and in the disk's directory of
+/// pages. A leaf's first page is included. The journal of bug 71 has the measurements.
+const METADATA_BYTES: usize = 432;
+/// A node's fences are also in its parent, and at a start in its row.
+const COPIES_OF_A_FENCE: usize = 3;
+
+/// `L` is the form that a leaf's records take: live, written out whole, or as the names of pages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node<L = Leaf> {
+    pub header: Header,
+    pub duties: Duties,
+    /// The group has let go of this node. It serves nothing and changes no more.
+    pub leaving: bool,
+    /// The last log entry that changed anything here.
+    pub changed_at: Index,
+    /// Encloses every key here that has no date. Retention may drop a leaf unread only if there is none.
+    pub undated: Option<Box<Fences>>,
+    pub body: Body<L>,
+}
+
+/// A node in the form in which it crosses the network.
+pub type NodeImage = Node<Arc<Records>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body<L = Leaf> {
+    Leaf(L),
+    Interior(FactMap),
+}
+
+/// Who is still to be told of this node. These flags are replicated with it, so the second half of a split
+/// falls to whoever leads its group next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duties {
+    /// Its parent.
+    pub unposted: bool,
+    /// Its left neighbour, whose right link still names the group that it moved from.
+    pub unlinked: bool,
+}
+
+impl Duties {
+    pub fn any(self) -> bool {
+        self.unposted || self.unlinked
+    }
+}
+
+impl<L> Node<L> {
+    pub fn new(header: Header, body: Body<L>, changed_at: Index) -> Node<L> {
+        Node { header, duties: Duties::default(), leaving: false, changed_at, undated: None, body }
+    }
+
+    pub fn fences(&self) -> &Fences {
+        &self.header.fences
+    }
+
+    pub fn key(&self) -> NodeKey {
+        (self.header.level, self.header.fences.low.clone())
+    }
+
+    pub fn leaf(&self) -> Option<&L> {
+        match &self.body {
+            Body::Leaf(leaf) => Some(leaf),
+            Body::Interior(_) => None,
+        }
+    }
+
+    pub fn children(&self) -> Option<&FactMap> {
+        match &self.body {
+            Body::Leaf(_) => None,
+            Body::Interior(children) => Some(children),
+        }
+    }
+
+    /// How many facts it would bring to a merge. A wide child that was posted in pieces counts once.
+    pub fn distinct_children(&self) -> usize {
+        self.children().map_or(0, |children| children.as_one().map_or(children.len(), |_| 1))
+    }
+
+    pub fn note_undated(&mut self, key: &[u8]) {
+        let only = Fences::new(key, Some(&Key::after(key)));
+        let span = self.undated.get_or_insert_with(|| Box::new(only.clone()));
+        **span = Fences { low: only.low.min(span.low.clone()), high: only.high.max(span.high.clone()) };
+    }
+
+    pub fn map_leaf<M>(self, convert: impl FnOnce(L) -> M) -> Node<M> {
+        let body = match self.body {
+            Body::Leaf(leaf) => Body::Leaf(convert(leaf)),
+            Body::Interior(children) => Body::Interior(children),
+        };
+        Node {
+            header: self.header,
+            duties: self.duties,
+            leaving: self.leaving,
+            changed_at: self.changed_at,
+            undated: self.undated,
+            body,
+        }
+    }
+}
+
+impl Node {
+    /// Returns the node with all its records, or asks for the pages that those are waiting for. What is read does not
+    /// enter the cache.
+    pub fn image(&self, pages: &mut Pages) -> Result<NodeImage, Unread> {
+        self.leaf().map_or(Ok(()), |leaf| leaf.request_pages(pages))?;
+        Ok(self.clone().map_leaf(|mut leaf| leaf.fetch(pages).expect("its pages are at hand").clone()))
+    }
+
+    /// Whether it is a leaf that is not in memory, and that needs a page which this machine has failed to read.
+    pub fn is_unreadable(&self, pages: &Pages) -> bool {
+        let on_disk = self.leaf().filter(|leaf| leaf.image().is_none());
+        on_disk.is_some_and(|leaf| leaf.pages().any(|page| pages.damaged().contains(&page)))
+    }
+
+    /// Roughly the memory that it takes besides its records, which no cache can win back.
+    pub fn metadata_bytes(&self) -> usize {
+        let key_bytes = |fences: &Fences| fences.bounds().map(Key::heap_bytes).sum::<usize>();
+        let undated_bytes = self.undated.as_deref().map_or(0, |span| size_of::<Fences>() + key_bytes(span));
+        METADATA_BYTES + COPIES_OF_A_FENCE * key_bytes(self.fences()) + undated_bytes
+    }
+
+    /// Roughly what it takes to send this node.
+    pub fn bytes(&self) -> usize {
+        let fact_bytes = 24 + 2 * self.header.fences.low.len();
+        fact_bytes
+            + match &self.body {
+                Body::Leaf(leaf) => leaf.size().bytes,
+                Body::Interior(children) => children.len() * fact_bytes,
+            }
+    }
+}
+
+/// Asks the disk for the first few leaves among `coming`, so that they are at hand when their turn comes.
+pub fn read_ahead<'a>(coming: impl Iterator<Item = &'a Node>, pages: &mut Pages) {
+    coming.take(READ_AHEAD).filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(pages));
+}

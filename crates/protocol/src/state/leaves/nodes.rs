@@ -1,0 +1,491 @@
+//! The nodes that one group is home to, and the indexes that say which of them need attention.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records, Visit};
+
+use super::level::{LevelNodes, Slot};
+use super::view::{View, Views};
+use crate::base::coverage::Coverage;
+use crate::persist::{Cache, Pages, Unread};
+use crate::roster::Settings;
+use crate::state::{Body, Leaf, Node, Size};
+use crate::{Index, Moment, Moments};
+
+/// An interior node is sparse when it is down to this part of the fan-out, or to one child.
+const SPARSE_DIVISOR: usize = 16;
+
+/// Bounds the work of one poll after a restart or a snapshot, when all of a group's runs are announced at once.
+const NEWS_PER_POLL: usize = 256;
+
+/// A node's level and low key. A low key never changes.
+pub type NodeKey = (Level, Key);
+
+pub struct Nodes {
+    group: GroupId,
+    levels: Vec<LevelNodes>,
+    /// For each level, the keys that this group serves: maximal runs of nodes that are not leaving.
+    extents: Vec<RangeSet>,
+    /// The checksum of the leaves that this group serves.
+    coverage: Coverage,
+    index: Indexes,
+    views: Views,
+    /// Runs that copies should hear of: of interior nodes, and of their children.
+    news: Vec<Fact>,
+    moments: Moments,
+}
+
+struct Indexes {
+    leaf_limits: LeafLimits,
+    fanout: usize,
+    total: Size,
+    metadata_bytes: usize,
+    overfull: BTreeSet<NodeKey>,
+    sparse: BTreeSet<NodeKey>,
+    with_duties: BTreeSet<NodeKey>,
+    edited_at: Index,
+    /// Changed or removed since they were last saved, each with `edited_at` as it was when it joined the queue.
+    unsaved: VecDeque<(NodeKey, Index)>,
+}
+
+/// What the indexes know of one node.
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    size: Size,
+    metadata_bytes: usize,
+    needs: Needs,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Needs {
+    overfull: bool,
+    sparse: bool,
+    has_duties: bool,
+}
+
+impl Nodes {
+    pub fn new(group: GroupId, settings: &Settings) -> Nodes {
+        let index = Indexes {
+            leaf_limits: settings.leaf_limits(),
+            fanout: settings.fanout as usize,
+            total: Size::default(),
+            metadata_bytes: 0,
+            overfull: BTreeSet::new(),
+            sparse: BTreeSet::new(),
+            with_duties: BTreeSet::new(),
+            edited_at: Index::default(),
+            unsaved: VecDeque::new(),
+        };
+        Nodes {
+            group,
+            levels: Vec::new(),
+            extents: Vec::new(),
+            coverage: Coverage::default(),
+            index,
+            views: Views::default(),
+            news: Vec::new(),
+            moments: Moments::new(),
+        }
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    /// The most children that an interior node may have before it splits.
+    pub fn fanout(&self) -> usize {
+        self.index.fanout
+    }
+
+    /// The node whose fences cover `point`, even if it is leaving.
+    pub fn covering(&self, level: Level, point: Point<'_>) -> Option<&Node> {
+        self.nearest_left(level, point).filter(|node| node.fences().covers(point))
+    }
+
+    /// The node that has authority over `point`, if it is here.
+    pub fn serving(&self, level: Level, point: Point<'_>) -> Option<&Node> {
+        self.covering(level, point).filter(|node| !node.leaving)
+    }
+
+    /// The last node that begins at or before `point`.
+    pub fn nearest_left(&self, level: Level, point: Point<'_>) -> Option<&Node> {
+        self.levels.get(level.index())?.slots.floor(point).map(|(_, slot)| &slot.node)
+    }
+
+    pub fn get(&self, (level, low): &NodeKey) -> Option<&Node> {
+        self.levels.get(level.index())?.slots.get(low).map(|slot| &slot.node)
+    }
+
+    pub fn overlapping<'a>(
+        &'a self,
+        level: Level,
+        fences: &Fences,
+    ) -> impl DoubleEndedIterator<Item = &'a Node> + use<'a> {
+        let slots = self
+            .levels
+            .get(level.index())
+            .map(|shelf| shelf.slots.overlapping(fences, |s| &s.node.fences().high));
+        slots.into_iter().flatten().map(|(_, slot)| &slot.node)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Node> {
+        self.levels.iter().flat_map(|shelf| shelf.slots.values()).map(|slot| &slot.node)
+    }
+
+    /// The nodes from `key` on, in the order of their levels and low keys.
+    pub fn iter_from<'a>(&'a self, key: &NodeKey) -> impl Iterator<Item = &'a Node> + use<'a> {
+        let (level, low) = key.clone();
+        let same_level = self.overlapping(level, &Fences::new(&low, None));
+        let above = self.levels.iter().skip(level.above().index()).flat_map(|shelf| shelf.slots.values());
+        same_level.skip_while(move |node| node.fences().low < low).chain(above.map(|slot| &slot.node))
+    }
+
+    /// Opens a view of the nodes as they are now. The group must have applied its log exactly up to `as_of`.
+    pub fn view(&mut self, as_of: Index) -> View {
+        self.views.open(as_of)
+    }
+
+    /// The run of neighbouring nodes around `point` that this group serves.
+    pub fn extent(&self, level: Level, point: Point<'_>) -> Option<Fences> {
+        self.extents.get(level.index())?.covering(point)
+    }
+
+    pub fn serves(&self, level: Level, point: Point<'_>) -> bool {
+        self.extents.get(level.index()).is_some_and(|extents| extents.covers(point))
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = (Level, Fences)> {
+        (0..).map(Level).zip(&self.extents).flat_map(|(level, set)| set.iter().map(move |run| (level, run)))
+    }
+
+    /// The runs of leaves that this group serves, of those that overlap `keys`.
+    pub fn leaf_extents<'a>(&'a self, keys: &Fences) -> impl Iterator<Item = Fences> + use<'a> {
+        self.extents.get(Level::LEAF.index()).map(|extents| extents.overlapping(keys)).into_iter().flatten()
+    }
+
+    /// The checksum of the keys that this group serves.
+    pub fn coverage(&self) -> &Coverage {
+        &self.coverage
+    }
+
+    /// The extents of one level, clipped to `keys`.
+    pub fn extents_within<'a>(&'a self, level: Level, keys: &'a Fences) -> impl Iterator<Item = Fences> + 'a {
+        let extents = self.extents.get(level.index()).into_iter().flat_map(|set| set.overlapping(keys));
+        extents.filter_map(|extent| extent.intersect(keys))
+    }
+
+    /// The same as [`Nodes::extents`], from the extent that covers or follows `low` on `level`.
+    pub fn extents_from(&self, (level, low): NodeKey) -> impl Iterator<Item = (Level, Fences)> {
+        (0..).map(Level).zip(&self.extents).skip(level.index()).flat_map(move |(of, set)| {
+            let onward = if of == level { Fences::new(&low, None) } else { Fences::all() };
+            set.overlapping(&onward).map(move |run| (of, run))
+        })
+    }
+
+    pub fn count_by_level(&self) -> Vec<u64> {
+        self.levels.iter().map(|shelf| shelf.slots.len() as u64).collect()
+    }
+
+    pub fn leaf_count(&self) -> usize {
+        self.levels.first().map_or(0, |leaves| leaves.slots.len())
+    }
+
+    /// The size of all the leaves that are not leaving.
+    pub fn total(&self) -> Size {
+        self.index.total
+    }
+
+    /// The sum of [`Node::metadata_bytes`] over the nodes that are not leaving.
+    pub fn metadata_bytes(&self) -> usize {
+        self.index.metadata_bytes
+    }
+
+    pub fn overfull(&self) -> &BTreeSet<NodeKey> {
+        &self.index.overfull
+    }
+
+    /// The nodes that seem to hold next to nothing, and that have a left neighbour somewhere.
+    pub fn sparse(&self) -> &BTreeSet<NodeKey> {
+        &self.index.sparse
+    }
+
+    pub fn with_duties(&self) -> &BTreeSet<NodeKey> {
+        &self.index.with_duties
+    }
+
+    pub fn insert(&mut self, node: Node) {
+        let (level, low) = node.key();
+        while self.levels.len() <= level.index() {
+            self.levels.push(LevelNodes::default());
+            self.extents.push(RangeSet::default());
+        }
+        assert!(
+            self.overlapping(level, node.fences()).next().is_none(),
+            "two nodes cover {:?}",
+            node.fences()
+        );
+        if !node.leaving {
+            self.extents[level.index()].insert(node.fences());
+        }
+        if level == Level::LEAF && !node.leaving {
+            self.coverage.insert(node.fences());
+        }
+        if let Body::Interior(children) = &node.body {
+            self.announce(&node.header.fact(self.group));
+            children.iter().for_each(|child| self.announce(child));
+        }
+        self.index.update(&node, Entry::default(), self.index.entry(&node));
+        self.index.edited_at = self.index.edited_at.max(node.changed_at);
+        self.index.note_unsaved(node.key());
+        self.levels[level.index()].slots.insert(low, Box::new(Slot { node, unsaved: true }));
+    }
+
+    pub fn remove(&mut self, key: &NodeKey) -> Node {
+        let Slot { node, .. } = *self.levels[key.0.index()].slots.remove(&key.1).expect("the node is here");
+        self.views.preserve(&node);
+        self.extents[key.0.index()].remove(node.fences());
+        if key.0 == Level::LEAF && !node.leaving {
+            self.coverage.remove(node.fences());
+        }
+        self.index.update(&node, self.index.entry(&node), Entry::default());
+        self.index.note_unsaved(key.clone());
+        node
+    }
+
+    /// Removes every node that overlaps `fences`, and returns them from left to right.
+    pub fn remove_overlapping(&mut self, level: Level, fences: &Fences) -> Vec<Node> {
+        let keys: Vec<NodeKey> = self.overlapping(level, fences).map(Node::key).collect();
+        keys.iter().map(|key| self.remove(key)).collect()
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&Node) -> bool) {
+        for key in self.iter().filter(|node| !keep(node)).map(Node::key).collect::<Vec<_>>() {
+            self.remove(&key);
+        }
+    }
+
+    /// The node that has authority over `point`, ready to be changed.
+    #[inline]
+    pub fn open(&mut self, level: Level, point: Point<'_>) -> Option<Opened<'_>> {
+        let slot = covering_slot(&mut self.levels, level, point).filter(|slot| !slot.node.leaving)?;
+        self.views.preserve(&slot.node);
+        Some(Opened { slot, index: &mut self.index })
+    }
+
+    /// See [`Opened::edit`].
+    pub fn edit<R>(
+        &mut self,
+        level: Level,
+        point: Point<'_>,
+        at: Index,
+        change: impl FnOnce(&mut Node) -> R,
+    ) -> Option<R> {
+        Some(self.open(level, point)?.edit(at, change))
+    }
+
+    /// Changes how the leaf at `point` is stored, but not what it holds.
+    pub fn rearrange(&mut self, point: Point<'_>, change: impl FnOnce(&mut Leaf)) {
+        if let Some(slot) = covering_slot(&mut self.levels, Level::LEAF, point) {
+            self.index.mark_unsaved(slot);
+            change(leaf_of(&mut slot.node));
+        }
+    }
+
+    /// The leaf at `point`, even if it is leaving, and its records once they have been read.
+    pub fn fetch(
+        &mut self,
+        point: Point<'_>,
+        pages: &mut Pages,
+        cache: &mut Cache,
+    ) -> Option<(&Node, Result<&Arc<Records>, Unread>)> {
+        let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
+        let mut fetch = |node: &mut Node| leaf_of(node).fetch(pages).map(drop);
+        // Only reading a leaf from disk can correct its size.
+        let is_in_memory = leaf_of(node).image().is_some();
+        let fetched = if is_in_memory { fetch(node) } else { self.index.track(node, fetch) };
+        if let Some(memory) = leaf_of(node).offer_to_cache() {
+            cache.admit(self.group, node.fences().low.clone(), memory);
+        }
+        let image = node.leaf().and_then(Leaf::image);
+        Some((node, fetched.map(|()| image.expect("just fetched"))))
+    }
+
+    /// See [`LevelNodes::expect`].
+    pub fn prefetch<'a>(&mut self, visits: impl Iterator<Item = (&'a [u8], Visit)>) {
+        if let Some(leaves) = self.levels.first_mut() {
+            leaves.expect(visits);
+        }
+    }
+
+    /// The latest log entry that changed a node.
+    pub fn edited_at(&self) -> Index {
+        self.index.edited_at
+    }
+
+    /// See [`Leaf::evict`].
+    pub fn evict(&mut self, low: &Key) -> Option<usize> {
+        leaf_of(&mut self.levels.first_mut()?.slots.get_mut(low)?.node).evict()
+    }
+
+    /// Visits each node that changed since it was last visited, with `None` for one that was removed.
+    pub fn take_unsaved(&mut self, mut visit: impl FnMut(&NodeKey, Option<&mut Node>)) {
+        while let Some((key, _)) = self.index.unsaved.pop_front() {
+            self.visit_if_unsaved(&key, &mut visit);
+        }
+    }
+
+    /// The same, for at most `most` of those that the last `entries` log entries have left alone.
+    pub fn take_quiet(
+        &mut self,
+        entries: u64,
+        most: usize,
+        is_wanted: impl Fn(&Node) -> bool,
+        mut visit: impl FnMut(&NodeKey, Option<&mut Node>),
+    ) {
+        let Some(horizon) = self.index.edited_at.0.checked_sub(entries).map(Index) else { return };
+        for _ in 0..most {
+            if self.index.unsaved.front().is_none_or(|(_, since)| *since > horizon) {
+                break;
+            }
+            let (key, _) = self.index.unsaved.pop_front().expect("just seen");
+            if self.get(&key).is_none_or(|node| node.changed_at <= horizon && is_wanted(node)) {
+                self.visit_if_unsaved(&key, &mut visit);
+            } else {
+                self.index.note_unsaved(key);
+            }
+        }
+    }
+
+    /// A node that was replaced is in the queue twice.
+    fn visit_if_unsaved(&mut self, key: &NodeKey, visit: impl FnOnce(&NodeKey, Option<&mut Node>)) {
+        match self.levels[key.0.index()].slots.get_mut(&key.1) {
+            Some(slot) if !slot.unsaved => {}
+            Some(slot) => {
+                slot.unsaved = false;
+                visit(key, Some(&mut slot.node));
+            }
+            None => visit(key, None),
+        }
+    }
+
+    pub fn unsaved_count(&self) -> usize {
+        self.index.unsaved.len()
+    }
+
+    /// Keeps a fact for this machine's copies. A group announces its own interior nodes too, so they become known even
+    /// while the home of their parent is down (Rule 5).
+    pub fn announce(&mut self, fact: &Fact) {
+        if !self.news.last_mut().is_some_and(|run| run.extend_run(fact)) {
+            self.news.push(fact.as_run());
+        }
+    }
+
+    pub fn note(&mut self, moment: Moment) {
+        self.moments |= moment;
+    }
+
+    pub fn take_moments(&mut self) -> Moments {
+        std::mem::take(&mut self.moments)
+    }
+
+    pub fn has_news(&self) -> bool {
+        !self.news.is_empty()
+    }
+
+    /// Takes some of the announced runs. The order does not matter to copies.
+    pub fn take_news(&mut self) -> Vec<Fact> {
+        let taken = self.news.split_off(self.news.len().saturating_sub(NEWS_PER_POLL));
+        self.news.shrink_to(2 * self.news.len());
+        taken
+    }
+}
+
+pub struct Opened<'a> {
+    slot: &'a mut Slot,
+    index: &'a mut Indexes,
+}
+
+impl Opened<'_> {
+    /// Changes the node, as the log entry `at`. Its fences must stay.
+    #[inline]
+    pub fn edit<R>(self, at: Index, change: impl FnOnce(&mut Node) -> R) -> R {
+        (self.slot.node.changed_at, self.index.edited_at) = (at, at);
+        self.index.mark_unsaved(self.slot);
+        self.index.track(&mut self.slot.node, change)
+    }
+}
+
+#[inline]
+fn covering_slot<'a>(levels: &'a mut [LevelNodes], level: Level, point: Point<'_>) -> Option<&'a mut Slot> {
+    levels.get_mut(level.index())?.covering(point)
+}
+
+fn leaf_of(node: &mut Node) -> &mut Leaf {
+    match &mut node.body {
+        Body::Leaf(leaf) => leaf,
+        Body::Interior(_) => unreachable!("the lowest level holds only leaves"),
+    }
+}
+
+impl Indexes {
+    #[inline(always)]
+    fn entry(&self, node: &Node) -> Entry {
+        if node.leaving {
+            return Entry::default();
+        }
+        let size = node.leaf().map(Leaf::size).unwrap_or_default();
+        let overfull = match &node.body {
+            Body::Leaf(_) => self.leaf_limits.exceeded_by(size.records, size.bytes),
+            Body::Interior(children) => children.len() > self.fanout,
+        };
+        let sparse = match &node.body {
+            Body::Leaf(_) => size.records == 0,
+            Body::Interior(_) => node.distinct_children() <= (self.fanout / SPARSE_DIVISOR).max(1),
+        } && !node.fences().low.is_empty();
+        let needs = Needs { overfull, sparse, has_duties: node.duties.any() };
+        Entry { size, metadata_bytes: node.metadata_bytes(), needs }
+    }
+
+    fn track<R>(&mut self, node: &mut Node, change: impl FnOnce(&mut Node) -> R) -> R {
+        let before = self.entry(node);
+        let result = change(node);
+        self.update(node, before, self.entry(node));
+        result
+    }
+
+    #[inline(always)]
+    fn update(&mut self, node: &Node, before: Entry, after: Entry) {
+        self.total.records = self.total.records + after.size.records - before.size.records;
+        self.total.bytes = self.total.bytes + after.size.bytes - before.size.bytes;
+        self.metadata_bytes = self.metadata_bytes + after.metadata_bytes - before.metadata_bytes;
+        if before.needs != after.needs {
+            self.reindex(node, before.needs, after.needs);
+        }
+    }
+
+    fn reindex(&mut self, node: &Node, before: Needs, after: Needs) {
+        let sets = [
+            (&mut self.overfull, before.overfull, after.overfull),
+            (&mut self.sparse, before.sparse, after.sparse),
+            (&mut self.with_duties, before.has_duties, after.has_duties),
+        ];
+        for (set, was, is) in sets {
+            match (was, is) {
+                (false, true) => assert!(set.insert(node.key())),
+                (true, false) => assert!(set.remove(&node.key())),
+                _ => {}
+            }
+        }
+    }
+
+    fn mark_unsaved(&mut self, slot: &mut Slot) {
+        if !std::mem::replace(&mut slot.unsaved, true) {
+            self.note_unsaved(slot.node.key());
+        }
+    }
+
+    fn note_unsaved(&mut self, key: NodeKey) {
+        self.unsaved.push_back((key, self.edited_at));
+    }
+}

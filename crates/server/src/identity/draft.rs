@@ -1,0 +1,43 @@
+//! A founder's *draft*: the first batch of its log, with its mark and its watermark, written before the cluster exists.
+//!
+//! A member whose disk has neither cannot be told from one that has lost its disk. So `init` has every founder write a
+//! draft before it makes any of them a member. Wherever the power then fails, either no machine is a member and `init`
+//! can be run again, or each has a disk that its watermark speaks for.
+//!
+//! A machine that has only a draft has promised nothing. It counts as empty, and drops the draft if it enters another cluster.
+
+use std::sync::mpsc;
+
+use rightlink_disk::Disk;
+use rightlink_protocol::storage::{DiskEvent, DiskRequest};
+use rightlink_protocol::{Config, Effect, Machine, Time};
+
+use crate::ServerError;
+use crate::identity::file::Identity;
+use crate::runtime::driver::Host;
+use crate::runtime::member::locate_marks;
+
+/// Blocks until the draft is synced. The machine that writes it sends nothing, and is then dropped.
+pub fn write(identity: Identity, host: &Host) -> Result<(), ServerError> {
+    let folder = host.directory.begin_draft(identity.owner());
+    let folder = folder.map_err(ServerError::while_trying_to("create the data folder"))?;
+    let (_mark_lock, options) = locate_marks(identity.owner(), &folder, host.watermark_dir.as_deref())?;
+    let (sender, events) = mpsc::channel();
+    let (disk, recovered) = Disk::open(&folder, options, move |event| drop(sender.send(event)))?;
+    let config = Config {
+        me: identity.machine,
+        start: host.me.start,
+        roster: identity.roster,
+        cache_bytes: host.memory.cache_bytes,
+        limits: Default::default(),
+    };
+    let mut effects = Vec::new();
+    Machine::new(Time::ZERO, config, recovered).poll(Time::ZERO, &mut effects);
+    let first_batch = effects.into_iter().find_map(|effect| match effect {
+        Effect::Disk(request @ DiskRequest::Append(_)) => Some(request),
+        _ => None,
+    });
+    disk.submit(first_batch.expect("every start logs itself"));
+    while !matches!(events.recv().expect("the disk is open")?, DiskEvent::Logged(_)) {}
+    Ok(())
+}

@@ -1,0 +1,10 @@
+//! Which machine of which cluster this process is.
+
+pub(crate) mod default_watermark;
+pub(crate) mod directory;
+pub(crate) mod draft;
+pub(crate) mod file;
+pub(crate) mod join;
+pub(crate) mod last_cluster;
+pub(crate) mod mark_lock;
+pub(crate) mod waiting;

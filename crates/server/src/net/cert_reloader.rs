@@ -1,0 +1,84 @@
+//! Keeping the [`Guard`] up to date: with the certificates on disk, with the clock, and with the roster.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use rightlink_access::{Credentials, Guard};
+use rightlink_protocol::Machine;
+
+use crate::runtime::mailbox::{EventLoop, Worker};
+
+const ROUND: Duration = Duration::from_secs(1);
+const WARN_OF_EXPIRY: Duration = Duration::from_secs(14 * 24 * 60 * 60);
+const WARN_EVERY: Duration = Duration::from_secs(60 * 60);
+/// How long clients are kept out for want of the roster's word. No request may depend on that group for good.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(3);
+
+/// It has a thread of its own, since it reads files and may have thousands of certificates to verify.
+pub struct Sentry {
+    pub guard: Arc<Guard>,
+    _worker: Worker,
+}
+
+impl Sentry {
+    pub fn start(credentials: Credentials) -> io::Result<Sentry> {
+        let guard = Arc::new(Guard::new(credentials.clone()));
+        let (mut edition, mut complaint, mut warn_at) = (credentials.edition(), None, Instant::now());
+        let watched = guard.clone();
+        let worker = EventLoop::new()?.spawn("sentry".to_owned(), move |events| {
+            events.wait(Some(ROUND)).for_each(drop);
+            let problem = credentials.refresh().err();
+            if let Some(problem) = problem.as_ref().filter(|_| problem != complaint) {
+                tracing::warn!("keeping the earlier certificates: {problem}");
+            }
+            complaint = problem;
+            let (own, now) = (credentials.certificate(), SystemTime::now());
+            if std::mem::replace(&mut edition, credentials.edition()) != edition {
+                tracing::info!("took up new certificates, as {}", own.identity);
+            }
+            if own.expires < now + WARN_OF_EXPIRY && warn_at <= Instant::now() {
+                warn_at = Instant::now() + WARN_EVERY;
+                let hours = own.expires.duration_since(now).unwrap_or_default().as_secs() / 3600;
+                tracing::warn!("this machine's certificate has {hours} hours left. Issue it again");
+            }
+            watched.review(now);
+        })?;
+        Ok(Sentry { guard, _worker: worker })
+    }
+}
+
+/// Tells the guard whom the roster has revoked.
+pub struct Revocations {
+    guard: Arc<Guard>,
+    roster_edition: u64,
+    /// A name may have been revoked while this machine was down. Clients wait until the roster's leader has confirmed the
+    /// list. From this time on it is enough to have compared it with other machines', and operators wait no longer.
+    closed_until: Option<Instant>,
+}
+
+impl Revocations {
+    pub fn new(now: Instant, guard: Arc<Guard>, machine: &mut Machine) -> Revocations {
+        machine.confirm_roster();
+        let closed_until = Some(now + CONFIRMATION_PATIENCE);
+        let mut revocations = Revocations { guard, roster_edition: 0, closed_until };
+        revocations.follow(now, machine);
+        revocations
+    }
+
+    pub fn follow(&mut self, now: Instant, machine: &Machine) {
+        let roster = machine.roster();
+        if std::mem::replace(&mut self.roster_edition, roster.edition) != roster.edition {
+            self.guard.set_revoked(&roster.settings.revoked);
+        }
+        let Some(is_overdue) = self.closed_until.map(|until| now >= until) else { return };
+        if machine.is_roster_confirmed() {
+            self.closed_until = None;
+            self.guard.open();
+        } else if is_overdue && machine.has_compared_rosters() {
+            self.guard.open_unconfirmed();
+        } else if is_overdue {
+            self.guard.open_to_operators();
+        }
+    }
+}

@@ -1,0 +1,360 @@
+//! One client's connection, and the limits that keep it from harming the others.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rightlink_access::UNINFORMED;
+use rightlink_protocol::{ClusterId, MODEST_REQUESTS};
+use rightlink_wire::{Failure, FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, WireError};
+
+use super::forecast::Forecast;
+use super::incomplete::{HEADER_BYTES, Skipped, missing_bytes};
+use crate::meter::Meter;
+use crate::net::listener::{Budget, OVER_ALLOWANCE, Share, UNIT_BYTES};
+use crate::net::stream::{Input, Stream};
+
+/// After so many, the other connections have their turn.
+const REQUESTS_PER_TURN: usize = 512;
+const MIN_WINDOW: usize = 32;
+const MAX_WINDOW: usize = 8192;
+/// We stop reading when this much is unsent, or would be if all requests in flight were answered.
+const REPLY_BUDGET_BYTES: usize = 8 << 20;
+/// That forecast can be wrong. Beyond this much, reads lose their answers.
+const MAX_UNSENT_BYTES: usize = 4 * REPLY_BUDGET_BYTES;
+/// A client that has read all its replies may ask for this much, though others have filled the budget for expected replies.
+const MODEST_FORECAST_BYTES: usize = 64 << 10;
+/// While its party has no room for input, a connection is read only this far beyond the request that is arriving.
+const PETTY_READ_BYTES: usize = UNIT_BYTES / 4;
+/// A turn reads this often for the rest of a request that has no room, which is ample for the largest. With TLS, a client
+/// can send any number of bytes that add nothing to its request.
+const MAX_EXTRA_READS: usize = 64;
+/// A refusal would take about as much memory as an answer of this size.
+const PETTY_ANSWER_BYTES: usize = 256;
+/// The length of the machine's queue bounds what smaller requests can add up to.
+const PETTY_REQUEST_BYTES: usize = 1024;
+/// A party that holds less memory than this on the machine is not the cause of an overload.
+const MODEST_PARTY_BYTES: usize = 1 << 20;
+/// A client is told this often that a request is still arriving. Its patience with a silent machine is longer.
+const REPORT_EVERY: Duration = Duration::from_millis(40);
+
+/// A client whose greeting has been answered.
+pub struct Arrival {
+    pub stream: Stream,
+    /// Present if the answer named no cluster. It is filled when the machine enters one.
+    pub future_cluster: Option<Arc<OnceLock<ClusterId>>>,
+    /// The greeting asked for [reports of progress](Response::progress).
+    pub wants_progress: bool,
+}
+
+/// How much the sender of a request has under way. The less that is, the longer it is served in an overload.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Appetite {
+    Large,
+    /// The connection has few requests in flight, but its party may have many such connections.
+    ModestConnection,
+    /// The connection has few requests in flight, and its party holds little memory.
+    ModestParty,
+}
+
+/// What a client has sent next.
+enum Frame {
+    Whole(Bytes),
+    Garbage(WireError),
+    Skipped { id: Option<u64> },
+}
+
+pub struct Connection {
+    pub stream: Stream,
+    /// See [`Arrival::future_cluster`].
+    future_cluster: Option<Arc<OnceLock<ClusterId>>>,
+    wants_progress: bool,
+    /// When to report, if the request that is incomplete is still arriving then.
+    report_at: Option<Instant>,
+    in_flight: usize,
+    /// A moving average. It starts high, so that a new client's window opens only as replies prove small.
+    typical_reply_bytes: usize,
+    forecast: Forecast,
+    /// The stream may hold a whole frame, which no event would announce.
+    may_hold_frame: bool,
+    skipped: Option<Skipped>,
+    /// No more requests will be read. The connection closes when those in flight are answered.
+    ending: bool,
+}
+
+impl Connection {
+    pub fn new(Arrival { stream, future_cluster, wants_progress }: Arrival) -> Connection {
+        Connection {
+            stream,
+            future_cluster,
+            wants_progress,
+            report_at: None,
+            in_flight: 0,
+            typical_reply_bytes: 32 * 1024,
+            forecast: Forecast::new(),
+            may_hold_frame: true,
+            skipped: None,
+            ending: false,
+        }
+    }
+
+    pub fn should_read(&self) -> bool {
+        (self.may_hold_frame || self.stream.is_readable()) && self.has_room()
+    }
+
+    pub fn should_write(&self) -> bool {
+        self.stream.unsent_bytes() > 0 || self.is_finished()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.ending && self.in_flight == 0 && self.stream.unsent_bytes() == 0
+    }
+
+    fn has_room(&self) -> bool {
+        let forecast = self.stream.unsent_bytes() + self.in_flight * self.typical_reply_bytes;
+        let window_is_open =
+            self.in_flight < MIN_WINDOW || (self.in_flight < MAX_WINDOW && forecast < REPLY_BUDGET_BYTES);
+        !self.ending
+            && window_is_open
+            && self.stream.unsent_bytes() < REPLY_BUDGET_BYTES
+            && self.machine_has_room()
+    }
+
+    /// Whether the machine has the memory for another reply. A connection is held back only while it has a request in
+    /// flight or a reply unsent. So an event of its own always ends the wait, and it never waits for another caller.
+    fn machine_has_room(&self) -> bool {
+        // A client whose one request has to wait sends a ping, and gives up on a machine that does not answer that.
+        let asks_for_little = self.in_flight == 1 || self.forecast.bytes() < MODEST_FORECAST_BYTES;
+        let is_modest = || asks_for_little && self.stream.has_room_in(Budget::UnsentReplies);
+        (self.stream.unsent_bytes() == 0 && (self.in_flight == 0 || is_modest()))
+            || self.stream.has_room_in(Budget::ExpectedReplies)
+    }
+
+    /// Writes as much as the kernel takes.
+    pub fn flush(&mut self) -> io::Result<()> {
+        let result = self.stream.flush();
+        self.stream.count_replies(self.forecast.bytes());
+        result
+    }
+
+    /// Reads this connection's share of a turn. `take` passes a request on, or gives its answer at once. It
+    /// is also told how much the client asks for. Whatever is refused at once is counted here.
+    pub fn read(
+        &mut self,
+        now: Instant,
+        scratch: &mut [u8],
+        meter: &mut Meter,
+        mut take: impl FnMut(Request, Appetite, &mut Meter) -> Option<Response>,
+    ) -> io::Result<()> {
+        // Frames that are here already go first, or a client that sends faster than we serve would fill memory.
+        if !self.may_hold_frame && self.has_room() {
+            self.fill(scratch)?;
+            self.may_hold_frame = true;
+        }
+        let mut extra_reads = 0;
+        for _ in 0..REQUESTS_PER_TURN {
+            if !self.has_room() || extra_reads > 0 {
+                break;
+            }
+            let Some(frame) = self.next_frame(scratch, &mut extra_reads)? else {
+                self.may_hold_frame = false;
+                self.note_incomplete_request(now);
+                break;
+            };
+            self.report_at = None;
+            self.in_flight += 1;
+            let decoded = match frame {
+                Frame::Whole(frame) => self.decode(frame).map_err(|error| self.reject(error)),
+                Frame::Garbage(error) => Err(self.reject(error)),
+                Frame::Skipped { id } => Err(self.refuse_skipped(id)),
+            };
+            self.forecast.note_request(decoded.as_ref().map_or(&Op::Ping, |(request, _)| &request.op));
+            self.stream.count_replies(self.forecast.bytes());
+            let answer = match decoded {
+                Ok((Request { id, op: Op::Ping, .. }, _)) => Some(Response::plain(id, Outcome::Pong)),
+                Ok((request, false)) => {
+                    let message = format!("{OVER_ALLOWANCE}. Nothing was changed.");
+                    Some(Response::plain(request.id, Outcome::failed(FailureKind::Overloaded, message)))
+                }
+                Ok((mut request, true)) => self
+                    .deny(&mut request)
+                    .or_else(|| refuse_oversized(&request))
+                    .or_else(|| take(request, self.appetite(), meter)),
+                Err(refusal) => Some(refusal),
+            };
+            if let Some(response) = answer {
+                if let Outcome::Failed(failure) = &response.outcome {
+                    meter.note_failure(failure.kind);
+                }
+                self.reply(response);
+            }
+        }
+        Ok(())
+    }
+
+    fn fill(&mut self, scratch: &mut [u8]) -> io::Result<()> {
+        let mut most_bytes = scratch.len();
+        if !self.stream.has_room_in(Budget::Input) {
+            let skipped = self.skipped.as_ref().map(|skipped| skipped.bytes_left);
+            let missing = skipped.unwrap_or_else(|| missing_bytes(self.stream.input()));
+            most_bytes = most_bytes.min(missing + PETTY_READ_BYTES);
+        }
+        self.ending = self.stream.fill(&mut scratch[..most_bytes])? == Input::Ended;
+        Ok(())
+    }
+
+    /// Returns the next frame, if all of it has arrived. The beginning of a large one is kept only if there is room.
+    /// To wait for room instead would be to wait for other callers, who may never finish their requests.
+    fn next_frame(&mut self, scratch: &mut [u8], extra_reads: &mut usize) -> io::Result<Option<Frame>> {
+        loop {
+            if let Some(skipped) = &mut self.skipped {
+                skipped.bytes_left -= self.stream.discard_input(skipped.bytes_left);
+                let ended = self.skipped.take_if(|skipped| skipped.bytes_left == 0);
+                return Ok(ended.map(|Skipped { id, .. }| Frame::Skipped { id }));
+            }
+            if let Some(frame) = self.stream.next_frame(MAX_CLIENT_FRAME).transpose() {
+                return Ok(Some(frame.map_or_else(Frame::Garbage, Frame::Whole)));
+            }
+            if self.stream.input().len() < UNIT_BYTES || self.stream.has_room_in(Budget::Input) {
+                return Ok(None);
+            }
+            if self.stream.is_readable() && !self.ending && *extra_reads < MAX_EXTRA_READS {
+                // The rest may be in the socket already, and then the request needs no room here.
+                *extra_reads += 1;
+                self.fill(scratch)?;
+            } else {
+                self.skipped = Some(Skipped::of(self.stream.input()));
+            }
+        }
+    }
+
+    fn refuse_skipped(&mut self, id: Option<u64>) -> Response {
+        // Without the id, only the end of the connection tells the client to wait no longer.
+        self.ending |= id.is_none();
+        let message = "too many requests are half sent to this machine. Nothing was changed.";
+        Response::plain(id.unwrap_or(0), Outcome::failed(FailureKind::Overloaded, message))
+    }
+
+    fn appetite(&self) -> Appetite {
+        if self.in_flight > MODEST_REQUESTS {
+            Appetite::Large
+        } else if self.stream.share().is_some_and(|share| share.party_bytes() >= MODEST_PARTY_BYTES) {
+            Appetite::ModestConnection
+        } else {
+            Appetite::ModestParty
+        }
+    }
+
+    /// Reports a request that keeps arriving. Its client cannot see that, and a ping would wait behind the request.
+    fn note_incomplete_request(&mut self, now: Instant) {
+        if self.stream.take_progress() > 0 && now >= *self.report_at.get_or_insert(now + REPORT_EVERY) {
+            self.report_at = Some(now + REPORT_EVERY);
+            self.report_progress();
+        }
+    }
+
+    /// A client that is not reading gets no report, so these take no memory.
+    pub fn report_progress(&mut self) {
+        if self.wants_progress && self.stream.unsent_bytes() == 0 {
+            Response::progress().encode_frame(self.stream.output());
+        }
+    }
+
+    /// Also returns whether the party has room for the request. Its key and value keep its frame in memory, so that is
+    /// charged for until they are dropped.
+    fn decode(&self, frame: Bytes) -> Result<(Request, bool), WireError> {
+        let frame = detach(frame)?;
+        let share = self.stream.share().filter(|_| frame.len() > PETTY_REQUEST_BYTES);
+        let Some(mut charge) = share.map(Share::open_charge) else {
+            return Ok((Request::decode(frame)?, true));
+        };
+        let has_room = charge.admit(frame.len());
+        Ok((Request::decode(charge.attach_to(frame))?, has_room))
+    }
+
+    /// Roles are checked here and nowhere later: what one machine forwards to another has passed this.
+    fn deny(&self, request: &mut Request) -> Option<Response> {
+        let pass = self.stream.pass()?;
+        // Anyone else could pose as many callers, and use up the share of the proxy that it calls.
+        request.caller = request.caller.filter(|_| pass.identity().role.serves_clients());
+        // A connection that was greeted outside any cluster is served by none, so it needs no list.
+        let must_wait = pass.must_wait_with(&request.op) && self.future_cluster.is_none();
+        let refusal = match pass.admit(&mut request.op) {
+            Err(denied) => Outcome::failed(FailureKind::Denied, denied.0),
+            Ok(()) if must_wait => {
+                let may_be_cut_off = pass.has_old_list();
+                let kind = if may_be_cut_off { FailureKind::Unavailable } else { FailureKind::Busy };
+                let failure = Failure::new(kind, format!("{UNINFORMED}. Nothing was changed."));
+                Outcome::Failed(Failure { may_be_cut_off, ..failure })
+            }
+            Ok(()) => return None,
+        };
+        Some(Response::plain(request.id, refusal))
+    }
+
+    /// Whether the client's certificate has been revoked, or has lapsed, since it connected.
+    pub fn has_lost_rights(&self) -> bool {
+        self.stream.pass().is_some_and(|pass| pass.check().is_err())
+    }
+
+    fn reject(&mut self, error: WireError) -> Response {
+        let (id, message) = if let WireError::UnknownOp { id } = error {
+            (id, format!("{error}. Nothing was changed."))
+        } else {
+            // After garbage there is no telling where the next frame begins.
+            self.ending = true;
+            (0, format!("{error}. It changed nothing, and the connection will be closed."))
+        };
+        Response::plain(id, Outcome::failed(FailureKind::Invalid, message))
+    }
+
+    pub fn reply(&mut self, mut response: Response) {
+        self.forecast.note_reply(&response.outcome, self.in_flight);
+        self.in_flight -= 1;
+        // The client has to greet again, to learn which cluster the machine has entered.
+        self.ending |= self.future_cluster.as_ref().is_some_and(|cluster| cluster.get().is_some());
+        let before = self.stream.unsent_bytes();
+        if let Some(message) = self.reason_to_drop(&response.outcome) {
+            response.outcome = Outcome::failed(FailureKind::Overloaded, message);
+        }
+        response.encode_frame(self.stream.output());
+        self.typical_reply_bytes = (15 * self.typical_reply_bytes + self.stream.unsent_bytes() - before) / 16;
+        self.stream.count_replies(self.forecast.bytes());
+    }
+
+    /// Says why there is no room for this outcome, if there is none. Only a read can be refused after it was served.
+    fn reason_to_drop(&self, outcome: &Outcome) -> Option<&'static str> {
+        let (unsent, bytes) = (self.stream.unsent_bytes(), outcome.payload_bytes());
+        if !matches!(outcome, Outcome::Value(_) | Outcome::Page(_)) {
+            None
+        } else if unsent > MAX_UNSENT_BYTES {
+            Some("too many replies are waiting to be read on this connection. Nothing was changed.")
+        } else if bytes <= PETTY_ANSWER_BYTES
+            || unsent + bytes < UNIT_BYTES
+            || self.stream.has_room_in(Budget::UnsentReplies)
+        {
+            None
+        } else {
+            Some("too many replies are waiting to be read on this machine. Nothing was changed.")
+        }
+    }
+}
+
+/// Copies a request to memory of its own. A slice would keep all that was read with it for as long as the request waits,
+/// even the values of requests that were refused, and no budget would count that.
+fn detach(frame: Bytes) -> Result<Bytes, WireError> {
+    if frame.len() <= PETTY_REQUEST_BYTES {
+        return Ok(Bytes::copy_from_slice(&frame));
+    }
+    // Encoding it again leaves out unknown and repeated fields, which no budget would count either.
+    let mut copy = Vec::with_capacity(HEADER_BYTES + frame.len());
+    Request::decode(frame)?.encode_frame(&mut copy);
+    Ok(Bytes::from(copy.into_boxed_slice()).slice(HEADER_BYTES..))
+}
+
+/// Refuses a request whose key or value is too long. The machine would do so too, but only after it had waited in the queue.
+fn refuse_oversized(request: &Request) -> Option<Response> {
+    let problem = request.op.validate().err()?;
+    Some(Response::plain(request.id, Outcome::failed(FailureKind::Invalid, problem)))
+}

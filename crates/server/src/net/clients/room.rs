@@ -1,0 +1,314 @@
+//! The client connections of one thread.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+use std::{io, mem};
+
+use mio::event::Event;
+use mio::{Registry, Token};
+use rightlink_protocol::{ClientId, RequestQueue, VALUE_BUDGET_BYTES, largest_share};
+use rightlink_tree::{prefetch, prefetch_bytes};
+use rightlink_wire::{Op, Outcome, Request, Response};
+use slab::Slab;
+
+use super::connection::{Appetite, Arrival, Connection};
+use crate::meter::{Meter, Readings};
+use crate::net::listener::Share;
+use crate::runtime::mailbox::{EventLoop, Mailbox};
+
+/// The most requests that wait for the machine's thread. Beyond that, only modest clients are served.
+pub const MAX_QUEUE: usize = 64 * 1024;
+/// The length of that queue bounds what values of up to this size can add up to.
+const PETTY_VALUE_BYTES: usize = VALUE_BUDGET_BYTES / MAX_QUEUE;
+const READ_BYTES: usize = 64 * 1024;
+const LOOK_AHEAD: usize = 4;
+
+// From its high bits down, a `ClientId` holds its party's number, a flag, a serial number, a slot and a room. The last two
+// find the connection without a search, and the serial number keeps a late reply from the slot's next tenant.
+// The flag marks a connection that was greeted before the machine was in a cluster.
+const PARTY_SHIFT: u32 = u64::BITS - ClientId::PARTY_BITS;
+const UNBOUND: u64 = 1 << (PARTY_SHIFT - 1);
+const ROOM_BITS: u32 = 4;
+const SLOT_BITS: u32 = 20;
+pub const MAX_ROOMS: usize = 1 << ROOM_BITS;
+/// A room's tokens are below this.
+const MAX_SLOTS: usize = 1 << SLOT_BITS;
+
+pub fn room_of(client: ClientId) -> usize {
+    client.0 as usize % MAX_ROOMS
+}
+
+/// Whether the client was told its cluster in the greeting. No cluster may serve one that was not.
+pub fn is_bound(client: ClientId) -> bool {
+    client.0 & UNBOUND == 0
+}
+
+fn slot_of(client: ClientId) -> usize {
+    (client.0 >> ROOM_BITS) as usize % MAX_SLOTS
+}
+
+/// What waits for the machine's thread.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    pub requests: usize,
+    /// The sum of their [`large_value_bytes`].
+    pub value_bytes: usize,
+}
+
+impl Backlog {
+    /// A request without a large value is never refused for the sake of those that have one.
+    fn has_room_for(&self, value_bytes: usize, appetite: Appetite) -> bool {
+        let budget = match appetite {
+            Appetite::Large => VALUE_BUDGET_BYTES,
+            Appetite::ModestConnection => largest_share(VALUE_BUDGET_BYTES),
+            Appetite::ModestParty => 2 * VALUE_BUDGET_BYTES,
+        };
+        (appetite != Appetite::Large || self.requests < MAX_QUEUE)
+            && (value_bytes == 0 || self.value_bytes < budget)
+    }
+}
+
+/// Returns the size of a request's value, or zero if that is small.
+pub fn large_value_bytes(request: &Request) -> usize {
+    let Op::Write { write, .. } = &request.op else { return 0 };
+    write.value().map(|value| value.len()).filter(|&bytes| bytes > PETTY_VALUE_BYTES).unwrap_or(0)
+}
+
+pub struct Room {
+    number: usize,
+    registry: Registry,
+    entrance: Mailbox<Arrival>,
+    /// Where to report the clients whose connections have ended, if the driver wants to know.
+    pub departed: Option<Mailbox<ClientId>>,
+    /// Those that are still to be reported.
+    just_departed: VecDeque<ClientId>,
+    seats: Slab<Seat>,
+    last_serial: u64,
+    meter: Meter,
+    to_read: Vec<usize>,
+    to_write: Vec<usize>,
+    scratch: Vec<u8>,
+}
+
+struct Seat {
+    client: ClientId,
+    connection: Connection,
+    listed_to_read: bool,
+    listed_to_write: bool,
+}
+
+impl Room {
+    pub fn new(number: usize, events: &EventLoop, readings: Readings) -> io::Result<Room> {
+        assert!(number < MAX_ROOMS);
+        Ok(Room {
+            number,
+            registry: events.registry()?,
+            entrance: events.mailbox(),
+            departed: None,
+            just_departed: VecDeque::new(),
+            seats: Slab::new(),
+            last_serial: 0,
+            meter: Meter::new(readings, Instant::now()),
+            to_read: Vec::new(),
+            to_write: Vec::new(),
+            scratch: vec![0; READ_BYTES],
+        })
+    }
+
+    pub fn entrance(&self) -> Mailbox<Arrival> {
+        self.entrance.clone()
+    }
+
+    /// Whether there is more to read that no event will announce.
+    pub fn is_busy(&self) -> bool {
+        !self.to_read.is_empty()
+    }
+
+    pub fn connections(&self) -> usize {
+        self.seats.len()
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        let Token(slot) = event.token();
+        if let Some(seat) = self.seats.get_mut(slot) {
+            seat.connection.stream.handle_event(event);
+            // Voiding a pass shuts its socket down, which brings an event.
+            if seat.connection.has_lost_rights() { self.unseat(slot) } else { self.list(slot) }
+        }
+    }
+
+    /// Gives each connection that has something to say one turn, and adds the requests that it takes to `backlog`.
+    pub fn read(&mut self, requests: &mut VecDeque<(ClientId, Request)>, backlog: &mut Backlog) {
+        self.seat_arrivals();
+        let now = Instant::now();
+        self.meter.tick(now);
+        let mut slots = mem::take(&mut self.to_read);
+        for &slot in &slots {
+            let Some(seat) = self.seats.get_mut(slot) else { continue };
+            seat.listed_to_read = false;
+            let result =
+                seat.connection.read(now, &mut self.scratch, &mut self.meter, |request, appetite, meter| {
+                    let value_bytes = large_value_bytes(&request);
+                    if !backlog.has_room_for(value_bytes, appetite) {
+                        return Some(RequestQueue::response_when_full(request.id));
+                    }
+                    backlog.requests += 1;
+                    backlog.value_bytes += value_bytes;
+                    meter.note_request(now, seat.client, &request);
+                    requests.push_back((seat.client, request));
+                    None
+                });
+            self.settle(slot, result);
+        }
+        slots.clear();
+        slots.append(&mut self.to_read);
+        self.to_read = slots;
+    }
+
+    /// The reply is dropped if the client has gone.
+    pub fn reply(&mut self, client: ClientId, response: Response) {
+        self.meter.note_reply(client, &response);
+        let slot = slot_of(client);
+        if let Some(seat) = self.seats.get_mut(slot).filter(|seat| seat.client == client) {
+            if response.is_progress() {
+                seat.connection.report_progress()
+            } else {
+                seat.connection.reply(response)
+            }
+            self.list(slot);
+        }
+    }
+
+    /// The answers were made on another core, so each is fetched a few replies before it is needed.
+    pub fn reply_to_all(&mut self, responses: &mut VecDeque<(ClientId, Response)>) {
+        while let Some((client, response)) = responses.pop_front() {
+            if let Some((client, response)) = responses.get(LOOK_AHEAD) {
+                self.seats.get(slot_of(*client)).inspect(|seat| prefetch(*seat));
+                match &response.outcome {
+                    Outcome::Value(Some(value)) => prefetch_bytes(value),
+                    Outcome::Page(page) => page.rows.prefetch(),
+                    _ => {}
+                }
+            }
+            self.reply(client, response);
+        }
+    }
+
+    /// One write for each connection that has replies, however many.
+    pub fn flush(&mut self) {
+        let mut slots = mem::take(&mut self.to_write);
+        for slot in slots.drain(..) {
+            let Some(seat) = self.seats.get_mut(slot) else { continue };
+            let result = seat.connection.flush();
+            // It stays marked until after this, or a full socket would be listed again at once.
+            self.settle(slot, result);
+            if let Some(seat) = self.seats.get_mut(slot) {
+                seat.listed_to_write = false;
+            }
+        }
+        slots.append(&mut self.to_write);
+        self.to_write = slots;
+        // Only now, when their last requests have been passed on.
+        self.departed.iter().for_each(|departed| departed.post_all(&mut self.just_departed));
+    }
+
+    fn seat_arrivals(&mut self) {
+        let mut arrivals = VecDeque::new();
+        self.entrance.take_all(&mut arrivals);
+        for mut arrival in arrivals {
+            let slot = self.seats.vacant_key();
+            if slot >= MAX_SLOTS || arrival.stream.watch(&self.registry, Token(slot)).is_err() {
+                continue;
+            }
+            self.last_serial += 1;
+            let id = (self.last_serial << SLOT_BITS | slot as u64) << ROOM_BITS | self.number as u64;
+            let party = arrival.stream.share().map_or(0, Share::party_number);
+            let id = u64::from(party) << PARTY_SHIFT | (id % UNBOUND);
+            let id = if arrival.future_cluster.is_some() { id | UNBOUND } else { id };
+            let (client, connection) = (ClientId(id), Connection::new(arrival));
+            self.seats.insert(Seat { client, connection, listed_to_read: false, listed_to_write: false });
+            self.list(slot);
+        }
+    }
+
+    fn settle(&mut self, slot: usize, result: io::Result<()>) {
+        if result.is_err() || self.seats[slot].connection.is_finished() {
+            self.unseat(slot);
+        } else {
+            self.list(slot);
+        }
+    }
+
+    fn unseat(&mut self, slot: usize) {
+        let client = self.seats.remove(slot).client;
+        self.just_departed.extend(self.departed.is_some().then_some(client));
+    }
+
+    fn list(&mut self, slot: usize) {
+        let seat = &mut self.seats[slot];
+        if !seat.listed_to_read && seat.connection.should_read() {
+            seat.listed_to_read = true;
+            self.to_read.push(slot);
+        }
+        if !seat.listed_to_write && seat.connection.should_write() {
+            seat.listed_to_write = true;
+            self.to_write.push(slot);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{Shutdown, TcpListener, TcpStream};
+    use std::time::Duration;
+
+    use bytes::{Bytes, BytesMut};
+    use rightlink_wire::{MAX_CLIENT_FRAME, Op, frame};
+
+    use super::*;
+    use crate::net::stream::Stream;
+
+    /// Connects a client that sends one lookup. Returns its socket, and the id under which the lookup arrived.
+    fn ask(room: &mut Room, events: &mut EventLoop) -> (TcpStream, ClientId) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut bytes = Vec::new();
+        let op = Op::Get { key: Bytes::new() };
+        Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op }
+            .encode_frame(&mut bytes);
+        socket.write_all(&bytes).unwrap();
+        let (accepted, _) = listener.accept().unwrap();
+        accepted.set_nonblocking(true).unwrap();
+        let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
+        room.entrance().post(Arrival { stream, future_cluster: None, wants_progress: false });
+        let mut requests = VecDeque::new();
+        while requests.is_empty() {
+            events.wait(Some(Duration::from_millis(10))).for_each(|event| room.handle_event(event));
+            room.read(&mut requests, &mut Backlog::default());
+        }
+        (socket, requests[0].0)
+    }
+
+    #[test]
+    fn a_late_reply_does_not_reach_the_next_connection_in_its_slot() {
+        let mut events = EventLoop::new().unwrap();
+        let mut room = Room::new(0, &events, Readings::default()).unwrap();
+        let (_gone, first) = ask(&mut room, &mut events);
+        room.settle(slot_of(first), Err(io::ErrorKind::ConnectionReset.into()));
+        let (mut socket, second) = ask(&mut room, &mut events);
+        assert_eq!(slot_of(first), slot_of(second));
+
+        let answer = |value: &'static str| Response::plain(1, Outcome::Value(Some(value.into())));
+        room.reply(first, answer("for the first"));
+        room.reply(second, answer("for the second"));
+        room.flush();
+        room.seats[slot_of(second)].connection.stream.socket().shutdown(Shutdown::Write).unwrap();
+        let mut received = Vec::new();
+        socket.read_to_end(&mut received).unwrap();
+        let mut received = BytesMut::from(&received[..]);
+        let reply = frame::split(&mut received, MAX_CLIENT_FRAME).unwrap().unwrap();
+        assert_eq!(Response::decode(reply).unwrap(), answer("for the second"));
+        assert!(received.is_empty());
+    }
+}

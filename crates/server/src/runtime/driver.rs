@@ -1,0 +1,329 @@
+//! The loop of the machine's own thread.
+//!
+//! Each turn gathers whatever has arrived, hands it all to the machine, and then acts once. The busier
+//! the machine, the longer a turn, and the more that each sync and write carries.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use rightlink_protocol::admin::AdminReply;
+use rightlink_protocol::roster::Applicant;
+use rightlink_protocol::storage::DiskEvent;
+use rightlink_protocol::{ClientId, ClusterId, TOKEN_TIMEOUT};
+use rightlink_wire::{Request, Response};
+
+use crate::ServerError;
+use crate::identity::directory::Directory;
+use crate::identity::file::{Identity, Owner};
+use crate::identity::last_cluster::LastCluster;
+use crate::identity::waiting;
+use crate::identity::waiting::{Answer, Waiting};
+use crate::meter::Readings;
+use crate::net::cert_reloader::Sentry;
+use crate::net::clients::Clients;
+use crate::overload::saturation::SaturationMeter;
+use crate::runtime::mailbox::{EventLoop, Mailbox};
+use crate::runtime::member::{Equipment, Member, Memory};
+use crate::runtime::notice::Notice;
+use crate::runtime::pacer::{Pacer, Tempo};
+
+/// Keeps a turn to a millisecond or two, so that a flood of requests cannot delay heartbeats and commits.
+const REQUESTS_PER_TURN: usize = 2048;
+/// How long a planned stop waits for other machines to take over its groups.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long it then goes on answering, for the requests that were under way.
+const DRAIN: Duration = Duration::from_millis(100);
+
+pub enum Phase {
+    Waiting(Box<Waiting>),
+    Member(Box<Member>),
+}
+
+/// What a process has from its start to its end, whichever phase it is in.
+pub struct Host {
+    pub me: Applicant,
+    pub memory: Memory,
+    /// For the door, which names it in greetings.
+    pub cluster: Arc<OnceLock<ClusterId>>,
+    pub events: EventLoop,
+    pub notices: Mailbox<Notice>,
+    pub clients: Clients,
+    pub readings: Readings,
+    pub directory: Directory,
+    pub watermark_dir: Option<PathBuf>,
+    pub trust_watermark: bool,
+    pub last_cluster: LastCluster,
+    /// Only with TLS.
+    pub sentry: Option<Sentry>,
+}
+
+impl Host {
+    /// Erases the data of a machine that has left its cluster.
+    pub fn erase(&self, owner: Owner) -> Result<(), ServerError> {
+        self.last_cluster.remove(owner.cluster);
+        self.directory
+            .erase(owner)
+            .map_err(ServerError::while_trying_to("erase the data of a drained machine"))?;
+        tracing::info!(
+            event = "drained",
+            "this machine was drained and has left the cluster. Its data is erased. Start it with --join to add it again"
+        );
+        Ok(())
+    }
+
+    pub fn start_member(&self, identity: Identity) -> Result<Box<Member>, ServerError> {
+        self.cluster.get_or_init(|| identity.roster.cluster);
+        self.directory.check_format(identity.owner())?;
+        self.directory
+            .end_drafts(identity.owner())
+            .map_err(ServerError::while_trying_to("remove a draft's note"))?;
+        let data_folder = self.directory.data_folder(identity.owner());
+        self.directory.restore_identity(&identity);
+        let equipment = Equipment {
+            start: self.me.start,
+            memory: self.memory,
+            data_folder: data_folder.map_err(ServerError::while_trying_to("create the data folder"))?,
+            watermark_dir: self.watermark_dir.clone(),
+            trust_watermark: self.trust_watermark,
+            last_cluster: self.last_cluster.clone(),
+            applications: self.directory.applications().unwrap_or_default(),
+            registry: self.events.registry().map_err(ServerError::while_trying_to("watch sockets"))?,
+            driver: self.notices.clone(),
+            guard: self.sentry.as_ref().map(|sentry| sentry.guard.clone()),
+            readings: self.readings.clone(),
+        };
+        Member::start(identity, self.me.zone.clone(), equipment).map(Box::new)
+    }
+}
+
+pub struct Driver {
+    // Before the host, so that the disk is closed before the directory is unlocked.
+    phase: Phase,
+    host: Host,
+    notices: VecDeque<Notice>,
+    requests: VecDeque<(ClientId, Request)>,
+    /// When the next turn must begin even if nothing arrives.
+    due: Option<Instant>,
+    pacer: Pacer,
+    saturation: SaturationMeter,
+    is_told_to_stop: bool,
+    has_logged: bool,
+}
+
+impl Driver {
+    pub fn new(host: Host, phase: Phase) -> Driver {
+        let (notices, requests) = (VecDeque::new(), VecDeque::new());
+        Driver {
+            phase,
+            host,
+            notices,
+            requests,
+            due: Some(Instant::now()),
+            pacer: Pacer::new(1),
+            saturation: SaturationMeter::new(Instant::now()),
+            is_told_to_stop: false,
+            has_logged: false,
+        }
+    }
+
+    pub fn run(&mut self) -> Result<(), ServerError> {
+        while !self.is_told_to_stop && !self.is_removed() {
+            self.turn(None)?;
+        }
+        let Phase::Member(member) = &mut self.phase else { return Ok(()) };
+        tracing::info!(event = "stopping", "handing over its groups and stopping");
+        member.prepare_to_stop(Instant::now());
+        self.due = Some(Instant::now());
+        self.run_for(HANDOVER_PATIENCE, |phase| matches!(phase, Phase::Member(m) if m.leads_any_group()))?;
+        self.run_for(DRAIN, |_| true)?;
+        if let Phase::Member(member) = &mut self.phase {
+            member.leave_tokens(Instant::now());
+        }
+        self.due = Some(Instant::now());
+        self.run_for(TOKEN_TIMEOUT, |phase| matches!(phase, Phase::Member(m) if m.is_leaving_tokens()))
+    }
+
+    pub fn is_removed(&self) -> bool {
+        matches!(&self.phase, Phase::Member(member) if member.is_removed())
+    }
+
+    /// Leaves the directory empty, so that a node started in it joins as a new machine.
+    pub fn erase(self) -> Result<(), ServerError> {
+        let Phase::Member(member) = self.phase else { return Ok(()) };
+        self.host.erase(member.close())
+    }
+
+    fn run_for(&mut self, span: Duration, goes_on: impl Fn(&Phase) -> bool) -> Result<(), ServerError> {
+        let deadline = Instant::now() + span;
+        while goes_on(&self.phase) && Instant::now() < deadline {
+            self.turn(Some(deadline))?;
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self, deadline: Option<Instant>) -> Result<(), ServerError> {
+        let takes_requests = self.wait(deadline);
+        let now = Instant::now();
+
+        self.host.notices.take_all(&mut self.notices);
+        while let Some(notice) = self.notices.pop_front() {
+            self.handle_notice(now, notice)?;
+        }
+        if takes_requests {
+            self.host.clients.receive(&mut self.requests);
+        }
+        self.answer_while_waiting(now)?;
+
+        self.due = None;
+        let taken = self.requests.len().min(REQUESTS_PER_TURN);
+        if let Phase::Member(member) = &mut self.phase {
+            member.receive_from_peers(now);
+            member.handle_requests(now, &mut self.requests, taken, &mut self.host.clients);
+            self.due = member.act(now, &mut self.host.clients);
+            member.check_not_evicted()?;
+        }
+        self.host.clients.flush();
+        self.pace(now, taken);
+        if let Phase::Member(member) = &mut self.phase
+            && !self.host.events.was_full()
+            && !self.host.clients.is_busy()
+        {
+            member.rest();
+        }
+        Ok(())
+    }
+
+    /// Ends a turn that began at `began` and took in so many requests.
+    fn pace(&mut self, began: Instant, taken: usize) {
+        let (clients, now) = (&mut self.host.clients, Instant::now());
+        if let Some(share) = self.saturation.note_turn(began, now, clients.io_work_time())
+            && let Phase::Member(member) = &mut self.phase
+        {
+            member.handle_saturation(share);
+        }
+        clients.follow_load(now, taken);
+        if clients.is_inline() {
+            self.pacer.note_requests(now, taken, clients.connections(), Tempo::INLINE);
+            if taken > 0 {
+                self.pacer.begin_interval(began);
+            }
+        } else {
+            // A machine this busy would be woken many times in each interval, so its peers and its disk wait too.
+            self.pacer.note_requests(now, taken, clients.connections(), Tempo::MACHINE);
+            self.pacer.nap();
+        }
+    }
+
+    /// Sleeps until there is something to do, and returns whether the turn should take in clients' requests.
+    fn wait(&mut self, deadline: Option<Instant>) -> bool {
+        let Host { events, clients, .. } = &mut self.host;
+        let has_backlog = !self.requests.is_empty() || clients.is_busy();
+        let due = if has_backlog { Some(Instant::now()) } else { self.due.into_iter().chain(deadline).min() };
+        let timeout = || due.map(|due| due.saturating_duration_since(Instant::now()));
+        let mut takes_requests = true;
+        if clients.is_inline() {
+            // While requests gather in their sockets, only other machines, the disk and timers begin a turn.
+            if let Some(gathering) = self.pacer.remaining(Instant::now()).filter(|_| !has_backlog) {
+                let timer = timeout().filter(|&timer| timer < gathering);
+                let has_news = EventLoop::sleep_on_all(&mut [events], timer.or(Some(gathering)));
+                takes_requests = !has_news && timer.is_none();
+            }
+            if takes_requests {
+                let mut loops: Vec<_> = clients.event_loops().chain([&mut *events]).collect();
+                EventLoop::sleep_on_all(&mut loops, timeout());
+            }
+        } else {
+            events.sleep(timeout());
+        }
+        if let Phase::Member(member) = &mut self.phase {
+            events.take_ready().for_each(|event| member.handle_event(event));
+        }
+        takes_requests
+    }
+
+    fn handle_notice(&mut self, now: Instant, notice: Notice) -> Result<(), ServerError> {
+        match (notice, &mut self.phase) {
+            (Notice::Failed(error), _) => return Err(error),
+            (Notice::Stop, _) => self.is_told_to_stop = true,
+            (Notice::Disk(event), Phase::Member(member)) => {
+                if matches!(event, DiskEvent::Logged(_)) && !std::mem::replace(&mut self.has_logged, true) {
+                    let ended = self.host.directory.end_applications();
+                    ended.map_err(ServerError::while_trying_to("remove the note of the request to join"))?;
+                }
+                member.handle_disk(now, event)
+            }
+            (Notice::Resolved(peer, found), Phase::Member(member)) => {
+                member.handle_resolved(now, peer, found)
+            }
+            (Notice::Dialled(peer, result), Phase::Member(member)) => {
+                member.handle_dialled(now, peer, result)
+            }
+            (Notice::SeedRoster(roster), Phase::Member(member)) => member.handle_seed_roster(now, roster),
+            (Notice::SeedsAsked(heard), Phase::Member(member)) => member.handle_seeds_asked(now, &heard),
+            (Notice::Caller(caller), Phase::Member(member)) => member.handle_caller(now, caller),
+            (Notice::Caller(caller), Phase::Waiting(waiting)) => waiting.handle_caller(caller),
+            // If the note cannot be written, a power cut only leaves the machine as one that may have lost its disk.
+            (Notice::Applying(_noted), Phase::Waiting(_)) => {
+                let _ = self.host.directory.note_application(self.host.me.start);
+            }
+            (Notice::Admitted(roster), Phase::Waiting(_)) => {
+                let identity = Identity::within(*roster, &self.host.me.address);
+                self.enter_cluster(identity.expect("the joiner checked that we are listed"))?;
+            }
+            // The machine was made a founder while its request to join was on its way.
+            (Notice::Applying(_) | Notice::Admitted(_), Phase::Member(_)) => {}
+            (
+                Notice::Disk(_)
+                | Notice::Resolved(..)
+                | Notice::Dialled(..)
+                | Notice::SeedRoster(_)
+                | Notice::SeedsAsked(_),
+                Phase::Waiting(_),
+            ) => {
+                unreachable!("only a member asks")
+            }
+        }
+        Ok(())
+    }
+
+    /// The requests that follow a founding are left for the machine.
+    fn answer_while_waiting(&mut self, now: Instant) -> Result<(), ServerError> {
+        while let Phase::Waiting(waiting) = &mut self.phase
+            && let Some((client, request)) = self.requests.pop_front()
+        {
+            let outcome = match waiting.answer(now, &request.op, &self.host.directory) {
+                Answer::Reply(outcome) => outcome,
+                Answer::Draft(identity) => {
+                    crate::identity::draft::write(*identity, &self.host)?;
+                    waiting::admin_outcome(&AdminReply::Done)
+                }
+                Answer::Found(identity) => {
+                    self.enter_cluster(*identity)?;
+                    waiting::admin_outcome(&AdminReply::Done)
+                }
+            };
+            self.host.clients.reply(client, Response::plain(request.id, outcome));
+        }
+        Ok(())
+    }
+
+    fn enter_cluster(&mut self, identity: Identity) -> Result<(), ServerError> {
+        // Whoever gave this roster may have missed a revocation, or may be revoked.
+        self.host.sentry.iter().for_each(|sentry| sentry.guard.close());
+        self.host
+            .directory
+            .save(&identity)
+            .map_err(ServerError::while_trying_to("save the identity file"))?;
+        let mut member = self.host.start_member(identity)?;
+        if let Phase::Waiting(waiting) = &mut self.phase {
+            waiting
+                .take_callers()
+                .into_iter()
+                .for_each(|caller| member.handle_caller(Instant::now(), caller));
+        }
+        self.phase = Phase::Member(member);
+        Ok(())
+    }
+}

@@ -1,0 +1,464 @@
+//! A machine that is in a cluster: the protocol's state machine, joined up with its disk and its peers.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use mio::Registry;
+use mio::event::Event;
+use rightlink_access::Guard;
+use rightlink_disk::Disk;
+use rightlink_protocol::roster::Roster;
+use rightlink_protocol::storage::DiskEvent;
+use rightlink_protocol::{
+    ClientId, ClusterId, Config, Effect, Envelope, Eviction, Machine, MachineId, RequestQueue, Start, Time,
+    TimeOfDay, codec,
+};
+use rightlink_tree::{Point, prefetch_bytes};
+use rightlink_wire::{Address, Op, Request};
+
+use crate::ServerError;
+use crate::identity::directory::{IDENTITY, IDENTITY_MIRROR};
+use crate::identity::file::{Identity, Owner};
+use crate::identity::last_cluster::LastCluster;
+use crate::identity::mark_lock::MarkLock;
+use crate::identity::waiting;
+use crate::meter::Readings;
+use crate::net::cert_reloader::Revocations;
+use crate::net::clients::{Clients, MAX_QUEUE, is_bound};
+use crate::net::peers::{Dialler, Me, PeerEvent, Peers};
+use crate::net::stream::Stream;
+use crate::overload::busy::BusyMeter;
+use crate::overload::queue_timer::QueueTimer;
+use crate::runtime::mailbox::Mailbox;
+use crate::runtime::notice::{Caller, Notice};
+use crate::runtime::ration::Ration;
+use crate::status_log::Chronicle;
+
+/// Longer than the cluster takes to call a machine that it has removed.
+const LONELY_AFTER: Duration = Duration::from_secs(30);
+/// How often a machine that takes itself for the whole cluster asks its seeds whether they know better.
+const ASK_SEEDS_EVERY: Duration = Duration::from_secs(1);
+/// How often the machine is told how busy its thread is, for balancing, and how long it waits for a core, for its health.
+const BUSY_SPAN: Duration = Duration::from_secs(1);
+const CPU_WAIT_SPAN: Duration = Duration::from_millis(250);
+const LOOK_AHEAD: usize = 8;
+
+/// What a member needs besides its identity.
+pub struct Equipment {
+    pub start: Start,
+    pub memory: Memory,
+    pub data_folder: PathBuf,
+    pub watermark_dir: Option<PathBuf>,
+    pub trust_watermark: bool,
+    pub last_cluster: LastCluster,
+    /// The starts that asked to join from this directory, if it has logged nothing since.
+    pub applications: Vec<Start>,
+    pub registry: Registry,
+    pub driver: Mailbox<Notice>,
+    pub guard: Option<Arc<Guard>>,
+    pub readings: Readings,
+}
+
+#[derive(Clone, Copy)]
+pub struct Memory {
+    pub cache_bytes: usize,
+    pub take_reading: fn() -> Option<usize>,
+}
+
+/// The seeds that the roster did not list at the start.
+struct Seeds {
+    addresses: Vec<Address>,
+    /// Those that have not answered during this start.
+    silent: Vec<Address>,
+    has_warned: bool,
+    guard: Option<Arc<Guard>>,
+    driver: Mailbox<Notice>,
+    ask_again_at: Option<Instant>,
+}
+
+impl Seeds {
+    fn ask(&self, cluster: ClusterId) {
+        // Only a few are asked at once, so the silent ones come first.
+        let heard = self.addresses.iter().filter(|seed| !self.silent.contains(seed));
+        let seeds = self.silent.iter().chain(heard).cloned().collect();
+        crate::identity::join::fetch_rosters(seeds, cluster, self.guard.clone(), self.driver.clone());
+    }
+}
+
+/// Locks the machine's mark, and returns the options with which its disk finds that and the watermark.
+pub fn locate_marks(
+    owner: Owner,
+    data_folder: &Path,
+    watermark_dir: Option<&Path>,
+) -> Result<(Option<MarkLock>, rightlink_disk::Options), ServerError> {
+    let mark_lock =
+        MarkLock::take(owner, data_folder).map_err(ServerError::while_trying_to("lock the mark's file"))?;
+    let mark_path = mark_lock.as_ref().map(|lock| lock.path().to_owned());
+    let watermark_path = watermark_dir
+        .map(|dir| rightlink_disk::watermark_path(dir, owner.cluster, owner.machine))
+        .or_else(|| crate::identity::default_watermark::file(owner, data_folder));
+    Ok((mark_lock, rightlink_disk::Options { mark_path, watermark_path, ..Default::default() }))
+}
+
+pub struct Member {
+    owner: Owner,
+    machine: Machine,
+    peers: Peers,
+    disk: Disk,
+    /// After the disk, so that the mark is no longer written when it is unlocked.
+    mark_lock: Option<MarkLock>,
+    /// The instant that the machine knows as [`Time::ZERO`].
+    epoch: Instant,
+    /// When to warn, unless another machine has been heard by then.
+    lonely_at: Option<Instant>,
+    seeds: Option<Seeds>,
+    busy: BusyMeter,
+    cpu_wait: BusyMeter,
+    memory: Memory,
+    queue_timer: QueueTimer,
+    ration: Ration,
+    revocations: Option<Revocations>,
+    chronicle: Chronicle,
+    readings: Readings,
+    effects: Vec<Effect>,
+}
+
+impl Member {
+    /// Blocks while the disk is read.
+    pub fn start(identity: Identity, zone: String, equipment: Equipment) -> Result<Member, ServerError> {
+        let Equipment {
+            start,
+            memory,
+            data_folder,
+            watermark_dir,
+            trust_watermark,
+            last_cluster,
+            applications,
+            registry,
+            driver,
+            guard,
+            readings,
+        } = equipment;
+        let (mark_lock, marks) = locate_marks(identity.owner(), &data_folder, watermark_dir.as_deref())?;
+        let mark_files = [marks.mark_path.clone(), marks.watermark_path.clone()];
+        let identity_files = [data_folder.with_file_name(IDENTITY), data_folder.join(IDENTITY_MIRROR)];
+        let constant_files = identity_files.map(|path| (path, identity.encode())).into();
+        let options = rightlink_disk::Options { constant_files, ..marks };
+        let to_driver = driver.clone();
+        let (disk, recovered) = Disk::open(&data_folder, options, move |event| {
+            to_driver.post(event.map_or_else(|error| Notice::Failed(error.into()), Notice::Disk));
+        })?;
+        last_cluster.write(identity.roster.cluster, mark_files.iter().flatten());
+        if recovered.damaged {
+            tracing::warn!(
+                event = "data_lost",
+                "the disk has lost data that it had synced; the other replicas will restore it"
+            );
+        }
+
+        let is_empty = !recovered.damaged && recovered.rows.is_empty() && recovered.log.is_empty();
+        if is_empty && (recovered.mark.is_some() || recovered.watermark.is_some()) {
+            tracing::warn!(
+                event = "empty_disk",
+                "this machine has run here before, and its directory is now empty. If the disk was replaced, the other \
+                 replicas will fill it. If its volume is not mounted or --dir is wrong, stop the node and correct that"
+            );
+        }
+
+        let Identity { machine: id, address, roster } = identity;
+        let cluster = roster.cluster;
+        let config =
+            Config { me: id, start, roster, cache_bytes: memory.cache_bytes, limits: Default::default() };
+        let mut machine = Machine::new(Time::ZERO, config, recovered);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        machine.handle_cores(cores);
+        machine.declare_zone(zone);
+        machine.declare_applications(&applications);
+        if trust_watermark {
+            machine.trust_watermark();
+        }
+        tracing::info!(event = "running", %address, machine = %id, %cluster, "running in a cluster");
+        // Only now, so that the time spent on recovery does not count as silence from the peers.
+        let epoch = Instant::now();
+        let lonely_at = (machine.roster().machines.len() > 1).then_some(epoch + LONELY_AFTER);
+        let dialler = guard.clone().map(|guard| Dialler::start(guard, driver.clone())).transpose();
+        let dialler = dialler.map_err(ServerError::while_trying_to("start a thread"))?;
+        let peers = Peers::new(epoch, Me { cluster, machine: id, start, address }, registry, driver, dialler);
+        let revocations = guard.map(|guard| Revocations::new(epoch, guard, &mut machine));
+        Ok(Member {
+            owner: Owner { cluster, machine: id },
+            chronicle: Chronicle::new(epoch, &machine),
+            machine,
+            peers,
+            disk,
+            mark_lock,
+            epoch,
+            lonely_at,
+            seeds: None,
+            busy: BusyMeter::new(epoch, BUSY_SPAN),
+            cpu_wait: BusyMeter::new(epoch, CPU_WAIT_SPAN),
+            memory,
+            queue_timer: QueueTimer::default(),
+            ration: Ration::new(epoch, cores),
+            revocations,
+            readings,
+            effects: Vec::new(),
+        })
+    }
+
+    pub fn time(&self, now: Instant) -> Time {
+        Time::ZERO + now.saturating_duration_since(self.epoch)
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        self.peers.handle_event(event);
+    }
+
+    pub fn handle_caller(&mut self, now: Instant, caller: Caller) {
+        self.peers.handle_caller(now, caller);
+    }
+
+    pub fn handle_resolved(&mut self, now: Instant, peer: MachineId, found: Option<SocketAddr>) {
+        self.peers.handle_resolved(now, peer, found);
+    }
+
+    pub fn handle_dialled(&mut self, now: Instant, peer: MachineId, result: io::Result<Stream>) {
+        self.peers.handle_dialled(now, peer, result);
+    }
+
+    pub fn handle_disk(&mut self, now: Instant, event: DiskEvent) {
+        self.machine.handle_disk(self.time(now), event);
+        self.machine.note_free_bytes(self.disk.free_bytes());
+        self.machine.note_headroom(self.disk.headroom_bytes());
+        self.machine.note_file_trouble(self.disk.trouble());
+    }
+
+    /// Takes the first `count`. Their keys were written on another core, so each is fetched a little ahead.
+    pub fn handle_requests(
+        &mut self,
+        now: Instant,
+        requests: &mut VecDeque<(ClientId, Request)>,
+        count: usize,
+        clients: &mut Clients,
+    ) {
+        let time = self.time(now);
+        let new = self.queue_timer.waiting().max(count);
+        let delay = self.queue_timer.leave(now, count);
+        // The queue shrinks by one turn's requests before the rooms see that there is space again.
+        let queue = RequestQueue { delay, is_full: requests.len() + 2 * count >= MAX_QUEUE };
+        self.machine.handle_queue(queue);
+
+        // A new request that could only wait out its time goes first, so that it is refused at once.
+        if requests.range(new..).any(|(_, request)| queue.is_too_slow_for(request.time_left)) {
+            for (client, request) in requests.split_off(new) {
+                if queue.is_too_slow_for(request.time_left) {
+                    self.handle_request(now, time, client, request, clients);
+                } else {
+                    requests.push_back((client, request));
+                }
+            }
+        }
+        self.queue_timer.arrive(now, requests.len() - new);
+
+        for _ in 0..count {
+            let Some((client, request)) = requests.pop_front() else { break };
+            if let Some(Point::At(key)) = requests.get(LOOK_AHEAD).and_then(|(_, request)| request.op.point())
+            {
+                prefetch_bytes(key);
+            }
+            self.handle_request(now, time, client, request, clients);
+        }
+    }
+
+    #[inline]
+    fn handle_request(
+        &mut self,
+        now: Instant,
+        time: Time,
+        client: ClientId,
+        request: Request,
+        clients: &mut Clients,
+    ) {
+        if !is_bound(client) {
+            return clients.reply(client, waiting::greet_again(&request));
+        }
+        if matches!(request.op, Op::Admin(_)) {
+            self.machine.note_traffic(self.readings.traffic(now));
+        }
+        self.machine.handle_request(time, client, request);
+    }
+
+    pub fn receive_from_peers(&mut self, now: Instant) {
+        let time = self.time(now);
+        self.peers.receive(now, |event| match event {
+            PeerEvent::Frame(peer, frame) => match codec::decode::<Envelope>(&frame) {
+                Ok(envelope) if envelope.from == peer => {
+                    self.lonely_at = None;
+                    self.machine.handle_envelope(time, envelope);
+                }
+                Ok(envelope) => {
+                    tracing::warn!("dropped an envelope from {peer}, signed {}", envelope.from)
+                }
+                Err(error) => tracing::warn!("dropped a malformed envelope from {peer}: {error}"),
+            },
+            PeerEvent::LinkClosed(peer, start) => self.machine.handle_link_closed(time, peer, start),
+        });
+        if let Some(seeds) = &mut self.seeds
+            && seeds.ask_again_at.take_if(|at| now >= *at).is_some()
+        {
+            seeds.ask(self.owner.cluster);
+        }
+        if self.lonely_at.take_if(|at| now >= *at).is_some() {
+            tracing::warn!(
+                "no other machine has been heard since this one started, and it will keep trying. If `rightlink status` \
+                 on the cluster lists it, look at the network. If not, it was drained: stop it and delete its directory"
+            );
+        }
+    }
+
+    /// Carries out what the machine wants done, and returns when to do so again at the latest.
+    ///
+    /// Syncs and round trips take longest, so they are set going before any reply is encoded or written.
+    pub fn act(&mut self, now: Instant, clients: &mut Clients) -> Option<Instant> {
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.machine.handle_time_of_day(TimeOfDay(since_1970.as_micros() as u64));
+        if let Some(reading) = self.busy.read(now) {
+            self.machine.handle_busy(reading.share);
+            self.machine.handle_core_wait(reading.core_wait);
+            if reading.is_starved {
+                self.ration.handle_starvation(now, self.machine.roster(), self.owner.machine);
+            }
+        }
+        if let Some(reading) = self.cpu_wait.read(now) {
+            self.machine.handle_cpu_use(reading.running, reading.waiting);
+        }
+        if let Some(bytes) = (self.memory.take_reading)() {
+            self.machine.handle_memory(bytes);
+        }
+        self.machine.handle_congestion(self.peers.congested());
+        let due = self.machine.poll(self.time(now), &mut self.effects);
+        let mut effects = self.effects.drain(..);
+        while !matches!(effects.as_slice(), [Effect::Reply(..), ..])
+            && let Some(effect) = effects.next()
+        {
+            match effect {
+                Effect::Disk(request) => self.disk.submit(request),
+                Effect::Send { to, address, envelope } => {
+                    self.peers.send(now, (to, envelope.to_start), address, |out| {
+                        codec::encode_into(&envelope, out)
+                    });
+                }
+                Effect::Reply(..) => unreachable!("it was just looked at"),
+            }
+        }
+        let peers_due = self.peers.flush(now);
+        if let Some(revocations) = &mut self.revocations {
+            revocations.follow(now, &self.machine);
+        }
+        for effect in effects {
+            let Effect::Reply(client, response) = effect else { unreachable!("replies come last") };
+            clients.reply(client, response);
+        }
+        self.chronicle.look(now, &self.machine);
+        let machine_due = (due != Time::NEVER).then(|| self.epoch + Duration::from_micros(due.as_micros()));
+        machine_due.into_iter().chain(peers_due).min()
+    }
+
+    pub fn handle_saturation(&mut self, share: f32) {
+        self.machine.handle_saturation(share);
+    }
+
+    pub fn rest(&mut self) {
+        self.ration.rest(Instant::now());
+    }
+
+    pub fn prepare_to_stop(&mut self, now: Instant) {
+        self.machine.prepare_to_stop(self.time(now));
+    }
+
+    pub fn leave_tokens(&mut self, now: Instant) {
+        self.machine.leave_tokens(self.time(now));
+    }
+
+    pub fn is_leaving_tokens(&self) -> bool {
+        self.machine.is_leaving_tokens()
+    }
+
+    /// Fails if another process turns out to speak for this machine.
+    pub fn check_not_evicted(&self) -> Result<(), ServerError> {
+        let Some(eviction) = self.machine.eviction() else { return Ok(()) };
+        let name =
+            |id| self.machine.roster().address_of(id).map_or(format!("{id}"), |address| address.to_string());
+        let address = name(self.owner.machine);
+        Err(match eviction {
+            Eviction::Twin { witness } => ServerError::Twin { address, witness: name(witness) },
+            Eviction::Replaced { witness, .. } => ServerError::Replaced { address, witness: name(witness) },
+        })
+    }
+
+    /// Asks the seeds that the roster does not list for theirs. The cluster may have moved to them after a recovery, and
+    /// left nobody at the old addresses to say so.
+    pub fn ask_seeds(&mut self, seeds: &[Address], guard: Option<Arc<Guard>>, driver: &Mailbox<Notice>) {
+        let roster = self.machine.roster();
+        let unlisted: Vec<_> =
+            seeds.iter().filter(|seed| roster.machine_at(seed).is_none()).cloned().collect();
+        if !unlisted.is_empty() {
+            let seeds = Seeds {
+                silent: unlisted.clone(),
+                addresses: unlisted,
+                has_warned: false,
+                guard,
+                driver: driver.clone(),
+                ask_again_at: None,
+            };
+            self.seeds.insert(seeds).ask(roster.cluster);
+            self.machine.await_seeds();
+        }
+    }
+
+    pub fn handle_seed_roster(&mut self, now: Instant, roster: Box<Roster>) {
+        self.machine.handle_seed_roster(self.time(now), *roster);
+    }
+
+    pub fn handle_seeds_asked(&mut self, now: Instant, heard: &[Address]) {
+        let Some(seeds) = &mut self.seeds else { return };
+        seeds.silent.retain(|seed| !heard.contains(seed));
+        self.machine.handle_seeds_asked(!seeds.silent.is_empty());
+        if self.machine.stands_aside() {
+            return;
+        }
+        let is_waiting = self.machine.needs_silent_seeds();
+        if is_waiting && !std::mem::replace(&mut seeds.has_warned, true) {
+            tracing::warn!(
+                "this machine has rebooted, and its disk may be an image from before the cluster grew. It waits for these \
+                 machines of --join, which would know: {}. Start them on their own disks, or restart it without naming them",
+                seeds.silent.iter().map(|seed| &**seed).collect::<Vec<_>>().join(", ")
+            );
+        }
+        // Its disk may be an image from before the cluster grew, and if it was drained since, nobody will call it.
+        if is_waiting || self.machine.roster().machines.len() == 1 {
+            seeds.ask_again_at = Some(now + ASK_SEEDS_EVERY);
+        }
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.machine.is_removed()
+    }
+
+    /// Closes the disk and removes its mark. Returns whose data is now to be erased.
+    pub fn close(self) -> Owner {
+        let Member { disk, owner, mark_lock, .. } = self;
+        drop(disk);
+        // A mark that stays is never read again, since no machine will have this number.
+        let _ = mark_lock.map(|lock| std::fs::remove_file(lock.path()));
+        owner
+    }
+
+    pub fn leads_any_group(&self) -> bool {
+        self.machine.leads_any_group()
+    }
+}

@@ -1,0 +1,9 @@
+//! The threads that drive a machine.
+
+pub(crate) mod driver;
+pub(crate) mod mailbox;
+pub(crate) mod member;
+pub(crate) mod notice;
+pub(crate) mod pacer;
+pub(crate) mod process;
+mod ration;

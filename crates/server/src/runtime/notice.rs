@@ -1,0 +1,40 @@
+//! What other threads tell the driver, apart from clients' requests.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::mpsc::SyncSender;
+
+use rightlink_protocol::roster::Roster;
+use rightlink_protocol::storage::DiskEvent;
+use rightlink_protocol::{ClusterId, MachineId};
+use rightlink_wire::{Address, PeerHello};
+
+use crate::ServerError;
+use crate::net::stream::Stream;
+
+/// Each answers something that the driver asked for, or holds an open file, so they cannot pile up.
+pub enum Notice {
+    Disk(DiskEvent),
+    Caller(Caller),
+    /// A peer's name was looked up, with or without success.
+    Resolved(MachineId, Option<SocketAddr>),
+    /// A connection to a peer has come through its handshake, or has not.
+    Dialled(MachineId, io::Result<Stream>),
+    /// The joiner is about to ask a cluster for admission. It waits until this sender is dropped.
+    Applying(SyncSender<()>),
+    /// A member of a cluster answered this waiting machine with a roster that lists it.
+    Admitted(Box<Roster>),
+    /// The roster of a seed that a restarted machine has asked.
+    SeedRoster(Box<Roster>),
+    /// It has asked them all, and these have answered, if only to say that they are not in its cluster.
+    SeedsAsked(Vec<Address>),
+    Failed(ServerError),
+    Stop,
+}
+
+/// A machine that has connected, and whose greeting is still to be answered.
+pub struct Caller {
+    pub stream: Stream,
+    pub cluster: ClusterId,
+    pub hello: PeerHello,
+}
