@@ -41,7 +41,7 @@ the standard workload left the fullest with 1.38 and 1.46 times the mean data (t
 | Moves in the last 10 s | 311 | 161 | 102 | 39 | 51 | 18 | 158 | 29 |
 
 Heavy edges move on when their machines are a tenth fuller than the mean, and each displaces a few light ones. So moves never quite
-stop under this load, but grow rarer as data grows. With 60 equal depots, a test allows five in 10 s (`crates/sim/tests/balance.rs`).
+stop under this load, but grow rarer as data grows. With 60 equal depots, a test allows five in 10 s (`crates/sim/tests/sim/balance.rs`).
 
 On 1,000 simulated machines, 60 depots had spread over 54 machines after 9 s. But there every edge is far above a machine's share, and
 in a cluster so young each moved on about every 3 s. That has not been run on real processes, nor with much data.

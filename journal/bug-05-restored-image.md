@@ -49,7 +49,7 @@ An independent reader found a deadlock that the rule about lost disks had caused
 and took the two for possible images, so nobody could go on and `status` gave no advice. A disk that has had the word now counts as an image only while no log meets its goal. `rule9-word-outlasts-a-witness` was refused without that.
 
 The reader found no way for a replacement to succeed on a stand-in's word. The arguments for the two remaining cases hold: each harmful run leaves the same bits as a run in which D24 or B7 demands service.
-`crates/sim/tests/no_operator.rs` now demands that crashes, reboots and power cuts which harm no disk need no `vouch`, also while machines join and leave.
+`crates/sim/tests/sim/no_operator.rs` now demands that crashes, reboots and power cuts which harm no disk need no `vouch`, also while machines join and leave.
 
 A further reader found no fault in the rule about goals, but got an old value past the rule about pauses. The holder hung after the roll call and before it had read the token, and was replaced. When it woke it forgot its tokens,
 then read this one from its socket, and confirmed it to an image of the owner. Three repairs had the holder take no token for a second after it woke, and readers broke each: by a second pause, by many pauses with one tick

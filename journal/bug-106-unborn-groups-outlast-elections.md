@@ -18,4 +18,4 @@ All of it. It was found in the last check, and we tried no fix. Every member of 
 
 ## Test
 
-`known_106_unborn_groups_are_given_up_although_the_roster_changes_its_leader`, in `crates/sim/tests/unborn_groups.rs`, is expected to fail. Its twin with a steady leader passes.
+`known_106_unborn_groups_are_given_up_although_the_roster_changes_its_leader`, in `crates/sim/tests/sim/unborn_groups.rs`, is expected to fail. Its twin with a steady leader passes.

@@ -21,7 +21,7 @@ The review suggested that the recovered side stand aside instead. Then one spare
 
 ## Test
 
-`a_recovery_on_a_forgotten_disk_leaves_the_machines_that_it_never_knew_their_cluster` in `crates/sim/tests/unsalvaged.rs`. Without the fix the first new machine has erased itself.
+`a_recovery_on_a_forgotten_disk_leaves_the_machines_that_it_never_knew_their_cluster` in `crates/sim/tests/sim/unsalvaged.rs`. Without the fix the first new machine has erased itself.
 
 ## Tests that changed
 

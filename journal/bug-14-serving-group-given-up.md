@@ -19,7 +19,7 @@ That also ends its false alarm when only a group's leader cannot be dialled, whi
 
 ## Test
 
-`a_group_that_only_the_operator_cannot_reach_is_not_given_up`, in `sim/tests/salvage.rs`. Without the fix the run succeeded.
+`a_group_that_only_the_operator_cannot_reach_is_not_given_up`, in `sim/tests/sim/salvage.rs`. Without the fix the run succeeded.
 In `status_does_not_take_a_group_that_only_the_operator_cannot_reach_for_stopped`, `status` said that the keys were refused.
 
 ## Cost

@@ -21,7 +21,7 @@ warns of it and waits, as it does for a silent member.
 
 ## Test
 
-In `sim/tests/salvage.rs`. Without the fix, the run succeeded in `a_survivor_that_returns_without_its_volume_stops_the_next_run` and in
+In `sim/tests/sim/salvage.rs`. Without the fix, the run succeeded in `a_survivor_that_returns_without_its_volume_stops_the_next_run` and in
 `a_survivor_that_changes_its_disk_during_a_run_is_not_read`, and the warning was missing in `the_operator_is_warned_of_a_member_that_runs_without_its_volume_beside_a_dead_one`.
 
 ## Cost

@@ -19,9 +19,9 @@ Such a range stays without an owner, unless a replica with the same log supplies
 
 ## Test
 
-In `sim/tests/salvage.rs`: `read_errors_that_pass_cost_no_records`, `an_older_copy_does_not_stand_in_for_a_leaf_that_cannot_be_read` and
+In `sim/tests/sim/salvage.rs`: `read_errors_that_pass_cost_no_records`, `an_older_copy_does_not_stand_in_for_a_leaf_that_cannot_be_read` and
 `damaged_leaves_are_given_up_only_by_the_flag`. Without the fix the first run of each succeeded. So it did in
-`a_leaf_is_not_emptied_because_its_older_copy_fails_to_read_for_a_while`, in `sim/tests/damage.rs`.
+`a_leaf_is_not_emptied_because_its_older_copy_fails_to_read_for_a_while`, in `sim/tests/sim/damage.rs`.
 
 ## Cost
 

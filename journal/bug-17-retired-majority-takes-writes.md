@@ -33,10 +33,10 @@ No fix is possible for these, by [the arguments in the documents](../docs/correc
 
 ## Test
 
-`crates/sim/tests/unsalvaged.rs`: without the fix, nothing is reported or kept in `what_a_retired_majority_acknowledges_behind_a_partition_is_kept_and_reported`, nor in the tests of a returning
+`crates/sim/tests/sim/unsalvaged.rs`: without the fix, nothing is reported or kept in `what_a_retired_majority_acknowledges_behind_a_partition_is_kept_and_reported`, nor in the tests of a returning
 member, a drained one, and a second run. `writes_that_only_a_returning_member_has_are_saved_by_the_advised_command_and_restored` runs the commands on real processes.
 
-`crates/sim/tests/roster_proof.rs`: without the proof, the retired group elects a leader in `closed_ports_do_not_let_a_retired_majority_elect_a_leader` and `silence_does_not_let_a_retired_majority_elect_a_leader`.
+`crates/sim/tests/sim/roster_proof.rs`: without the proof, the retired group elects a leader in `closed_ports_do_not_let_a_retired_majority_elect_a_leader` and `silence_does_not_let_a_retired_majority_elect_a_leader`.
 If a majority is proof, it does in `most_of_the_machines_do_not_let_a_retired_majority_elect_a_leader`, and if every machine that answers is a witness, in `a_machine_whose_disk_has_forgotten_a_recovery_is_no_witness`.
 `a_restarted_machine_takes_a_newer_roster_from_a_seed_that_its_own_does_not_list`, in the server's tests, times out if the seeds are not asked.
 

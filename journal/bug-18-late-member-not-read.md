@@ -18,7 +18,7 @@ A member that returns later still is not read by that run, whose leaves are alre
 
 ## Test
 
-`a_member_that_returns_after_the_plan_is_read`, in `sim/tests/salvage.rs`. Without the fix the latest records were absent.
+`a_member_that_returns_after_the_plan_is_read`, in `sim/tests/sim/salvage.rs`. Without the fix the latest records were absent.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The advice and the drain looked only at the present members of groups. A removed
 
 ## Test
 
-In `crates/sim/tests/unsalvaged.rs`: `status_does_not_advise_draining_a_machine_that_may_have_the_last_copy`, which finds the old advice without the fix, and
+In `crates/sim/tests/sim/unsalvaged.rs`: `status_does_not_advise_draining_a_machine_that_may_have_the_last_copy`, which finds the old advice without the fix, and
 `a_drained_machine_does_not_erase_its_copy_of_a_group_that_has_no_leader`, in which the machine has erased itself. `a_silent_machine_is_not_drained_while_a_group_has_no_majority`,
 in `crates/cli/tests/processes/drain.rs`, tests the refusal.
 

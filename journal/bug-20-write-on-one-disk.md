@@ -16,7 +16,7 @@ Once the roster has three machines, a group with one voter refuses every write a
 
 ## Test
 
-`a_cluster_that_has_grown_to_three_machines_acknowledges_no_write_on_one_disk`, in `sim/tests/sole_voters.rs`. Without the fix the put was acknowledged.
+`a_cluster_that_has_grown_to_three_machines_acknowledges_no_write_on_one_disk`, in `sim/tests/sim/sole_voters.rs`. Without the fix the put was acknowledged.
 
 ## Cost
 

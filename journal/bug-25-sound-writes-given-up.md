@@ -26,7 +26,7 @@ The entry that replaces a leaf names the last change that was read, so it cannot
 
 ## Test
 
-In `sim/tests/damage.rs`, `writes_that_were_acknowledged_beside_a_damaged_page_are_not_given_up_with_it` lost its records while leaves were emptied. These failed with the first fix, and were marked as expected to:
+In `sim/tests/sim/damage.rs`, `writes_that_were_acknowledged_beside_a_damaged_page_are_not_given_up_with_it` lost its records while leaves were emptied. These failed with the first fix, and were marked as expected to:
 `an_older_copy_does_not_undo_a_sound_write_beneath_a_damaged_page`, `a_delete_that_one_replica_can_read_beneath_a_damaged_page_is_kept`, `the_log_of_a_damaged_older_copy_is_kept`, and
 `a_large_leaf_in_a_handoff_can_be_reverted` in `status.rs`. `no_key_goes_back_and_no_sound_record_is_given_up_unless_the_operator_says_so` fails if the command does not wait for the choice.
 The tests of `sound_parts.rs` compare 5,000 random stacks of pages with the log that made them, and cover a replica that has yet to apply a merge.

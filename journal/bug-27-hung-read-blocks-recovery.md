@@ -17,7 +17,7 @@ up only with `--unreadable`.
 
 ## Test
 
-`a_read_that_hangs_holds_up_only_its_own_leaf`, in `sim/tests/salvage.rs`, for which the simulated disk can now hang single pages. Without the fix the run failed in asking the survivor.
+`a_read_that_hangs_holds_up_only_its_own_leaf`, in `sim/tests/sim/salvage.rs`, for which the simulated disk can now hang single pages. Without the fix the run failed in asking the survivor.
 
 ## Cost
 
@@ -48,7 +48,7 @@ The same pages may hang after each restart, so a run that fails keeps its progre
 A later run with the flag gives those up, and no run after that reads them. Our first version left out the empty leaves, and each run then gave up the same leaves and stalled at the same place.
 A survivor also reads ahead less as its unfinished reads near the limit, since a run needs an answer for every lost group before it can name any leaf.
 
-The simulated disk can now stall all reads once some number of them hang. Both tests are in `sim/tests/salvage.rs`.
+The simulated disk can now stall all reads once some number of them hang. Both tests are in `sim/tests/sim/salvage.rs`.
 
 - `no_leaf_is_given_up_while_the_survivor_serves_no_read` saw sound leaves named without the fix.
 - `repeated_runs_give_up_only_what_hangs_although_that_stalls_the_disk_after_each_restart` stalls the disk at 50 hung reads. It takes seven runs, which give up just the 317 of 1,200 records that are on hung pages. Without the fix, runs gave up sound records too.
@@ -73,4 +73,4 @@ take threads until the system had no more. That trades the bound on memory (D95)
 The repeated runs were tested only in the simulator, with one lost group and a limit far below the real one. By reading, the live groups of the same machine can use up the threads first, until their hung pages have been replaced from peers.
 
 `rightlink remains` gives nothing up, so it still names every leaf whose read has taken two seconds, and saves the rest. It begins at the first key each time. If over a thousand pages hang after each restart, then by reading it cannot reach the sound pages behind them.
-The replica stays on its disk. In `leaves_that_were_given_up_while_no_read_ended_can_be_saved_after_a_restart`, in `sim/tests/salvage.rs`, `remains` saves every record once the reads no longer hang.
+The replica stays on its disk. In `leaves_that_were_given_up_while_no_read_ended_can_be_saved_after_a_restart`, in `sim/tests/sim/salvage.rs`, `remains` saves every record once the reads no longer hang.

@@ -17,7 +17,7 @@ repeat of the command. A list of more than 16 KiB, some 300 ranges, is shortened
 
 ## Test
 
-`the_ranges_at_risk_are_told_again_by_status_and_by_a_repeat`, in `sim/tests/salvage.rs`. Without the fix `status` had no such note.
+`the_ranges_at_risk_are_told_again_by_status_and_by_a_repeat`, in `sim/tests/sim/salvage.rs`. Without the fix `status` had no such note.
 
 ## Cost
 

@@ -19,7 +19,7 @@ now also need the replica to hear its leader. Before, one that was cut off and h
 
 ## Test
 
-`a_member_that_answers_the_operator_but_none_of_its_mates_is_reported` and `two_followers_that_cannot_reach_each_other_are_reported` in `sim/tests/status.rs`. Without the fix,
+`a_member_that_answers_the_operator_but_none_of_its_mates_is_reported` and `two_followers_that_cannot_reach_each_other_are_reported` in `sim/tests/sim/status.rs`. Without the fix,
 `status` has no problem to report in either.
 
 ## Tests that changed

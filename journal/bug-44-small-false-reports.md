@@ -15,7 +15,7 @@ An outside review listed these. Each was reported without a script.
 | `vouch` spoke of a dead machine's disk when its address led to another member, and could have vouched for that one | It never compared the id in the answer with the roster | It refuses an address of one member at which another answers. For an address that the roster lacks, it says who answered. The word goes over the connection that was checked. `hold`, which said that it had told every machine, checks too | `vouch_and_hold_do_not_take_one_machine_for_another` in `cli/tests/processes/commands.rs` |
 | `bench` exited with 0 although requests had failed | Only wrong answers counted | It prints its report and exits with 4 | `bench_does_not_succeed_if_its_requests_fail`, in the same file |
 | The failure metric's `denied` stayed at 0 | Only the machine's replies were counted, and a denied request never reaches it | Connections count whatever they refuse, and the gateway counts its denials | `denials_are_counted_in_every_protocol` in `cli/tests/processes/access/roles.rs` |
-| `/readyz` succeeded on a machine that was far behind | A replica did not compare itself with its mates | Pulses carry each replica's size, and `/readyz` applies the limits of `status` | `a_replica_is_not_ready_while_it_is_far_behind` in `sim/tests/status.rs` |
+| `/readyz` succeeded on a machine that was far behind | A replica did not compare itself with its mates | Pulses carry each replica's size, and `/readyz` applies the limits of `status` | `a_replica_is_not_ready_while_it_is_far_behind` in `sim/tests/sim/status.rs` |
 | During long moves, `status` said that keys are not served exactly once | A run in a handoff is served by nobody, and the next run shares a fence with it. So one bucket of the checksum could be off at every look | Leaders also report the checksum of their open handoffs, and a bucket that those account for is in order | `neighbouring_runs_that_move_one_after_the_other_are_no_problem_and_hide_no_gap` in `census/src/diagnosis/tests.rs`. We never saw this alarm on real processes, so the cause is from reading |
 
 The review also suspected these two, and both were real.

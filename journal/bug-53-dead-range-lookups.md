@@ -21,7 +21,7 @@ that another search needed, which inquired again. On the machine that makes the 
 
 ## Test
 
-`lookups_of_many_dead_extents_at_once_are_all_refused_promptly` in `crates/sim/tests/dead_ranges.rs` sends 1,300 such lookups to the surveyor, and then to another machine. Without the fix it panics with the message above.
+`lookups_of_many_dead_extents_at_once_are_all_refused_promptly` in `crates/sim/tests/sim/dead_ranges.rs` sends 1,300 such lookups to the surveyor, and then to another machine. Without the fix it panics with the message above.
 
 ## Cost
 

@@ -19,7 +19,7 @@ A group that fails between its `Ready` and the take-over still holds up that one
 
 ## Test
 
-`a_group_whose_followers_have_hung_disks_is_given_nothing` in `crates/sim/tests/dead_ranges.rs`. Without the fix the moved key was `BUSY` for good.
+`a_group_whose_followers_have_hung_disks_is_given_nothing` in `crates/sim/tests/sim/dead_ranges.rs`. Without the fix the moved key was `BUSY` for good.
 
 ## Tests that changed
 

@@ -31,7 +31,7 @@ later writes outside its log, and refuse them at their deadlines. That would lea
 
 ## Test
 
-In `crates/sim/tests/dead_ranges.rs`. Without the fix:
+In `crates/sim/tests/sim/dead_ranges.rs`. Without the fix:
 
 - `a_group_that_elects_for_ever_is_refused_and_searches_go_round_it` got `BUSY` for a healthy key.
 - `a_leader_that_can_commit_nothing_refuses_writes_cleanly_and_still_serves_reads` left its write in doubt after 1.2 s.

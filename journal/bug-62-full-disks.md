@@ -33,7 +33,7 @@ that room: it fails at the 55th if a full machine takes no checkpoint at its sta
 | Test | Without the fix |
 |---|---|
 | `disk/tests/disk/reserves.rs` | The store waits for ever, or the disk stays full |
-| `sim/tests/full_disks.rs` | The members stay, the 123rd delete is refused, and the follower keeps its pages |
+| `sim/tests/sim/full_disks.rs` | The members stay, the 123rd delete is refused, and the follower keeps its pages |
 | `disk-full-follower-loses-its-leader` | The lookups are refused |
 | `disk-full-follower-and-a-write-in-doubt` | If undecided keys are served, the lookup returns an old value |
 

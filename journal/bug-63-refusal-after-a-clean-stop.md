@@ -71,7 +71,7 @@ In `machine/races/tokens.rs`, `a_holder_that_is_paused_as_the_stop_begins_takes_
 On real processes we froze one member, stopped a second, and froze the third for 3.5 s, from 0.1 to 0.4 s into the stop. After the second's reboot the group refused in six runs of six before, and served in three of three after.
 
 An independent reader ran 400 seeds of eight clean reboots each, with a member down, paused or cut off, and none needed an operator. That was before the rules about idle disks and paused holders.
-A later reader wrote `crates/sim/tests/no_operator.rs`, which holds the present rules to the same demand, with syncs of up to 50 ms and reboots of up to 20 s.
+A later reader wrote `crates/sim/tests/sim/no_operator.rs`, which holds the present rules to the same demand, with syncs of up to 50 ms and reboots of up to 20 s.
 
 ## Cost
 

@@ -34,7 +34,7 @@ In the simulator, with equally busy depots, the worst pair came to hold this sha
 
 ## Tests
 
-`sim/tests/dispersal.rs` has five tests. Three fail without the fix, and two without the repairs below. `tests/known-issues/fixed/66-light-load-in-one-group.py` is the case that first showed the bug.
+`sim/tests/sim/dispersal.rs` has five tests. Three fail without the fix, and two without the repairs below. `tests/known-issues/fixed/66-light-load-in-one-group.py` is the case that first showed the bug.
 Three tests that demanded a single leader were [replaced](replaced-tests.md#edges-are-dispersed-bug-66).
 
 ## Cost
@@ -104,7 +104,7 @@ With one depot at 300 writes a second and 16 at one every two seconds, on six ma
 The dispersal of requests leaves the busy depot alone on three machines, and a trickle may not move to machines that have more than a third of the requests.
 
 That keeps the letter of B7, since the one other range serves. It breaks what the operator's guide says, that quiet depots are dispersed, and it is the harm that this bug describes.
-`known_66_*` in `sim/tests/dispersal.rs` demands that a third of the depots outlive any two machines, and is expected to fail.
+`known_66_*` in `sim/tests/sim/dispersal.rs` demands that a third of the depots outlive any two machines, and is expected to fail.
 
 Two changes were tried, alone and together, and neither is kept:
 

@@ -17,7 +17,7 @@ What a group's latest whole report leaves out no longer counts as its own, so a 
 
 ## Test
 
-`a_key_is_found_although_the_survey_names_a_group_that_has_passed_it_on` in `crates/sim/tests/dead_ranges.rs`. Without the fix the key was refused with "group 1 has 1 of 3 replicas".
+`a_key_is_found_although_the_survey_names_a_group_that_has_passed_it_on` in `crates/sim/tests/sim/dead_ranges.rs`. Without the fix the key was refused with "group 1 has 1 of 3 replicas".
 
 ## Cost
 

@@ -45,7 +45,7 @@ A second attempt asked for room for one and a half times all that the fullest ma
 
 ## Test
 
-Among the planner's tests are `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four`, which fails without the fix, and tests of giving and giving up seats one at a time. The tests named `known_70_*`, there and in `sim/tests/small_zones.rs`, demand D43 of a lone machine or of a zone without room, and are expected to fail.
+Among the planner's tests are `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four`, which fails without the fix, and tests of giving and giving up seats one at a time. The tests named `known_70_*`, there and in `sim/tests/sim/small_zones.rs`, demand D43 of a lone machine or of a zone without room, and are expected to fail.
 So are the two scripts `tests/known-issues/70-lone-machine-*.py`, with real nodes. `a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_disk` checks what a machine says of its room.
 
 In `tests/known-issues/fixed`, `70-repair-doubles-up-in-a-zone.py` is the case that showed the bug. `70-small-disk-in-a-small-zone.py` loses one of three zones of four real nodes, with 160 MB of records.

@@ -61,7 +61,7 @@ A machine now says which it lacks, and if it is memory, what share of its limit 
 
 The second step chooses the data over availability. That machine's groups, old and new, then refuse puts, and `status` names it and the ways out. The copy is never refused, so the machine can pass its bound on memory by as much as the replicas that it took.
 
-`a_dead_machine_is_replaced_while_the_others_are_near_their_limit_of_leaves`, in `crates/sim/tests/repair_and_memory.rs`, was an expected failure and now passes. Two tests in `roster/planner/tests.rs` check which machine is chosen, and when a drain goes ahead.
+`a_dead_machine_is_replaced_while_the_others_are_near_their_limit_of_leaves`, in `crates/sim/tests/sim/repair_and_memory.rs`, was an expected failure and now passes. Two tests in `roster/planner/tests.rs` check which machine is chosen, and when a drain goes ahead.
 
 The flag in the roster became an enum whose first two variants are encoded as the flag was. So this build reads every earlier directory, but an earlier build cannot read a roster that lists a machine as short of memory.
 Such a machine changes the roster once for every five percent of its limit.

@@ -20,7 +20,7 @@ receiver only during the first half second of its own life, which queues alone c
 With 18 machines on those disks and 24,000 requests from clients that keep no routes, the restarts fell from 3,010 to none, and the most hops of one request from 93 to 56. About as many requests ran out of time as before, since the leaf arrives no sooner.
 We cannot say that this was the only cause in the large runs, which we have not repeated. A search still begins again if it has no lead at all, as just after a whole cluster has restarted.
 
-**Tests.** The script `rule4-search-outwaits-a-slower-handoff` and `sim/tests/slow_handoffs.rs`. Without the fix they count 3 and 32 restarts.
+**Tests.** The script `rule4-search-outwaits-a-slower-handoff` and `sim/tests/sim/slow_handoffs.rs`. Without the fix they count 3 and 32 restarts.
 
 **Cost.** None that we know of. No format or message changed.
 
@@ -38,7 +38,7 @@ We did not look into the fourth.
 
 ### A host with several machines
 
-`known_73_*` in `sim/tests/host_failure.rs` is expected to fail. Eighteen machines are slowed until 1,700 requests a second is near their peak, and then six of them lose power together: the busiest leaders that share no group.
+`known_73_*` in `sim/tests/sim/host_failure.rs` is expected to fail. Eighteen machines are slowed until 1,700 requests a second is near their peak, and then six of them lose power together: the busiest leaders that share no group.
 A seed counts only if requests fail within 8 s, none fails in the same run without the fault, and the survivors serve the whole load 20 s later. Seven of the first 36 seeds did so. Three of them lost 1 to 5 requests,
 and the others 558 to 3,365, over as long as 20 s. With three machines on the host, four of 40 seeds did so.
 

@@ -42,9 +42,9 @@ The models still lack the newer rules of identity, and CI leaves out their two l
 
 ## Test
 
-`a_drained_machine_that_a_recovery_lists_again_can_be_drained_again`, in `crates/sim/tests/rivals.rs`, tells the seed's story, since the seed itself now draws other faults. Without the second drain it fails as the seed did, with "m5 is still taken for missing".
+`a_drained_machine_that_a_recovery_lists_again_can_be_drained_again`, in `crates/sim/tests/sim/rivals.rs`, tells the seed's story, since the seed itself now draws other faults. Without the second drain it fails as the seed did, with "m5 is still taken for missing".
 
-`only_an_outage_of_every_machine_delays_expiry_and_by_little_more_than_its_length` is in `crates/sim/tests/retention.rs`.
+`only_an_outage_of_every_machine_delays_expiry_and_by_little_more_than_its_length` is in `crates/sim/tests/sim/retention.rs`.
 
 In `client/tests/retries.rs`, `a_lost_request_on_an_answering_connection_is_sent_again_later` fails without the early try. `requests_that_are_late_together_are_not_taken_for_lost` fails if every late request gets one,
 and `a_write_that_seems_lost_but_waits_for_a_dead_range_is_still_refused_cleanly` fails without the `locate`.

@@ -25,7 +25,7 @@ It also declines edges that others would gather on it. Edges are still spread, d
 
 ## Test
 
-`edges_are_not_gathered_from_leaders_that_cannot_keep_up`, in `crates/sim/tests/goodput.rs`, slows the leaders of a flood down, and demands that they keep 85% of their throughput for 40 s.
+`edges_are_not_gathered_from_leaders_that_cannot_keep_up`, in `crates/sim/tests/sim/goodput.rs`, slows the leaders of a flood down, and demands that they keep 85% of their throughput for 40 s.
 Without the fix they keep about 65%. The queues in that test are full, and no test has one that is only long. `overload_does_not_feed_itself` is as it was before the window went. It now passes with each of 64 seeds, and the worst serves 89%. Its other limit, of 1.2 hops, had little room:
 the retries of the first second of an overload brought it to between 1.12 and 1.20.
 

@@ -21,7 +21,7 @@ since an earlier start may have had it from a seed. We did not make the seed wai
 
 ## Test
 
-`all_machines_lose_power_as_one_leaves`, in `crates/sim/tests/no_operator.rs`, cuts the power at the instant that the drained machine leaves. It fails without the fix.
+`all_machines_lose_power_as_one_leaves`, in `crates/sim/tests/sim/no_operator.rs`, cuts the power at the instant that the drained machine leaves. It fails without the fix.
 `all_machines_lose_power_as_one_leaves_and_their_disks_are_slow` does the same with syncs of 300 ms, and fails if the roster is logged but sent at once.
 `all_machines_lose_power_as_one_leaves_that_has_asked_a_seed` has syncs of two seconds, and no write that is under way lands. Without the wait for a member, the restarted cluster refused a put and named the drained machine as the one that it waited for.
 `all_machines_lose_power_as_one_leaves_that_has_asked_a_seed_and_restarted` also fails if only the wait after a start is taken out.

@@ -22,7 +22,7 @@ An entry that the member has only logged shows nothing, since a leader that is c
 
 ## Test
 
-Both tests of `crates/sim/tests/cut_off_witness.rs` fail without the fix. The second restores an image, and is advised to vouch for it if only the comparison of logs is taken out.
+Both tests of `crates/sim/tests/sim/cut_off_witness.rs` fail without the fix. The second restores an image, and is advised to vouch for it if only the comparison of logs is taken out.
 `crates/census/src/diagnosis/tests.rs` has the answers that do and do not show a loss, and a machine that has only just started.
 
 ## Cost

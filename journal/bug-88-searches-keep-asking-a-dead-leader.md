@@ -18,7 +18,7 @@ A search that is about to give up doubts the leader too, if that machine has bee
 
 ## Test
 
-`a_machine_loses_power_just_after_a_pause`, in `crates/sim/tests/no_operator.rs`, has its put refused without the fix.
+`a_machine_loses_power_just_after_a_pause`, in `crates/sim/tests/sim/no_operator.rs`, has its put refused without the fix.
 
 ## Cost
 

@@ -81,7 +81,7 @@ It refused two requests in five of a cluster that was not overloaded, for as lon
 `and_so_it_is_if_the_machine_falls_silent_between_its_turns` and `a_queue_that_the_machine_calls_long_is_kept_to_under_half_the_timeout`, in `client/tests/pressure.rs` of the protocol crate, fail without the fix.
 `a_long_queue_that_takes_under_half_the_timeout_refuses_nothing` guards against bug 60. No test in CI runs real nodes on a crowded core, since its figures would depend on the computer.
 
-`known_89_slow_leaders_with_long_queues_keep_their_throughput`, in `crates/sim/tests/goodput.rs`, covers the early part of an overload, and is still expected to fail.
+`known_89_slow_leaders_with_long_queues_keep_their_throughput`, in `crates/sim/tests/sim/goodput.rs`, covers the early part of an overload, and is still expected to fail.
 
 ## Cost
 
@@ -103,7 +103,7 @@ But the fix, as first made in `928a64dd`, had a client go on refusing a cluster 
 - One call with a short timeout in a long queue began a limit for all the others, which had ample time. The limit of a third now spares an operation that has twice the time of the slowest answer.
 - A machine that had once called its queue long was limited for as long as its link was slow, which was bug 60 again. What it says now counts for 5 s.
 
-`a_client_with_mixed_timeouts_is_served_in_full_after_an_overload`, in `crates/sim/tests/goodput.rs`, checks the history of an overload in which a leader may die. It passes with and without the repair.
+`a_client_with_mixed_timeouts_is_served_in_full_after_an_overload`, in `crates/sim/tests/sim/goodput.rs`, checks the history of an overload in which a leader may die. It passes with and without the repair.
 
 The reader also ran three real nodes on a core with 40 busy processes, at 40,000 operations a second from eight pipelined clients for 44 s. The builds were debug builds, and the computer was busy. No answer was wrong, and up to 3.4% of the failures were not clean refusals.
 

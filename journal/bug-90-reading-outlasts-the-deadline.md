@@ -30,7 +30,7 @@ The copies of interior nodes are not read again. The deadline, the faults and th
 
 ## Tests
 
-They are in `crates/sim/tests/settling.rs`, and the seed is in `failed-seeds.txt`.
+They are in `crates/sim/tests/sim/settling.rs`, and the seed is in `failed-seeds.txt`.
 
 - `a_leaf_that_moves_during_a_long_reading_is_neither_missed_nor_seen_twice` fails without the fix, with "no node covers these keys".
 - `a_second_reading_does_not_excuse_a_move_after_the_deadline` fails if the second reading counts regardless of the deadline. It passes with the old check, as it should.

@@ -21,7 +21,7 @@ The simulated operator takes a census, and gives the word only if that is the fi
 
 ## Test
 
-`the_word_for_a_roster_goes_to_a_member_and_not_to_a_drained_machine`, in `crates/sim/tests/roster_proof.rs`, restarts a cluster with one empty disk beside a removed machine that still has replicas.
+`the_word_for_a_roster_goes_to_a_member_and_not_to_a_drained_machine`, in `crates/sim/tests/sim/roster_proof.rs`, restarts a cluster with one empty disk beside a removed machine that still has replicas.
 It fails if the word goes to the first running machine. The seed is in `failed-seeds.txt`.
 
 ## Cost

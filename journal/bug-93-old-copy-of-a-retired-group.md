@@ -38,7 +38,7 @@ We did not drop such a replica merely because it is known to be an old copy. If 
 
 ## Test
 
-`crates/sim/tests/old_copies.rs` copies a disk, holds elections, retires the group by a drain, and restores the copy.
+`crates/sim/tests/sim/old_copies.rs` copies a disk, holds elections, retires the group by a drain, and restores the copy.
 
 - `a_replica_of_a_retired_group_is_dropped_after_a_hundred_elections` fails without the fix, with the message above. Its control with five elections passes either way.
 - `known_93_a_replica_of_a_retired_group_is_dropped_after_six_hundred_elections` is expected to fail.

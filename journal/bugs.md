@@ -28,14 +28,14 @@ final. Fix: X asks everyone a second time, with a new number, and only those rep
 
 A leader sends entries while its own disk syncs them, so after a power cut a learner may have the newest log. Each voter
 took the newest report of all as its goal, and would vote only for a log that new. The learner cannot campaign, so the
-group had no leader for good. Found by reading, and staged in `sim/tests/restarts.rs`. Fix: only voters' logs set the goal. A learner whose promotion is in the
+group had no leader for good. Found by reading, and staged in `sim/tests/sim/restarts.rs`. Fix: only voters' logs set the goal. A learner whose promotion is in the
 log counts as a voter there, so a leader now also sends learners only what it has synced.
 
 ## An old disk could make a group of one again
 
 The groups of a machine that joins begin with that machine as their only voter. Restored from a copy of that time, and
 with no mark after a reboot, it had no witnesses, was proven at its first tick and elected itself beside the real
-leader. Found by reading, and staged in `sim/tests/restarts.rs`. Fix: a sole voter also needs a report from every member that the roster lists. A copy so old
+leader. Found by reading, and staged in `sim/tests/sim/restarts.rs`. Fix: a sole voter also needs a report from every member that the roster lists. A copy so old
 that its roster lists nobody else was [dealt with later](#an-old-disk-from-a-cluster-of-one-took-over-the-cluster-that-it-had-become).
 
 ## A learner's forgotten acknowledgments could count after its promotion
@@ -56,7 +56,7 @@ of the newest term. It could not catch up without one anyway.
 
 The cluster's clock is saved only by checkpoints, and a machine with no writes took none. After a restart of all machines
 the clock resumed from the last write. A client keeps the highest stamp that it has heard, and a leader refuses one that
-is more than a minute ahead. Found by reading, and staged in `sim/tests/restarts.rs`. Fix: a checkpoint at least every 20 seconds.
+is more than a minute ahead. Found by reading, and staged in `sim/tests/sim/restarts.rs`. Fix: a checkpoint at least every 20 seconds.
 
 ## A damaged page under a moving edge was never mended
 
@@ -255,7 +255,7 @@ change also moves the seeds, so their passing does not prove that this was all.
 ## A member that was given its seat back could revive an old membership
 
 - **Symptom.** Two leaders in one term.
-- **Found by** `sim/tests/old_rosters.rs`, which was written for the next bug.
+- **Found by** `sim/tests/sim/old_rosters.rs`, which was written for the next bug.
 - **Cause.** A group moved from A, B, C to A, B, D while B was down, and C was then listed again in D's place. A came back on a
   backup. C now had an empty replica, which named no successors, and it took the old voters from A's and B's reports. So nobody
   asked D.
@@ -266,7 +266,7 @@ change also moves the seeds, so their passing does not prove that this was all.
 
 A machine without the replica answered as a wiped disk would, and a removed group has no successors to name. A restored disk and a
 member that had slept then elected a leader, with the state that the group had before it retired. Found by reading, and staged in
-`sim/tests/old_rosters.rs`. Fix: a removed group gets no word.
+`sim/tests/sim/old_rosters.rs`. Fix: a removed group gets no word.
 
 ## A removed group's late receipt could destroy a run
 
@@ -277,7 +277,7 @@ messages must be seconds late. Fix: the rule for a removed group's parcels now h
 ## A retention that had been switched off removed records after a restart
 
 Machines that stopped just after `set retention off` had not saved that roster. If a group came back before the roster's own did, it
-expired all that had grown old meanwhile. Found by reading, and staged in `sim/tests/old_rosters.rs`. Fix: after a start, a machine
+expired all that had grown old meanwhile. Found by reading, and staged in `sim/tests/sim/old_rosters.rs`. Fix: after a start, a machine
 expires nothing until the roster's leader has named its edition, and the machine has that one.
 
 ## A replica asked a voter for its word, and was ignored for ever
@@ -479,7 +479,7 @@ So it would have replayed another workload. Found by reading.
 The balancer makes up a key a little ahead of an edge, from the bytes that do not change and eight more. If keys differed only in the last three of 1,024 bytes,
 it had up to 1,028. It became a fence, a page that ended there had it for a cursor, and the request for the next page was refused as invalid, for good.
 No record was lost and no answer was wrong. Found by reading; the simulator's keys are short. `a_scan_gets_past_the_cuts_ahead_of_the_longest_keys` in
-`sim/tests/balance.rs` failed with a cursor of 1,027 bytes. The cut is now no longer than a key.
+`sim/tests/sim/balance.rs` failed with a cursor of 1,027 bytes. The cut is now no longer than a key.
 
 ## A promotion that never took effect left a group waiting for its learner's log
 
@@ -507,7 +507,7 @@ Found by simulator seed 553993, at `fb53e49`, where the wait outlasted the write
 ## Three machines that were cut off could refuse a healthy range
 
 - **Symptom.** With one zone cut off from the others but not from the clients, a request for a healthy range was now and then refused, once within 2 ms.
-- **Found by** the first run of `crates/sim/tests/disaster.rs`, on 300 machines: 1 request of 5,061. On 300 processes, 2 of 19,480 were refused. Both at `73ed987`.
+- **Found by** the first run of `crates/sim/tests/sim/disaster.rs`, on 300 machines: 1 request of 5,061. On 300 processes, 2 of 19,480 were refused. Both at `73ed987`.
 - **Cause.** A client gave up when three machines had called the range unavailable, and a third of all machines would say that of any range. It even preferred them, since they answered first.
 - **Fix.** A machine says if none of its own groups has a majority. Five of those count as one, and the client stops using them to forward ([disaster](disaster.md)).
 
@@ -515,7 +515,7 @@ Found by simulator seed 553993, at `fb53e49`, where the wait outlasted the write
 
 A parcel carries every session that may have written to its run, at about 35 bytes each, and the server drops an envelope of more than 16 MiB. The leaf was then served by nobody. The giver packs a parcel only
 once, so that outlasted the sessions, and ended only when the giver had a new leader. Nothing was lost or answered wrongly. A program that draws a new session for each write could get there, by our arithmetic, with some 3,000 writes a second.
-Found by reading. The simulator had no limit on an envelope, and now has the server's. With it, `sim/tests/many_sessions.rs` failed with 520,000 sessions. A run whose sessions might take 10 MiB, which is about 140,000 of them,
+Found by reading. The simulator had no limit on an envelope, and now has the server's. With it, `sim/tests/sim/many_sessions.rs` failed with 520,000 sessions. A run whose sessions might take 10 MiB, which is about 140,000 of them,
 now stays where it is until some are forgotten.
 
 **Not fixed until [streams](streams.md), which also removed that threshold:** the last chunk of a snapshot carries all of a group's sessions. With the same 520,000, a replica that had been down got no snapshot for as long as they were kept, and had one 3 s after they were forgotten.
@@ -549,7 +549,7 @@ with seed 5, at `b74257a`. It now asks the others in turn. `set` still asks once
 
 ## Damage on several replicas at once was handled badly
 
-All four were found by an independent reading, and each has a test in `sim/tests/damage.rs`.
+All four were found by an independent reading, and each has a test in `sim/tests/sim/damage.rs`.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -649,7 +649,7 @@ its mark now sends nothing until its first batch is synced and marked.
 - **Symptom.** A scan was refused because a group was unreachable, and `status` listed no problem.
 - **Found by** the simulator's operator, before it was committed: seeds 460, 605, 694, 1078, 1159 and 1313 of the first 1,500.
 - **Cause.** The partition divided no group, so each had a leader, and `status` reaches every machine itself.
-- **Fix.** A machine reports the groups for which it has had to refuse requests. `sim/tests/status.rs` stages it.
+- **Fix.** A machine reports the groups for which it has had to refuse requests. `sim/tests/sim/status.rs` stages it.
 
 ## A leaf that no replica could read was let go of, and then nobody could even delete it
 
@@ -675,7 +675,7 @@ its mark now sends nothing until its first batch is synced and marked.
 - **Symptom.** A drain under large writes stranded a range. With long keys or many sessions, a follower never caught up. One damaged byte on a follower that was behind made
   both its peers gather everything that had been written to that range since.
 - **Found by** an outside review. No seed had a key of more than a few bytes, or a frame of less than 16 MiB, and the simulator only remarked on an envelope that it dropped.
-- **Fix.** All three are [streams](streams.md) of pieces, and an oversized envelope is an assertion. Each case is in `sim/tests/bounds.rs`, and was seen to fail on the code before.
+- **Fix.** All three are [streams](streams.md) of pieces, and an oversized envelope is an assertion. Each case is in `sim/tests/sim/bounds.rs`, and was seen to fail on the code before.
   For the list of unchanged runs that was with the old frame cut to today's 1 MiB, because the full size makes a test of a minute.
 
 ## A page of `check` could outgrow a frame
@@ -780,7 +780,7 @@ to gossip shifted the timing of `shipped-corruption-on-one-replica`. A machine's
 - **Cause.** A leader whose log was over the limit said `Busy` if it could hand over to a healthy majority, and otherwise `Overloaded`, even when one sync of 8 ms would end the backlog.
   Clients give up after three such answers, and after one if they have been hearing them for a second.
 - **Fix.** The write is still turned away, so memory is bounded as before. But the answer is `Overloaded` only once the disk has been behind for 200 ms, or its syncs take 100 ms.
-  Both seeds pass at `f7cd4ee` with that change alone. We did not raise the seeds' limit. `sim/tests/overload.rs` has a test for each side.
+  Both seeds pass at `f7cd4ee` with that change alone. We did not raise the seeds' limit. `sim/tests/sim/overload.rs` has a test for each side.
 
 ## A process that woke late outranked its own replacement
 
@@ -936,7 +936,7 @@ It advised starting the node again, which cannot work while the port is taken. T
 - **Symptom.** The guide says to start old members one at a time, each when the last is up. A machine was up as soon as it answered, so the next could form a majority
   of a retired group with it. Scans missed hundreds of keys, and an acknowledged put was lost.
 - **Found by** the independent check of the promises, in 2 of 22 runs, and every time when the returning machine could not hear the others.
-- **Fix.** Each machine says which recovery it last heard of. One that is behind the roster is `RETURNING`, and `status` says to start no other (`sim/tests/recovery_reports.rs`).
+- **Fix.** Each machine says which recovery it last heard of. One that is behind the roster is `RETURNING`, and `status` says to start no other (`sim/tests/sim/recovery_reports.rs`).
 
 ## A recovery named healthy ranges among those that may have lost writes
 
@@ -1006,7 +1006,7 @@ At `be020ca`, 4 of the 12,000 seeds 9900000..9912000 failed, and none for a wron
 | Shown by | Fault | Fix | Test |
 |---|---|---|---|
 | A reading | `status` advised emptying a leaf of which a replica that needed a snapshot had an older copy. The snapshot then erased the last copy of records that had never changed | The leaf is [reverted to that copy](recovery.md#leaves-that-only-a-lagging-replica-has) | `leaves_that_are_given_up_keep_the_records_of_which_a_replica_that_is_behind_has_the_last_copy`, `processes/older_copy.rs` |
-| The audit's story `full` | Reads stopped after a restart on three full disks | Each machine [rations its own log](full-disks.md) | `disk-log-full-keeps-its-reserve`, `sim/tests/full_logs.rs` |
+| The audit's story `full` | Reads stopped after a restart on three full disks | Each machine [rations its own log](full-disks.md) | `disk-log-full-keeps-its-reserve`, `sim/tests/sim/full_logs.rs` |
 | Seeds 9904277 and 9908940 | Two recoveries that shared no disk both founded group 1000000 | A run [draws its era's block](recovery.md#blocks-drawn-at-random). One collision in 4,293 remains, and the lineage keeps it harmless | `two_recoveries_that_share_no_disk_found_no_group_with_the_same_number` |
 | Seed 9900803 | The advised command seemed not to finish a recovery. In fact the operator had interrupted both runs. Each `status` in between took 30 looks to confirm a gap that it then did not report, and a look took a second there, so the minute was up | An open recovery explains a gap at the first look | `status_takes_no_further_looks_at_a_gap_that_an_open_recovery_explains` |
 | Seed 9700825 | The simulator did not shorten a slow write when it healed a disk | It does | `a_write_that_began_on_a_slow_disk_ends_soon_after_the_disk_is_healed` |
@@ -1037,7 +1037,7 @@ The simulator now also waits until a group's replicas know the same incarnations
 - **Found by** an independent reading.
 - **Cause.** A sole voter's witnesses are the members in its roster, and it was proven before it had heard a newer one. The others then recorded its incarnation, and took it for their leader.
 - **Fix.** A sole voter is not proven until its machine has compared rosters. A machine that is alone in its roster, and has no mark, waits a second for callers. One that it never admitted makes it stand aside,
-  since it may have committed entries of its own. `sim/tests/sole_voters.rs` fails without any one of the three. A copy that nobody can reach still serves, as [correctness.md](../docs/correctness.md) now says.
+  since it may have committed entries of its own. `sim/tests/sim/sole_voters.rs` fails without any one of the three. A copy that nobody can reach still serves, as [correctness.md](../docs/correctness.md) now says.
 
 ## A founder's restart left a group stuck, and `status` blamed sound disks
 
@@ -1212,7 +1212,7 @@ Two more were shown and **left**:
 ## A reverted leaf showed what its group had never held, or lost a run that had just arrived
 
 - **Symptom.** After `delete --unreadable`, a key had an earlier value although the older copy held the later one. In another case the leaf came back empty, although a replica's log had all of its records.
-- **Found by** an independent reading, and proved in `sim/tests/damage.rs`.
+- **Found by** an independent reading, and proved in `sim/tests/sim/damage.rs`.
 - **Cause.** The replica that was behind laid the puts and deletes of its unapplied log over its leaves, and ignored every other rule and command. So a repeat that the group had absorbed took effect, and a takeover did not.
 - **Fix.** It applies those entries with the usual code, to a copy of the nodes that they concern (`ops/identity/preview.rs`).
 

@@ -7,7 +7,7 @@ that others were using too.
 ## What it was
 
 First the test had to say which of the failed requests were for healthy ranges (`crates/torture/src/toll.rs`). The same disaster was also put in the simulator,
-where processor time is free (`crates/sim/tests/disaster.rs`). There the old code served 5,060 of 5,061 healthy requests on 300 machines, nearly all within
+where processor time is free (`crates/sim/tests/sim/disaster.rs`). There the old code served 5,060 of 5,061 healthy requests on 300 machines, nearly all within
 300 ms. So elections were not slow, and clients did not wait long on machines that were cut off. Three other things showed.
 
 1. **Nearly every machine surveyed every group**, and began again for each dead group that it met. On 1,000 processes, 383 of the 602 spared ones did. The box had 261,000

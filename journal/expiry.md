@@ -36,7 +36,7 @@ Each of these was put in by hand, and seeds 20 to 219 were run. With none of the
 | A merge takes the left version plus one | 50 |
 | A merge ignores a write that overtook it | 0 |
 
-Because of the last row, `sim/tests/merges.rs` stages that race, and it fails with the fault put in. Wrong clocks are tested
+Because of the last row, `sim/tests/sim/merges.rs` stages that race, and it fails with the fault put in. Wrong clocks are tested
 only in the simulator, not on real processes.
 
 ## Rehearsals of the soak

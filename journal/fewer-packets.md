@@ -22,7 +22,7 @@ entries, and also lets a follower's confirmation of a read share a packet with i
 | Count an acknowledgment of entries as a confirmation | Not built. It must then carry the round, or a late one would confirm a read that arrived after it was sent. Two messages in one packet cost the same |
 | Ask the follower with the shortest measured round trip | Not built. A heartbeat's round trip says nothing of the disk, and a frozen follower keeps its good figure. A race measures the thing itself |
 | A fixed time before hedging | Not built. It is either too long on one box or always exceeded between zones |
-| Hedge after 10 ms at the latest | Built first, and wrong. With a round trip of 14 ms every exchange was late, and a read cost 4.6 envelopes in the simulator. With 50 ms it costs 2.7, heartbeats included (`sim/tests/packets.rs`) |
+| Hedge after 10 ms at the latest | Built first, and wrong. With a round trip of 14 ms every exchange was late, and a read cost 4.6 envelopes in the simulator. With 50 ms it costs 2.7, heartbeats included (`sim/tests/sim/packets.rs`) |
 | Spare a follower that is busy with its own clients | Built first. On three busy nodes it saved next to no processor time, and added about 0.4 ms to the median, since a commit waited for one given follower and not the quicker of two. Such a follower is no longer spared |
 
 **A side effect on elections.** The two followers' logs now nearly always differ, and the one that is first in line to campaign may have the older. The other used to wait its turn of 15 ms
@@ -159,7 +159,7 @@ were 4.0, 3.6 and 3.7 ms before this work, 3.8, 3.9 and 4.0 now, and 3.6, 4.1 an
 
 ## How it is tested
 
-`machine/races/thrifty.rs` counts simulated milliseconds when the follower that is asked freezes, when its disk hangs, and when the older log campaigns first. `sim/tests/packets.rs` counts envelopes, and `sim/tests/offload.rs`
+`machine/races/thrifty.rs` counts simulated milliseconds when the follower that is asked freezes, when its disk hangs, and when the older log campaigns first. `sim/tests/sim/packets.rs` counts envelopes, and `sim/tests/sim/offload.rs`
 who serves the reads. A unit test in `server/src/clients/` passes the rooms back and forth under traffic. Each was seen to fail with its mechanism broken. The planted bug `SpareFollowerConfirms` counts the follower that was not asked, and
 `rule7-spare-follower-is-not-counted` catches it.
 

@@ -28,7 +28,7 @@ While the log cannot grow, the disk reports its room after each frame. The machi
 Heartbeats still matter, but only to turn a write that would wait into one that is refused.
 
 That was not enough. A leader with room could log 2 MB of deletes that its full followers dropped. It then had the longest log, won the next election, and could never
-have that log copied. So while a group's disks are full, its leader has at most 32 KiB of commands pending (`sim/tests/full_logs.rs`).
+have that log copied. So while a group's disks are full, its leader has at most 32 KiB of commands pending (`sim/tests/sim/full_logs.rs`).
 
 The story `full` passed in the one run that we made afterwards: 6,629 deletes were served, none was left in doubt, and reads worked after the restart. It had passed before too, so that says little.
 

@@ -87,7 +87,7 @@ With 36 nodes and four proxies, old keys no longer cost a forward: 1.000 to 1.00
 
 ## How it was tested
 
-`sim/tests/proxies.rs` kills, freezes and cuts off proxies while machines fail behind them, and checks the history. We broke the proxy in two ways to see it fail. A proxy that
+`sim/tests/sim/proxies.rs` kills, freezes and cuts off proxies while machines fail behind them, and checks the history. We broke the proxy in two ways to see it fail. A proxy that
 gave writes ids of its own made a read stale in the first seed. One that reported `UNKNOWN` as `BUSY` passed all 24 seeds, and only the scripted test for that case caught it.
 The first version of the test for a waking proxy could not fail: its two writes touched in simulated time, so the checker took them for concurrent.
 

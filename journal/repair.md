@@ -97,4 +97,4 @@ No other request failed. Only in the last three was the box quiet enough to show
 
 We looked for a simple way, and built none. The roster decides from its log alone. Gossip carries only the figures of leaders, and a machine whose disk is full leads
 nothing. The asking leader hears of a full disk only once that machine is its learner. It could then ask for another, but the evening of seats would give the full machine
-a seat again, without end. So it takes a mark in the roster that each machine keeps true, as it does `missing`. `sim/tests/full_successor.rs` shows what happens instead, and both ways out.
+a seat again, without end. So it takes a mark in the roster that each machine keeps true, as it does `missing`. `sim/tests/sim/full_successor.rs` shows what happens instead, and both ways out.

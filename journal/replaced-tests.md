@@ -66,7 +66,7 @@ serves nothing" from then on. And a roster that names nobody else also counts. T
 machine running among the clients, and excuse only its leaving.
 
 *Since that reading* the [system was fixed](drain.md#a-machine-with-nobody-left-to-ask), and the commit's change to the simulator was reverted line
-for line, so no machine is excused. `sim/tests/old_rosters.rs` tells the story, and fails without the fix.
+for line, so no machine is excused. `sim/tests/sim/old_rosters.rs` tells the story, and fails without the fix.
 
 ### Wrong or slow, and replaced by one as strict
 
@@ -79,7 +79,7 @@ agreed every time, and misses were dropped in 84,277 of the legal ones. With "be
 | Test | Why it was wrong | Why nothing is lost |
 |---|---|---|
 | The watch remembers removed groups (`b162d9f`) | With all machines down it used an old roster, and took a restored disk's removed group for part of the tree | It ignores only groups that it ignored before, whenever a machine was up. Their numbers are never used again. One that is removed with a node still leaves a gap, and any answer from it is judged in the history |
-| No disk is lost while a machine that is down takes it for the only voter (`b162d9f`) | For all that the other knows, that disk alone had acknowledged writes, so it must refuse | No judgment changed, but fewer faults are drawn: also none where the promotion is in the other's log and not yet applied. Seeds that go beyond the promise still draw them. Seed 3433 no longer tells its story. A test in `sim/tests/restarts.rs`, added since, does: it demands a refusal from both machines, and the reason in the first one's status |
+| No disk is lost while a machine that is down takes it for the only voter (`b162d9f`) | For all that the other knows, that disk alone had acknowledged writes, so it must refuse | No judgment changed, but fewer faults are drawn: also none where the promotion is in the other's log and not yet applied. Seeds that go beyond the promise still draw them. Seed 3433 no longer tells its story. A test in `sim/tests/sim/restarts.rs`, added since, does: it demands a refusal from both machines, and the reason in the first one's status |
 | The operator does not vouch for a disk that was restored or damaged (`3ed4c56`, recorded in `87715b9`) | The word was false, and the command warns of the loss | The same disks are injured, and a true word is still given and judged |
 | A leaving voter must recover before its mate is injured (`8dcda05`, recorded in `87715b9`) | That was two forgetful disks in one group | Settling demands more than before |
 
@@ -497,7 +497,7 @@ in `tests/known-issues/fixed`, with the same faults, waits and demands. All thre
 
 ## Edges are dispersed (bug 66)
 
-Three tests of `sim/tests/gathering.rs` depended on all edges being in one group, which is [the bug](bug-66-all-edges-in-one-group.md).
+Three tests of `sim/tests/sim/gathering.rs` depended on all edges being in one group, which is [the bug](bug-66-all-edges-in-one-group.md).
 
 | Test | Was | Is |
 |---|---|---|
@@ -795,7 +795,7 @@ An independent reader accepted the two new tests, and saw each fail with the fau
 
 **`accept-loss-rewinds-roster.py`, `set` and `join`.** Its three founders named a fourth seed that had not started, and `init` now refuses that (bug 38). At first they now name only each other.
 All 40,000 records were then found, and every machine was listed. `rule11-roster-forgets-a-machine` covered a part of this.
-The new `a_recovery_from_an_old_roster_leaves_no_machine_out_of_later_changes`, in `sim/tests/old_rosters.rs`, has both cases, and demands that every machine has the later settings and lists every other. It fails if the recovery numbers editions again.
+The new `a_recovery_from_an_old_roster_leaves_no_machine_out_of_later_changes`, in `sim/tests/sim/old_rosters.rs`, has both cases, and demands that every machine has the later settings and lists every other. It fails if the recovery numbers editions again.
 
 **`large-replica-rebuild.py`.** With a cache of 64 MiB, its load of six million records is refused after 1.3 million, at the limit on leaves (bug 71). The cache is now 1,536 MiB.
 With two million leaves on each machine, the longest stall of a rebuild was 58 ms, where 250 are allowed, and there was no failure or election. No test of ours covered this.

@@ -52,7 +52,7 @@ know more than an operator could, but neither waits to be asked, so each tests s
 ## The runs
 
 While it and the store were changing, the operator was in 7,000 seeds, over six versions, and about one seed in five has an incident. Eleven of them failed on `status`: the six of the partition,
-and seeds 1302, 2023, 2384, 2463 and 3969. The last 1,500 had no such failure. Each test in `sim/tests/status.rs` fails if the census believes no anomaly.
+and seeds 1302, 2023, 2384, 2463 and 3969. The last 1,500 had no such failure. Each test in `sim/tests/sim/status.rs` fails if the census believes no anomaly.
 
 ## What it cannot see
 

@@ -14,7 +14,7 @@ fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Batch {
 }
 
 fn failed_seeds() -> impl Iterator<Item = u64> {
-    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let lines = include_str!("../failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap())
 }
 
