@@ -42,13 +42,6 @@ pub struct Env {
     pub congested: Vec<MachineId>,
     pub rng: fastrand::Rng,
     pub roster: Arc<Roster>,
-    /// The edition that the roster's own leader has named since this start.
-    pub confirmed_edition: Option<u64>,
-    /// The batch with the last roster that removed a machine.
-    pub removal_logged_in: LogSeq,
-    /// The roster's group may have committed a change that this machine has not applied. Kept only in a cluster of two.
-    pub may_lack_edition: bool,
-    pub roster_check: RosterCheck,
     pub limits: Limits,
     pub clock: Clock,
     /// By this machine's own clock, which is never trusted alone.
@@ -60,19 +53,12 @@ pub struct Env {
     pub holds: BTreeMap<Chore, Time>,
 
     pub peers: Peers,
-    pub twins: Twins,
     pub overlay: Overlay,
     pub leader_cache: LeaderCache,
-    pub loads: Loads,
-    pub gauge: LoadMeter,
-    pub offload: Offload,
-    pub throttle: Throttle,
 
-    pub log: Log,
-    pub pages: Pages,
-    pub cache: Cache,
-    /// The values of the writes that this machine's leaders have taken on and not answered.
-    pub held_by_leaders: HeldBytes,
+    pub identity: Identity,
+    pub load: Load,
+    pub storage: Storage,
 
     pub answered: Vec<(Query, Answer)>,
     pub replies: Vec<(ClientId, Response)>,
@@ -82,6 +68,35 @@ pub struct Env {
     pub heartbeat_now: bool,
     /// The earliest time at which some part wants to be polled.
     pub wake: Time,
+}
+
+/// What this machine has learnt since its start about its own standing and its roster's.
+pub struct Identity {
+    /// The edition that the roster's own leader has named since this start.
+    pub confirmed_edition: Option<u64>,
+    /// The batch with the last roster that removed a machine.
+    pub removal_logged_in: LogSeq,
+    /// The roster's group may have committed a change that this machine has not applied. Kept only in a cluster of two.
+    pub may_lack_edition: bool,
+    pub roster_check: RosterCheck,
+    pub twins: Twins,
+}
+
+/// How busy this machine and its peers are, and what it does about that.
+pub struct Load {
+    pub loads: Loads,
+    pub gauge: LoadMeter,
+    pub offload: Offload,
+    pub throttle: Throttle,
+    /// The values of the writes that this machine's leaders have taken on and not answered.
+    pub held_by_leaders: HeldBytes,
+}
+
+/// This machine's write-ahead log, pages and cache, which all its replicas share.
+pub struct Storage {
+    pub log: Log,
+    pub pages: Pages,
+    pub cache: Cache,
 }
 
 impl Env {
@@ -139,7 +154,7 @@ impl Env {
     /// Whether the roster has every change that was made before this start. A saved one may lack the latest, and
     /// a retention that has since been lifted must remove nothing.
     pub fn is_roster_confirmed(&self) -> bool {
-        self.confirmed_edition.is_some_and(|edition| edition <= self.roster.edition)
+        self.identity.confirmed_edition.is_some_and(|edition| edition <= self.roster.edition)
     }
 
     /// Asks the roster's group for a change. The only answer is a new roster, so ask again until one shows it.
@@ -182,7 +197,7 @@ impl Env {
         let stamp = self.clock.issue(self.now).filter(|_| !withholds);
         Response {
             stamp,
-            offload_percent: self.offload.percent(),
+            offload_percent: self.load.offload.percent(),
             on_probation: self.health.probation(self.now).is_some(),
             ..Response::plain(id, outcome)
         }

@@ -115,9 +115,9 @@ impl Checkpoint {
         let body = match &mut node.body {
             Body::Interior(children) => Body::Interior(children.clone()),
             Body::Leaf(leaf) => {
-                let row = leaf.save(node.changed_at, &mut env.pages);
+                let row = leaf.save(node.changed_at, &mut env.storage.pages);
                 if let Some(memory) = leaf.offer_to_cache() {
-                    env.cache.admit(group, key.1.clone(), memory);
+                    env.storage.cache.admit(group, key.1.clone(), memory);
                 }
                 untidy.extend(leaf.is_untidy().then(|| key.clone()));
                 Body::Leaf(row)
@@ -203,9 +203,9 @@ impl Checkpoints {
 
     /// How near the next checkpoint is, from 0 to 1, if anything has changed.
     fn progress(&self, env: &Env) -> f32 {
-        let by_bytes = env.log.bytes_since_checkpoint() as f32 / env.limits.checkpoint_bytes as f32;
-        let by_backlog =
-            env.log.replay_bytes_since_checkpoint() as f32 / (Checkpoints::backlog_limit(env) / 4) as f32;
+        let by_bytes = env.storage.log.bytes_since_checkpoint() as f32 / env.limits.checkpoint_bytes as f32;
+        let by_backlog = env.storage.log.replay_bytes_since_checkpoint() as f32
+            / (Checkpoints::backlog_limit(env) / 4) as f32;
         let by_log = by_bytes.max(by_backlog);
         let by_time = (env.now - self.last_at).div_duration_f32(env.limits.checkpoint_interval);
         by_log.max(by_time).max(self.pending.rows.len() as f32 / ROWS as f32) / self.share
@@ -213,10 +213,10 @@ impl Checkpoints {
 
     /// `awaited` says that a replica can do nothing until the next checkpoint.
     pub fn is_due(&self, changed_nodes: usize, awaited: bool, env: &Env) -> bool {
-        let pressing = awaited || changed_nodes >= CHANGED_NODES || env.log.room.wants_checkpoint();
-        let anything = env.log.bytes_since_checkpoint() > 0
+        let pressing = awaited || changed_nodes >= CHANGED_NODES || env.storage.log.room.wants_checkpoint();
+        let anything = env.storage.log.bytes_since_checkpoint() > 0
             || changed_nodes + self.pending.rows.len() > 0
-            || env.pages.has_released();
+            || env.storage.pages.has_released();
         let roster_interval = ROSTER_INTERVAL.0.max(ROSTER_INTERVAL.1 * env.roster.machines.len() as u32);
         let new_roster = self.saved_edition != env.roster.edition
             && (self.saved_edition == 0 || env.now - self.last_at >= roster_interval);
@@ -228,27 +228,27 @@ impl Checkpoints {
     /// Returns how far the log may get ahead of the store. That much waits in memory, both now and after a restart,
     /// beside the entries and buffers through which it passes.
     fn backlog_limit(env: &Env) -> usize {
-        env.limits.backlog_bytes.min((env.cache.room() / 3).max(LEAST_BACKLOG_BYTES))
+        env.limits.backlog_bytes.min((env.storage.cache.room() / 3).max(LEAST_BACKLOG_BYTES))
     }
 
     /// A leader should give way before it has to refuse anything.
     pub fn is_falling_behind(env: &Env) -> bool {
-        env.log.replay_bytes_since_checkpoint() > Checkpoints::backlog_limit(env) / 2
+        env.storage.log.replay_bytes_since_checkpoint() > Checkpoints::backlog_limit(env) / 2
             || Checkpoints::is_backlog(env)
     }
 
     /// Whether the store has fallen so far behind the log that no more should be taken on.
     pub fn is_backlog(env: &Env) -> bool {
         let limit = Checkpoints::backlog_limit(env);
-        env.log.replay_bytes() > limit
-            || env.log.unsynced_bytes() > (limit / 2).min(MAX_UNSYNCED_BYTES)
+        env.storage.log.replay_bytes() > limit
+            || env.storage.log.unsynced_bytes() > (limit / 2).min(MAX_UNSYNCED_BYTES)
             // Pages wait for the store in memory, at the cache's expense for as long as it has any to spare.
-            || (env.cache.is_squeezed() && env.pages.unstored_bytes() > limit)
+            || (env.storage.cache.is_squeezed() && env.storage.pages.unstored_bytes() > limit)
     }
 
     /// Whether there is a backlog, and it is more than a burst that the disk is about to absorb.
     pub fn is_lasting_backlog(env: &Env) -> bool {
-        Checkpoints::is_backlog(env) && (env.health.is_disk_slow() || env.log.is_swamped(env.now))
+        Checkpoints::is_backlog(env) && (env.health.is_disk_slow() || env.storage.log.is_swamped(env.now))
     }
 
     /// `add_groups` adds each replica's changes.
@@ -262,8 +262,8 @@ impl Checkpoints {
         (self.writing, self.last_at, self.share) = (true, env.now, 1.0 - env.rng.f32() / 4.0);
         env.counters.checkpoints += 1;
         env.moments |= Moment::CheckpointTaken;
-        let covers = Some(env.log.cover());
-        env.pages.submit(StoreWrite {
+        let covers = Some(env.storage.log.cover());
+        env.storage.pages.submit(StoreWrite {
             rows: checkpoint.rows.into_iter().collect(),
             covers,
             ..StoreWrite::default()

@@ -56,7 +56,7 @@ impl Gossiper {
         let neighbours = env.overlay.neighbours();
         if !neighbours.is_empty() && env.now >= self.due_at {
             (self.rumours, self.due_at) = (self.rumours + 1, env.now + RUMOUR_EVERY);
-            env.loads.expire(env.me, env.clock.read(env.now));
+            env.load.loads.expire(env.me, env.clock.read(env.now));
             let neighbour = neighbours[self.rumours % neighbours.len()];
             // The neighbours that this roster names may all have left the cluster since.
             let is_gone =
@@ -65,7 +65,7 @@ impl Gossiper {
             let is_forsaken = neighbours.iter().all(is_gone) || (has_no_majority && env.rng.bool());
             let anyone = is_forsaken.then(|| env.rng.choice(env.roster.machines.keys().copied())).flatten();
             let neighbour = anyone.filter(|&machine| machine != env.me).unwrap_or(neighbour);
-            let loads = env.loads.sample(env.me, &mut env.rng);
+            let loads = env.load.loads.sample(env.me, &mut env.rng);
             env.send(neighbour, Message::Gossip(Gossip { digest, loads, ..Gossip::of_roster(env) }));
             if self.rumours.is_multiple_of(RUMOURS_PER_CALL) {
                 Gossiper::call_missing_machine(env);
@@ -104,7 +104,7 @@ impl Gossiper {
     /// Whether the roster may be sent to this machine now. A drained one erases itself on the news of its removal, so some
     /// member's disk must have that first. It will ask again.
     pub fn may_send_roster(to: MachineId, env: &Env) -> bool {
-        !env.roster.untold.contains_key(&to) || env.removal_logged_in <= env.log.synced()
+        !env.roster.untold.contains_key(&to) || env.identity.removal_logged_in <= env.storage.log.synced()
     }
 
     pub fn send_roster(to: MachineId, since: u64, env: &mut Env) {
@@ -120,7 +120,11 @@ impl Gossiper {
 
     pub fn handle(&mut self, from: MachineId, gossip: Gossip, env: &mut Env) {
         gossip.keep_address(from, env);
-        gossip.loads.into_iter().filter(|load| load.leader != env.me).for_each(|load| env.loads.hear(load));
+        gossip
+            .loads
+            .into_iter()
+            .filter(|load| load.leader != env.me)
+            .for_each(|load| env.load.loads.hear(load));
         let now = env.clock.read(env.now);
         if gossip.roster_edition > env.roster.edition {
             if self.asked_for_roster.is_none_or(|asked| now.0 > asked.0 + ROSTER_PATIENCE) {

@@ -39,12 +39,13 @@ impl Inspections {
         let inspection = Inspection::new(asker, core, level, keys, &env.limits);
         // What a cache holds, this machine's or the system's, says nothing about what a restart would find.
         let pages = inspection.nodes.iter().filter_map(Node::leaf).flat_map(Leaf::pages);
-        pages.for_each(|page| env.pages.verify(page));
+        pages.for_each(|page| env.storage.pages.verify(page));
         self.0.push(inspection);
     }
 
     pub fn poll(&mut self, env: &mut Env) {
-        let read: Vec<_> = self.0.extract_if(.., |inspection| inspection.read(&mut env.pages)).collect();
+        let read: Vec<_> =
+            self.0.extract_if(.., |inspection| inspection.read(&mut env.storage.pages)).collect();
         for Inspection { asker: (client, id), group, applied, nodes, next } in read {
             let nodes = nodes.iter().map(|node| report(node, group)).collect();
             env.reply(client, id, AdminReply::Nodes { applied, nodes, next }.into());

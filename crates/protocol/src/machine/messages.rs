@@ -50,7 +50,7 @@ impl Machine {
                     self.handle_echo(from, Echo { start: from_start, number, seniority })
                 }
                 Message::Refused if to_start == Some(self.env.start) => {
-                    self.env.twins.evict(Eviction::Twin { witness: from }, LogSeq::default())
+                    self.env.identity.twins.evict(Eviction::Twin { witness: from }, LogSeq::default())
                 }
                 Message::Descent(descent) => self.handle_descent(from, from_start, &descent),
                 Message::StandAside => self.handle_stand_aside(to_start),
@@ -79,7 +79,7 @@ impl Machine {
         let Verdict { has_restarted, refused_twin } =
             env.peers.handle_echo(env.now, from, echo, &mut env.rng);
         if refused_twin {
-            env.twins.note(from, env.now);
+            env.identity.twins.note(from, env.now);
             env.moments |= Moment::TwinRefused;
         }
         if has_restarted {
@@ -96,7 +96,7 @@ impl Machine {
         match message {
             Message::Challenge(_) | Message::Echo(..) | Message::Refused => {}
             Message::Descent(_) | Message::StandAside => {}
-            Message::Evicted => env.twins.note(from, env.now),
+            Message::Evicted => env.identity.twins.note(from, env.now),
             Message::Heartbeat(standings) => self.replicas.handle_pulse(from, standings, env),
             Message::MachineHeartbeat(vitals) => env.health.handle_vitals(from, vitals, env.now),
             Message::Replica(group, digest, message) => match self.replicas.active_mut(group) {
@@ -167,7 +167,9 @@ impl Machine {
             }
             Message::WantRoster { since } => Gossiper::send_roster(from, since, env),
             Message::WhichEdition(start) => RosterSync::name_edition(from, start, &self.replicas, env),
-            Message::Edition(start, edition) if start == env.start => env.confirmed_edition = Some(edition),
+            Message::Edition(start, edition) if start == env.start => {
+                env.identity.confirmed_edition = Some(edition)
+            }
             Message::Edition(..) => {}
             Message::CompareRosters(start) => RosterCheck::answer(from, start, env),
             Message::RostersCompared(comparison) => RosterCheck::handle_answer(from, *comparison, env),

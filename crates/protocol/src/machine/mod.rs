@@ -46,7 +46,7 @@ use crate::cluster::identity::roster_check::RosterCheck;
 use crate::cluster::identity::twins::Eviction;
 use crate::cluster::large_envelopes::LargeEnvelopes;
 use crate::cluster::liveness_reports::LivenessReports;
-use crate::env::Env;
+use crate::env::{self, Env};
 use crate::message::query::Ask;
 use crate::message::{Envelope, Message};
 use crate::persist::Cache;
@@ -116,6 +116,7 @@ impl Machine {
         let Recovery { replicas, lineage, roster, clock, log, pages } =
             Recovery::new(recovered, roster, start);
         let owed_recovery = log.found_recovery();
+        let roster_check = RosterCheck::new(now, (me, start), &roster, !replicas.is_empty(), owed_recovery);
         let mut env = Env {
             me,
             address,
@@ -124,10 +125,7 @@ impl Machine {
             polls: 0,
             congested: Vec::new(),
             rng: fastrand::Rng::with_seed(start.0),
-            roster_check: RosterCheck::new(now, (me, start), &roster, !replicas.is_empty(), owed_recovery),
             roster: Arc::new(roster),
-            confirmed_edition: None,
-            removal_logged_in: Default::default(),
             limits,
             clock: Clock::new(now, clock),
             time_of_day: TimeOfDay::default(),
@@ -136,22 +134,27 @@ impl Machine {
             moments: Moments::new(),
             holds: BTreeMap::new(),
             peers: Default::default(),
-            twins: Default::default(),
             overlay: Default::default(),
             leader_cache: Default::default(),
-            loads: Default::default(),
-            gauge: Default::default(),
-            offload: Default::default(),
-            throttle: Default::default(),
-            log,
-            pages,
-            cache: Cache::new(cache_bytes),
-            held_by_leaders: Default::default(),
+            identity: env::Identity {
+                confirmed_edition: None,
+                removal_logged_in: Default::default(),
+                may_lack_edition: false,
+                roster_check,
+                twins: Default::default(),
+            },
+            load: env::Load {
+                loads: Default::default(),
+                gauge: Default::default(),
+                offload: Default::default(),
+                throttle: Default::default(),
+                held_by_leaders: Default::default(),
+            },
+            storage: env::Storage { log, pages, cache: Cache::new(cache_bytes) },
             answered: Vec::new(),
             replies: Vec::new(),
             errands: Vec::new(),
             petitions: LivenessReports::default(),
-            may_lack_edition: false,
             heartbeat_now: true,
             wake: now,
         };
@@ -191,17 +194,17 @@ impl Machine {
         env.set_time(now);
         match event {
             DiskEvent::Logged(seq) => {
-                env.log.handle_logged(seq, now);
+                env.storage.log.handle_logged(seq, now);
                 self.replicas.handle_logged(env);
             }
             DiskEvent::Stored => {
-                if env.pages.handle_stored() {
+                if env.storage.pages.handle_stored() {
                     self.replicas.handle_checkpoint_durable(env);
                 }
             }
             DiskEvent::Read(page, records) => {
                 env.counters.pages_read += 1;
-                env.counters.pages_damaged += u64::from(env.pages.handle_read(now, page, records));
+                env.counters.pages_damaged += u64::from(env.storage.pages.handle_read(now, page, records));
             }
             DiskEvent::Full(full) => {
                 // Clients take a refusal for want of room as final, so leaders should hear at once that there is some.
@@ -209,14 +212,14 @@ impl Machine {
                 env.health.disk_full = full;
             }
             DiskEvent::LogRoom { after, bytes, store_bytes } => {
-                env.log.handle_room(after, bytes, store_bytes);
-                if env.log.room.is_low() {
+                env.storage.log.handle_room(after, bytes, store_bytes);
+                if env.storage.log.room.is_low() {
                     // The sooner that leaders refuse writes, the fewer are left waiting for this disk.
                     env.heartbeat_now = true;
                     env.moments |= Moment::LogFull;
                 }
             }
-            DiskEvent::LogUnlimited => env.log.room.lift_limit(),
+            DiskEvent::LogUnlimited => env.storage.log.room.lift_limit(),
         }
     }
 
@@ -228,19 +231,19 @@ impl Machine {
     /// The driver's measure, about once a second, of the share of the time in which this machine's thread
     /// had work to do. A machine that is never told is taken to be as strong as any.
     pub fn handle_busy(&mut self, share: f32) {
-        self.env.gauge.burden.busy = share;
+        self.env.load.gauge.burden.busy = share;
     }
 
     /// The driver's measure, about once a second, of how long the thread waited for a core each time that it had work.
     pub fn handle_core_wait(&mut self, wait: std::time::Duration) {
-        self.env.gauge.handle_core_wait(wait);
+        self.env.load.gauge.handle_core_wait(wait);
     }
 
     /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.
     pub fn handle_queue(&mut self, queue: RequestQueue) {
         self.intake = Intake::new(queue);
         if queue.is_full || queue.delay >= self.env.limits.balance_window {
-            self.env.gauge.note_backlog(self.env.now);
+            self.env.load.gauge.note_backlog(self.env.now);
         }
     }
 
@@ -259,7 +262,7 @@ impl Machine {
         // they would deepen the overload.
         let followers_have_time = !self.env.health.is_cpu_contended()
             && busiest.is_some_and(|leader| leader.has_follower_with_time(share, &self.env));
-        self.env.offload.handle_reading(share, followers_have_time);
+        self.env.load.offload.handle_reading(share, followers_have_time);
     }
 
     /// The driver's measure, a few times a second, of the shares of the time in which this machine's thread ran and in
@@ -270,7 +273,7 @@ impl Machine {
 
     /// The driver's measure of all the memory that the process has in use. The cache shrinks to bound it.
     pub fn handle_memory(&mut self, bytes: usize) {
-        self.env.cache.handle_memory(bytes);
+        self.env.storage.cache.handle_memory(bytes);
     }
 
     /// The operator's word that the watermark is never restored together with the data. It then stands in for the
@@ -283,13 +286,13 @@ impl Machine {
     /// machine is new, and so has forgotten no recovery. That says nothing for its replicas.
     pub fn declare_applications(&mut self, starts: &[Start]) {
         if starts.iter().any(|&start| self.env.roster.has_admitted(self.env.me, start)) {
-            self.env.roster_check.note_newcomer();
+            self.env.identity.roster_check.note_newcomer();
         }
     }
 
     /// A machine that is never told is taken to have one.
     pub fn handle_cores(&mut self, cores: usize) {
-        self.env.gauge.handle_cores(cores);
+        self.env.load.gauge.handle_cores(cores);
     }
 
     /// How much room the disk has left. It is only reported to operators.
@@ -359,9 +362,9 @@ impl Machine {
         let env = &mut self.env;
         env.heartbeat_now = true;
         env.peers.lateness.tick();
-        env.pages.tick(env.now);
-        env.counters.pages_damaged += env.pages.give_up_stuck_reads();
-        env.pages.test_failing_disk(env.now);
+        env.storage.pages.tick(env.now);
+        env.counters.pages_damaged += env.storage.pages.give_up_stuck_reads();
+        env.storage.pages.test_failing_disk(env.now);
         if env.health.tick(env.now, DiskProgress::measure(Checkpoints::is_falling_behind(env), env)) {
             env.counters.probations += 1;
             env.moments |= Moment::ProbationBegun;
@@ -390,7 +393,7 @@ impl Machine {
         if let Some(roster) = self.replicas.newer_roster(&self.env) {
             self.adopt_roster(roster);
         }
-        self.env.may_lack_edition =
+        self.env.identity.may_lack_edition =
             self.env.roster.machines.len() == 2 && !self.replicas.has_applied_every_edition(&self.env);
         for errand in std::mem::take(&mut self.env.errands) {
             self.search(Owner::InternalQuery(errand.group, errand.id), errand.ask, Time::NEVER);
@@ -451,7 +454,7 @@ impl Machine {
 
     /// Why the process must stop at once, if it has learned that another one speaks for its machine (Rule 12).
     pub fn eviction(&self) -> Option<Eviction> {
-        self.env.twins.eviction(self.env.log.synced())
+        self.env.identity.twins.eviction(self.env.storage.log.synced())
     }
 
     pub fn leads_any_group(&self) -> bool {

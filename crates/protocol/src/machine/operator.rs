@@ -117,11 +117,11 @@ impl Machine {
             }
             AdminRequest::Vouch => {
                 self.replicas.vouch(self.env.now);
-                self.env.roster_check.vouch();
+                self.env.identity.roster_check.vouch();
                 done
             }
             AdminRequest::VouchForRoster => {
-                self.env.roster_check.vouch();
+                self.env.identity.roster_check.vouch();
                 done
             }
             AdminRequest::Recover(request) => self.recover(request)?,
@@ -191,26 +191,26 @@ impl Machine {
             roster_edition: self.env.roster.edition,
             recoveries: self.env.roster.recoveries(),
             replicas: self.replicas.iter().map(|replica| replica.status(&self.env)).collect(),
-            lacks_roster_proof: self.env.roster_check.lacks_proof(),
-            unheard: self.env.roster_check.unheard(&self.env.roster).collect(),
+            lacks_roster_proof: self.env.identity.roster_check.lacks_proof(),
+            unheard: self.env.identity.roster_check.unheard(&self.env.roster).collect(),
             unsalvaged: self.replicas.unsalvaged(&self.env).collect(),
             root_level: self.copies.root_level(),
             runs: self.copies.runs() as u64,
-            cache_bytes: self.env.cache.bytes() as u64,
-            metadata: self.env.cache.metadata(&self.env.limits),
+            cache_bytes: self.env.storage.cache.bytes() as u64,
+            metadata: self.env.storage.cache.metadata(&self.env.limits),
             disk_full: self.env.health.disk_full,
             disk_slow: self.env.health.is_disk_slow(),
             condition: self.env.health.condition(self.env.now),
             probation: self.env.health.probation(self.env.now),
-            sync_wait: self.env.log.lag(self.env.now),
-            damaged_pages: self.env.pages.damaged().len() as u64,
+            sync_wait: self.env.storage.log.lag(self.env.now),
+            damaged_pages: self.env.storage.pages.damaged().len() as u64,
             unreachable_groups: down.take(UNREACHABLE_GROUPS_SHOWN).collect(),
-            twins: self.env.twins.seen_lately(self.env.now),
+            twins: self.env.identity.twins.seen_lately(self.env.now),
             time_of_day: self.env.time_of_day,
             clock: self.env.clock.issue(self.env.now),
             expiry_stopped: self.replicas.iter().any(|replica| replica.is_expiry_stopped(&self.env)),
-            busy: self.env.gauge.burden.busy,
-            handicap: self.env.gauge.burden.handicap,
+            busy: self.env.load.gauge.burden.busy,
+            handicap: self.env.load.gauge.burden.handicap,
             file_trouble: self.file_trouble,
             free_bytes: self.env.health.free_bytes,
             watermark: self.env.health.watermark,

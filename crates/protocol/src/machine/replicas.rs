@@ -127,8 +127,9 @@ impl Replicas {
 
     /// Returns the replica that leads the most requests.
     pub fn busiest_leader(&self, env: &Env) -> Option<&Replica> {
-        let rate =
-            |replica: &Replica| env.loads.get(replica.core().state.group()).map_or(0.0, |load| load.rate);
+        let rate = |replica: &Replica| {
+            env.load.loads.get(replica.core().state.group()).map_or(0.0, |load| load.rate)
+        };
         self.iter().filter(|replica| replica.leads()).max_by(|a, b| rate(a).total_cmp(&rate(b)))
     }
 
@@ -140,7 +141,8 @@ impl Replicas {
 
     /// Whether the roster is up to date, and enough sound members of each group have answered to rebuild its replica here.
     pub fn are_held_elsewhere(&self, env: &Env) -> bool {
-        let is_roster_known = !env.roster_check.is_pending() && !env.roster_check.awaits_callers();
+        let is_roster_known =
+            !env.identity.roster_check.is_pending() && !env.identity.roster_check.awaits_callers();
         is_roster_known && self.iter().all(Replica::has_word_of_mates)
     }
 
@@ -208,7 +210,7 @@ impl Replicas {
             let voters = founders.iter().map(|&(founder, _)| founder).collect();
             let membership = Membership { voters, generation: 1, ..Membership::default() };
             let roster = is_roster_group(group).then(|| Box::new((*env.roster).clone()));
-            env.log.append(&LogRecord::Founded {
+            env.storage.log.append(&LogRecord::Founded {
                 group,
                 membership: membership.clone(),
                 roster: roster.clone(),
@@ -272,7 +274,7 @@ impl Replicas {
 
     pub fn handle_checkpoint_durable(&mut self, env: &mut Env) {
         self.checkpoints.handle_durable();
-        env.log.handle_checkpoint_durable();
+        env.storage.log.handle_checkpoint_durable();
         self.iter_mut().for_each(|replica| replica.handle_checkpoint_durable(env));
     }
 
@@ -284,7 +286,7 @@ impl Replicas {
     /// Destroys a replica.
     pub fn drop_replica(&mut self, group: GroupId, env: &mut Env) {
         let replica = self.by_group.remove(&group).expect("the machine has the replica");
-        env.log.append(&LogRecord::Dropped { group });
+        env.storage.log.append(&LogRecord::Dropped { group });
         self.checkpoints.remove_group(replica.into_state().nodes);
         env.moments |= Moment::ReplicaDropped;
         self.dropped.insert(group);
@@ -315,10 +317,12 @@ impl Replicas {
         }
         let bytes = self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum();
         let nodes = || self.iter().map(|replica| &replica.core().state.nodes);
-        let of_pages = env.pages.metadata_bytes_beyond(nodes().map(|nodes| nodes.leaf_count()).sum());
-        env.cache.handle_metadata(nodes().map(|nodes| nodes.metadata_bytes()).sum::<usize>() + of_pages);
-        env.gauge.tick(env.now, bytes, env.me, &env.loads, &env.limits);
-        env.gauge.burden.rate = env.loads.rate_of(env.me);
+        let of_pages = env.storage.pages.metadata_bytes_beyond(nodes().map(|nodes| nodes.leaf_count()).sum());
+        env.storage
+            .cache
+            .handle_metadata(nodes().map(|nodes| nodes.metadata_bytes()).sum::<usize>() + of_pages);
+        env.load.gauge.tick(env.now, bytes, env.me, &env.load.loads, &env.limits);
+        env.load.gauge.burden.rate = env.load.loads.rate_of(env.me);
         self.iter_mut().filter(|replica| !replica.is_halted()).for_each(|replica| replica.tick(env));
     }
 
@@ -337,11 +341,11 @@ impl Replicas {
         let groups = |is_listed: fn(&Replica) -> bool| {
             self.by_group.iter().filter(|(_, replica)| is_listed(replica)).map(|(&group, _)| group).collect()
         };
-        if let Some(mut batch) = env.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
+        if let Some(mut batch) = env.storage.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.provisional = groups(|replica| replica.evidence() == Evidence::Mark);
             batch.mark.watermarked = groups(|replica| replica.evidence() == Evidence::Watermark);
-            batch.mark.recovery = env.roster_check.recovery_to_mark(&env.roster);
-            if env.twins.is_replaced() {
+            batch.mark.recovery = env.identity.roster_check.recovery_to_mark(&env.roster);
+            if env.identity.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would
                 // be fenced and exit again, whereas one that asks first catches up.
                 batch.mark = batch.mark.into_provisional();
@@ -355,7 +359,7 @@ impl Replicas {
                 self.by_group.values_mut().for_each(|replica| replica.checkpoint(checkpoint, env));
             }));
         }
-        env.pages.poll(env.limits.stage_bytes, request);
-        env.cache.trim(|group, low| self.get_mut(group)?.state_mut().nodes.evict(low));
+        env.storage.pages.poll(env.limits.stage_bytes, request);
+        env.storage.cache.trim(|group, low| self.get_mut(group)?.state_mut().nodes.evict(low));
     }
 }

@@ -23,7 +23,7 @@ pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, env: &mut
             }
             // Raft has applied it already.
             Payload::Membership(_) => {
-                core.consensus.keep_membership(&mut env.log);
+                core.consensus.keep_membership(&mut env.storage.log);
                 env.heartbeat_now = true;
             }
         }

@@ -65,8 +65,12 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
     if let Some(listing) = query.ask.listing() {
         return recover::list(listing, &mut state.nodes, env).map_err(Miss::Unread);
     }
-    let mut reader =
-        Reader { nodes: &mut state.nodes, pages: &mut env.pages, cache: &mut env.cache, limits: &env.limits };
+    let mut reader = Reader {
+        nodes: &mut state.nodes,
+        pages: &mut env.storage.pages,
+        cache: &mut env.storage.cache,
+        limits: &env.limits,
+    };
     match &query.ask {
         Ask::Op(Op::Get { key }) => reader.get(key),
         Ask::Op(Op::Scan(scan)) => reader.scan(scan, patient),

@@ -39,7 +39,7 @@ impl Replica {
             },
             is_forgetful: self.is_forgetful(),
             has_forked_mate: self.has_forked_mate(env),
-            silent_voters: (!env.roster_check.awaits_callers()).then(|| silent.collect()),
+            silent_voters: (!env.identity.roster_check.awaits_callers()).then(|| silent.collect()),
             holds_tokens_of: self.proof.holds_tokens_of(),
             token_holder: self.proof.token().map(|token| token.holder),
             voters: consensus.membership().voters.clone(),
@@ -62,7 +62,7 @@ impl Replica {
             is_far_behind: self.core.mates.are_far_ahead(&self.core),
             damaged_pages: self.mender.damaged() as u64,
             unreadable: self.mender.first_unreadable_run(&self.core, env),
-            load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
+            load: env.load.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
             repair: self.repair_status(env),
         }
     }

@@ -126,7 +126,8 @@ impl Searches {
         if newcomer.value_bytes() <= PETTY_VALUE_BYTES {
             return true;
         }
-        let budget = if guide.env.cache.is_squeezed() { VALUE_BYTES_WHEN_SHORT } else { VALUE_BUDGET_BYTES };
+        let budget =
+            if guide.env.storage.cache.is_squeezed() { VALUE_BYTES_WHEN_SHORT } else { VALUE_BUDGET_BYTES };
         let group = newcomer.first_group(guide);
         let Owner::Client(client, ..) = newcomer.owner else { return true };
         let party = self.crowds_of.get(&client.party());

@@ -40,14 +40,14 @@ impl DiskProgress {
     /// Reads the figures from the log and the page store.
     pub fn measure(is_behind: bool, env: &Env) -> DiskProgress {
         DiskProgress {
-            sync_time: env.log.sync_time(env.now),
-            is_swamped: env.log.is_swamped(env.now),
-            sync_stall: env.log.lag(env.now),
-            read_stall: env.pages.read_stall(env.now),
-            store_stall: env.pages.store_stall(env.now),
-            stuck_read: env.pages.stuck_for(env.now),
+            sync_time: env.storage.log.sync_time(env.now),
+            is_swamped: env.storage.log.is_swamped(env.now),
+            sync_stall: env.storage.log.lag(env.now),
+            read_stall: env.storage.pages.read_stall(env.now),
+            store_stall: env.storage.pages.store_stall(env.now),
+            stuck_read: env.storage.pages.stuck_for(env.now),
             is_behind,
-            fails_reads: env.pages.fails_reads(),
+            fails_reads: env.storage.pages.fails_reads(),
         }
     }
 }

@@ -166,7 +166,7 @@ impl RosterCheck {
 
     /// Ends the check if it can, and otherwise asks the next machines when that is due.
     pub fn poll(env: &mut Env) {
-        let check = &mut env.roster_check;
+        let check = &mut env.identity.roster_check;
         let has_timed_out = env.now - check.started_at >= TIMEOUT + env.peers.lenience();
         check.awaits_callers &= !has_timed_out;
         if !check.is_pending {
@@ -179,7 +179,7 @@ impl RosterCheck {
         if check.has_proof && (has_heard_all || has_timed_out) {
             if !check.witnesses.contains(&env.me) {
                 // The mark of this batch makes the machine a witness after its next restart.
-                env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
+                env.storage.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
             }
             (check.is_pending, check.awaited, check.answers, check.witnesses) = Default::default();
         } else if env.now >= check.ask_at {
@@ -216,7 +216,7 @@ impl RosterCheck {
 
     /// Tells a machine that has restarted which edition this one has, and what proof.
     pub fn answer(to: MachineId, asker: Start, env: &mut Env) {
-        let check = &env.roster_check;
+        let check = &env.identity.roster_check;
         let is_established = !check.is_pending && env.now - check.started_at >= TIME_TO_HEAR;
         let witnesses = check.is_pending.then(|| check.witnesses.clone());
         // The asker may be the very machine that this one has been waiting for.
@@ -230,7 +230,7 @@ impl RosterCheck {
 
     /// Takes an answer. One from a machine that has only just started may be as out of date as this one.
     pub fn handle_answer(from: MachineId, comparison: Comparison, env: &mut Env) {
-        let check = &mut env.roster_check;
+        let check = &mut env.identity.roster_check;
         if check.is_pending && comparison.asker == env.start {
             check.newest_edition = check.newest_edition.max(comparison.edition);
             check.awaited.retain(|&machine| machine != from && !comparison.is_established);

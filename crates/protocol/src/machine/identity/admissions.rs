@@ -57,7 +57,7 @@ impl Admissions {
 
     /// Takes the answers of the roster's group out of the replies, and answers the applicants that the disk now lists.
     pub fn poll(&mut self, env: &mut Env) {
-        if let Some((machines, _)) = self.logging.take_if(|(_, batch)| *batch <= env.log.synced()) {
+        if let Some((machines, _)) = self.logging.take_if(|(_, batch)| *batch <= env.storage.log.synced()) {
             self.on_disk = machines;
         }
         for mut application in std::mem::take(&mut self.applications) {
@@ -89,7 +89,7 @@ impl Admissions {
     fn log_roster_for(&mut self, address: &Address, env: &mut Env) {
         let is_unlogged = env.roster.machine_at(address).is_some() && !self.is_on_disk(address, env);
         if self.logging.is_none() && is_unlogged {
-            let batch = env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
+            let batch = env.storage.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
             self.logging = Some((listed(&env.roster), batch));
         }
     }

@@ -65,13 +65,13 @@ impl Machine {
         let wanted = roster.edition;
         self.adopt_roster(roster);
         // The operator has chosen to go on from this roster.
-        self.env.roster_check.vouch();
+        self.env.identity.roster_check.vouch();
         let env = &mut self.env;
         let logged = self.logged_roster.filter(|&(edition, _)| edition >= wanted).unwrap_or_else(|| {
-            (env.roster.edition, env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone()))))
+            (env.roster.edition, env.storage.log.append(&LogRecord::Roster(Box::new((*env.roster).clone()))))
         });
         self.logged_roster = Some(logged);
-        if logged.1 > env.log.synced() {
+        if logged.1 > env.storage.log.synced() {
             return Err(Outcome::failed(FailureKind::Busy, "the machine has not synced the roster yet"));
         }
         Ok(Sequel::Reply(AdminReply::Done))
@@ -101,12 +101,12 @@ impl Machine {
 
     fn read_sound_part(&mut self, group: GroupId, keys: &Fences) -> Result<Sequel, Outcome> {
         let nodes = &replica_to_read(group, &self.replicas, &self.env)?.core().state.nodes;
-        let part = recover::read_sound_part(keys, nodes, &mut self.env.pages);
+        let part = recover::read_sound_part(keys, nodes, &mut self.env.storage.pages);
         self.reply_with_sound_part(part)
     }
 
     fn reply_with_sound_part(&self, part: Result<RecoveryReply, Unread>) -> Result<Sequel, Outcome> {
-        if self.env.pages.may_have_stalled() {
+        if self.env.storage.pages.may_have_stalled() {
             return Err(Outcome::failed(FailureKind::Busy, "the machine's disk may have stalled"));
         }
         part.map(|part| Sequel::Reply(AdminReply::Recovery(part)))

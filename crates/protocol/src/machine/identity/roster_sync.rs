@@ -59,7 +59,7 @@ impl RosterSync {
             self.herald.tick(replicas, env);
             self.departure.tick(replicas, env);
             let is_wanted = self.wants_confirmation || env.roster.settings.retention.is_some();
-            if env.confirmed_edition.is_none() && is_wanted {
+            if env.identity.confirmed_edition.is_none() && is_wanted {
                 env.doubt_if_silent(env.roster.home(), 2 * REPEAT);
                 env.send_to_leader(env.roster.home(), Message::WhichEdition(env.start));
             }
@@ -104,7 +104,7 @@ impl RosterSync {
         };
         let disk_needed = needed(|nodes| nodes.total().bytes, entry.room == Room::LittleDisk);
         let memory_needed = needed(Nodes::metadata_bytes, !entry.room.takes_replicas());
-        let metadata = env.cache.metadata(&env.limits);
+        let metadata = env.storage.cache.metadata(&env.limits);
         // A disk counts as full while it still has a reserve, which may be larger than any replica.
         let is_nearly_full = env.health.headroom_bytes.is_some_and(|headroom| headroom < disk_needed / 3);
         let has_surplus = self.surplus.exists(entry.room == Room::Enough, env);
@@ -190,7 +190,7 @@ impl Machine {
     /// Says that the driver is asking machines which the roster does not list for theirs. No election is held before
     /// [`Machine::handle_seeds_asked`], or a timeout.
     pub fn await_seeds(&mut self) {
-        self.env.roster_check.await_seeds();
+        self.env.identity.roster_check.await_seeds();
     }
 
     /// Takes the roster of one such machine.
@@ -210,7 +210,7 @@ impl Machine {
 
     /// Says that every seed has answered or failed, and whether some seed has never answered during this start.
     pub fn handle_seeds_asked(&mut self, has_silent_seed: bool) {
-        self.env.roster_check.handle_seeds_asked(has_silent_seed);
+        self.env.identity.roster_check.handle_seeds_asked(has_silent_seed);
     }
 
     /// Whether a replica may be waiting for a silent seed, which the driver should then ask again.
@@ -219,7 +219,7 @@ impl Machine {
             let core = replica.core();
             replica.evidence() == Evidence::Watermark
                 && core.consensus.membership().voters.len() <= 1
-                && self.env.roster_check.may_have_missed_growth(core.state.group(), &self.env.roster)
+                && self.env.identity.roster_check.may_have_missed_growth(core.state.group(), &self.env.roster)
         };
         !self.env.health.trusts_watermark && self.replicas.active().any(may_wait)
     }
@@ -231,12 +231,12 @@ impl Machine {
     /// Whether the roster is as new as that of a machine which kept running, or as those of all machines. It takes no
     /// particular group to find that out.
     pub fn has_compared_rosters(&self) -> bool {
-        !self.env.roster_check.is_pending()
+        !self.env.identity.roster_check.is_pending()
     }
 
     /// Says which machines are waited for, while [`MachineStatus::lacks_roster_proof`](crate::admin::MachineStatus) holds.
     pub fn describe_roster_wait(&self) -> String {
-        self.env.roster_check.describe_wait(&self.env.roster)
+        self.env.identity.roster_check.describe_wait(&self.env.roster)
     }
 
     pub(crate) fn adopt_roster(&mut self, roster: Roster) {
@@ -298,9 +298,9 @@ impl Machine {
             // it take a group for live whose replica has applied its whole log. And a restart that cannot reach the
             // roster's group goes by the revoked names on its disk. A restart of the whole cluster waits for every machine
             // that is listed, so it must not list one that has erased itself, nor lack one on which a loss could be accepted.
-            let batch = env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
+            let batch = env.storage.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
             if removes_machine {
-                env.removal_logged_in = batch;
+                env.identity.removal_logged_in = batch;
             }
         }
         for (peer, address) in known.into_iter().filter(|&(peer, _)| env.roster.has_removed_machine(peer)) {

@@ -35,9 +35,9 @@ impl Surplus {
         let replicas = if had_it { NEEDED } else { NEEDED_AGAIN };
         let disk_needed = (replicas * self.on_disk.update(|load| load.bytes, env)) as u64;
         let memory_needed = (replicas * self.in_memory.update(|load| load.metadata_bytes, env)) as u64;
-        let metadata = env.cache.metadata(&env.limits);
+        let metadata = env.storage.cache.metadata(&env.limits);
         // A machine that has only just started knows no sizes yet.
-        let is_informed = env.loads.iter().any(|load| load.leader != env.me);
+        let is_informed = env.load.loads.iter().any(|load| load.leader != env.me);
         (had_it || is_informed)
             && env.health.headroom_bytes.is_none_or(|headroom| headroom >= disk_needed)
             && metadata.limit_bytes.saturating_sub(metadata.bytes) >= memory_needed
@@ -81,9 +81,9 @@ pub fn risks_taking_every_group(roster: &Roster, me: MachineId) -> bool {
 impl Largest {
     fn update(&mut self, size: fn(&Load) -> f32, env: &Env) -> f32 {
         let is_unheard = |&(group, _): &(GroupId, f32)| {
-            env.roster.groups.contains_key(&group) && env.loads.get(group).is_none()
+            env.roster.groups.contains_key(&group) && env.load.loads.get(group).is_none()
         };
-        let reported = env.loads.iter().map(|load| (load.group, size(&load)));
+        let reported = env.load.loads.iter().map(|load| (load.group, size(&load)));
         self.0 = reported.chain(self.0.filter(is_unheard)).max_by(|a, b| a.1.total_cmp(&b.1));
         self.0.map_or(0.0, |(_, size)| size)
     }

@@ -52,7 +52,7 @@ fn a_repair_waits_for_the_disk_and_ends_once_that_goes_on() {
     trio.disk(hurt).holds_writes = true;
     trio.restart(hurt);
     trio.run_ms(8000);
-    let unstored = trio.machine(hurt).env.pages.unstored_bytes();
+    let unstored = trio.machine(hurt).env.storage.pages.unstored_bytes();
     assert!((8 * MIB..20 * MIB).contains(&unstored), "{unstored} bytes wait for the disk");
 
     trio.disk(hurt).holds_writes = false;
@@ -165,7 +165,7 @@ fn a_new_leader_holds_few_large_writes_until_it_has_committed_an_entry() {
 
 /// The values of the writes that a machine's searches and its leaders hold.
 fn held_bytes(trio: &Trio, id: MachineId) -> [usize; 2] {
-    [trio.machine(id).searches.value_bytes(), trio.machine(id).env.held_by_leaders.get()]
+    [trio.machine(id).searches.value_bytes(), trio.machine(id).env.load.held_by_leaders.get()]
 }
 
 /// Puts that give way to a record wait beside the proposals, so together they fill the budget before either queue is full.
@@ -256,7 +256,7 @@ fn a_follower_takes_little_more_than_its_disk_has_synced_and_catches_up_when_tha
     let [leader, slow, other] = trio.roles();
     trio.disk(slow).is_stalled = true;
     assert_eq!(fill(&mut trio, leader, 0, 14), 14);
-    let unsynced = trio.machine(slow).env.log.unsynced_bytes();
+    let unsynced = trio.machine(slow).env.storage.log.unsynced_bytes();
     assert!((8 * MIB..9 * MIB).contains(&unsynced), "{unsynced} bytes wait for the disk");
 
     trio.suspend(other);
@@ -443,7 +443,7 @@ fn pages_beyond_one_for_each_leaf_count_toward_the_limit_until_they_are_released
     };
     let before = counted(&mut trio);
     let pages: Vec<_> =
-        (0..1000).map(|_| trio.machine_mut(leader).env.pages.save(Default::default())).collect();
+        (0..1000).map(|_| trio.machine_mut(leader).env.storage.pages.save(Default::default())).collect();
     assert!(counted(&mut trio) > before + 100_000);
     drop(pages);
     assert_eq!(counted(&mut trio), before);

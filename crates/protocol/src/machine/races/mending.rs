@@ -16,7 +16,7 @@ const CHECKPOINT_MS: u32 = 6000;
 
 /// Writes, and waits until the write is in a page of its own on every machine.
 fn save(trio: &mut Trio, write: Write) {
-    trio.roles().into_iter().for_each(|id| trio.machine_mut(id).env.cache = Cache::new(0));
+    trio.roles().into_iter().for_each(|id| trio.machine_mut(id).env.storage.cache = Cache::new(0));
     let outcome = trio.call(trio.roles()[0], Op::Write { id: None, write });
     assert!(matches!(outcome, Outcome::Written | Outcome::Cleared { cursor: None }), "{outcome:?}");
     trio.run_ms(CHECKPOINT_MS);

@@ -29,7 +29,7 @@ fn cluster_with(leaves: usize) -> Trio {
 
 fn cache_nothing(trio: &mut Trio, id: MachineId) {
     let env = &mut trio.machine_mut(id).env;
-    env.cache = Cache::new(0);
+    env.storage.cache = Cache::new(0);
     env.limits.checkpoint_interval = Duration::from_millis(CHECKPOINT_MS.into());
 }
 

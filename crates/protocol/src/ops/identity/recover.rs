@@ -196,7 +196,7 @@ pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outco
         Listing::Leaves(keys) => {
             let is_lost = |pages: &Pages, unread| pages.is_unreadable(unread) && !pages.may_be_sound(unread);
             match page_of_leaves(keys, is_lost, nodes, env) {
-                Err(unread) if env.pages.is_unreadable(unread) => return Ok(stalled()),
+                Err(unread) if env.storage.pages.is_unreadable(unread) => return Ok(stalled()),
                 page => page?,
             }
         }
@@ -237,7 +237,7 @@ pub fn read_older_copy(
     let unapplied: Vec<_> = consensus.unapplied_entries_of(history).collect();
     let nodes = preview::leaves_after(&keys, applied, &unapplied, state, &env.roster.settings, &env.limits);
     match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
-        Some(low) if *low <= keys.low => return read_sound_part(&keys, &nodes, &mut env.pages),
+        Some(low) if *low <= keys.low => return read_sound_part(&keys, &nodes, &mut env.storage.pages),
         Some(low) => keys.high = High::Key(low.clone()),
         None => {}
     }
@@ -258,10 +258,10 @@ fn page_of_leaves(
     env: &mut Env,
 ) -> Result<RecoveryReply, Unread> {
     // A run needs a page from every lost group before it can name any leaf. Reading ahead for them all must not stall the disk.
-    let spare_reads = MAX_HUNG_READS.saturating_sub(env.pages.unfinished_reads());
+    let spare_reads = MAX_HUNG_READS.saturating_sub(env.storage.pages.unfinished_reads());
     let ahead = (LEAVES_PER_PAGE * spare_reads).div_ceil(MAX_HUNG_READS);
     let leaves = nodes.overlapping(Level::LEAF, keys).take(ahead);
-    leaves.filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(&mut env.pages));
+    leaves.filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(&mut env.storage.pages));
     let (mut remnants, mut room, mut rest) = (Vec::new(), env.limits.piece_bytes, Some(keys.clone()));
     let mut unreadable = Vec::new();
     for passed in 0..LEAVES_PER_PAGE {
@@ -272,14 +272,17 @@ fn page_of_leaves(
             rest = None;
             break;
         };
-        match nodes.fetch(Point::At(&fences.low), &mut env.pages, &mut env.cache).expect("the leaf is here") {
+        match nodes
+            .fetch(Point::At(&fences.low), &mut env.storage.pages, &mut env.storage.cache)
+            .expect("the leaf is here")
+        {
             (leaf, Ok(records)) => {
                 fences.high = end_of_part(records, &fences, room);
                 let records = Arc::new(records.clip(&fences));
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
                 remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
             }
-            (_, Err(unread)) if is_lost(&env.pages, unread) => unreadable.push(fences.clone()),
+            (_, Err(unread)) if is_lost(&env.storage.pages, unread) => unreadable.push(fences.clone()),
             (_, Err(unread)) if passed == 0 => return Err(unread),
             (_, Err(_)) => break,
         }

@@ -57,7 +57,8 @@ impl ClearInPlace {
     /// `coming` is from [`keys_to_be_stored`]. Returns `None` while the leaf is being read.
     fn plan(query: &Query, coming: &[&[u8]], nodes: &mut Nodes, env: &mut Env) -> Option<ClearInPlace> {
         let (id, range) = parts(query);
-        let (leaf, records) = nodes.fetch(Point::At(&range.low), &mut env.pages, &mut env.cache)?;
+        let (leaf, records) =
+            nodes.fetch(Point::At(&range.low), &mut env.storage.pages, &mut env.storage.cache)?;
         let mut fences = leaf.fences().intersect(&range)?;
         let coming = coming[coming.partition_point(|&key| key < &range.low[..])..].iter().copied();
         let coming = coming.take_while(|key| fences.covers(Point::At(key))).take(KEY_BYTES_A_STEP + 1);

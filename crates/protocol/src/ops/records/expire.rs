@@ -101,17 +101,19 @@ impl Expirer {
             self.cursor = self.step(&cursor, retention, horizon, &mut budget, nodes, proposals);
         }
         let overdue = horizon.earlier_by(period * PERIODS_OF_GRACE);
-        self.to_trim.retain(|low| match nodes.fetch(Point::At(low), &mut env.pages, &mut env.cache) {
-            Some((_, Ok(records))) => {
-                if expired(records, retention, overdue).next().is_some() {
-                    let keys = expired(records, retention, horizon).map(Key::from).collect();
-                    proposals.push(&Command::Expire(Expiry::Keys(keys)));
+        self.to_trim.retain(|low| {
+            match nodes.fetch(Point::At(low), &mut env.storage.pages, &mut env.storage.cache) {
+                Some((_, Ok(records))) => {
+                    if expired(records, retention, overdue).next().is_some() {
+                        let keys = expired(records, retention, horizon).map(Key::from).collect();
+                        proposals.push(&Command::Expire(Expiry::Keys(keys)));
+                    }
+                    false
                 }
-                false
+                Some((_, Err(Unread::Reading(_)))) => true,
+                // The next pass will come by again.
+                Some((_, Err(Unread::Damaged(_)))) | None => false,
             }
-            Some((_, Err(Unread::Reading(_)))) => true,
-            // The next pass will come by again.
-            Some((_, Err(Unread::Damaged(_)))) | None => false,
         });
     }
 

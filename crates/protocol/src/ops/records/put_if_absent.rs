@@ -70,7 +70,8 @@ impl PutsIfAbsent {
         let mut may_be_stored = self.keys_in_doubt(proposals);
         for query in std::mem::take(self).waiting {
             let key = parts(&query).1;
-            let is_present = match nodes.fetch(Point::At(key), &mut env.pages, &mut env.cache) {
+            let is_present = match nodes.fetch(Point::At(key), &mut env.storage.pages, &mut env.storage.cache)
+            {
                 Some((leaf, records)) if !leaf.leaving => {
                     records.map(|records| records.get(key).is_some()).ok()
                 }

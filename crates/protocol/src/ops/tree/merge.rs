@@ -177,7 +177,7 @@ impl Merger {
 /// The size of a leaf on disk is only an estimate, so this is false until the leaf has been read.
 fn is_sparse((level, low): &NodeKey, nodes: &mut Nodes, env: &mut Env) -> bool {
     *level > Level::LEAF
-        || matches!(nodes.fetch(Point::At(low), &mut env.pages, &mut env.cache), Some((_, Ok(all))) if all.is_empty())
+        || matches!(nodes.fetch(Point::At(low), &mut env.storage.pages, &mut env.storage.cache), Some((_, Ok(all))) if all.is_empty())
 }
 
 /// Whether the node is all that is left of its extent. An empty leaf at the head of a longer one stays: under

@@ -156,7 +156,7 @@ impl Retirement {
         {
             giver.offer(run.clone(), heir, None, &state.nodes, env);
             (self.offered, self.loading_since) = (Some((run, env.now)), None);
-            self.offer_at = env.throttle.spend(env.now, bytes);
+            self.offer_at = env.load.throttle.spend(env.now, bytes);
         }
     }
 
@@ -169,7 +169,8 @@ impl Retirement {
             // After a refusal any group will do, since the emptiest may be the one that refuses.
             drawn.truncate(if self.heir.is_some() { HEIRS_COMPARED } else { 1 });
             let bytes = |group: &GroupId| {
-                env.loads
+                env.load
+                    .loads
                     .get(*group)
                     .filter(|load| load.is_open)
                     .map_or(u64::MAX, |load| load.fullness as u64)

@@ -99,7 +99,8 @@ fn plan(key: NodeKey, nodes: &mut Nodes, env: &mut Env) -> Option<Split> {
     let mut cuts = match node.children() {
         Some(children) => interior_cuts(children, settings.fanout as usize),
         None => {
-            let records = nodes.fetch(Point::At(&key.1), &mut env.pages, &mut env.cache)?.1.ok()?;
+            let records =
+                nodes.fetch(Point::At(&key.1), &mut env.storage.pages, &mut env.storage.cache)?.1.ok()?;
             let limits = settings.leaf_limits();
             limits.exceeded_by(records.len(), records.bytes()).then(|| leaf_cuts(records, limits))?
         }

@@ -155,28 +155,28 @@ impl Balancer {
             return true;
         }
         // A machine with a backlog has no room for more, whatever its rate says.
-        if bid.reason == Reason::Gather && env.gauge.has_backlog(env.now) {
+        if bid.reason == Reason::Gather && env.load.gauge.has_backlog(env.now) {
             return false;
         }
-        let Some(own) = env.loads.get(group) else { return false };
-        let scale = Scale::new(&env.loads, &env.roster, &env.limits);
+        let Some(own) = env.load.loads.get(group) else { return false };
+        let scale = Scale::new(&env.load.loads, &env.roster, &env.limits);
         let has_room = bid.bytes == 0.0 || self.intake_bytes + bid.bytes <= INTAKE_BYTES;
         let own = Load { takes_edges: own.takes_edges && self.tenure.takes_edges(env), ..own };
-        let is_favoured = Placement::new(&env.loads, &env.roster, &scale).favours(bid, &own);
+        let is_favoured = Placement::new(&env.load.loads, &env.roster, &scale).favours(bid, &own);
         if !has_room || !(is_favoured || self.tenure.continues_move(bid)) {
             return false;
         }
         if bid.is_for_spot() {
             if !own.has_edges && bid.reason != Reason::Gather {
-                env.gauge.inherit(&bid.giver.burden, &env.limits);
+                env.load.gauge.inherit(&bid.giver.burden, &env.limits);
             }
-            env.gauge.expect_edge();
+            env.load.gauge.expect_edge();
             self.tenure.take(bid, env);
             self.arriving.add(bid.rate, env.now);
         }
         self.trickle.shift(bid.trickle(), env.now);
         self.intake_bytes += bid.bytes;
-        env.loads.promise(group, bid);
+        env.load.loads.promise(group, bid);
         true
     }
 
@@ -232,7 +232,7 @@ impl Balancer {
                 let is_awaited =
                     env.now - *planned_at < if spot.is_some() { OFFER_WINDOWS * window } else { window };
                 if !is_awaited {
-                    env.loads.shift(nodes.group(), bid.rate, 0.0);
+                    env.load.loads.shift(nodes.group(), bid.rate, 0.0);
                 }
                 return is_awaited;
             }
@@ -241,7 +241,7 @@ impl Balancer {
                 self.leaving.add(spot, &run.fences, *receiver, env.now, window);
             }
             // The last few edges are gathered like any others, so that they do not keep the move open.
-            let rate_left = env.loads.get(nodes.group()).map_or(0.0, |own| own.rate);
+            let rate_left = env.load.loads.get(nodes.group()).map_or(0.0, |own| own.rate);
             if bid.reason == Reason::MoveOn && rate_left > NEGLIGIBLE * env.limits.batch_rate {
                 self.tenure.move_to(*receiver, env);
             }
@@ -257,12 +257,12 @@ impl Balancer {
         let promised = self.arriving.rate_to_come(env.now, env.limits.balance_window);
         let measured = (self.heat.end_window(elapsed) - offered).max(0.0) + promised;
         let rate =
-            env.loads.get(group).map_or(measured, |last| last.rate + SMOOTHING * (measured - last.rate));
+            env.load.loads.get(group).map_or(measured, |last| last.rate + SMOOTHING * (measured - last.rate));
 
         let members = env.roster.members_of(group);
         let burdens = members.iter().filter_map(|&member| core.burden_of(member, env));
         let bytes: Vec<f32> = burdens.map(|burden| burden.bytes).collect();
-        let fullest = bytes.iter().copied().fold(env.gauge.burden.bytes, f32::max);
+        let fullest = bytes.iter().copied().fold(env.load.gauge.burden.bytes, f32::max);
         let fullness =
             if bytes.is_empty() { fullest } else { bytes.iter().sum::<f32>() / bytes.len() as f32 };
 
@@ -277,8 +277,8 @@ impl Balancer {
         let is_quiet = edge_rate.max(self.heat.write_rate(env.limits.balance_window)) < env.limits.warm_rate;
         self.trickle.end_window(self.heat.last_writes(), is_quiet, env.now);
         // A backlog fills the batches, however few requests the machine gets through.
-        let is_well_batched = env.gauge.has_backlog(env.now)
-            || rate * env.gauge.burden.handicap >= WELL_BATCHED * env.limits.batch_rate;
+        let is_well_batched = env.load.gauge.has_backlog(env.now)
+            || rate * env.load.gauge.burden.handicap >= WELL_BATCHED * env.limits.batch_rate;
         if !self.bulk_ranges.is_empty() {
             self.tenure.forget_peak(env);
         } else if has_edges && is_well_batched {
@@ -286,11 +286,11 @@ impl Balancer {
         }
         self.tenure.end_window(has_edges, is_sound, env);
         // A group that lacks a member still takes edges if no group is better off, as in a cluster of three.
-        let is_eligible = is_sound || env.loads.iter().all(|load| !load.is_sound || load.group == group);
+        let is_eligible = is_sound || env.load.loads.iter().all(|load| !load.is_sound || load.group == group);
         let takes_edges =
             is_open && is_eligible && env.health.is_fit(env.now) && self.tenure.takes_edges(env);
 
-        let (leader, burden, stamp) = (env.me, env.gauge.burden, env.clock.read(env.now));
+        let (leader, burden, stamp) = (env.me, env.load.gauge.burden, env.clock.read(env.now));
         let load = Load {
             group,
             leader,
@@ -309,13 +309,13 @@ impl Balancer {
             takes_edges,
             stamp,
         };
-        env.loads.put(load);
-        env.gauge.burden.rate = env.loads.rate_of(env.me);
-        env.loads.put(Load { burden: env.gauge.burden, ..load });
+        env.load.loads.put(load);
+        env.load.gauge.burden.rate = env.load.loads.rate_of(env.me);
+        env.load.loads.put(Load { burden: env.load.gauge.burden, ..load });
     }
 
     fn plan(&mut self, state: &GroupState, env: &mut Env) -> Vec<Offer> {
-        let scale = Scale::new(&env.loads, &env.roster, &env.limits);
+        let scale = Scale::new(&env.load.loads, &env.roster, &env.limits);
         let mut planner = Planner { state, env, scale, offers: Vec::new() };
         let own = planner.own();
         let is_overloaded = own.strain() > planner.env.limits.most_strain();
@@ -327,6 +327,7 @@ impl Balancer {
         let is_flooded = own.strain() > FLOODED * planner.env.limits.most_strain()
             && planner
                 .env
+                .load
                 .loads
                 .iter()
                 .any(|load| load.takes_edges && LOPSIDED * load.strain() < own.strain());
@@ -362,7 +363,7 @@ impl Balancer {
         }
 
         // What follows copies data, and so waits for the disk to have time. Gathering is what gives it time.
-        if planner.env.log.is_swamped(planner.env.now) {
+        if planner.env.storage.log.is_swamped(planner.env.now) {
             return planner.offers;
         }
         let rest = rest(planner.scale.relative_fullness(&own), planner.env);
@@ -386,7 +387,7 @@ impl Balancer {
         let env = &planner.env;
         let is_warm = heat.diffuse_rate() >= env.limits.warm_rate.max(WARM_SHARE * planner.own().burden.rate);
         // An election or a copy adds work, so neither is for a cluster that is short of time everywhere.
-        let has_time = !env.log.is_swamped(env.now) && !env.loads.is_mostly_congested();
+        let has_time = !env.storage.log.is_swamped(env.now) && !env.load.loads.is_mostly_congested();
         if is_warm && has_time && planner.offers.is_empty() {
             self.stuck_for = stuck_for.saturating_add(1);
         }
@@ -425,7 +426,7 @@ impl Balancer {
 /// But even one disk that all machines shared could bear a run for each sync, so a small cluster hardly waits. The
 /// fullest machines wait least.
 fn rest(relative_fullness: f32, env: &Env) -> Duration {
-    let sync_time = env.log.sync_time(env.now).min(LONGEST_REST);
+    let sync_time = env.storage.log.sync_time(env.now).min(LONGEST_REST);
     let by_slowness = Duration::from_secs_f32(sync_time.div_duration_f32(SLUGGISH_SYNC).powi(2));
     by_slowness
         .min(sync_time * env.roster.machines.len() as u32)

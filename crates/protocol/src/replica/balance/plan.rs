@@ -40,13 +40,13 @@ pub struct Planner<'a> {
 
 impl Planner<'_> {
     pub fn own(&self) -> Load {
-        self.env.loads.get(self.state.group()).expect("a leader reports before it plans")
+        self.env.load.loads.get(self.state.group()).expect("a leader reports before it plans")
     }
 
     /// Chooses the group to which all the edges should go, if `cause` holds.
     pub fn successor(&mut self, cause: Departure) -> Option<GroupId> {
         let own = self.own();
-        Placement::new(&self.env.loads, &self.env.roster, &self.scale).successor(
+        Placement::new(&self.env.load.loads, &self.env.roster, &self.scale).successor(
             &own,
             cause,
             &mut self.env.rng,
@@ -70,7 +70,7 @@ impl Planner<'_> {
 
     /// Returns whether too many edges depend on two of this group's machines, and some other group would be safer.
     pub fn should_disperse(&self) -> bool {
-        Placement::new(&self.env.loads, &self.env.roster, &self.scale).should_disperse(&self.own())
+        Placement::new(&self.env.load.loads, &self.env.roster, &self.scale).should_disperse(&self.own())
     }
 
     /// Gives edges to groups of other machines, for as long as too many depend on two of this group's. They are taken at
@@ -102,7 +102,7 @@ impl Planner<'_> {
                 break;
             }
             let bid = self.bid(Reason::Trickle, rate, 0);
-            let placement = Placement::new(&self.env.loads, &self.env.roster, &self.scale);
+            let placement = Placement::new(&self.env.load.loads, &self.env.roster, &self.scale);
             if let Some(receiver) = placement.trickle_refuge(&bid, evidence, &mut self.env.rng) {
                 self.offer(place.clone(), receiver.group, bid, Some(place));
             }
@@ -110,7 +110,7 @@ impl Planner<'_> {
     }
 
     fn has_excessive_trickle(&self, evidence: Option<usize>) -> bool {
-        Placement::new(&self.env.loads, &self.env.roster, &self.scale)
+        Placement::new(&self.env.load.loads, &self.env.roster, &self.scale)
             .has_excessive_trickle(&self.own(), evidence)
     }
 
@@ -133,7 +133,7 @@ impl Planner<'_> {
     pub fn spread_spots(&mut self, heat: &HeatMap, arriving_rate: f32) {
         let own = self.own();
         let is_busiest_group =
-            self.env.loads.iter().all(|load| load.leader != own.leader || load.rate <= own.rate);
+            self.env.load.loads.iter().all(|load| load.leader != own.leader || load.rate <= own.rate);
         let staying =
             is_busiest_group && heat.spots.first().is_some_and(|busiest| busiest.rate > arriving_rate / 2.0);
         let warm_rate = self.env.limits.warm_rate;
@@ -187,7 +187,7 @@ impl Planner<'_> {
     fn give_best(&mut self, candidates: Vec<Candidate>, reason: Reason, worth: fn(&Candidate) -> f32) {
         let judge = |run: Candidate| {
             let bid = self.bid(reason, run.rate, run.bytes);
-            let neighbour = run.neighbour.and_then(|group| self.env.loads.get(group));
+            let neighbour = run.neighbour.and_then(|group| self.env.load.loads.get(group));
             let (receiver, tidiness) = match neighbour.filter(|load| self.scale.favours(&bid, load)) {
                 Some(neighbour) => (neighbour, JOINS_EXTENT),
                 None => (self.receiver(&bid)?, if run.splits_extent { 1.0 } else { KEEPS_EXTENT }),
@@ -214,21 +214,21 @@ impl Planner<'_> {
             Reason::Spread => Moment::WarmRunOffered,
             Reason::Fuller | Reason::Following | Reason::Scatter => Moment::ColdRunOffered,
         };
-        self.env.loads.shift(self.state.group(), -bid.rate, -bid.bytes);
-        self.env.loads.shift_trickle(self.state.group(), -bid.trickle());
-        self.env.loads.promise(receiver, &bid);
+        self.env.load.loads.shift(self.state.group(), -bid.rate, -bid.bytes);
+        self.env.load.loads.shift_trickle(self.state.group(), -bid.trickle());
+        self.env.load.loads.promise(receiver, &bid);
         self.offers.push(Offer { run: Run { level: Level::LEAF, fences }, receiver, bid, spot });
     }
 
     /// Chooses the receiver of an edge that is to be gathered or dispersed, of requests that are to be spread, or of cold data.
     fn receiver(&mut self, bid: &MoveProposal) -> Option<Load> {
-        let placement = || Placement::new(&self.env.loads, &self.env.roster, &self.scale);
+        let placement = || Placement::new(&self.env.load.loads, &self.env.roster, &self.scale);
         match bid.reason {
             Reason::Gather => placement().gatherer(bid, &mut self.env.rng),
             Reason::Spread => placement().reliever(bid, &mut self.env.rng),
             Reason::Disperse => placement().refuge(bid, &mut self.env.rng),
             _ => {
-                let willing = self.env.loads.iter().filter(|load| self.scale.favours(bid, load));
+                let willing = self.env.load.loads.iter().filter(|load| self.scale.favours(bid, load));
                 willing
                     .min_by(|a, b| a.fullness.total_cmp(&b.fullness).then(a.strain().total_cmp(&b.strain())))
             }
@@ -238,7 +238,7 @@ impl Planner<'_> {
     /// Returns the requests a second that would make this machine as busy as the least busy one.
     fn surplus(&self) -> f32 {
         let own = self.own();
-        let others = self.env.loads.iter().filter(|load| load.takes_edges);
+        let others = self.env.load.loads.iter().filter(|load| load.takes_edges);
         let gaps = others
             .map(|other| (own.strain() - other.strain()) / (own.burden.handicap + other.burden.handicap));
         gaps.fold(0.0, f32::max)

@@ -103,7 +103,7 @@ impl Scatterer {
             } else if env.now - wish.query.arrived >= PATIENCE {
                 env.answer(wish.query, Answer::failed(FailureKind::Busy, "no group took the keys in time"));
             } else {
-                let own = env.loads.get(nodes.group());
+                let own = env.load.loads.get(nodes.group());
                 let bid =
                     own.map(|giver| MoveProposal { reason: Reason::Scatter, giver, rate: 0.0, bytes: 0.0 });
                 if is_cut && !wish.is_offered && giver.offer(wish.run.clone(), wish.receiver, bid, nodes, env)
@@ -124,7 +124,7 @@ impl Scatterer {
 /// Of three groups at random, the emptier of the two with more time. Hundreds of leaders choose at once from the
 /// same reports, so if each took the best, all would take the same.
 fn draw(env: &mut Env) -> Option<GroupId> {
-    let mut drawn = env.rng.choose_multiple(env.loads.iter().filter(|load| load.is_open), 3);
+    let mut drawn = env.rng.choose_multiple(env.load.loads.iter().filter(|load| load.is_open), 3);
     env.rng.shuffle(&mut drawn);
     drawn.sort_by(|a, b| a.burden.busy.total_cmp(&b.burden.busy));
     drawn.iter().take(2).min_by(|a, b| a.fullness.total_cmp(&b.fullness)).map(|load| load.group)

@@ -140,11 +140,11 @@ impl Tenure {
             .free_bytes
             .is_some_and(|free| scale.excess_bytes(own) > SHARE_OF_FREE_SPACE * free as f32);
         // Each part of a dispersed load fills its machines slowly, and moves on by itself.
-        let all_edges: f32 = env.loads.iter().filter(|load| load.has_edges).map(|load| load.rate).sum();
+        let all_edges: f32 = env.load.loads.iter().filter(|load| load.has_edges).map(|load| load.rate).sum();
         let is_dispersed = 2.0 * own.rate < all_edges.min(scale.batch_rate);
         let stay = if is_short_of_room {
             env.limits.shortest_stay
-        } else if is_dispersed || env.gauge.is_overloaded_with_others(&env.loads) {
+        } else if is_dispersed || env.load.gauge.is_overloaded_with_others(&env.load.loads) {
             // A move costs forwards and shrinks batches, which would deepen an overload.
             env.limits.longest_stay()
         } else {

@@ -67,7 +67,7 @@ impl Replica {
     pub fn keep(&mut self, env: &mut Env) {
         let (group, last) = (self.core.state.group(), self.core.consensus.last());
         if self.core.kept_at.replace(last) != Some(last) {
-            env.log.append(&LogRecord::Kept { group, last });
+            env.storage.log.append(&LogRecord::Kept { group, last });
         }
     }
 

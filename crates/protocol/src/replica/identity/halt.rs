@@ -18,7 +18,7 @@ impl Replica {
         self.is_halted = true;
         self.committed_at_halt.get_or_insert_with(|| self.core.consensus.committed_prefix());
         // This disk may stand in for one that was not mounted. The mark must no longer prove that one for this group.
-        env.log.touch(self.core.state.group());
+        env.storage.log.touch(self.core.state.group());
         self.core.consensus.follow(self.core.consensus.term(), None);
         self.change_role(env);
     }
@@ -63,7 +63,7 @@ impl Replica {
             self.apply_whole_log(env);
         }
         self.proxy.poll(None, &mut self.core, env);
-        self.core.consensus.flush(&mut env.log, |_, _| {});
+        self.core.consensus.flush(&mut env.storage.log, |_, _| {});
         // What it applies from here on may never have been committed, so no copy must learn of it.
         self.core.state.nodes.take_news();
     }

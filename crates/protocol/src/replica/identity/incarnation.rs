@@ -129,7 +129,7 @@ impl Incarnations {
 
     /// Begins to claim an incarnation above all that are known, unless this process has one or is being evicted.
     pub fn claim(&mut self, kind: ClaimKind, group: GroupId, env: &mut Env) {
-        if !matches!(self.tenure, Tenure::Unclaimed) || env.twins.is_evicted() {
+        if !matches!(self.tenure, Tenure::Unclaimed) || env.identity.twins.is_evicted() {
             return;
         }
         // Safety needs no clock. But a dead process may have told its claim to a machine that this one has not heard
@@ -143,8 +143,8 @@ impl Incarnations {
             ClaimKind::Replacement => Incarnation { replacement: claim, renewal: None },
         };
         let map = IncarnationMap([(env.me, incarnation)].into());
-        env.log.touch(group);
-        let batch = env.log.append(&LogRecord::Incarnations { group, map: map.clone() });
+        env.storage.log.touch(group);
+        let batch = env.storage.log.append(&LogRecord::Incarnations { group, map: map.clone() });
         (self.tenure, self.last_claimed) = (Tenure::Claiming(map, batch), number);
         env.moments |= Moment::IncarnationClaimed;
     }
@@ -162,7 +162,7 @@ impl Incarnations {
         if !raised.is_empty() {
             self.digest = self.map.digest();
             let record = LogRecord::Incarnations { group, map: self.map.clone() };
-            self.unsynced = Some(consensus.record(&record, &mut env.log));
+            self.unsynced = Some(consensus.record(&record, &mut env.storage.log));
             env.moments |= Moment::IncarnationRecorded;
         }
         raised
@@ -221,7 +221,7 @@ impl Replica {
         }
         let batch = self.admit_loss(env);
         if took_part {
-            env.twins.evict(Eviction::Replaced { group, witness }, batch);
+            env.identity.twins.evict(Eviction::Replaced { group, witness }, batch);
             env.send(witness, Message::Evicted);
             env.moments |= Moment::ProcessFenced;
         }
@@ -232,7 +232,7 @@ impl Replica {
         self.proof = Rejoin::new(false, true, Trust::new(Evidence::Nothing, self.proof.token()), env);
         let (group, consensus) = (self.core.state.group(), &mut self.core.consensus);
         consensus.follow(consensus.term(), None);
-        consensus.record(&LogRecord::Forgetful { group, forgetful: true }, &mut env.log)
+        consensus.record(&LogRecord::Forgetful { group, forgetful: true }, &mut env.storage.log)
     }
 
     /// Sends the map to every other replica, ahead of the messages that will carry its new digest.
@@ -255,7 +255,7 @@ impl Replica {
 
     /// Acts on the claim, and on the changes to the map, that the disk has synced since the last poll.
     pub(crate) fn poll_incarnations(&mut self, env: &mut Env) {
-        let (incarnations, synced) = (&mut self.core.incarnations, env.log.synced());
+        let (incarnations, synced) = (&mut self.core.incarnations, env.storage.log.synced());
         let is_saved = incarnations.unsynced.take_if(|batch| *batch <= synced).is_some();
         if let Tenure::Claiming(claim, batch) = &incarnations.tenure
             && *batch <= synced
@@ -288,9 +288,9 @@ impl Replica {
     /// incarnation or, having inherited one, begins to catch up.
     pub fn spare_mark(&self, env: &mut Env) {
         let group = self.core.state.group();
-        let is_marked = env.log.found_mark(group).is_some();
+        let is_marked = env.storage.log.found_mark(group).is_some();
         if self.is_forgetful() || (!self.is_proven() && !is_marked) {
-            env.log.leave_untouched(group);
+            env.storage.log.leave_untouched(group);
         }
     }
 }

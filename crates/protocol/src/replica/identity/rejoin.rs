@@ -198,8 +198,8 @@ impl Rejoin {
         let may_return_alone = core.incarnations.is_held()
             || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.trust.may_excuse_silence(env))
             || self.token().is_some()
-            || (self.is_forgetful() && env.log.is_untouched(group))
-            || env.log.is_standing_in(group);
+            || (self.is_forgetful() && env.storage.log.is_untouched(group))
+            || env.storage.log.is_standing_in(group);
         match (message, &mut self.inquiry) {
             // Rule 12: a report also promises that this replica will never count on an older incarnation. One that would
             // need everyone's word after a crash keeps that promise anyway, so its hung disk need delay nobody.
@@ -310,17 +310,17 @@ impl Rejoin {
         // A newcomer is promoted once it says that it is proven. If a crash could still undo that, it would
         // come back as a voter that has lost data. For the same reason, that batch's mark speaks for the disk.
         if std::mem::take(&mut inquiry.forgetful) {
-            inquiry.recovered_in = Some(env.log.append(&record));
+            inquiry.recovered_in = Some(env.storage.log.append(&record));
             inquiry.trust.evidence = Evidence::Watermark;
         }
-        if inquiry.recovered_in.is_none_or(|batch| batch <= env.log.synced()) {
+        if inquiry.recovered_in.is_none_or(|batch| batch <= env.storage.log.synced()) {
             env.moments |= inquiry.recovered_in.map_or(Moment::ProvenByWord, |_| Moment::ProvenAfterLoss);
             if inquiry.trust.token.is_some() {
-                env.log.append(&LogRecord::Token { group: core.state.group(), token: None });
+                env.storage.log.append(&LogRecord::Token { group: core.state.group(), token: None });
             }
             self.inquiry = None;
             // The batch that holds this record also enters the group in the mark.
-            core.consensus.record(&record, &mut env.log);
+            core.consensus.record(&record, &mut env.storage.log);
             env.heartbeat_now = true;
         }
     }
@@ -441,7 +441,7 @@ impl Inquiry {
         // No voter could give away the image of a sole voter, but a seed that has joined since could.
         if own.may_be_image
             && voters.is_empty()
-            && env.roster_check.may_have_missed_growth(core.state.group(), &env.roster)
+            && env.identity.roster_check.may_have_missed_growth(core.state.group(), &env.roster)
         {
             return Some(ProofStatus::MayBeImage);
         }
@@ -507,7 +507,7 @@ impl Inquiry {
         let generation = self.reports.values().map(Report::newest_generation).max().unwrap_or_default();
         self.reports.retain(|_, report| !report.is_last || report.newest_generation() == generation);
         // A sole voter's only witnesses are the members in its roster, so that must not be an old one.
-        if env.roster_check.awaits_callers() && self.witnesses(core, env).voters.is_empty() {
+        if env.identity.roster_check.awaits_callers() && self.witnesses(core, env).voters.is_empty() {
             return;
         }
         let trusted = self.review_trust(core, env);
@@ -518,7 +518,7 @@ impl Inquiry {
         }
         if !core.incarnations.is_held() {
             // After a crash, a claim by a start that the mark does not name would look like one made on another computer.
-            let is_marked = env.log.is_start_marked() || planted!(ClaimBeforeMark);
+            let is_marked = env.storage.log.is_start_marked() || planted!(ClaimBeforeMark);
             if self.trust.evidence > Evidence::Nothing && !is_marked {
                 return;
             }
@@ -538,7 +538,7 @@ impl Inquiry {
             core.incarnations.owe_to_roster();
         }
         env.moments |= trusted.unwrap_or(Moment::WordGiven);
-        env.log.touch(core.state.group());
+        env.storage.log.touch(core.state.group());
         core.consensus
             .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
         self.newest = Some(self.witnesses(core, env).newest_log(&self.reports));

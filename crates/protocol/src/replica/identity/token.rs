@@ -165,7 +165,8 @@ impl Departure {
         let token =
             Token { secret: env.rng.u64(..), holder, generation: membership.generation, needs_watermark };
         core.consensus.follow(core.consensus.term(), None);
-        let logged_in = env.log.append(&LogRecord::Token { group: core.state.group(), token: Some(token) });
+        let logged_in =
+            env.storage.log.append(&LogRecord::Token { group: core.state.group(), token: Some(token) });
         env.moments |= Moment::TokenLogged;
         env.heartbeat_now = true;
         Some(Departure { token, logged_in, nonce: None, is_delivered: false })
@@ -173,7 +174,7 @@ impl Departure {
 
     /// Sends the token to the holder once it is on the disk, and again on each tick until that is acknowledged.
     pub fn tick(&self, core: &Core, env: &mut Env) {
-        if !self.is_delivered && self.logged_in <= env.log.synced() {
+        if !self.is_delivered && self.logged_in <= env.storage.log.synced() {
             let deposit = RejoinMessage::Deposit(self.token, Box::new(Report::last(core, env)), self.nonce);
             core.send(self.token.holder, ReplicaMessage::Rejoin(deposit), env);
         }

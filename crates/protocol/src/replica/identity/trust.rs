@@ -80,7 +80,7 @@ impl Trust {
     /// Whether the disk has a token that it may use, and these reports confirm it.
     pub fn has_confirmed_token(&self, reports: &BTreeMap<MachineId, Report>, core: &Core, env: &Env) -> bool {
         // A mark that speaks for no disk leaves open that another has run in this one's place.
-        let mark = env.log.found_mark(core.state.group());
+        let mark = env.storage.log.found_mark(core.state.group());
         // A copy would replace its original with the holder as the only witness, whose disk may then be lost.
         let may_be_copy = self.evidence == Evidence::Nothing && !planted!(TokenProvesACopy);
         let token = self.token.filter(|token| !(token.needs_watermark && may_be_copy));

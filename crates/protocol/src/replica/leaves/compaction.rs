@@ -59,10 +59,10 @@ impl LeafCompactor {
     }
 
     pub fn poll(&mut self, nodes: &mut Nodes, env: &mut Env) {
-        let read = self.reading.extract_if(.., |(_, unread)| !env.pages.is_still(*unread));
+        let read = self.reading.extract_if(.., |(_, unread)| !env.storage.pages.is_still(*unread));
         read.for_each(|(low, _)| self.untidy.push_front(low));
         for _ in self.reading.len()..TIDIES_AT_ONCE {
-            if env.pages.is_store_busy() || !env.log.room.may_rewrite() {
+            if env.storage.pages.is_store_busy() || !env.storage.log.room.may_rewrite() {
                 return;
             }
             let Some(low) = self.untidy.pop_front() else { return };
@@ -77,18 +77,19 @@ impl LeafCompactor {
 /// tidied as soon as it has been read. A write needs no page, so it does not wait for one that is damaged or hangs.
 pub fn obstacle_to_write(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> Option<Unread> {
     leaf_at(point, nodes).filter(|leaf| leaf.has_most_pages())?;
-    tidy(point, nodes, env).err().filter(|&unread| !env.pages.is_unreadable(unread))
+    tidy(point, nodes, env).err().filter(|&unread| !env.storage.pages.is_unreadable(unread))
 }
 
 /// Rewrites the leaf at `point` if it is untidy, or says what that is waiting for.
 fn tidy(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> Result<(), Unread> {
     if leaf_at(point, nodes).is_some_and(Leaf::is_untidy) {
-        let (node, fetched) = nodes.fetch(point, &mut env.pages, &mut env.cache).expect("the leaf is here");
+        let (node, fetched) =
+            nodes.fetch(point, &mut env.storage.pages, &mut env.storage.cache).expect("the leaf is here");
         let changed_at = fetched.map(|_| node.changed_at)?;
         // The new page is made now and not by the next checkpoint, so that it counts among those that wait for the store.
-        let unstored_bytes = env.pages.unstored_bytes();
-        nodes.rearrange(point, |leaf| drop(leaf.save(changed_at, &mut env.pages)));
-        env.log.room.note_rewrite(env.pages.unstored_bytes() - unstored_bytes);
+        let unstored_bytes = env.storage.pages.unstored_bytes();
+        nodes.rearrange(point, |leaf| drop(leaf.save(changed_at, &mut env.storage.pages)));
+        env.storage.log.room.note_rewrite(env.storage.pages.unstored_bytes() - unstored_bytes);
     }
     Ok(())
 }

@@ -71,13 +71,13 @@ impl PageRepair {
 
     /// The first run of neighbouring leaves that this replica is known to be unable to read.
     pub fn first_unreadable_run(&self, core: &Core, env: &Env) -> Option<UnreadableRun> {
-        if env.pages.may_have_stalled() {
+        if env.storage.pages.may_have_stalled() {
             return None;
         }
         // A wound only says where to look, since its leaf may have been split or cleared after it was found.
         let from = self.wounds.keys().map(|(_, low)| low).min()?;
         let leaves = core.state.nodes.overlapping(Level::LEAF, &Fences::new(from, None)).take(LOOKS_A_TICK);
-        let mut unreadable = leaves.filter(|node| node.is_unreadable(&env.pages));
+        let mut unreadable = leaves.filter(|node| node.is_unreadable(&env.storage.pages));
         let first = unreadable.next()?;
         let (mut keys, mut oldest) = (first.fences().clone(), first.changed_at);
         let mut alike = unreadable.take_while(|next| next.leaving == first.leaving);
@@ -99,7 +99,8 @@ impl PageRepair {
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
         self.has_ticked = true;
         if self.wounds.len() < MAX_WOUNDS / 2
-            && let Some(verified) = self.scrub.tick(core, env).filter(|_| !env.pages.damaged().is_empty())
+            && let Some(verified) =
+                self.scrub.tick(core, env).filter(|_| !env.storage.pages.damaged().is_empty())
         {
             self.look(&verified, usize::MAX, core, env);
         }
@@ -119,7 +120,8 @@ impl PageRepair {
             self.patience = fetch.next_patience(env.now);
         }
         let earliest = self.wounds.values().map(|wound| wound.since).min();
-        let is_ready = self.fetch.is_none() && self.replacements.is_empty() && !env.pages.is_store_behind();
+        let is_ready =
+            self.fetch.is_none() && self.replacements.is_empty() && !env.storage.pages.is_store_behind();
         let Some(earliest) = earliest.filter(|_| is_ready) else { return };
         // A member that is behind cannot answer, and may be waiting for a snapshot that needs this page.
         let members = core.consensus.membership().members();
@@ -143,7 +145,7 @@ impl PageRepair {
     }
 
     fn find_wounds(&mut self, core: &mut Core, env: &mut Env) {
-        let damaged = env.pages.damaged();
+        let damaged = env.storage.pages.damaged();
         self.wounds.retain(|(page, _), _| damaged.contains(page));
         // They are measured again at once, since operators are told only of the wounds that are known.
         let is_stale = |wound: &DamagedLeaf| wound.asks >= MAX_ASKS;
@@ -161,7 +163,7 @@ impl PageRepair {
 
     /// Notes the wounds of at most `most` of these leaves, and returns where it stopped short.
     fn look(&mut self, keys: &Fences, most: usize, core: &Core, env: &Env) -> Option<Key> {
-        let damaged = env.pages.damaged();
+        let damaged = env.storage.pages.damaged();
         for (looked_at, node) in core.state.nodes.overlapping(Level::LEAF, keys).enumerate() {
             if looked_at == most || self.wounds.len() >= MAX_WOUNDS {
                 return Some(node.fences().low.clone());
@@ -219,7 +221,7 @@ impl PageRepair {
         });
         for page in treated {
             if !self.has_wound_from(page) {
-                env.pages.write_off(page);
+                env.storage.pages.write_off(page);
                 env.counters.pages_repaired += 1;
                 env.moments |= Moment::PageMended;
                 self.looked_for.clear();
@@ -248,7 +250,7 @@ fn replace_page(Replacement { page, fences, as_of, records }: Replacement, nodes
     let hurt = leaves_using(page, &fences, nodes).filter(is_covered);
     let hurt: Vec<_> = hurt.map(|node| (node.fences().clone(), node.changed_at.min(as_of.index))).collect();
     if !hurt.is_empty() {
-        let sound = env.pages.save(records);
+        let sound = env.storage.pages.save(records);
         for (fences, as_of) in hurt {
             nodes.rearrange(Point::At(&fences.low), |leaf| leaf.mend(&sound, fences.clone(), as_of));
         }

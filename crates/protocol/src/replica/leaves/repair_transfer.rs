@@ -77,7 +77,7 @@ impl Fetch {
 
     /// Pulls the next window, if the disk keeps up. A request that gets no answer at all is not repeated, so that the next may go to another peer.
     pub fn poll(&mut self, core: &Core, env: &mut Env) {
-        if env.pages.is_store_behind() && self.receiver.stream().is_some() {
+        if env.storage.pages.is_store_behind() && self.receiver.stream().is_some() {
             return self.receiver.hold_back(env.now);
         }
         match (!self.is_over).then(|| self.receiver.poll_pull(env.now, &mut env.wake)).flatten() {
@@ -150,7 +150,7 @@ impl Supply {
         while self.sender.has_room() {
             let Some(want) = self.wants.pop_front() else { return self.sender.close() };
             let Some(node) = first_leaf(&want) else { continue };
-            match node.image(&mut env.pages) {
+            match node.image(&mut env.storage.pages) {
                 Ok(image) => {
                     let fences = want.fences.intersect(node.fences()).expect("the leaf covers the low key");
                     let records = Arc::new(image.leaf().expect("the lowest level").clip(&fences));
@@ -160,7 +160,7 @@ impl Supply {
                     self.sender.push(&Replacement { page: want.page, fences, as_of, records });
                 }
                 Err(Unread::Reading(_)) => {
-                    read_ahead(self.wants.iter().filter_map(first_leaf), &mut env.pages);
+                    read_ahead(self.wants.iter().filter_map(first_leaf), &mut env.storage.pages);
                     return self.wants.push_front(want);
                 }
                 Err(_) => {}

@@ -39,7 +39,7 @@ impl Scrub {
     /// Returns the keys whose pages have been read since the last call.
     pub fn tick(&mut self, core: &Core, env: &mut Env) -> Option<Fences> {
         // Clients' reads queue behind these, so a slow disk sets the pace.
-        if self.reading.as_ref().is_some_and(|(_, last)| env.pages.is_still(Unread::Reading(*last))) {
+        if self.reading.as_ref().is_some_and(|(_, last)| env.storage.pages.is_still(Unread::Reading(*last))) {
             return None;
         }
         let verified = self.reading.take().map(|(keys, _)| keys);
@@ -60,7 +60,7 @@ impl Scrub {
         let most = if self.is_hurried { ALARMED_SCRUBS_A_TICK } else { SCRUBS_A_TICK };
         let (mut bytes, mut last) = (0, None);
         for leaf in leaves.by_ref().take(most).filter_map(Node::leaf) {
-            last = leaf.pages().inspect(|&page| env.pages.verify(page)).last().or(last);
+            last = leaf.pages().inspect(|&page| env.storage.pages.verify(page)).last().or(last);
             bytes += leaf.size().bytes;
             if bytes >= 2 * MEND_BYTES_A_TICK {
                 break;

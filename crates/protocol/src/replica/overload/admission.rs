@@ -118,7 +118,7 @@ impl Admission {
         core: &Core,
         env: &Env,
     ) -> Option<(FailureKind, &'static str)> {
-        let (needs_room, is_log_full) = (write.value().is_some(), env.log.room.is_low());
+        let (needs_room, is_log_full) = (write.value().is_some(), env.storage.log.room.is_low());
         if id.is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
             Some((FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
         } else if membership::has_too_few_voters_to_write(core, env) {
@@ -203,21 +203,21 @@ impl FollowerAdmission {
         let is_needed =
             core.consensus.last_committed().term < append.term && !core.mates.majority_can_commit(core, env);
         if !is_needed {
-            return !is_behind && env.log.room.claim(bytes, Purpose::Writes);
+            return !is_behind && env.storage.log.room.claim(bytes, Purpose::Writes);
         }
         if self.needed_since.0 != append.term {
             self.needed_since = (append.term, env.now);
         }
         let may_be_mistaken = env.now - self.needed_since.1 < NEED_SETTLES;
         !(is_behind && bytes > env.limits.entry_bytes && may_be_mistaken)
-            && env.log.room.claim(bytes, Purpose::Election)
+            && env.storage.log.room.claim(bytes, Purpose::Election)
     }
 }
 
 /// Whether a follower has room to checkpoint what the append holds. Once its disk is down to its reserves, it keeps them
 /// for the checkpoints that free room, and takes records only if its group needs it to.
 pub fn store_takes(append: &RaftMessage, core: &Core, env: &Env) -> bool {
-    if env.log.room.store_bytes().is_none() {
+    if env.storage.log.room.store_bytes().is_none() {
         return true;
     }
     let commands = append.entries.iter().flat_map(|entry| match &entry.payload {
@@ -239,7 +239,7 @@ pub fn store_takes(append: &RaftMessage, core: &Core, env: &Env) -> bool {
     let is_wanted = !has_records || !core.mates.majority_can_commit(core, env);
     !(has_records || has_tombstones)
         || is_awaited
-        || (is_wanted && env.log.room.store_takes(append.command_bytes()))
+        || (is_wanted && env.storage.log.room.store_takes(append.command_bytes()))
 }
 
 /// Whether the key's leaf may be beyond repair. A put needs no page, so the leaf would take it. But the record could
@@ -247,7 +247,7 @@ pub fn store_takes(append: &RaftMessage, core: &Core, env: &Env) -> bool {
 #[inline]
 fn may_be_lost_with_leaf(key: &[u8], core: &Core, env: &Env) -> bool {
     let leaf = || core.state.nodes.covering(Level::LEAF, Point::At(key));
-    !env.pages.damaged().is_empty()
-        && leaf().is_some_and(|leaf| leaf.is_unreadable(&env.pages))
+    !env.storage.pages.damaged().is_empty()
+        && leaf().is_some_and(|leaf| leaf.is_unreadable(&env.storage.pages))
         && !core.mates.has_sound_copy(core, env)
 }

@@ -43,20 +43,24 @@ impl ReplicaHeartbeat {
             is_prompt: env.health.is_prompt(env.now),
             disk_slow: env.health.is_disk_slow(),
             disk_full: env.health.disk_full,
-            log_full: env.log.room.is_low(),
-            has_damaged_pages: !env.pages.damaged().is_empty(),
-            sync_time: env.log.sync_time(env.now),
+            log_full: env.storage.log.room.is_low(),
+            has_damaged_pages: !env.storage.pages.damaged().is_empty(),
+            sync_time: env.storage.log.sync_time(env.now),
             time_of_day: env.time_of_day,
-            burden: env.gauge.burden,
+            burden: env.load.gauge.burden,
             generation: consensus.membership().generation,
             counts_you,
-            has_kept: consensus.has_kept_membership(&env.log),
+            has_kept: consensus.has_kept_membership(&env.storage.log),
             dismisses_you: consensus.leads() && !counts_you && core.mates.have_kept_membership(core, env),
             has_hung_log: env.health.has_hung_log(),
             leads_in_vain,
-            memory_full: env.cache.metadata(&env.limits).is_at_limit(),
-            has_tried_disk: core.mates.trials.get(&mate).is_some_and(|&batch| batch <= env.log.synced()),
-            store_full: !env.log.room.store_takes(0),
+            memory_full: env.storage.cache.metadata(&env.limits).is_at_limit(),
+            has_tried_disk: core
+                .mates
+                .trials
+                .get(&mate)
+                .is_some_and(|&batch| batch <= env.storage.log.synced()),
+            store_full: !env.storage.log.room.store_takes(0),
         }
     }
 
@@ -104,7 +108,7 @@ impl GroupPeers {
     /// after a reboot, and an idle disk would not show that it has hung.
     pub fn try_disk_for(&mut self, mate: MachineId, group: GroupId, env: &mut Env) {
         let record = LogRecord::Incarnations { group, map: Default::default() };
-        self.trials.entry(mate).or_insert_with(|| env.log.append(&record));
+        self.trials.entry(mate).or_insert_with(|| env.storage.log.append(&record));
     }
 
     pub fn expire(&mut self, env: &Env) {
@@ -154,12 +158,12 @@ impl GroupPeers {
 
     /// Likewise of full logs.
     pub fn majority_can_log(&self, core: &Core, env: &Env) -> bool {
-        self.majority_is_not(env.log.room.is_low(), |mate| mate.log_full, core, env)
+        self.majority_is_not(env.storage.log.room.is_low(), |mate| mate.log_full, core, env)
     }
 
     /// Likewise of stores that have no room for tombstones.
     pub fn majority_can_store(&self, core: &Core, env: &Env) -> bool {
-        self.majority_is_not(!env.log.room.store_takes(0), |mate| mate.store_full, core, env)
+        self.majority_is_not(!env.storage.log.room.store_takes(0), |mate| mate.store_full, core, env)
     }
 
     /// Likewise of hung logs.
@@ -185,7 +189,8 @@ impl GroupPeers {
     /// must apply whatever it commits.
     pub fn all_have_memory(&self, core: &Core, env: &Env) -> bool {
         let is_full = |member| self.live(member, env).is_some_and(|mate| mate.memory_full);
-        !env.cache.metadata(&env.limits).is_at_limit() && !core.consensus.membership().members().any(is_full)
+        !env.storage.cache.metadata(&env.limits).is_at_limit()
+            && !core.consensus.membership().members().any(is_full)
     }
 
     /// Whether some mate is in touch, follows the log and has met no damaged page, and so can be expected to repair any leaf.
@@ -199,7 +204,7 @@ impl GroupPeers {
     /// How long the quickest majority that is in touch takes to sync a record and say so. Zero if there is no majority.
     pub fn majority_latency(&self, core: &Core, env: &Env) -> Duration {
         let latency = |&voter: &MachineId| match self.live(voter, env) {
-            _ if voter == env.me => Some(env.log.sync_time(env.now)),
+            _ if voter == env.me => Some(env.storage.log.sync_time(env.now)),
             mate => mate.map(|mate| mate.sync_time + env.health.round_trip(voter)),
         };
         let membership = core.consensus.membership();
@@ -269,7 +274,7 @@ impl GroupPeers {
     pub fn have_kept_membership(&self, core: &Core, env: &Env) -> bool {
         let membership = core.consensus.membership();
         membership.has_majority(|voter| match self.standings.get(&voter) {
-            _ if voter == env.me => core.consensus.has_kept_membership(&env.log),
+            _ if voter == env.me => core.consensus.has_kept_membership(&env.storage.log),
             mate => mate.is_some_and(|(mate, _)| mate.has_kept && mate.generation >= membership.generation),
         })
     }

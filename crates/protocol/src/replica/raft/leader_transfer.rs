@@ -155,8 +155,8 @@ fn is_majority_prompt(core: &Core, env: &Env) -> bool {
 
 /// What this machine bears now, and what `member` would bear if it led the group.
 fn strains(member: MachineId, core: &Core, env: &Env) -> Option<(f32, f32)> {
-    let rate = env.loads.get(core.state.group())?.rate;
-    Some((env.gauge.burden.strain_with(0.0), core.burden_of(member, env)?.strain_with(rate)))
+    let rate = env.load.loads.get(core.state.group())?.rate;
+    Some((env.load.gauge.burden.strain_with(0.0), core.burden_of(member, env)?.strain_with(rate)))
 }
 
 /// Whether `member` would only want to hand the lead back.

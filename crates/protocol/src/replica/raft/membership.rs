@@ -26,7 +26,7 @@ pub fn is_whole(core: &Core, env: &Env) -> bool {
 /// have missed the admission of the third takes it to have happened.
 pub fn has_too_few_voters_to_write(core: &Core, env: &Env) -> bool {
     core.consensus.membership().voters.len() < 2
-        && (env.roster.copies_due() == REPLICAS || env.may_lack_edition)
+        && (env.roster.copies_due() == REPLICAS || env.identity.may_lack_edition)
 }
 
 /// The edition that the group has caught up with, if the roster is waiting to hear that.

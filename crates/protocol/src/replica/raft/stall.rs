@@ -29,7 +29,7 @@ impl Stall {
     pub fn after_tick(&self, outlook: LeaderStatus, core: &Core, env: &Env) -> Stall {
         let (now, committed) = (env.running_time(), core.consensus.committed());
         // No election is held without proof of the roster, and one that follows the proof has its full time.
-        let is_barred = outlook == LeaderStatus::Electing && env.roster_check.lacks_proof();
+        let is_barred = outlook == LeaderStatus::Electing && env.identity.roster_check.lacks_proof();
         let is_waiting = match outlook {
             LeaderStatus::Electing => !is_barred,
             LeaderStatus::Leading | LeaderStatus::Following(_) => committed < core.consensus.last().index,

@@ -82,7 +82,8 @@ impl ReadIndex {
 pub fn confirm(leader: MachineId, term: Term, round: Round, core: &Core, env: &mut Env) {
     if term == core.consensus.term() {
         // Reads do not wait for a disk that is slow.
-        let acknowledges_soon = !core.consensus.is_synced() && env.log.sync_time(env.now) < PIGGYBACK_WAIT;
+        let acknowledges_soon =
+            !core.consensus.is_synced() && env.storage.log.sync_time(env.now) < PIGGYBACK_WAIT;
         let deadline = if acknowledges_soon { env.now + PIGGYBACK_WAIT } else { Time::ZERO };
         core.send_by(leader, ReplicaMessage::Confirmed(term, round), deadline, env);
     }

@@ -109,7 +109,7 @@ impl Intake {
         let Intake::Fetching(snapshot) = self else { return };
         if !snapshot.has_room(env) {
             // The snapshot will time out, which frees the pages that it has written.
-        } else if env.pages.is_store_behind() {
+        } else if env.storage.pages.is_store_behind() {
             snapshot.receiver.hold_back(env.now);
         } else if let Some(pull) = snapshot.receiver.poll_pull(env.now, &mut env.wake) {
             let fetch = SnapshotMessage::Fetch(snapshot.request, pull);
@@ -127,7 +127,7 @@ impl Intake {
         if let Intake::Installing { checkpoint_taken: true } = self {
             let record =
                 LogRecord::Installed { group: core.state.group(), index: core.consensus.applied().index };
-            core.consensus.record(&record, &mut env.log);
+            core.consensus.record(&record, &mut env.storage.log);
             env.counters.snapshots_installed += 1;
             env.moments |= Moment::SnapshotInstalled;
             *self = Intake::Idle;
@@ -140,8 +140,8 @@ fn allowance_when_full(leader: MachineId, core: &Core, env: &Env) -> u64 {
     if !env.health.disk_full || !core.mates.is_smaller(leader, core, env) {
         return 0;
     }
-    let room = env.log.room.store_bytes().or(env.health.free_bytes).unwrap_or(0);
-    room.saturating_sub(env.pages.unstored_bytes() as u64 + STORE_RESERVE_BYTES / 4) / 2
+    let room = env.storage.log.room.store_bytes().or(env.health.free_bytes).unwrap_or(0);
+    room.saturating_sub(env.storage.pages.unstored_bytes() as u64 + STORE_RESERVE_BYTES / 4) / 2
 }
 
 impl IncomingSnapshot {
@@ -165,14 +165,15 @@ impl IncomingSnapshot {
 
     /// Takes in the items that `piece` completes, and pays the machine's throttle for it.
     fn take(&mut self, piece: &Piece, env: &mut Env) {
-        self.receiver.pause_until(env.throttle.spend(env.now, piece.len()));
+        self.receiver.pause_until(env.load.throttle.spend(env.now, piece.len()));
         for item in self.decoder.decode(piece) {
             match item {
                 SnapshotItem::Header(header) => self.header = Some(header),
                 SnapshotItem::Changed(image) => {
                     let changed_at = image.changed_at;
-                    self.changed
-                        .push(image.map_leaf(|records| Leaf::spilled(records, changed_at, &mut env.pages)));
+                    self.changed.push(
+                        image.map_leaf(|records| Leaf::spilled(records, changed_at, &mut env.storage.pages)),
+                    );
                 }
                 SnapshotItem::Unchanged(level, run) => self.unchanged.entry(level).or_default().insert(&run),
                 SnapshotItem::Sessions(batch) => self.sessions.extend(batch),
@@ -197,7 +198,7 @@ impl IncomingSnapshot {
         ledger.sessions = std::mem::take(sessions);
         core.state.ledger = ledger;
         // What the old Raft had yet to write must not be lost with it.
-        core.consensus.flush(&mut env.log, |_, _| {});
+        core.consensus.flush(&mut env.storage.log, |_, _| {});
         let saved = core.consensus.save_from(as_of, membership, history);
         core.consensus = Consensus::new(core.state.group(), env.me, env.start, saved, &env.limits);
     }

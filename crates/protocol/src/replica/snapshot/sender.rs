@@ -109,7 +109,7 @@ impl Snapshots {
                 return true;
             }
             for piece in snapshot.sender.poll_pieces(env.now) {
-                snapshot.send_at = env.throttle.spend(env.now, piece.len());
+                snapshot.send_at = env.load.throttle.spend(env.now, piece.len());
                 core.send(
                     member,
                     ReplicaMessage::Snapshot(SnapshotMessage::Piece(snapshot.request, piece)),
@@ -148,14 +148,14 @@ impl OutgoingSnapshot {
             if node.changed_at <= since {
                 unchanged.extend(node, sender);
             } else {
-                match node.image(&mut env.pages) {
+                match node.image(&mut env.storage.pages) {
                     Ok(image) => sender.push(&SnapshotItem::Changed(image)),
                     Err(Unread::Damaged(_)) if source == Source::Copy => {
                         return ControlFlow::Break(Pause::Unrecoverable);
                     }
                     Err(_) => {
                         let coming = nodes.iter_from(&node.key()).take(NODES_PER_POLL / 8);
-                        read_ahead(coming.filter(|node| node.changed_at > since), &mut env.pages);
+                        read_ahead(coming.filter(|node| node.changed_at > since), &mut env.storage.pages);
                         return ControlFlow::Break(Pause::Unread);
                     }
                 }

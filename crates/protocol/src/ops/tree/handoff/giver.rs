@@ -94,7 +94,7 @@ impl Giver {
             if env.now >= *until || env.is_held(Chore::Moves) || !run.fits(2 * env.limits.run_bytes, nodes) {
                 return false;
             }
-            let read = run.request_pages(nodes, &mut env.pages);
+            let read = run.request_pages(nodes, &mut env.storage.pages);
             if read.is_ok() {
                 env.moments |= Moment::LetGoProposed;
                 proposals.push(&Command::LetGo(run.clone(), *receiver));

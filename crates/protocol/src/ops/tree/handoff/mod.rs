@@ -75,7 +75,9 @@ impl Run {
             .filter(|node| node.leaf().is_some_and(|leaf| leaf.image().is_none()));
         let lows: Vec<_> = unread.map(|node| node.fences().low.clone()).collect();
         let mut fetch = |low| {
-            nodes.fetch(Point::At(low), &mut env.pages, &mut env.cache).is_some_and(|(_, read)| read.is_ok())
+            nodes
+                .fetch(Point::At(low), &mut env.storage.pages, &mut env.storage.cache)
+                .is_some_and(|(_, read)| read.is_ok())
         };
         lows.iter().filter(|low| !fetch(low)).count() == 0
     }

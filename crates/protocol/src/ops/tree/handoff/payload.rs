@@ -52,9 +52,9 @@ impl PayloadCursor {
                     let rest = Fences { low: low.clone(), high: forwarding.fences.high.clone() };
                     let mut nodes = state.nodes.overlapping(forwarding.level, &rest);
                     let node = nodes.next().expect("a run stays until it has arrived");
-                    let Ok(image) = node.image(&mut env.pages) else {
+                    let Ok(image) = node.image(&mut env.storage.pages) else {
                         // The page is being read or repaired.
-                        return read_ahead(nodes, &mut env.pages);
+                        return read_ahead(nodes, &mut env.storage.pages);
                     };
                     sender.push(&PayloadItem::Node(image));
                     env.counters.handoff_bytes += node.bytes() as u64;
