@@ -1,4 +1,4 @@
-# docs/monitoring.md says what to do about each alert. `promtool test rules alerts.test.yml` tests them.
+# docs/runbook.md says what to do about each alert. `promtool test rules alerts.test.yml` tests them.
 # "page" means that clients suffer or data is at risk. A "ticket" can wait for the morning.
 groups:
   - name: rightlink

@@ -72,7 +72,7 @@ that the work began from.
 
 ## The numbered bugs
 
-An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found the rest. Every bug that is not simply fixed is among the README's [known issues](../README.md#known-issues).
+An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found the rest. Every bug that is not simply fixed is among the README's [known issues](../docs/limits.md#known-issues).
 
 | Bug | | Status |
 |---|---|---|

@@ -21,7 +21,7 @@ A first fix had marks record what was committed, so that a lost disk's watermark
 It also missed the last write, and a watermark that was lost too. The present rule needs no such record, which was taken out. So was the rule by which a start on an empty directory spoiled the real disk's proof when it witnessed
 a replacement: no replacement can now succeed on its word. The models have neither the new rule, nor the pause, nor the nonce.
 
-No fix is possible for two images, or for an image beside a replaced holder that noticed no pause. [The arguments](../docs/correctness.md#what-no-proof-covers) set B17 against D24 and B7.
+No fix is possible for two images, or for an image beside a replaced holder that noticed no pause. [The arguments](../docs/design/identity.md#what-no-proof-covers) set B17 against D24 and B7.
 `tests/known-issues/05-two-images-are-believed.py` and the two scripts `known-05-*` show them.
 
 ## Test
@@ -86,7 +86,7 @@ The same reader showed three runs with one image and a `vouch` that is true of i
 The last two are fixed: a disk that may be an image no longer uses a last report. Both scripts fail without that. The cost is a row of the table of reboots, which D23 promises: a machine that went down
 with no token and has rebooted now needs `vouch` while another member is stopped, however cleanly (`known-64-reboot-beside-a-stopped-member`).
 
-A further reader checked that [the promises conflict](../docs/correctness.md#two-sound-disks-of-three-serve). The first of the two fixed runs does not prove that, since the operator's word there also attests, falsely, that the holder is down. The second does.
+A further reader checked that [the promises conflict](../docs/design/identity.md#two-sound-disks-of-three-serve). The first of the two fixed runs does not prove that, since the operator's word there also attests, falsely, that the holder is down. The second does.
 One could keep the row and demand a second word, for the original, whenever a token's owner is vouched for. But `status` could not tell when that word is false and would ask for it in both runs, so whoever followed its advice would still lose the write.
 That was not built.
 

@@ -9,7 +9,7 @@ That breaks D50, by which neighbouring releases work together in both directions
 
 ## Cause
 
-[A new format should take two releases](../docs/formats.md#the-machines-format): one that only reads it, and then one that writes it. Fixes of other bugs changed what machines send and store, and both formats
+[A new format should take two releases](../docs/design/formats.md#the-machines-format): one that only reads it, and then one that writes it. Fixes of other bugs changed what machines send and store, and both formats
 were written at once ([bug 67](bug-67-format-number.md)). A build of format 6 reads only 6, and this one writes 7.
 
 ## Why it is not fixed
@@ -20,7 +20,7 @@ Really writing format 6 means doing without all that format 7 added, which inclu
 So a release in between would be one with those bugs back in it, and with a second encoding of each changed message. We chose the data over that: those directories are refused untouched ([bug 102](bug-102-upgrade-leaves-different-rosters.md)), and their records come over by backup and restore.
 A bridge from format 5 would also have to do without the fixes of format 6, and could serve only one build, such as `61b4a9f`, since those that wrote that format did not all encode it alike.
 
-[operations.md](../docs/operations.md#from-format-6) has the steps for both. The rule stands for the next format.
+[upgrading.md](../docs/upgrading.md#from-format-6) has the steps for both. The rule stands for the next format.
 
 ## Test
 

@@ -24,7 +24,7 @@ A first fix also took the rosters of more than half for proof. They are none, si
 
 ## What is left
 
-No fix is possible for these, by [the arguments in the documents](../docs/correctness.md#after-a-loss-is-accepted-every-promise-holds-again). They give old values, and destroy no write.
+No fix is possible for these, by [the arguments in the documents](../docs/design/recovery.md#after-a-loss-is-accepted-every-promise-holds-again). They give old values, and destroy no write.
 
 - **The operator's word is false:** a majority runs on behind a partition, or a machine that has run on unaware gives its word to old members that restart, or they are vouched for.
 - **No machine that the old members list has any trace of the recovery:** the survivor's disk has gone back, and its watermark has too, or the recovery ran only on machines that they do not list. That is a power cut, bit for bit.

@@ -43,7 +43,7 @@ The last reader read that change and ran nothing against it. It has one more cos
 ## When nothing is written back
 
 The two cases in which files stay removed are lost disks, and break no promise. The node has acknowledged nothing since its log went, and no program can save files that lose their last descriptor as it is killed.
-[storage.md](../docs/storage.md#what-a-fault-costs) lists both. We ran them on three real nodes with 1,000 records:
+[storage.md](../docs/design/storage.md#what-a-fault-costs) lists both. We ran them on three real nodes with 1,000 records:
 
 - One node's directory was removed, and the node killed at once. In another run its `identity` was garbled, and its folder removed. Each time it was refilled at its next start, and with a second node killed a scan returned every record (B2, D30).
 - All three directories were removed, and the nodes killed at once. When they were started again, they waited, and a scan was refused (D46). Only a backup helps then.

@@ -21,7 +21,7 @@ Nothing else said which commit of the index counts, and the stamp's two copies w
 - A store that is unusable is always set aside, beside any earlier one. It is given up only on a full disk, once enough sound members of each of the machine's groups have answered to rebuild it.
 - `status` names each machine that keeps such files. That is a problem, listed before the advice, while a group is stopped or a leaf is unreadable. Otherwise it is a note.
 
-A sound store is still set aside if both files of the stamp are intact but old, or another disk's. [docs/storage.md](../docs/storage.md#what-a-fault-costs) says how to put it back.
+A sound store is still set aside if both files of the stamp are intact but old, or another disk's. [docs/design/storage.md](../docs/design/storage.md#what-a-fault-costs) says how to put it back.
 A store whose index is damaged in both copies is not sound, and no command reads what is left of it.
 
 ## Test

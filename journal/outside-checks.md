@@ -10,7 +10,7 @@ separate machines. **Nine of the 38 stories failed all the same.** Eight assume 
 [The latest pass](#the-latest-pass) has the details, and says which of the newer promises it does not test.
 
 **The tables after that section are from the first checker's own pass, at `9a1fa0f`.** It found one way to lose acknowledged writes, and that a recovery could name ranges that
-lost nothing. Both were then fixed. "Held" means that no lost write and no wrong answer was found, and no more. Faults that were found by reading, and are not fixed, are in [the README](../README.md#known-issues).
+lost nothing. Both were then fixed. "Held" means that no lost write and no wrong answer was found, and no more. Faults that were found by reading, and are not fixed, are in [the README](../docs/limits.md#known-issues).
 
 ## The latest pass
 
@@ -42,9 +42,9 @@ The stories of proxies and overload are new. They use the same client and judge,
 | Promise | What this check shows | What it does not test |
 |---|---|---|
 | Every promise holds [through a proxy](../docs/proxies.md#what-a-client-sees), and a write that is retried through another applies at most once | Held, by both protocols | TLS, the role `proxy` and revocation at a proxy. Keeping to one cluster, `BUSY` when cut off, a full proxy, the time to change proxies, and one write retried both through a proxy and directly |
-| A request that would miss its [deadline](../docs/protocol.md#deadlines) is refused at once, and changes nothing | Next to nothing. Only the gRPC clients set deadlines. The machines' counters, where they were read, showed no `OVERLOADED` answer at `861a980` and a handful at `5cf4901` | That a machine's refusal for overload comes early, or changes nothing |
+| A request that would miss its [deadline](../docs/reference/protocol.md#deadlines) is refused at once, and changes nothing | Next to nothing. Only the gRPC clients set deadlines. The machines' counters, where they were read, showed no `OVERLOADED` answer at `861a980` and a handful at `5cf4901` | That a machine's refusal for overload comes early, or changes nothing |
 | [An overload](../docs/guide.md#an-overload-is-refused-but-not-at-once) is refused in the Rust client, and the rest is served | Answers stayed right, and `bench` reported 5.1 million refusals in 8 million operations | That those refused writes took no effect, since `bench` is not recorded. Every time and rate, the retry budget, and probing |
-| A slow machine goes on [probation](../docs/architecture.md#one-slow-machine), and gives up its leads | The logs of 24 stories show probations, 188 in all, and answers stayed right | Who is put on probation, how soon, for how long, and whether clients avoid it |
+| A slow machine goes on [probation](../docs/design/tour.md#one-slow-machine), and gives up its leads | The logs of 24 stories show probations, 188 in all, and answers stayed right | Who is put on probation, how soon, for how long, and whether clients avoid it |
 | A disk that hangs, fills or fails its reads is replaced after `repair-after` | Nothing. Such disks were put right before that time | The replacement. Only machines that were dead or revoked were repaired |
 | With three zones or more, no zone holds a majority of a group | Every group outlived the loss of each of three equal zones | Zones of unequal size, more than three, and a machine that changes its zone |
 
@@ -104,7 +104,7 @@ stayed away, or came back wiped or rolled back. Some recoveries had lost the ros
 | Promise | Attack and counts | Verdict |
 |---|---|---|
 | With `--watermark-dir`, any two members serve within 10 s of a power cut | Twelve cuts of all five separate machines. After nine, one machine stayed away, and mostly the one that had been away before returned, lagging. After one, a disk was wiped | Held. The last refused or slow request ended 1.6 to 2.7 s after the start. From 10 s on, none of 85,672 failed |
-| Clean stops and reboots with a member down serve as [the table](../docs/correctness.md#two-sound-disks-of-three-serve) says | Six sequences from its rows, each twice without watermarks and once with. Nine times, a copy from a clean stop came back after the disk had run again | Held |
+| Clean stops and reboots with a member down serve as [the table](../docs/design/identity.md#two-sound-disks-of-three-serve) says | Six sequences from its rows, each twice without watermarks and once with. Nine times, a copy from a clean stop came back after the disk had run again | Held |
 | Only one process counts for a machine | 30 twins, on empty and cloned disks: beside the original, in place of one that then woke, and in turns. Each peer reached a different one, and the peers could not hear each other. Six starts on an unmounted volume | Held |
 | A wiped, restored or damaged disk takes no part without proof | 30 times, while a lagging replica was up and the only good copy was down. 14 of them had a watermark | Held |
 | Keys of 1 KiB and values of 64 KiB survive repair and drain | Five runs, with 195,565 acknowledged writes of such keys. One put in 32 had such a value. They met two repairs, four drains, ten recoveries, twins and reboots | Held, but for finding 1 |
@@ -156,7 +156,7 @@ stayed away, or came back wiped or rolled back. Some recoveries had lost the ros
 1. **Fixed, with a narrower promise: full disks stopped deletes, and after a restart reads.** At `b74257a`, monitoring.md said that both still work. With all three disks full, every
    delete timed out for 95 s. After a restart on those disks every lookup failed too, until space was freed. Nothing was lost. It happened in one run of seven, and in both runs
    with large values in which the filler also took what the nodes freed. Now reads work throughout, and deletes are refused cleanly once the log is nearly full, as
-   [monitoring.md](../docs/monitoring.md#alerts) now says. The test was changed to match: it accepts a delete that is refused as `DISK_FULL`, and no write that is left in doubt.
+   [runbook.md](../docs/runbook.md#alerts) now says. The test was changed to match: it accepts a delete that is refused as `DISK_FULL`, and no write that is left in doubt.
    It accepted that refusal however much room the log had, so it was [weaker than the promise](replaced-tests.md#a-fifth-reading). The story `full` now judges that.
 2. **Fixed: `drain` gave up on the word of a machine that was cut off.** At `b74257a` it ended after 1.5 s with "outcome unknown", saying that the roster's group had one
    replica of five. One machine had just been cut off. So the earlier check's `membership` story failed, though its record had no violation. It passes at this commit, with the same seed.

@@ -305,7 +305,7 @@ This reader wrote none of these changes.
 | A further cluster loses a majority among drains (`2b9a6f7`) | It only adds. The earlier clusters have no upkeep, and draw what they drew |
 | `check` compares sightings by place (`be6034c`) | The old judge was wrong. Every pair that it compared is still compared, and a node that one replica lacks is still found |
 | The operator of a lost majority starts a spare when asked (`2ed06aa`) | The old test was wrong. It is as strict, since `status` asks only when one machine is up, and the number of looks is the same |
-| Two scripts of known failures became scripts that expect what happens today (`96dff21`) | They are **weaker**, and the old ones were not wrong. An abandoned claim still makes a sound process exit, and a start without the volume still spends a token. The promise was narrowed, and the system was not changed. The new scripts do run in CI, and demand the newest value afterwards. The first limit was in no document, and [correctness.md](../docs/correctness.md#only-one-process-counts-for-a-machine) now states it |
+| Two scripts of known failures became scripts that expect what happens today (`96dff21`) | They are **weaker**, and the old ones were not wrong. An abandoned claim still makes a sound process exit, and a start without the volume still spends a token. The promise was narrowed, and the system was not changed. The new scripts do run in CI, and demand the newest value afterwards. The first limit was in no document, and [identity.md](../docs/design/identity.md#only-one-process-counts-for-a-machine) now states it |
 
 This reader changed one judge, and that is still to be checked by another: the simulator takes groups for whole only when their replicas know the same incarnations ([seed 9904623](bugs.md#what-the-last-runs-and-readings-left)).
 

@@ -43,4 +43,4 @@ Seeds now draw sizes too. Of the first 4,000, with one piece in flight, two fail
 In the last 3,400 of them a handoff was applied in part some 250,000 times, with 86 crashes at that moment, and 98,000 envelopes arrived in pieces. With that fix, eight pieces in
 flight and survey reports in pages, 1,500 further seeds passed and reached every coverage point.
 
-[docs/bounds.md](../docs/bounds.md) lists what still grows.
+[docs/design/bounds.md](../docs/design/bounds.md) lists what still grows.

@@ -8,7 +8,7 @@ have it. It is wrong between machines: a leader encodes a log entry once, and it
 format, and the old third would get it anyway. A version in the roster, raised once all machines are new, would work, and would need one release where we need two. But
 it is a step for the operator, it ends the way back, and it waits for every dead machine.
 
-**Chosen:** a release writes one format and reads a range, and two work together if each reads what the other writes ([formats.md](../docs/formats.md)). One number
+**Chosen:** a release writes one format and reads a range, and two work together if each reads what the other writes ([formats.md](../docs/design/formats.md)). One number
 covers messages and disks, since the log is both.
 
 **Noticing a change.** A test lists every encoded type from the source. Recorded bytes would cover only the variants that someone thought to record, and many of

@@ -1,6 +1,6 @@
 """A stolen proxy uses up the next write ids of a scanner that it has served, and is then revoked.
 
-The scanner goes on under the same session, straight to the machine, against the rule in docs/protocol.md. Its puts are
+The scanner goes on under the same session, straight to the machine, against the rule in docs/reference/protocol.md. Its puts are
 taken for repeats. With `in-doubt` it has no choice: it had handed all the puts to the proxy, which never answered.
 With `foreseen`, the proxy has sent the very puts that the scanner will, with the stamp that it gave the scanner,
 and has deleted them again.
