@@ -13,6 +13,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
     KeyPair, KeyUsagePurpose, SanType,
 };
+use rightlink_wire::{is_host, split_list};
 use time::OffsetDateTime;
 
 use crate::certificate::{ROLE_SCHEME, check_name};
@@ -87,6 +88,15 @@ impl Authority {
     ) -> Result<PathBuf, AccessError> {
         let Identity { name, role } = identity;
         check_name(name).map_err(AccessError::BadRequest)?;
+        let hosts: Vec<_> = hosts.iter().flat_map(|list| split_list(list)).map(String::from).collect();
+        if let Some(host) = hosts.iter().find(|host| !is_host(host.trim_start_matches("*."))) {
+            let problem = format!(
+                "`{}` is not a host: write a name or an IP address, with no port",
+                host.escape_debug()
+            );
+            return Err(AccessError::BadRequest(problem));
+        }
+        let hosts: Vec<_> = hosts.iter().map(|host| host.trim_matches(['[', ']']).to_owned()).collect();
         if role.serves_clients() == hosts.is_empty() {
             return Err(AccessError::BadRequest(
                 "a proxy or a machine needs --host, and no other role may have it".into(),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rightlink_census::Fleet;
 use rightlink_census::fleet::for_each;
-use rightlink_client::Error;
+use rightlink_client::{ClusterAddress, Error};
 use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::{Applicant, Roster, Settings};
@@ -31,6 +31,13 @@ pub struct Shape {
     /// Split an interior node beyond this many children [default: 512]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(4..=4096))]
     pub fanout: Option<u32>,
+}
+
+/// Returns the address to give to the users of a cluster. It has only a few of the machines, so that it can be pasted.
+pub fn address_of(cluster: ClusterId, machines: &[impl AsRef<str>]) -> ClusterAddress {
+    const HOSTS: usize = 5;
+    let hosts = machines.iter().take(HOSTS).map(|machine| machine.as_ref().into()).collect();
+    ClusterAddress { id: Some(cluster), hosts }
 }
 
 /// Founds a cluster on the fleet's machines, and on those that have asked to join them. It does not if one of them has been
@@ -80,6 +87,14 @@ pub async fn found(
     Ok(roster)
 }
 
+/// Returns the refusal to found a cluster on a machine that is in one.
+pub fn is_founded(machine: &str, cluster: ClusterId) -> Failure {
+    Exit::Refused.because(format!(
+        "{machine} is already in cluster {cluster}, and a cluster is founded only once. Nothing was changed. To add a \
+         machine, start it with --join {cluster}@{machine}."
+    ))
+}
+
 /// Each machine is asked about itself: one that has restarted since it asked to join is a new applicant.
 async fn applicants(fleet: &Fleet) -> Result<Vec<Applicant>> {
     let mut applicants = BTreeMap::new();
@@ -94,13 +109,7 @@ async fn applicants(fleet: &Fleet) -> Result<Vec<Applicant>> {
                     listed.extend(waiting.iter().skip(1).map(|other| other.address.clone()));
                     applicants.extend(waiting.into_iter().take(1).map(|own| (own.address.clone(), own)));
                 }
-                Ok(AdminReply::Roster(roster)) => {
-                    return Err(Exit::Refused.because(format!(
-                        "{address} is already in cluster {}, and a cluster is founded only once. Nothing was \
-                         changed. To add a machine, start it with --join {address}.",
-                        roster.cluster
-                    )));
-                }
+                Ok(AdminReply::Roster(roster)) => return Err(is_founded(address, roster.cluster)),
                 Ok(_) => return Err(unexpected(address)),
                 Err(error) if fleet.seeds().contains(address) => return Err(error.into()),
                 Err(_) => {

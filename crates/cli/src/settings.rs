@@ -2,11 +2,13 @@
 //!
 //! The flags are the one list of them. `--cache-mb` is `RIGHTLINK_CACHE_MB` and `cache-mb = ...` with no more said.
 
+use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command};
 use rightlink_server::is_wrong_path;
@@ -37,15 +39,48 @@ pub fn extend(program: Command) -> Command {
         .help("A TOML file of these settings, named as the flags are. A flag or a variable overrides it");
     let with_variable = |flag: Arg| {
         let name = format!("RIGHTLINK_{}", flag.get_id().as_str().to_uppercase());
-        flag.env(name).hide_env_values(true)
+        // A template leaves a variable empty when it has no value for it.
+        let is_empty = std::env::var(&name).is_ok_and(|value| value.trim().is_empty());
+        if is_empty { flag } else { flag.env(name).hide_env_values(true) }
     };
     SERVICES.iter().fold(program, |program, name| {
         program.mut_subcommand(name, |service| service.arg(config.clone()).mut_args(with_variable))
     })
 }
 
+/// Reads a value without the blanks around it.
+pub fn trimmed(text: &str) -> std::result::Result<String, Infallible> {
+    Ok(text.trim().to_owned())
+}
+
+/// Returns the parser for a directory that is made if it does not exist. It refuses a name that nobody means to make,
+/// since the node would then start on an empty directory beside its real one.
+pub fn directory() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| {
+        let text = path.to_string_lossy();
+        let is_slip = text != text.trim() || text.starts_with(['~', '$', '"', '\'']) || text.contains("${");
+        if is_slip && !path.exists() {
+            return Err("write the path in full, with no blanks or quotes around it, no `~` and no variable");
+        }
+        Ok(path)
+    })
+}
+
 /// Exits if the command line is wrong or asks for help, as `clap` does.
-pub fn parse(mut program: Command) -> Result<ArgMatches> {
+pub fn parse(program: Command) -> Result<ArgMatches> {
+    let matches = parse_with_file(program)?;
+    if let Some(("node", node)) = matches.subcommand()
+        && node.value_source("cluster") == Some(ValueSource::CommandLine)
+        && !node.contains_id("join")
+    {
+        return Err(Exit::BadInput.because(
+            "a node takes its cluster's address with --join, and not with --cluster. Nothing was changed.",
+        ));
+    }
+    Ok(matches)
+}
+
+fn parse_with_file(mut program: Command) -> Result<ArgMatches> {
     let mut words: Vec<OsString> = std::env::args_os().collect();
     // What is required may yet be in the file.
     let given = program.clone().ignore_errors(true).try_get_matches_from(&words).ok();

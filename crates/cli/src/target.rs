@@ -6,8 +6,9 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use rightlink_census::Fleet;
-use rightlink_client::{Binding, Client, ClusterId, Credentials, Options};
+use rightlink_client::{Binding, Client, ClusterAddress, ClusterId, Credentials, Options};
 use rightlink_wire::Address;
+pub use rightlink_wire::parse_address as address;
 
 use crate::failure::{Exit, Result};
 
@@ -16,12 +17,19 @@ const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reaching a cluster")]
 pub struct Target {
-    /// Some of the cluster's machines, as HOST:PORT. The others are learnt from them
-    #[arg(long, global = true, env = "RIGHTLINK_CLUSTER", value_name = "ADDR,...", hide_env_values = true)]
+    /// The cluster's address, as `init` printed it: its id, and some of its machines as HOST:PORT. Only `status`, and
+    /// a cluster on loopback without TLS, need no id
+    #[arg(
+        long,
+        global = true,
+        env = "RIGHTLINK_CLUSTER",
+        value_name = "ID@ADDR,...",
+        hide_env_values = true
+    )]
     cluster: Option<String>,
-    /// Refuse to work with any cluster but this one, whose id `status` prints [default: the one that answers]
+    /// The cluster's id, if its address does not have it
     #[arg(long, global = true, env = "RIGHTLINK_CLUSTER_ID", value_name = "ID", hide_env_values = true)]
-    cluster_id: Option<String>,
+    cluster_id: Vec<String>,
     /// Shared by all of the command's connections, so that they all reach the same cluster.
     #[arg(skip)]
     binding: OnceLock<Binding>,
@@ -34,23 +42,39 @@ pub struct Target {
 }
 
 impl Target {
-    /// Parsed only here, so that a stray variable cannot trouble a command that does not use it.
-    pub fn addresses(&self) -> Result<Vec<Address>> {
-        let Some(cluster) = self.cluster.as_deref().filter(|cluster| !cluster.is_empty()) else {
-            return Err(Exit::BadInput.because(
-                "which cluster? Give --cluster HOST:PORT or set RIGHTLINK_CLUSTER. To make one on this \
-                 machine, run `rightlink local up`.",
-            ));
-        };
-        cluster.split(',').map(|text| address(text.trim()).map_err(|e| Exit::BadInput.because(e))).collect()
+    /// Reads `--cluster` and `--cluster-id`. They are parsed only here, so that a stray variable cannot trouble a
+    /// command that does not use it.
+    fn cluster_address(&self) -> Result<ClusterAddress> {
+        self.complete(self.cluster.as_deref().filter(|text| !text.trim().is_empty()).as_slice())
     }
 
-    /// Returns the id that the user gave, if any.
+    /// Reads a cluster's address, which has no hosts if there are no parts, and adds the id of `--cluster-id`.
+    pub fn complete(&self, parts: &[impl AsRef<str>]) -> Result<ClusterAddress> {
+        let add = |address: ClusterAddress, text: &str| {
+            let id =
+                text.parse().map_err(|error| format!("`{}` is not an id: {error}", text.escape_debug()))?;
+            address.with_id(Some(id))
+        };
+        let mut ids = self.cluster_id.iter().map(|text| text.trim()).filter(|text| !text.is_empty());
+        let address =
+            if parts.is_empty() { Ok(Default::default()) } else { ClusterAddress::from_parts(parts) };
+        let address = address.and_then(|address| ids.try_fold(address, add));
+        address.map_err(|problem| Exit::BadInput.because(format!("{problem}. Nothing was changed.")))
+    }
+
+    /// Returns the machines of `--cluster`, of which there is at least one.
+    pub fn addresses(&self) -> Result<Vec<Address>> {
+        Some(self.cluster_address()?.hosts).filter(|hosts| !hosts.is_empty()).ok_or_else(|| {
+            Exit::BadInput.because(
+                "which cluster? Give --cluster ID@HOST:PORT or set RIGHTLINK_CLUSTER. To make one on this \
+                 machine, run `rightlink local up`.",
+            )
+        })
+    }
+
+    /// Returns the id that the user gave, in the cluster's address or by itself.
     pub fn cluster_id(&self) -> Result<Option<ClusterId>> {
-        let Some(text) = self.cluster_id.as_deref().filter(|text| !text.is_empty()) else { return Ok(None) };
-        text.parse()
-            .map(Some)
-            .map_err(|error| Exit::BadInput.because(format!("`{text}` is not an id: {error}.")))
+        Ok(self.cluster_address()?.id)
     }
 
     /// Returns the command's binding to its cluster.
@@ -81,13 +105,6 @@ impl Target {
     pub fn fleet_of(&self, seeds: Vec<Address>) -> Result<Fleet> {
         let fleet = Fleet::new(self.addresses().unwrap_or_default(), self.timeout, self.credentials()?);
         Ok(fleet.bound_by(self.binding()?).through(seeds))
-    }
-}
-
-pub fn address(text: &str) -> std::result::Result<Address, String> {
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
-        _ => Err(format!("`{text}` is not an address: write HOST:PORT, such as 10.0.0.1:7400")),
     }
 }
 

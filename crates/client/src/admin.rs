@@ -6,11 +6,11 @@ use std::time::Duration;
 use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::{ClusterId, codec};
-use rightlink_wire::{Outcome, Request};
+use rightlink_wire::{Outcome, Request, parse_address};
 use tokio::time::{Instant, timeout_at};
 
 use crate::binding::OtherCluster;
-use crate::client::{MAX_TIMEOUT, check_address};
+use crate::client::MAX_TIMEOUT;
 use crate::connection::Connection;
 use crate::{Binding, Error};
 
@@ -83,7 +83,7 @@ impl AdminConnection {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => {
-                check_address(address)?;
+                parse_address(address).map_err(|reason| Error::Invalid { reason })?;
                 let opening = Connection::open_for_admin(address, &self.binding, self.tls.as_ref());
                 let opened = within(deadline, opening).await;
                 let refusal = opened.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());

@@ -8,13 +8,13 @@ use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::client::Router;
 use rightlink_tree::{Fact, Fences};
-use rightlink_wire::{Address, Op, Outcome, Page, Route, Scan, Stamp, Write, WriteId};
+use rightlink_wire::{Op, Outcome, Page, Route, Scan, Stamp, Write, WriteId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::driver::{Answer, Call, Caller, Driver};
 use crate::lane::Lane;
-use crate::{AdminConnection, Binding, Error, Pages, Principal, ScanKey, ScanRange};
+use crate::{AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, ScanKey, ScanRange};
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
@@ -29,7 +29,7 @@ pub struct Options {
     pub max_in_flight: usize,
     /// For a cluster with TLS. Each new connection uses the files as they are by then.
     pub tls: Option<Credentials>,
-    /// The only cluster to talk to: `Binding::to(id)`, or by default the first that a machine names.
+    /// `Binding::to(id)` names the cluster, if its address does not.
     pub cluster: Binding,
 }
 
@@ -69,18 +69,20 @@ pub struct Client {
 }
 
 impl Client {
-    /// Starts a client that knows these machines, each as `host:port`. It learns the others from replies.
+    /// Starts a client of the cluster at this [address](ClusterAddress), which may be whole or in parts. It learns of the
+    /// other machines from replies.
     ///
-    /// Fails if an address is malformed, or if the machines are in different clusters and the options do not
-    /// say which is meant. It is no error if none answers just now: each call keeps trying until its timeout,
-    /// as it would through a restart.
-    pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Client, Error> {
-        let addresses: Vec<Address> = addresses.iter().map(|address| address.as_ref().into()).collect();
-        if addresses.is_empty() {
-            return Err(Error::Invalid { reason: "no machine's address was given".into() });
+    /// Fails if the address is malformed, or if it is unclear which cluster is meant. It is no error if no machine
+    /// answers just now: each call keeps trying until its timeout, as it would through a restart.
+    pub async fn connect(address: &[impl AsRef<str>], options: Options) -> Result<Client, Error> {
+        let Options { timeout, max_in_flight, tls, cluster: mut binding } = options;
+        let invalid = |reason| Error::Invalid { reason };
+        let mut address = ClusterAddress::from_parts(address).map_err(invalid)?;
+        if let Some(id) = address.id {
+            address = address.with_id(binding.cluster()).map_err(invalid)?;
+            binding = Binding::to(id);
         }
-        addresses.iter().try_for_each(|address| check_address(address))?;
-        let Options { timeout, max_in_flight, tls, cluster: binding } = options;
+        let addresses = address.hosts;
         binding.compare(&addresses, timeout, tls.as_ref()).await?;
         let random = || getrandom::u64().expect("the operating system has a source of randomness");
         let router = Router::new(random(), &addresses).drawing_sessions_with(random);
@@ -266,11 +268,4 @@ impl Client {
 
 fn mismatch(writes: bool) -> Error {
     Error::lost(writes, "a machine's answer does not fit the request")
-}
-
-pub(crate) fn check_address(address: &str) -> Result<(), Error> {
-    match address.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
-        _ => Err(Error::Invalid { reason: format!("`{address}` is not an address of the form HOST:PORT") }),
-    }
 }

@@ -4,7 +4,8 @@
 //! use rightlink_client::{Client, Error, Options, ScanKey, ScanRange};
 //!
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
-//! let client = Client::connect(&["10.0.0.1:7400", "10.0.0.2:7400"], Options::default()).await?;
+//! // The address that `rightlink init` printed.
+//! let client = Client::connect(&["3f9c2e71b04ad856@10.0.0.1:7400,10.0.0.2:7400"], Options::default()).await?;
 //!
 //! let key: ScanKey = "17/2027-01-01T08:00:00Z/1Z9".parse()?;
 //! match client.put(key.encode(), "belt 4").await {
@@ -33,6 +34,7 @@
 mod admin;
 mod binding;
 mod client;
+mod cluster_address;
 mod connection;
 mod driver;
 mod error;
@@ -47,6 +49,7 @@ mod tests;
 pub use admin::{AdminConnection, admin};
 pub use binding::Binding;
 pub use client::{Client, Location, Options};
+pub use cluster_address::ClusterAddress;
 pub use error::Error;
 pub use principal::Principal;
 pub use rightlink_access::Credentials;

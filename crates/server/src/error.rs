@@ -12,6 +12,9 @@ pub enum ServerError {
     #[error("`{address}` cannot be used for {flag}: {reason}. Nothing was changed.")]
     BadAddress { flag: &'static str, address: String, reason: String },
 
+    #[error("{name} cannot be {value:?}: write {expected}. Nothing was changed.")]
+    BadVariable { name: &'static str, value: String, expected: &'static str },
+
     #[error(
         "could not listen on `{address}`: {cause}. Nothing was changed. Check --listen, or start again once the \
          network is up."

@@ -4,6 +4,7 @@
 //! each is a [`frame`] that holds its counterpart from `proto/rightlink.proto`. Decoding slices the frame
 //! instead of copying from it, so whoever keeps a key or a value for long should copy it out.
 
+mod address;
 mod convert;
 mod error;
 pub mod frame;
@@ -12,6 +13,7 @@ mod request;
 mod response;
 mod version;
 
+pub use address::{is_host, parse_address, split_list};
 pub use error::WireError;
 pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};
 pub use hello::{Hello, PeerHello};

@@ -44,7 +44,7 @@ enum Action {
         #[arg(long)]
         role: Role,
         /// For a machine or a proxy: the host of its address, and any other by which it is called
-        #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+        #[arg(long, value_name = "HOST,...")]
         host: Vec<String>,
         /// Such as 90d [default: 365d]
         #[arg(long, value_name = "DURATION", value_parser = target::duration)]

@@ -1,6 +1,7 @@
 //! `rightlink init`
 
 use rightlink_protocol::ClusterId;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
 
 use crate::failure::{Exit, Result};
 use crate::founding::{self, Shape};
@@ -18,13 +19,17 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
-    if let Some(given) = target.cluster_id()? {
-        return Err(Exit::BadInput.because(format!(
-            "this command was told to keep to cluster {given}, but a new cluster draws an id of its own. Nothing \
-             was changed. Leave out --cluster-id, and unset RIGHTLINK_CLUSTER_ID."
-        )));
-    }
     let fleet = target.fleet()?;
+    if let Some(given) = target.cluster_id()? {
+        let replies = fleet.probe_all(fleet.seeds(), &AdminRequest::Roster).await;
+        return Err(match replies.iter().position(|reply| matches!(reply, Ok(AdminReply::Roster(_)))) {
+            Some(member) => founding::is_founded(&fleet.seeds()[member], given),
+            None => Exit::BadInput.because(format!(
+                "this command was told to keep to cluster {given}, but a new cluster draws an id of its own. Nothing \
+                 was changed. Give --cluster without an id, leave out --cluster-id, and unset RIGHTLINK_CLUSTER_ID."
+            )),
+        });
+    }
     let may_take_from = |cluster| args.take_from.contains(&cluster);
     let roster = founding::found(&fleet, args.shape, may_take_from, founding::TIME_TO_BE_CALLED).await?;
     let founders: Vec<_> = roster.machines.values().map(|entry| entry.address.clone()).collect();
@@ -32,5 +37,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
         Exit::Unknown.because(format!("cluster {} is founded, but {}", roster.cluster, failure.message))
     })?;
     let (machines, groups) = (count(founders.len(), "machine"), count(census.tree_groups().len(), "group"));
-    output::line(format!("Founded cluster {}: {machines}, {groups}, all serving.", roster.cluster))
+    output::line(format!("Founded cluster {}: {machines}, {groups}, all serving.", roster.cluster))?;
+    let address = founding::address_of(roster.cluster, &founders);
+    output::line(format!("Keep its address, which every client and command needs:\n{address}"))
 }

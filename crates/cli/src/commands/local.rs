@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rightlink_census::Fleet;
 use rightlink_census::fleet::was_answered;
-use rightlink_client::Credentials;
+use rightlink_client::{ClusterId, Credentials};
 use rightlink_local::{LocalCluster, LocalError, Settings};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_wire::Address;
@@ -72,7 +72,10 @@ struct Wishes {
 pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
     let opened = LocalCluster::open(&dir, &this_program()?);
     match action {
-        Action::Up(wishes) => announce(&up(&dir, opened, &wishes).await?, target),
+        Action::Up(wishes) => {
+            let (local, cluster) = up(&dir, opened, &wishes).await?;
+            announce(&local, cluster, target)
+        }
         Action::Start { node } => start(&opened?, node.into()).await,
         Action::Down => {
             let local = opened?;
@@ -96,7 +99,7 @@ async fn up(
     dir: &Path,
     opened: std::result::Result<LocalCluster, LocalError>,
     wishes: &Wishes,
-) -> Result<LocalCluster> {
+) -> Result<(LocalCluster, ClusterId)> {
     if let Err(LocalError::NoCluster(_)) = opened {
         let usual = Settings {
             nodes: DEFAULT_NODES,
@@ -111,15 +114,16 @@ async fn up(
         let local = LocalCluster::create(dir, &this_program()?, wishes.over(&usual))?;
         // Files that were there before the settings are not ours to delete.
         let is_fresh = !local.has_node_files();
-        if let Err(failure) = bring_up(&local).await {
-            if is_fresh {
-                local.destroy()?
-            } else {
-                local.kill(&local.nodes())?
-            }
-            return Err(failure.exit.because(format!("{}\nNo node was left running.", failure.message)));
+        let failure = match bring_up(&local).await {
+            Ok(cluster) => return Ok((local, cluster)),
+            Err(failure) => failure,
+        };
+        if is_fresh {
+            local.destroy()?
+        } else {
+            local.kill(&local.nodes())?
         }
-        return Ok(local);
+        return Err(failure.exit.because(format!("{}\nNo node was left running.", failure.message)));
     }
     let local = opened?;
     if wishes.over(local.settings()) != *local.settings() {
@@ -130,7 +134,7 @@ async fn up(
             dir.display()
         )));
     }
-    bring_up(&local).await.map(|()| local)
+    bring_up(&local).await.map(|cluster| (local, cluster))
 }
 
 impl Wishes {
@@ -148,8 +152,8 @@ impl Wishes {
     }
 }
 
-/// Starts the nodes that are down, founds the cluster if nobody has, and waits until it serves.
-pub async fn bring_up(local: &LocalCluster) -> Result {
+/// Starts the nodes that are down, founds the cluster if nobody has, and waits until it serves. Returns its id.
+pub async fn bring_up(local: &LocalCluster) -> Result<ClusterId> {
     let nodes = local.nodes();
     let started = local.start(&nodes)?;
     let fleet = fleet(local, &nodes)?;
@@ -163,11 +167,11 @@ pub async fn bring_up(local: &LocalCluster) -> Result {
         founding::found(&fleet, Shape { leaf_records, fanout }, |_| true, Duration::ZERO).await?;
     }
     let all_running = || Ok(started.iter().try_for_each(|&node| local.require_running(node))?);
-    wait::until_serving(&fleet, &addresses(local, &started), all_running).await?;
+    let census = wait::until_serving(&fleet, &addresses(local, &started), all_running).await?;
     if !is_new {
         wait::let_good_news_spread().await;
     }
-    Ok(())
+    Ok(census.roster.cluster)
 }
 
 async fn start(local: &LocalCluster, node: usize) -> Result {
@@ -209,8 +213,7 @@ pub fn addresses(local: &LocalCluster, nodes: &[usize]) -> Vec<Address> {
 }
 
 /// Stdout is a line for the shell, so that `eval $(rightlink local up)` works.
-fn announce(local: &LocalCluster, target: &Target) -> Result {
-    const SEEDS: usize = 5;
+fn announce(local: &LocalCluster, cluster: ClusterId, target: &Target) -> Result {
     let addresses = local.addresses();
     let scheme = if local.settings().secure { "https" } else { "http" };
     let (nodes, console) = (count(addresses.len(), "node"), format!("{scheme}://{}/", addresses[0]));
@@ -219,7 +222,7 @@ fn announce(local: &LocalCluster, target: &Target) -> Result {
     // The shell may still hold the certificate or the id of an earlier cluster, which this one would not take.
     let tls = local.admin_dir().or(target.tls_dir().map(|_| PathBuf::new()));
     let quoted = |dir: PathBuf| format!(" RIGHTLINK_TLS='{}'", dir.to_string_lossy().replace('\'', r"'\''"));
-    let seeds = addresses[..addresses.len().min(SEEDS)].join(",");
-    let id = if matches!(target.cluster_id(), Ok(None)) { "" } else { " RIGHTLINK_CLUSTER_ID=" };
+    let seeds = founding::address_of(cluster, &addresses);
+    let id = if std::env::var_os("RIGHTLINK_CLUSTER_ID").is_some() { " RIGHTLINK_CLUSTER_ID=" } else { "" };
     output::line(format!("export RIGHTLINK_CLUSTER={seeds}{id}{}", tls.map(quoted).unwrap_or_default()))
 }

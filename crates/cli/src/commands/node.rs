@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use rightlink_access::Credentials;
 use rightlink_gateway::Gateway;
 use rightlink_server::{LogFormat, Options, Web};
+use rightlink_wire::{is_host, parse_address, split_list};
 
 use crate::failure::{Exit, Result, at_start};
+use crate::settings;
 use crate::target::Target;
 
 /// Beyond this the cache gives way, so the node will need no more memory.
@@ -15,27 +17,28 @@ const WARM_BEYOND_CACHE_MB: usize = 200;
 #[derive(clap::Args)]
 pub struct Args {
     /// The data directory, which is made if it does not exist
-    #[arg(long, value_name = "D")]
+    #[arg(long, value_name = "D", value_parser = settings::directory())]
     dir: PathBuf,
     /// Where to keep the watermark, which shows after a reboot that --dir is not an old copy. It is synced with each
     /// batch of writes, and is best on another disk [default: ~/.local/state/rightlink]
-    #[arg(long, value_name = "D")]
+    #[arg(long, value_name = "D", value_parser = settings::directory())]
     watermark_dir: Option<PathBuf>,
     /// You attest that this machine is never restored from an image or a snapshot that includes its watermark. It then
     /// serves after a power loss although a member of its group is down. If your word is false, writes can be lost
     #[arg(long)]
     trust_watermark: bool,
     /// Where to listen for clients and other machines, as HOST:PORT
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = settings::trimmed)]
     listen: String,
     /// Where others reach this machine, if not at --listen. The cluster knows it by this address
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = settings::trimmed)]
     advertise: Option<String>,
-    /// Machines to ask for admission while the directory is empty
-    #[arg(long, value_name = "ADDR,...", value_delimiter = ',')]
+    /// The cluster's address, for admission while the directory is empty. Before `init` there is no id to give. A name
+    /// stands for all of its IP addresses
+    #[arg(long, value_name = "[ID@]ADDR,...")]
     join: Vec<String>,
     /// A name shared by machines that may fail together, such as a rack. A group's replicas avoid sharing one
-    #[arg(long, value_name = "Z")]
+    #[arg(long, value_name = "Z", value_parser = settings::trimmed)]
     zone: Option<String>,
     /// Memory for leaves, in MiB. The node takes up to 256 more. The data may be about 30 times larger
     #[arg(long, value_name = "M", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
@@ -44,7 +47,7 @@ pub struct Args {
     #[arg(long)]
     insecure: bool,
     /// Further host names by which a browser may open the console, where there is no TLS
-    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    #[arg(long, value_name = "NAME,...")]
     console_hosts: Vec<String>,
     /// Refuse gRPC calls that do not name their cluster, so that a caller of another cluster cannot stray into this one
     #[arg(long)]
@@ -72,14 +75,15 @@ pub fn run(
     }: Args,
 ) -> Result {
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
+    let join = target.complete(&join)?;
     let mut options = Options {
         dir,
         watermark_dir,
         trust_watermark,
         listen,
         advertise,
-        join,
-        cluster: target.cluster_id()?,
+        join: join.hosts.iter().map(ToString::to_string).collect(),
+        cluster: join.id,
         zone,
         cache_mb,
         take_memory_reading: crate::memory::take_reading,
@@ -92,7 +96,7 @@ pub fn run(
         .map(|dir| Credentials::load_for_machine(dir, address(&options)))
         .transpose()
         .map_err(at_start)?;
-    options.web = Some(gateway(&options, console_hosts, require_cluster_id));
+    options.web = Some(gateway(&options, host_names(&console_hosts)?, require_cluster_id));
     if options.is_small() {
         crate::memory::keep_small();
     } else {
@@ -102,6 +106,19 @@ pub fn run(
     }
     rightlink_server::run(options, if log_json { LogFormat::Json } else { LogFormat::Text })
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
+}
+
+/// Reads the lists of `--console-hosts`.
+fn host_names(lists: &[String]) -> Result<Vec<String>> {
+    let names: Vec<_> = lists.iter().flat_map(|list| split_list(list)).map(String::from).collect();
+    match names.iter().find(|name| !is_host(name) && parse_address(name).is_err()) {
+        Some(name) => Err(Exit::BadInput.because(format!(
+            "`{}` cannot be used for --console-hosts: write a host's whole name, such as store.example.com. Nothing \
+             was changed.",
+            name.escape_debug()
+        ))),
+        None => Ok(names),
+    }
 }
 
 fn address(options: &Options) -> &str {

@@ -9,6 +9,7 @@ use rightlink_server::{LogFormat, ProxyMonitor, ProxyOptions, Web};
 
 use crate::failure::{Exit, Result, at_start};
 use crate::runtime::block_on;
+use crate::settings;
 use crate::target::Target;
 
 /// A longer wait would make clients take the proxy for a silent one.
@@ -17,10 +18,10 @@ const MAX_GATHER: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to listen for clients, as HOST:PORT
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = settings::trimmed)]
     listen: String,
     /// Where clients reach this proxy, if not at --listen. Its certificate must name that host
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = settings::trimmed)]
     advertise: Option<String>,
     /// The longest that a request waits for others, to share a packet. It waits only while its machine owes answers
     #[arg(long, value_name = "DURATION", default_value = "1ms", value_parser = gather)]

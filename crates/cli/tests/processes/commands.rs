@@ -213,7 +213,7 @@ fn one_machine_is_a_cluster_too_with_a_warning() {
 #[test]
 fn a_cluster_without_tls_makes_the_shell_forget_an_earlier_certificate() {
     let cluster = Cluster::up(1, "");
-    let export = format!("export RIGHTLINK_CLUSTER={}", cluster.local.address(0));
+    let export = format!("export RIGHTLINK_CLUSTER={}@{}", cluster.id(), cluster.local.address(0));
     assert_eq!(cluster.local_command("up").succeeds(), format!("{export}\n"));
     assert_eq!(cluster.local_command("up --tls earlier").succeeds(), format!("{export} RIGHTLINK_TLS=''\n"));
 }

@@ -176,6 +176,11 @@ async fn commands_keep_to_their_cluster() {
     through_survivor(&format!("vouch {}", new.address)).fails(2, "are in different clusters");
     rightlink(&format!("put 1/1/a v {mixed} --cluster-id {id}")).succeeds();
     assert_eq!(through_survivor("get 1/1/a").succeeds().trim(), "v");
+    let whole = format!("{id}@{},{survivor}", new.address);
+    assert_eq!(rightlink(&format!("get 1/1/a --cluster {whole} --timeout 60s")).succeeds(), "v\n");
+    old.client_of(std::slice::from_ref(&whole)).await.put(key(1), "v").await.unwrap();
+    rightlink(&format!("scan --cluster {whole} --cluster-id 0123456789abcdef"))
+        .fails(2, "two clusters are named");
     new.run("status --cluster-id 12").fails(2, "16 hexadecimal digits");
 
     // The console of the old cluster asks the same address, and an HTTP caller may name its cluster too.

@@ -53,6 +53,40 @@ fn a_mistake_in_the_file_is_named_and_never_ignored() {
 }
 
 #[test]
+fn a_value_from_a_template_is_read_as_it_was_meant_or_refused() {
+    // A node that has accepted every value gets as far as finding that this address is not on loopback.
+    let (file, accepted) = ("dir = 'd'\nlisten = '192.0.2.1:7400'", "can be reached from other machines");
+    for (variable, value, complaint) in [
+        ("RIGHTLINK_LISTEN", " 192.0.2.1:7400\r", accepted),
+        ("RIGHTLINK_ADVERTISE", "", accepted),
+        ("RIGHTLINK_CACHE_MB", "", accepted),
+        ("RIGHTLINK_CLUSTER_ID", "0123456789abcdef\n", accepted),
+        ("RIGHTLINK_LOG", "verbose", "RIGHTLINK_LOG cannot be"),
+        ("RIGHTLINK_LOG", "1", "RIGHTLINK_LOG cannot be"),
+        ("RIGHTLINK_IO_THREADS", "two", "RIGHTLINK_IO_THREADS cannot be"),
+        ("RIGHTLINK_ADVERTISE", "${HOST}:7400", "cannot be used for --advertise"),
+        ("RIGHTLINK_JOIN", "http://localhost:7400", "is not an address"),
+        ("RIGHTLINK_JOIN", "@127.0.0.1:7400", "does not begin with an id"),
+        ("RIGHTLINK_CONSOLE_HOSTS", "a, https://b/", "`https://b/` cannot be used"),
+        ("RIGHTLINK_DIR", "~/data", "write the path in full"),
+        ("RIGHTLINK_WATERMARK_DIR", "marks\r", "write the path in full"),
+    ] {
+        node(file, &[(variable, value)], &[]).fails(2, complaint);
+    }
+    node(file, &[], &["--cluster", "127.0.0.1:7400"]).fails(2, "with --join, and not with --cluster");
+}
+
+#[tokio::test]
+async fn an_empty_level_of_the_log_hides_nothing() {
+    let cluster = Cluster::up(1, "");
+    cluster.local_command("down").succeeds();
+    fs::remove_file(cluster.local.log_path(0)).unwrap();
+    let mut up = cluster.command(&format!("local up --dir {}", cluster.dir().display()));
+    run(up.env("RIGHTLINK_LOG", ""), "").succeeds();
+    until("it has logged", || cluster.local.end_of_log(0, 100).contains("running in a cluster")).await;
+}
+
+#[test]
 fn bash_completes_commands_and_flags() {
     let complete = |words: &str| {
         let script = format!(

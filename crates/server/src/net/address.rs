@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 
 use mio::net::TcpListener;
-use rightlink_wire::Address;
+use rightlink_wire::{Address, parse_address};
 
 use crate::ServerError;
 use crate::net::listener;
@@ -20,10 +20,9 @@ pub fn resolve(address: &str) -> io::Result<SocketAddr> {
 
 /// Checks the form only: a name need not resolve yet.
 pub fn check(flag: &'static str, address: &str) -> Result<(), ServerError> {
-    match address.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0) => Ok(()),
-        _ => Err(bad(flag, address, "write it as HOST:PORT, with a port from 1 to 65535")),
-    }
+    let is_sound = parse_address(address).is_ok_and(|parsed| *parsed == *address);
+    let reason = "write it as HOST:PORT, with a port from 1 to 65535";
+    if is_sound { Ok(()) } else { Err(bad(flag, address, reason)) }
 }
 
 /// Returns where to listen, and the address by which others know this process.

@@ -30,7 +30,7 @@ pub enum LogFormat {
 /// whatever the load.
 pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
     let (_flush_on_return, signals) = take_over_process(log)?;
-    let io_threads = io_threads(options.is_small());
+    let io_threads = io_threads(options.is_small())?;
     let server = Server::open(options, io_threads)?;
     stop_on_signal(signals, server.stopper())?;
     // Closing the disk would wait for it, and it may be hung. It is made to be left at any moment.
@@ -40,7 +40,7 @@ pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
 /// Runs a proxy until SIGTERM or SIGINT, with the same variables as [`run`].
 pub fn run_proxy(options: ProxyOptions, log: LogFormat) -> Result<(), ServerError> {
     let (_flush_on_return, signals) = take_over_process(log)?;
-    let proxy = ProxyServer::open(options, io_threads(false))?;
+    let proxy = ProxyServer::open(options, io_threads(false)?)?;
     stop_on_signal(signals, proxy.stopper())?;
     proxy.serve();
     Ok(())
@@ -48,7 +48,7 @@ pub fn run_proxy(options: ProxyOptions, log: LogFormat) -> Result<(), ServerErro
 
 /// Sets up the log and the handling of panics, and begins to hold back the signals that mean "stop".
 fn take_over_process(log: LogFormat) -> Result<(WorkerGuard, Signals), ServerError> {
-    let flush_on_drop = log_to_stderr(log);
+    let flush_on_drop = log_to_stderr(log, log_level()?);
     exit_on_panic();
     let signals =
         Signals::new([SIGTERM, SIGINT]).map_err(ServerError::while_trying_to("listen for signals"))?;
@@ -64,24 +64,38 @@ fn stop_on_signal(mut signals: Signals, stopper: Stopper) -> Result<(), ServerEr
 /// Four can bring the machine's thread as many unpipelined requests as it can serve.
 const MAX_IO_THREADS: usize = 4;
 
-fn io_threads(is_small: bool) -> IoThreads {
+fn io_threads(is_small: bool) -> Result<IoThreads, ServerError> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let usual = IoThreads::WhenBusy(if is_small { 0 } else { (cores / 2).min(MAX_IO_THREADS) });
-    setting("RIGHTLINK_IO_THREADS").map_or(usual, IoThreads::Fixed)
+    let parse = |text: &str| text.parse().ok().filter(|&count| count <= 64);
+    Ok(variable("RIGHTLINK_IO_THREADS", "a number from 0 to 64", parse)?.map_or(usual, IoThreads::Fixed))
 }
 
-fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
-    let text = env::var(name).ok()?;
-    text.parse().inspect_err(|_| eprintln!("ignoring {name}={text}, which is not a valid value")).ok()
+fn log_level() -> Result<LevelFilter, ServerError> {
+    // The library reads `1` as `error`, which would hide the warnings from somebody who wants to see more.
+    let parse = |text: &str| text.parse().ok().filter(|_| text.parse::<usize>().is_err());
+    Ok(variable("RIGHTLINK_LOG", "off, error, warn, info, debug or trace", parse)?
+        .unwrap_or(LevelFilter::INFO))
+}
+
+/// Reads a variable of the environment. One that is empty counts as unset.
+fn variable<T>(
+    name: &'static str,
+    expected: &'static str,
+    parse: impl Fn(&str) -> Option<T>,
+) -> Result<Option<T>, ServerError> {
+    match env::var_os(name).unwrap_or_default().to_string_lossy().trim() {
+        "" => Ok(None),
+        text => parse(text).map(Some).ok_or(ServerError::BadVariable { name, value: text.into(), expected }),
+    }
 }
 
 /// On a thread of its own. The machine has most to say when its disk is slow, and that disk may hold the log.
-fn log_to_stderr(format: LogFormat) -> WorkerGuard {
+fn log_to_stderr(format: LogFormat, level: LevelFilter) -> WorkerGuard {
     let (writer, guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(UNWRITTEN_LINES)
         .thread_name("log")
         .finish(io::stderr());
-    let level = setting("RIGHTLINK_LOG").unwrap_or(LevelFilter::INFO);
     let logger = tracing_subscriber::fmt().with_writer(writer).with_max_level(level).with_target(false);
     // A library may warn of every odd frame that a caller sends, so libraries are heard only when debugging.
     let of_libraries = if level > LevelFilter::INFO { level } else { LevelFilter::OFF };

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::{Condvar, Mutex, PoisonError};
 
 use bytes::Bytes;
-use rightlink_client::{Client, Credentials, Options};
+use rightlink_client::{Client, ClusterId, Credentials, Options};
 use rightlink_local::{LocalCluster, LocalProxy, PortLease, Settings, lease_ports};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Move};
@@ -22,6 +22,7 @@ const CORES_PER_CLUSTER: usize = 8;
 
 pub struct Cluster {
     pub local: LocalCluster,
+    id: Option<ClusterId>,
     dir: TempDir,
     _ports: PortLease,
     _turn: Turn,
@@ -32,9 +33,12 @@ impl Cluster {
         let (turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
         let ports = lease_ports(nodes + SPARE_PORTS).unwrap();
         let (path, port) = (dir.path().display(), ports.base());
-        rightlink(&format!("local up --dir {path} --nodes {nodes} --base-port {port} {options}")).succeeds();
+        let export =
+            rightlink(&format!("local up --dir {path} --nodes {nodes} --base-port {port} {options}"))
+                .succeeds();
         let local = LocalCluster::open(dir.path(), Path::new(BINARY)).unwrap();
-        Cluster { local, dir, _ports: ports, _turn: turn }
+        let id = Some(export.split(['=', '@']).nth(1).unwrap().parse().unwrap());
+        Cluster { local, id, dir, _ports: ports, _turn: turn }
     }
 
     /// Running machines on which nobody has founded a cluster.
@@ -53,7 +57,7 @@ impl Cluster {
             trust_watermarks: false,
         };
         let local = LocalCluster::create(dir.path(), Path::new(BINARY), settings).unwrap();
-        let cluster = Cluster { local, dir, _ports: ports, _turn: turn };
+        let cluster = Cluster { local, id: None, dir, _ports: ports, _turn: turn };
         for node in 0..nodes {
             cluster.local_command(&format!("start --node {node}")).succeeds();
         }
@@ -104,6 +108,11 @@ impl Cluster {
         let tls = self.local.admin_dir().map(|dir| Credentials::load(&dir).unwrap());
         let options = Options { timeout: PATIENCE, tls, ..Options::default() };
         Client::connect(addresses, options).await.unwrap()
+    }
+
+    /// Returns the id that `local up` printed.
+    pub fn id(&self) -> ClusterId {
+        self.id.expect("`local up` founded the cluster")
     }
 
     pub fn status(&self) -> Value {
