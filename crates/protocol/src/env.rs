@@ -26,7 +26,7 @@ use crate::message::query::{Answer, Ask, InternalQuery, InternalQueryId, Origin,
 use crate::persist::{Cache, Log, Pages};
 use crate::roster::{Change, Roster};
 use crate::storage::LogSeq;
-use crate::{ClientId, Limits, MachineId, Moments, Start, Time};
+use crate::{ClientId, Format, Limits, MachineId, Moments, Start, Time};
 
 /// The services that replicas and searches draw on. They never call each other: what one has for another
 /// it leaves here, and [`crate::Machine`] delivers it.
@@ -106,6 +106,11 @@ impl Env {
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
         self.peers.lateness.observe(now);
+    }
+
+    /// Returns the cluster's format, as far as this machine has heard. Applying a log entry must not depend on it.
+    pub fn format(&self) -> Format {
+        self.roster.format()
     }
 
     pub fn send(&mut self, to: MachineId, message: Message) {

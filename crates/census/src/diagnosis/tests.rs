@@ -44,6 +44,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         unreadable: None,
         load: 0,
         repair: Default::default(),
+        ext: Default::default(),
     };
     Presence::Up(Box::new(MachineStatus {
         busy: 0.0,
@@ -76,6 +77,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         file_trouble: Default::default(),
         counters: Default::default(),
         traffic: Default::default(),
+        ext: Default::default(),
     }))
 }
 

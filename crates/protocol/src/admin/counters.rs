@@ -1,9 +1,11 @@
 //! The counts of events that a machine reports.
 
+use crate::base::extension::extension;
 use serde::{Deserialize, Serialize};
 
 /// What has happened on one machine since it started. Changes to the tree are counted by their leader.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Counters {
     pub reads: u64,
     pub writes: u64,
@@ -55,4 +57,12 @@ pub struct Counters {
     pub pages_read: u64,
     pub pages_damaged: u64,
     pub pages_repaired: u64,
+    #[serde(skip)]
+    pub ext: CountersExt,
+}
+
+extension! {
+    #[derive(Eq)]
+    pub struct CountersExt for Counters {
+    }
 }

@@ -16,7 +16,7 @@ use rightlink_tree::{Fences, GroupId, Key, Level};
 use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome};
 use serde::{Deserialize, Serialize};
 
-pub use self::counters::Counters;
+pub use self::counters::{Counters, CountersExt};
 pub use self::nodes::{ContentsReport, CopyReport, NodeReport};
 pub use self::status::*;
 use crate::base::codec;

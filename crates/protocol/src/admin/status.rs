@@ -8,12 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use super::traffic::Traffic;
 use super::{Counters, Coverage, Ending, Position};
+use crate::base::extension::extension;
 use crate::base::ids::HandoffNumber;
 use crate::roster::{RecoveryNumber, is_roster_group};
 use crate::storage::{FileTrouble, WatermarkPlace};
-use crate::{Condition, Index, MachineId, Start, Symptom, Term, TimeOfDay};
+use crate::{Condition, Format, Index, MachineId, Start, Symptom, Term, TimeOfDay};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct MachineStatus {
     pub machine: MachineId,
     pub start: Start,
@@ -61,6 +63,24 @@ pub struct MachineStatus {
     pub metadata: MetadataUse,
     /// The machines that it waits for meanwhile: those that are silent, and those whose disks may have forgotten a recovery.
     pub unheard: Vec<MachineId>,
+    #[serde(skip)]
+    pub ext: MachineStatusExt,
+}
+
+extension! {
+    pub struct MachineStatusExt for MachineStatus {
+    }
+}
+
+impl MachineStatus {
+    /// Leaves out what a tool that knows only `format` could not read.
+    pub(crate) fn within(mut self, format: Format) -> MachineStatus {
+        if format == Format::V7 {
+            (self.ext, self.counters.ext) = Default::default();
+            self.replicas.iter_mut().for_each(|replica| replica.ext = ReplicaStatusExt::default());
+        }
+        self
+    }
 }
 
 /// The memory that a machine needs for its nodes of the tree even if none is cached, and the most that it can give them
@@ -88,6 +108,7 @@ impl MetadataUse {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ReplicaStatus {
     pub group: GroupId,
     pub term: Term,
@@ -140,6 +161,13 @@ pub struct ReplicaStatus {
     /// Requests a second, if it leads.
     pub load: u64,
     pub repair: RepairStatus,
+    #[serde(skip)]
+    pub ext: ReplicaStatusExt,
+}
+
+extension! {
+    pub struct ReplicaStatusExt for ReplicaStatus {
+    }
 }
 
 impl ReplicaStatus {

@@ -6,6 +6,8 @@ pub(crate) mod condition;
 pub(crate) mod coverage;
 pub(crate) mod dated;
 pub(crate) mod depots;
+pub(crate) mod extension;
+pub(crate) mod format;
 pub(crate) mod identity;
 pub(crate) mod ids;
 pub(crate) mod limits;

@@ -155,6 +155,9 @@ impl Recovery {
                 LogRecord::Founded { group, membership, roster } => {
                     self.replica(group).found(membership, roster);
                 }
+                LogRecord::FirstFormat { group, format } => {
+                    self.replica(group).state.ledger.ext.activate(format)
+                }
                 LogRecord::Ballot { group, ballot } => self.replica(group).saved.ballot = ballot,
                 LogRecord::Forgetful { group, forgetful } => self.replica(group).forgetful = forgetful,
                 LogRecord::Token { group, token } => self.replica(group).token = token,

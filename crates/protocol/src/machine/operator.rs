@@ -95,7 +95,7 @@ impl Machine {
             AdminRequest::Drain(machine) => change(Change::Drain(machine)),
             AdminRequest::CancelDrain(machine) => change(Change::CancelDrain(machine)),
             AdminRequest::Status => {
-                let status = self.status();
+                let status = self.status().within(self.env.format());
                 // Asking after them again means that the next status lists only those that are still unreachable.
                 status.unreachable_groups.iter().for_each(|&group| _ = self.env.leader_of(group));
                 Sequel::Reply(AdminReply::Status(Box::new(status)))
@@ -216,6 +216,7 @@ impl Machine {
             watermark: self.env.health.watermark,
             counters: self.env.counters.clone(),
             traffic: self.traffic.clone(),
+            ext: Default::default(),
         }
     }
 

@@ -7,6 +7,7 @@ use rightlink_tree::{Fact, GroupId, Level, Point};
 use rightlink_wire::Op;
 
 use super::identity::roll_call::RollCall;
+use crate::Format;
 use crate::base::planted::planted;
 use crate::base::raft::Membership;
 use crate::checkpoint::Checkpoints;
@@ -216,6 +217,11 @@ impl Replicas {
                 roster: roster.clone(),
             });
             replica.found(membership, roster);
+            let format = env.roster.groups[&group].ext.first_format;
+            if format > Format::V7 {
+                env.storage.log.append(&LogRecord::FirstFormat { group, format });
+                replica.state.ledger.ext.activate(format);
+            }
             // In a later start, this disk may be a copy from before the group was founded.
             replica.proven = founded_as == Some(env.start);
         }
@@ -252,8 +258,12 @@ impl Replicas {
                 pulses.entry(mate).or_default().push(replica.standing_for(mate, env));
             }
         }
-        for (mate, standings) in pulses {
-            let vitals = env.health.vitals_for(mate, env.now);
+        for (mate, mut standings) in pulses {
+            let mut vitals = env.health.vitals_for(mate, env.now);
+            if env.format() == Format::V7 {
+                standings.iter_mut().for_each(|standing| standing.ext = Default::default());
+                vitals.ext = Default::default();
+            }
             env.send(mate, Message::Heartbeat(standings));
             env.send(mate, Message::MachineHeartbeat(vitals));
         }

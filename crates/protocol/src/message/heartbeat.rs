@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::condition::Condition;
 use crate::base::dated::TimeOfDay;
+use crate::base::extension::extension;
 use crate::base::identity::history::Prefix;
 use crate::base::identity::incarnation::IncarnationDigest;
 use crate::base::ids::{Index, Term};
@@ -14,6 +15,7 @@ use crate::message::load::MachineLoad;
 
 /// One replica's line in its machine's pulse.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ReplicaHeartbeat {
     pub group: GroupId,
     pub(crate) incarnations: IncarnationDigest,
@@ -52,6 +54,14 @@ pub struct ReplicaHeartbeat {
     pub(crate) has_tried_disk: bool,
     /// Its store has room only for checkpoints that free pages.
     pub(crate) store_full: bool,
+    #[serde(skip)]
+    pub ext: ReplicaHeartbeatExt,
+}
+
+extension! {
+    #[derive(Copy)]
+    pub struct ReplicaHeartbeatExt for ReplicaHeartbeat {
+    }
 }
 
 /// How far a replica has got with proving its disk. See [`crate::replica::identity::rejoin`].
@@ -64,6 +74,7 @@ pub enum RejoinPhase {
 
 /// What each heartbeat carries for the sake of judging. Times are in microseconds, each by one machine's own clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct MachineHeartbeat {
     pub(crate) sent_at: u64,
     /// The `sent_at` of a heartbeat from the receiver, and the time for which the sender has held it. The receiver
@@ -72,6 +83,14 @@ pub struct MachineHeartbeat {
     pub(crate) report: SelfReport,
     /// The sender finds the receiver much slower than its other peers.
     pub(crate) accuses_you: bool,
+    #[serde(skip)]
+    pub ext: MachineHeartbeatExt,
+}
+
+extension! {
+    #[derive(Copy)]
+    pub struct MachineHeartbeatExt for MachineHeartbeat {
+    }
 }
 
 /// What a machine has measured of itself.

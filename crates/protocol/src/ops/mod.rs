@@ -4,6 +4,7 @@
 //! replica does when it applies the [`Command`]. A command is checked when it is applied, against the state
 //! that it finds, so it is harmless for a leader to propose one that has gone stale.
 
+pub(crate) mod activate;
 pub(crate) mod identity;
 mod proposals;
 pub(crate) mod records;
@@ -26,7 +27,7 @@ use crate::recovery::{Adoption, Fence, Reversion};
 use crate::roster::{Change, RecoveryNumber};
 use crate::state::GroupState;
 use crate::transfer::Piece;
-use crate::{Index, Limits, Moment};
+use crate::{Format, Index, Limits, Moment};
 
 /// What a group's log holds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -86,6 +87,8 @@ pub enum Command<'a> {
         value: Option<&'a [u8]>,
     },
     ClearInPlace(clear_in_place::ClearInPlace),
+    /// Raises the group's format. The commands that follow this variant need format 8.
+    Activate(Format),
 }
 
 /// Decodes the commands of one entry.
@@ -146,6 +149,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Adopt(adoption) => recover::adopt(adoption, at, state),
         Command::Revert(reversion) => recover::revert(reversion, at, state),
         Command::Resume(recovery) => recover::resume(recovery, state),
+        Command::Activate(format) => activate::apply(format, state),
         Command::Probe => Applied::Nothing,
         Command::Roster(change) => match &mut state.ledger.roster {
             Some(roster) => Applied::Done(state.draft.apply(change, roster)),

@@ -16,7 +16,7 @@ use crate::base::raft::{Ballot, Entry, Membership, Position};
 use crate::persist::identity::Token;
 use crate::roster::{RecoveryNumber, Roster};
 use crate::storage::{GroupMark, LogBatch, LogSeq, Mark};
-use crate::{Index, Start, Time};
+use crate::{Format, Index, Start, Time};
 
 /// Each batch is given room by the size of the last, so that it is seldom moved as it grows.
 const LARGEST_GUESS_BYTES: usize = 256 << 10;
@@ -87,6 +87,11 @@ pub enum LogRecord<'a> {
     Witnessed {
         group: GroupId,
         witnessed: Witnessed,
+    },
+    /// Follows `Founded`, in the same batch, if the group begins in a later format than 7.
+    FirstFormat {
+        group: GroupId,
+        format: Format,
     },
 }
 

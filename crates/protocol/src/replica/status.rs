@@ -64,6 +64,7 @@ impl Replica {
             unreadable: self.mender.first_unreadable_run(&self.core, env),
             load: env.load.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
             repair: self.repair_status(env),
+            ext: Default::default(),
         }
     }
 

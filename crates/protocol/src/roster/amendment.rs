@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::identity::endings::NewEndings;
 use super::identity::loss::Recoveries;
-use super::{Ancestry, GroupEntry, MachineEntry, Roster, Settings};
+use super::{Ancestry, GroupEntry, MachineEntry, Roster, RosterExt, Settings};
+use crate::base::extension::extension;
 use crate::base::identity::history::Signature;
 use crate::base::identity::incarnation::IncarnationDigest;
 use crate::{MachineId, Start};
@@ -34,6 +35,7 @@ enum Subject {
 
 /// Turns any edition from `since` onwards into `edition`. An entry that is `None` was removed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct RosterDelta {
     since: u64,
     edition: u64,
@@ -49,7 +51,11 @@ pub struct RosterDelta {
     ancestry: Ancestry,
     incarnations: IncarnationDigest,
     endings: NewEndings,
+    #[serde(skip)]
+    ext: RosterExt,
 }
+
+extension!(RosterExt for RosterDelta);
 
 impl RosterDelta {
     pub(crate) fn edition(&self) -> u64 {
@@ -119,6 +125,7 @@ impl Roster {
             ancestry: self.ancestry.since(since),
             incarnations: self.incarnations,
             endings: self.endings.since(since),
+            ext: self.ext.clone(),
         })
     }
 
@@ -139,12 +146,13 @@ impl Roster {
             ancestry,
             incarnations,
             endings,
+            ext,
         } = amendment;
         if !(since..edition).contains(&self.edition) || self.has_forked_from(edition, &ancestry) {
             return false;
         }
         self.ancestry.extend(ancestry);
-        self.incarnations = incarnations;
+        (self.incarnations, self.ext) = (incarnations, ext);
         self.endings.amend(self.edition, endings);
         self.history.extend(changes.into_iter().filter(|&(edition, _)| edition > self.edition));
         (self.departed, self.in_outage, self.recoveries) = (departed, in_outage, recoveries);

@@ -9,13 +9,15 @@ use serde::{Deserialize, Serialize};
 
 use super::identity::{findings, loss};
 use super::planner::Move;
-use super::{Applicant, Finding, Loss, Room, Roster, RunId, Stage, drain, growth, planner, repair};
+use super::{
+    Applicant, Finding, Loss, Room, Roster, RosterExt, RunId, Stage, drain, growth, planner, repair,
+};
 use crate::admin::AdminReply;
 use crate::base::identity::history::{Ending, Signature};
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
 use crate::base::raft::Position;
 use crate::roster::retention::Retention;
-use crate::{MachineId, Start};
+use crate::{Format, MachineId, Start};
 
 /// Every amendment carries them all.
 const MAX_REVOKED_BYTES: usize = 64 * 1024;
@@ -66,6 +68,8 @@ pub enum Change {
     Incarnations(IncarnationDigest),
     /// From a member of this group that an operator's word has let go on without some voter: its claim.
     Vouched(GroupId, IncarnationMap),
+    /// From an operator: every machine has sealed its directory with this format.
+    Activate(Format),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -101,6 +105,10 @@ impl Draft {
     pub fn publish(&mut self, roster: &mut Roster) {
         if let Some(before) = self.before.take().filter(|before| before != roster) {
             roster.plan();
+            assert!(
+                roster.format() > Format::V7 || roster.ext == RosterExt::default(),
+                "format 7 has no tagged fields"
+            );
             roster.publish(&before, self.signature);
         }
     }
@@ -155,6 +163,7 @@ impl Roster {
             Change::NoteRecovery(run, finding) => findings::note(self, run, finding),
             Change::Incarnations(digest) => self.incarnations = digest,
             Change::Vouched(group, claim) => self.note_vouched(group, &claim),
+            Change::Activate(format) => self.activate(format)?,
         }
         Ok(())
     }

@@ -84,7 +84,7 @@ impl History {
             retention: None,
             revoked: BTreeSet::new(),
         };
-        let roster = Roster::found(ClusterId(1), settings, &applicants);
+        let roster = Roster::found_in(crate::Format::V7, ClusterId(1), settings, &applicants);
         let mut history = History { roster, digest: Xxh3::new(), seed, draws: 0 };
         // The repair of a zone puts machines beyond their limits. Each such state is followed in several ways.
         let founded = history.roster.clone();

@@ -6,16 +6,34 @@
 use serde::{Deserialize, Serialize};
 
 use super::{GroupEntry, Reseating, Stage};
+use crate::base::extension::extension;
 use crate::base::identity::incarnation::IncarnationMap;
-use crate::{MachineId, Start};
+use crate::{Format, MachineId, Start};
 
 #[derive(Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(super) struct EncodedGroupEntry {
     members: Vec<MachineId>,
     founders: Vec<(MachineId, Start)>,
     stage: EncodedStage,
     reseating: Option<Reseating>,
     overdue: Vec<MachineId>,
+    #[serde(skip)]
+    ext: GroupEntryExt,
+}
+
+extension! {
+    #[derive(Eq)]
+    pub struct GroupEntryExt for EncodedGroupEntry {
+        /// The format of the group's first state, on which its founders must agree whichever edition each has.
+        1 => pub first_format: Format,
+    }
+}
+
+impl GroupEntryExt {
+    pub(super) fn founded_in(format: Format) -> GroupEntryExt {
+        GroupEntryExt { first_format: format }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -28,27 +46,27 @@ enum EncodedStage {
 
 impl From<GroupEntry> for EncodedGroupEntry {
     fn from(entry: GroupEntry) -> EncodedGroupEntry {
-        let GroupEntry { members, founders, stage, reseating, overdue, vouched } = entry;
+        let GroupEntry { members, founders, stage, reseating, overdue, vouched, ext } = entry;
         let stage = match stage {
             _ if vouched != IncarnationMap::default() => EncodedStage::WithVouchedClaims(stage, vouched),
             Stage::Unborn => EncodedStage::Unborn,
             Stage::Open => EncodedStage::Open,
             Stage::Retiring => EncodedStage::Retiring,
         };
-        EncodedGroupEntry { members, founders, stage, reseating, overdue }
+        EncodedGroupEntry { members, founders, stage, reseating, overdue, ext }
     }
 }
 
 impl From<EncodedGroupEntry> for GroupEntry {
     fn from(entry: EncodedGroupEntry) -> GroupEntry {
-        let EncodedGroupEntry { members, founders, stage, reseating, overdue } = entry;
+        let EncodedGroupEntry { members, founders, stage, reseating, overdue, ext } = entry;
         let (stage, vouched) = match stage {
             EncodedStage::Unborn => (Stage::Unborn, IncarnationMap::default()),
             EncodedStage::Open => (Stage::Open, IncarnationMap::default()),
             EncodedStage::Retiring => (Stage::Retiring, IncarnationMap::default()),
             EncodedStage::WithVouchedClaims(stage, vouched) => (stage, vouched),
         };
-        GroupEntry { members, founders, stage, reseating, overdue, vouched }
+        GroupEntry { members, founders, stage, reseating, overdue, vouched, ext }
     }
 }
 

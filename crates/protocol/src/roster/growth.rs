@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use rightlink_tree::GroupId;
 
 use super::{
-    Applicant, GROUPS_LED_BY_EACH, GroupEntry, MachineEntry, REPLICAS, Reseating, Roster, Stage,
-    is_roster_group,
+    Applicant, GROUPS_LED_BY_EACH, GroupEntry, GroupEntryExt, MachineEntry, REPLICAS, Reseating, Roster,
+    Stage, is_roster_group,
 };
 use crate::{MachineId, Start};
 
@@ -61,6 +61,7 @@ pub fn found_group(roster: &mut Roster, founder: (MachineId, Start)) -> GroupId 
         reseating,
         overdue: Vec::new(),
         vouched: Default::default(),
+        ext: GroupEntryExt::founded_in(roster.format()),
     };
     let group = roster.next_group;
     roster.groups.insert(group, entry);

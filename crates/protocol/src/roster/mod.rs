@@ -26,6 +26,7 @@ mod drain;
 #[cfg(test)]
 mod effects;
 mod encoding;
+mod format;
 mod growth;
 pub(crate) mod identity;
 mod planner;
@@ -45,6 +46,7 @@ use self::amendment::History;
 pub(crate) use self::amendment::RosterDelta;
 pub(crate) use self::change::{Change, Description, Draft};
 use self::encoding::EncodedGroupEntry;
+pub use self::encoding::GroupEntryExt;
 pub(crate) use self::identity::ancestry::Ancestry;
 use self::identity::endings::Endings;
 pub use self::identity::era::{SpentGroups, is_roster_group};
@@ -53,8 +55,9 @@ pub use self::identity::lineage::Lineage;
 use self::identity::loss::Recoveries;
 pub use self::identity::loss::{Loss, Recovery, RecoveryNumber, RunId};
 pub use self::repair::Outage;
+use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
-use crate::{ClusterId, MachineId, Retention, Start};
+use crate::{ClusterId, Format, MachineId, Retention, Start};
 
 /// The home of the tree's first leaf.
 pub const FIRST_GROUP: GroupId = GroupId(1);
@@ -65,6 +68,7 @@ const ROSTER_REPLICAS: usize = 5;
 const GROUPS_LED_BY_EACH: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Roster {
     pub cluster: ClusterId,
     /// Rises with every change.
@@ -87,6 +91,15 @@ pub struct Roster {
     endings: Endings,
     /// The incarnations in the roster's own group, as its leader last reported them.
     pub(crate) incarnations: IncarnationDigest,
+    #[serde(skip)]
+    pub ext: RosterExt,
+}
+
+extension! {
+    #[derive(Eq)]
+    pub struct RosterExt for Roster {
+        1 => format: Format,
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,6 +192,7 @@ pub struct GroupEntry {
     pub overdue: Vec<MachineId>,
     /// The claims of the members that an operator's word has let go on without some voter.
     pub(crate) vouched: IncarnationMap,
+    pub ext: GroupEntryExt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -230,6 +244,16 @@ impl MachineEntry {
 impl Roster {
     /// The roster of a new cluster. Machines are numbered from 1, in the order given.
     pub fn found(cluster: ClusterId, settings: Settings, applicants: &[Applicant]) -> Roster {
+        Roster::found_in(Format::NEWEST, cluster, settings, applicants)
+    }
+
+    /// Does the same in any format, so that tests can begin as an earlier release would have.
+    pub fn found_in(
+        format: Format,
+        cluster: ClusterId,
+        settings: Settings,
+        applicants: &[Applicant],
+    ) -> Roster {
         let machines: BTreeMap<_, _> =
             (1..).map(MachineId).zip(applicants.iter().map(MachineEntry::of)).collect();
         let entry = |members| GroupEntry {
@@ -239,6 +263,7 @@ impl Roster {
             reseating: None,
             overdue: Vec::new(),
             vouched: IncarnationMap::default(),
+            ext: GroupEntryExt::founded_in(format),
         };
         let groups: BTreeMap<_, _> =
             (0..).map(GroupId).zip(planner::first_groups(&machines).into_iter().map(entry)).collect();
@@ -258,7 +283,9 @@ impl Roster {
             ancestry: Ancestry::beginning_at(FIRST_EDITION),
             endings: Endings::default(),
             incarnations: IncarnationDigest::default(),
+            ext: RosterExt::default(),
         };
+        roster.activate(format).expect("a new cluster has no recovery");
         // No replica exists yet, so the planner's corrections cost nothing.
         roster.finish_moves();
         for GroupEntry { members, founders, .. } in roster.groups.values_mut() {

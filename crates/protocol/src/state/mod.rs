@@ -18,9 +18,10 @@ pub use self::leaves::node::{Body, Duties, Node, NodeImage, read_ahead};
 pub use self::leaves::nodes::{NodeKey, Nodes};
 pub use self::leaves::view::{Source, View};
 pub use self::sessions::{Growth, Scope, Sessions, Verdict};
-use crate::Index;
+use crate::base::extension::extension;
 use crate::recovery::Reversion;
 use crate::roster::{Draft, FIRST_GROUP, Roster, Settings};
+use crate::{Format, Index};
 
 pub struct GroupState {
     pub nodes: Nodes,
@@ -31,6 +32,7 @@ pub struct GroupState {
 
 /// All that a group replicates besides its nodes. A checkpoint saves it whole.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct GroupMeta {
     pub sessions: Sessions,
     pub handoffs: Handoffs,
@@ -39,6 +41,28 @@ pub struct GroupMeta {
     pub roster: Option<Roster>,
     /// The first parts of the new records of a damaged leaf that is in a handoff.
     pub partial_reversion: Option<Reversion>,
+    #[serde(skip)]
+    pub ext: GroupMetaExt,
+}
+
+extension! {
+    pub struct GroupMetaExt for GroupMeta {
+        1 => format: Format,
+    }
+}
+
+impl GroupMeta {
+    /// Returns the group's format, which says what its log may hold and what those entries do.
+    pub fn format(&self) -> Format {
+        self.ext.format
+    }
+}
+
+impl GroupMetaExt {
+    /// Raises the group's format to at least `format`.
+    pub fn activate(&mut self, format: Format) {
+        self.format = self.format.max(format);
+    }
 }
 
 impl GroupState {
@@ -52,7 +76,12 @@ impl GroupState {
 
     /// All the commands of a log entry have been applied.
     pub fn end_entry(&mut self) {
-        self.ledger.roster.iter_mut().for_each(|roster| self.draft.publish(roster));
+        let GroupMeta { roster, ext, .. } = &mut self.ledger;
+        if let Some(roster) = roster {
+            self.draft.publish(roster);
+            ext.activate(roster.format());
+        }
+        assert!(ext.format > Format::V7 || *ext == GroupMetaExt::default(), "format 7 has no tagged fields");
     }
 
     /// Fills an empty state with what the group begins with. The first group has the whole tree: one leaf.

@@ -111,8 +111,13 @@ fn latency_limit(usual_latency: Duration, usual_slowdown: f32) -> Duration {
 impl Judge {
     /// Returns what the heartbeat that is being sent to `peer` should carry.
     pub fn vitals_for(&mut self, peer: MachineId, report: SelfReport, now: Time) -> MachineHeartbeat {
-        let mut vitals =
-            MachineHeartbeat { sent_at: now.as_micros(), echo: None, report, accuses_you: false };
+        let mut vitals = MachineHeartbeat {
+            sent_at: now.as_micros(),
+            echo: None,
+            report,
+            accuses_you: false,
+            ext: Default::default(),
+        };
         if let Some(peer) = self.peers.get_mut(&peer) {
             peer.addressed_at = now;
             vitals.echo = peer
@@ -221,8 +226,13 @@ mod tests {
             accused.clear();
             for (position, &cpu) in (0..).zip(peers) {
                 let report = SelfReport { cpu, ..SelfReport::default() };
-                let vitals =
-                    MachineHeartbeat { sent_at: now.as_micros(), echo: None, report, accuses_you: false };
+                let vitals = MachineHeartbeat {
+                    sent_at: now.as_micros(),
+                    echo: None,
+                    report,
+                    accuses_you: false,
+                    ext: Default::default(),
+                };
                 judge.handle_vitals(MachineId(position), vitals, now);
                 let reply = judge.vitals_for(MachineId(position), SelfReport::default(), now);
                 accused.extend(reply.accuses_you.then_some(position));

@@ -61,6 +61,7 @@ impl ReplicaHeartbeat {
                 .get(&mate)
                 .is_some_and(|&batch| batch <= env.storage.log.synced()),
             store_full: !env.storage.log.room.store_takes(0),
+            ext: Default::default(),
         }
     }
 

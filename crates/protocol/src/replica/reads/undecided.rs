@@ -97,7 +97,8 @@ impl Undecided {
             | Command::TakeOver { .. }
             | Command::Arrived { .. }
             | Command::Roster(_)
-            | Command::Probe => {}
+            | Command::Probe
+            | Command::Activate(_) => {}
             Command::Seal(_)
             | Command::ForgetGroup { .. }
             | Command::Fence(_)

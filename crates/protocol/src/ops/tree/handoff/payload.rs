@@ -10,7 +10,7 @@ use crate::env::Env;
 use crate::ops::Applied;
 use crate::state::{Body, GroupState, Leaf, Node, NodeImage, Outgoing, Sessions, read_ahead};
 use crate::transfer::{Piece, Sender};
-use crate::{Index, Moment};
+use crate::{Format, Index, Moment};
 
 /// Bounds the work of one poll, when few of a group's sessions concern the run.
 const STEPS_PER_POLL: usize = 256;
@@ -23,6 +23,8 @@ pub enum PayloadItem {
     Sessions(Sessions),
     /// The payload is complete. This is the forwarding fact of its run.
     End(Fact),
+    /// The giver's format, which the receiver takes on before it reads the next item. Format 7 is not stated.
+    Format(Format),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -56,7 +58,7 @@ impl PayloadCursor {
                         // The page is being read or repaired.
                         return read_ahead(nodes, &mut env.storage.pages);
                     };
-                    sender.push(&PayloadItem::Node(image));
+                    push(sender, state, &PayloadItem::Node(image));
                     env.counters.handoff_bytes += node.bytes() as u64;
                     *self = match node.fences().high.key().filter(|high| rest.contains(high)) {
                         Some(high) => PayloadCursor::NodesFrom(high.clone()),
@@ -70,7 +72,7 @@ impl PayloadCursor {
                     env.counters.handoff_sessions += batch.stamps().len() as u64;
                     // The last batch goes even if it is empty, because it has the newest floor.
                     if batch.stamps().len() > 0 || start == 0 {
-                        sender.push(&PayloadItem::Sessions(batch));
+                        push(sender, state, &PayloadItem::Sessions(batch));
                     }
                     if start > 0 {
                         env.moments |= Moment::SessionsInBatches;
@@ -78,13 +80,21 @@ impl PayloadCursor {
                     *self = if start > 0 { PayloadCursor::SessionsBefore(start) } else { PayloadCursor::End };
                 }
                 PayloadCursor::End => {
-                    sender.push(&PayloadItem::End(forwarding.clone()));
+                    push(sender, state, &PayloadItem::End(forwarding.clone()));
                     sender.close();
                 }
             }
         }
         env.wake_at(env.now);
     }
+}
+
+/// Writes an item, behind the group's format, which may have risen since the last.
+fn push(sender: &mut Sender<PayloadItem>, state: &GroupState, item: &PayloadItem) {
+    if state.ledger.format() > Format::V7 {
+        sender.push(&PayloadItem::Format(state.ledger.format()));
+    }
+    sender.push(item);
 }
 
 /// Applies one piece of the payload of handoff `number`. With the last piece, the group takes the run over.
@@ -102,6 +112,7 @@ pub fn take_piece(
     let Some(payload) = ledger.incoming.continued_by(giver, piece) else { return Applied::Nothing };
     for item in payload.decoder.decode(piece) {
         match item {
+            PayloadItem::Format(format) => ledger.ext.activate(format),
             PayloadItem::Node(node) => payload.nodes.push(node),
             PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
             // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.

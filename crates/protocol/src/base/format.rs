@@ -1,0 +1,35 @@
+//! The formats in which a cluster can be. `docs/formats.md` has the rules.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Says what machines may send, log and store. Each format allows all that the ones before it do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Format {
+    /// Whatever states no format is of this one.
+    #[default]
+    V7,
+    V8,
+}
+
+impl Format {
+    pub const OLDEST: Format = Format::V7;
+    pub const NEWEST: Format = Format::V8;
+
+    /// Returns the number by which greetings, files and operators know the format.
+    pub const fn number(self) -> u32 {
+        self as u32 + 7
+    }
+
+    /// Returns the format with this number, if this release knows it.
+    pub fn numbered(number: u32) -> Option<Format> {
+        [Format::V7, Format::V8].into_iter().find(|format| format.number() == number)
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.number().fmt(f)
+    }
+}

@@ -1,0 +1,35 @@
+//! The cluster's format, which only ever rises.
+
+use super::Roster;
+use crate::Format;
+
+impl Roster {
+    /// Returns the format in which machines may send and store. What a group's log may hold depends on that group's own.
+    pub fn format(&self) -> Format {
+        self.ext.format
+    }
+
+    /// Refuses an operation, which is called `what`, if the cluster has yet to reach the format that it needs.
+    pub fn require(&self, format: Format, what: &str) -> Result<(), String> {
+        if self.format() >= format {
+            return Ok(());
+        }
+        Err(format!(
+            "{what} needs format {format}, and the cluster is still in format {}. Nothing was changed. \
+             Upgrade every machine, and then run `rightlink upgrade finalize`",
+            self.format()
+        ))
+    }
+
+    /// Moves the cluster to `format`, and begins whatever that format adds to the roster.
+    pub(super) fn activate(&mut self, format: Format) -> Result<(), String> {
+        if self.format() >= format {
+            return Ok(());
+        }
+        if self.recovery().is_some() {
+            return Err("a recovery is under way, and must be finished first".into());
+        }
+        self.ext.format = format;
+        Ok(())
+    }
+}
