@@ -26,5 +26,5 @@ pub use credentials::Credentials;
 pub use error::AccessError;
 pub use guard::{Guard, Pass, UNINFORMED};
 pub use identity::{Denied, Identity};
-pub use role::Role;
+pub use role::{Grant, Role};
 pub use session::Session;

@@ -7,6 +7,9 @@ use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::{Depots, codec, id_depot};
 use rightlink_wire::{Op, Scan, Write};
 
+/// The ending of a scanner's or a proxy's role that adds the right to erase.
+const ERASE: &str = "+erase";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Role {
     /// Anything, and it alone may speak as a peer or ask to join.
@@ -15,11 +18,20 @@ pub enum Role {
     Admin,
     /// Reads any key and the cluster's state. Changes nothing.
     Reader,
-    /// Reads and writes the keys of these depots.
-    Scanner(Depots),
-    /// Passes on others' requests for the keys of these depots, or for any key if none are named. It also reads the
+    /// Reads and writes the keys of some depots.
+    Scanner(Grant),
+    /// Passes on others' requests for the keys of some depots, or for any key if none are named. It also reads the
     /// roster, which lists the revoked names.
-    Proxy(Option<Depots>),
+    Proxy(Grant),
+}
+
+/// What a scanner or a proxy may do with records.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// The depots whose keys it may use. `None` stands for any key.
+    pub depots: Option<Depots>,
+    /// Whether it may delete whole ranges of them. One such request can erase a depot.
+    pub may_erase: bool,
 }
 
 impl Role {
@@ -47,7 +59,7 @@ impl Role {
             ),
             (Role::Reader, Op::Write { .. }) => Err("may not write"),
 
-            (Role::Proxy(depots), Op::Admin(request)) => match codec::decode(request) {
+            (Role::Proxy(Grant { depots, .. }), Op::Admin(request)) => match codec::decode(request) {
                 Ok(AdminRequest::Roster | AdminRequest::Revocations { .. }) => Ok(()),
                 Ok(AdminRequest::Scatter(keys)) => require(
                     depots
@@ -57,32 +69,46 @@ impl Role {
                 ),
                 _ => Err("may not operate the cluster"),
             },
-            (Role::Proxy(None), _) => Ok(()),
-            // Its ids are taken as they come, so it could use up those of keys that are not its own.
-            (Role::Proxy(Some(depots)), Op::Write { write, .. })
-                if depots.run_around(write.key()).is_some() && id_depot(write).is_none() =>
-            {
-                Err("may write only scans with times before 2112 in a depot above 65,535")
-            }
-
             (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),
-            (Role::Scanner(depots) | Role::Proxy(Some(depots)), Op::Locate { key }) => {
-                require(depots.run_around_bound(key).is_some(), "may not use a key outside its depots")
+
+            // A machine cannot tell whom a proxy speaks for, so the proxy needs the right as well as its caller.
+            (Role::Proxy(Grant { may_erase: false, .. }), _) if op.deletes_range() => {
+                Err("may not pass on a range delete, which takes a role that ends in +erase")
             }
-            (
-                Role::Scanner(depots) | Role::Proxy(Some(depots)),
-                Op::Get { key }
-                | Op::Write {
-                    write: Write::Put { key, .. } | Write::PutIfAbsent { key, .. } | Write::Delete { key },
-                    ..
-                },
-            ) => require(depots.run_around(key).is_some(), "may not use a key outside its depots"),
-            (
-                Role::Scanner(depots) | Role::Proxy(Some(depots)),
-                Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. },
-            ) => require(depots.cover(from, to.as_deref()), "may not use a range that leaves its depots"),
+            (Role::Scanner(Grant { may_erase: false, .. }), _) if op.deletes_range() => Err(
+                "may not delete a range or expire records, which takes an admin or a role that ends in +erase",
+            ),
+
+            (Role::Scanner(grant) | Role::Proxy(grant), op) => {
+                let Some(depots) = &grant.depots else { return Ok(()) };
+                stays_within(depots, op)?;
+                // A proxy's ids are taken as they come, so it could use up those of keys that are not its own.
+                let shares_ids = matches!(op, Op::Write { write, .. } if id_depot(write).is_none());
+                require(
+                    !(shares_ids && self.serves_clients()),
+                    "may write only scans with times before 2112 in a depot above 65,535",
+                )
+            }
         }
     }
+}
+
+/// Checks that an operation uses only keys of these depots.
+fn stays_within(depots: &Depots, op: &Op) -> Result<(), &'static str> {
+    const OUTSIDE: &str = "may not use a key outside its depots";
+    let (is_within, limit) = match op {
+        Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. } => {
+            (depots.cover(from, to.as_deref()), "may not use a range that leaves its depots")
+        }
+        Op::Locate { key } => (depots.run_around_bound(key).is_some(), OUTSIDE),
+        Op::Get { key }
+        | Op::Write {
+            write: Write::Put { key, .. } | Write::PutIfAbsent { key, .. } | Write::Delete { key },
+            ..
+        } => (depots.run_around(key).is_some(), OUTSIDE),
+        Op::Admin(_) | Op::Ping => (false, OUTSIDE),
+    };
+    if is_within { Ok(()) } else { Err(limit) }
 }
 
 impl fmt::Display for Role {
@@ -91,10 +117,17 @@ impl fmt::Display for Role {
             Role::Machine => f.write_str("machine"),
             Role::Admin => f.write_str("admin"),
             Role::Reader => f.write_str("reader"),
-            Role::Scanner(depots) => write!(f, "scanner:{depots}"),
-            Role::Proxy(None) => f.write_str("proxy"),
-            Role::Proxy(Some(depots)) => write!(f, "proxy:{depots}"),
+            Role::Scanner(grant) => write!(f, "scanner{grant}"),
+            Role::Proxy(grant) => write!(f, "proxy{grant}"),
         }
+    }
+}
+
+impl fmt::Display for Grant {
+    /// Writes what follows the name of the role.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.depots.iter().try_for_each(|depots| write!(f, ":{depots}"))?;
+        f.write_str(if self.may_erase { ERASE } else { "" })
     }
 }
 
@@ -102,15 +135,19 @@ impl FromStr for Role {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Role, String> {
-        match (text, text.split_once(':')) {
+        let stem = text.strip_suffix(ERASE).unwrap_or(text);
+        let (name, depots) = stem.split_once(':').map_or((stem, None), |(name, depots)| (name, Some(depots)));
+        let grant =
+            || depots.map(str::parse).transpose().map(|depots| Grant { depots, may_erase: stem != text });
+        match (text, name) {
             ("machine", _) => Ok(Role::Machine),
             ("admin", _) => Ok(Role::Admin),
             ("reader", _) => Ok(Role::Reader),
-            ("proxy", _) => Ok(Role::Proxy(None)),
-            (_, Some(("scanner", depots))) => depots.parse().map(Role::Scanner),
-            (_, Some(("proxy", depots))) => depots.parse().map(Some).map(Role::Proxy),
+            (_, "scanner") if depots.is_some() => grant().map(Role::Scanner),
+            (_, "proxy") => grant().map(Role::Proxy),
             _ => Err(format!(
-                "`{text}` is not a role: write machine, admin, reader, scanner:DEPOTS, proxy or proxy:DEPOTS"
+                "`{text}` is not a role: write machine, admin, reader, scanner:DEPOTS, proxy or proxy:DEPOTS. \
+                 Add {ERASE} to one of the last three if it is to delete ranges"
             )),
         }
     }
@@ -133,6 +170,25 @@ mod tests {
     }
 
     #[test]
+    fn deleting_a_range_is_a_right_of_its_own() {
+        let write = Write::Clear { from: key(17, b"").into(), to: Some(key(18, b"").into()) };
+        let may = |text: &str| {
+            let role: Role = text.parse().unwrap();
+            assert_eq!(role.to_string(), text);
+            role.permits(&Op::Write { id: None, write: write.clone() }).is_ok()
+        };
+        for role in ["machine", "admin", "scanner:17+erase", "proxy:17+erase", "proxy+erase"] {
+            assert!(may(role), "{role}");
+        }
+        for role in ["reader", "scanner:17", "proxy:17", "proxy", "scanner:18+erase", "proxy:18+erase"] {
+            assert!(!may(role), "{role}");
+        }
+        for bad in ["reader+erase", "scanner+erase", "+erase", "proxy+erase:17", "proxy+erase+erase"] {
+            assert!(bad.parse::<Role>().is_err(), "{bad}");
+        }
+    }
+
+    #[test]
     fn a_depots_proxy_may_write_only_where_the_write_ids_are_its_depots_own() {
         let may =
             |role: &str, write| role.parse::<Role>().unwrap().permits(&Op::Write { id: None, write }).is_ok();
@@ -141,11 +197,11 @@ mod tests {
             |rest: &[u8]| Write::Clear { from: key(70_000, rest).into(), to: Some(key(70_001, b"").into()) };
         let time = 1_800_000_000_000_000u64.to_be_bytes();
         for write in [delete(17, b"text"), delete(70_000, &time), clear(b""), clear(&time[..3])] {
-            assert!(may("proxy:17,70000", write));
+            assert!(may("proxy:17,70000+erase", write));
         }
         for write in [delete(70_000, b"text of any length"), delete(70_000, b""), clear(b"text")] {
-            assert!(!may("proxy:17,70000", write.clone()));
-            assert!(may("proxy", write.clone()) && may("scanner:70000", write));
+            assert!(!may("proxy:17,70000+erase", write.clone()));
+            assert!(may("proxy+erase", write.clone()) && may("scanner:70000+erase", write));
         }
     }
 
@@ -157,7 +213,7 @@ mod tests {
             let clear = Write::Clear { from: scan.from.clone(), to: scan.to.clone() };
             let ops =
                 [Op::Scan(scan), Op::Write { id: None, write: clear }, Op::Locate { key: cursor.into() }];
-            ops.map(|op| role.parse::<Role>().unwrap().permits(&op).is_ok())
+            ops.map(|op| format!("{role}+erase").parse::<Role>().unwrap().permits(&op).is_ok())
         };
         assert_eq!(may("scanner:250-260", &[0, 0, 1], 261), [true; 3]);
         assert_eq!(may("proxy:255", &[0, 0, 1], 256), [true; 3]);

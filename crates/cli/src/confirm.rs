@@ -27,7 +27,7 @@ impl Consent {
         if self.yes {
             return Ok(());
         }
-        if !io::stdin().is_terminal() {
+        if !can_ask() {
             return Err(Exit::BadInput.because("Nothing was changed. To go ahead, add --yes."));
         }
         let _ = write!(io::stderr(), "This cannot be undone. Go ahead? [y/N] ");
@@ -37,6 +37,11 @@ impl Consent {
             _ => Err(Exit::BadInput.because("Nothing was changed.")),
         }
     }
+}
+
+/// Whether the command has a terminal at which to ask.
+pub fn can_ask() -> bool {
+    io::stdin().is_terminal()
 }
 
 /// The records that a command would remove.

@@ -6,6 +6,7 @@ mod commands;
 mod confirm;
 mod crew;
 mod divide;
+mod erase;
 mod failure;
 mod files;
 mod founding;

@@ -92,9 +92,14 @@ impl Target {
     }
 
     pub async fn client(&self) -> Result<Client> {
+        self.client_of(&self.addresses()?).await
+    }
+
+    /// Returns a client that reaches the same cluster at other addresses than those of `--cluster`.
+    pub async fn client_of(&self, addresses: &[Address]) -> Result<Client> {
         let (tls, cluster) = (self.credentials()?, self.binding()?.clone());
         let options = Options { timeout: self.timeout, tls, cluster, ..Options::default() };
-        Ok(Client::connect(&self.addresses()?, options).await?)
+        Ok(Client::connect(addresses, options).await?)
     }
 
     pub fn fleet(&self) -> Result<Fleet> {

@@ -177,6 +177,11 @@ impl Op {
         }
     }
 
+    /// Whether the operation is a step of a range delete.
+    pub fn deletes_range(&self) -> bool {
+        matches!(self, Op::Write { write: Write::Clear { .. }, .. })
+    }
+
     /// Says what is wrong with the operation, if anything is.
     pub fn validate(&self) -> Result<(), String> {
         // A cursor is a key with one byte added.

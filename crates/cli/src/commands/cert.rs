@@ -40,7 +40,8 @@ enum Action {
         /// Who it is. Give each holder its own, since this is what gets revoked
         #[arg(value_parser = name)]
         name: String,
-        /// machine, admin, reader, scanner:DEPOTS such as scanner:17,40-49, proxy:DEPOTS, or proxy for any key
+        /// machine, admin, reader, scanner:DEPOTS such as scanner:17,40-49, proxy:DEPOTS, or proxy for any key. A scanner
+        /// or a proxy may delete ranges only if +erase is added, as in scanner:17+erase
         #[arg(long)]
         role: Role,
         /// For a machine or a proxy: the host of its address, and any other by which it is called

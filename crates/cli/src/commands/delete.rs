@@ -1,10 +1,7 @@
 //! `rightlink delete`
 
-use bytes::Bytes;
-use indicatif::ProgressBar;
 use rightlink_census::Census;
 use rightlink_census::diagnosis::{Copies, LostLeaves};
-use rightlink_client::{Client, ScanKey};
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{self, Doubtful, Procedure};
 use rightlink_tree::{Fences, GroupId};
@@ -12,6 +9,7 @@ use rightlink_wire::Address;
 
 use super::accept_loss;
 use crate::confirm::{self, Consent};
+use crate::erase::{self, erase};
 use crate::failure::{Exit, Result};
 use crate::notation::Notation;
 use crate::output::note;
@@ -74,6 +72,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
     if unreadable || in_handoff.is_some() {
         note(format!("The records in {shown}, which cannot be read, are to be given up."));
     } else {
+        erase::require_right(target, &range)?;
         let client = target.client().await?;
         note(format!("Every record in {shown} is to be deleted."));
         confirm::show(&client, &range).await;
@@ -106,7 +105,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
         target.fleet()?.ask_any(AdminRequest::EmptyLeaving { group, keys: range }).await?;
         note(format!("Gave up the records in {shown}, so their handoff can go on."));
     } else {
-        clear(&target.client().await?, from, to).await?;
+        erase(target, &range).await?;
         note(format!("Removed the records in {shown}."));
     }
     Ok(())
@@ -128,13 +127,4 @@ async fn require_lost(
     Err(Exit::Refused
         .because("some of those records can be read now, or may be on a disk that is away.")
         .and("Nothing was changed. Run `rightlink status` again."))
-}
-
-/// Shows how far it has got, if stderr is a terminal. Nobody counts the records, as they are not read.
-pub async fn clear(client: &Client, from: Bytes, to: Option<Bytes>) -> Result {
-    let progress = ProgressBar::new_spinner();
-    let show = |reached: &[u8]| progress.set_message(format!("removed up to {}", ScanKey::show(reached)));
-    let cleared = client.clear_with_progress(from, to, show).await;
-    progress.finish_and_clear();
-    Ok(cleared?)
 }

@@ -1,24 +1,45 @@
 //! `rightlink expire`
 
-use rightlink_client::ScanKey;
+use std::time::{Duration, UNIX_EPOCH};
 
+use rightlink_client::ScanKey;
+use rightlink_tree::Fences;
+
+use crate::confirm::{self, Consent};
+use crate::erase::{self, erase};
 use crate::failure::Result;
 use crate::output::note;
 use crate::target::Target;
 
 #[derive(clap::Args)]
+#[command(mut_arg("yes", |flag| flag.help("Do not ask at a terminal, and allow a time in the future")))]
 pub struct Args {
     /// The depot. No other is touched
     #[arg(long, value_name = "N")]
     depot: u32,
-    /// RFC 3339 or whole microseconds since 1970. Records from exactly this time stay
+    /// RFC 3339 or whole microseconds since 1970. Records from exactly this time stay. Without a
+    /// terminal, a time in the future needs --yes
     #[arg(long, value_name = "TIME", value_parser = ScanKey::parse_time)]
     before: u64,
+    #[command(flatten)]
+    consent: Consent,
 }
 
-pub async fn run(target: &Target, Args { depot, before }: Args) -> Result {
+pub async fn run(target: &Target, Args { depot, before, consent }: Args) -> Result {
     let (from, to) = (ScanKey::bound(depot, None), ScanKey::bound(depot, Some(before)));
-    super::delete::clear(&target.client().await?, from, Some(to.clone())).await?;
-    note(format!("Removed the records of depot {depot} before {}.", ScanKey::show(&to)));
+    let (range, shown) = (Fences::new(&from, Some(&to)), ScanKey::show(&to));
+    erase::require_right(target, &range)?;
+    let is_in_future = UNIX_EPOCH.elapsed().unwrap_or_default() < Duration::from_micros(before);
+    if is_in_future || confirm::can_ask() {
+        let client = target.client().await?;
+        note(format!("Every record of depot {depot} before {shown} is to be deleted."));
+        if is_in_future {
+            note("That time is IN THE FUTURE, so the newest records go too.");
+        }
+        confirm::show(&client, &range).await;
+        consent.require()?;
+    }
+    erase(target, &range).await?;
+    note(format!("Removed the records of depot {depot} before {shown}."));
     Ok(())
 }

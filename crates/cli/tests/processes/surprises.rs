@@ -48,6 +48,19 @@ async fn a_range_delete_and_a_retention_show_what_they_would_remove_and_ask() {
     assert_eq!(count(&cluster), 8);
 }
 
+#[test]
+fn expire_asks_at_a_terminal_and_without_one_needs_consent_only_for_the_future() {
+    let cluster = Cluster::up(1, "");
+    let rows = [2001, 2002, 2003].map(|year| format!("17,{year}-01-01T00:00:00Z,P,v\n"));
+    run(&mut cluster.command("import"), &rows.concat()).succeeds();
+    let before = |year: u32| format!("expire --depot 17 --before {year}-01-01T00:00:00Z");
+    cluster.run(&before(2972)).fails(2, "IN THE FUTURE").fails(2, "removes 3 records now").fails(2, "--yes");
+    assert_eq!((answering(&cluster, &before(2002), "\n"), count(&cluster)), (Some(2), 3));
+    assert_eq!((answering(&cluster, &before(2002), "y\n"), count(&cluster)), (Some(0), 2));
+    assert_eq!((cluster.run(&before(2003)).code, count(&cluster)), (Some(0), 1));
+    assert_eq!((cluster.run(&(before(2972) + " --yes")).code, count(&cluster)), (Some(0), 0));
+}
+
 /// The simulator moves the clocks themselves. To a machine, it is the same if the retention's anchor is a year old.
 #[tokio::test]
 async fn stopped_expiry_shows_in_the_log_the_metrics_and_the_status_whose_command_resumes_it() {

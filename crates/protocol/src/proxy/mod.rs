@@ -140,7 +140,8 @@ impl Proxy {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         let Request { id, op, caller, time_left, .. } = request;
         // The proxy's own gateway has named its caller already, by the number that the same door gave it.
-        let caller = caller.or(client.party_number());
+        // A range delete names none, which tells the machine that its caller's right to erase was checked.
+        let caller = caller.or(client.party_number()).filter(|_| !op.deletes_range());
         let bytes = client::value_bytes(&op);
         if let Some(answer) = self.own_answer(now, client, &op, bytes) {
             return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));

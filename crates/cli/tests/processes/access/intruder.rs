@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use h2::client::{ResponseFuture, SendRequest};
-use rightlink_wire::{FailureKind, Hello, Op, Outcome, Request, Response};
+use rightlink_wire::{CallerNumber, FailureKind, Hello, Op, Outcome, Request, Response};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -108,14 +108,13 @@ impl Line {
 
     /// Sends the same request so many times.
     pub fn send(&mut self, op: &Op, times: u64) -> io::Result<()> {
-        let request = |id| Request {
-            id,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            op: op.clone(),
-        };
+        self.send_for(None, op, times)
+    }
+
+    /// Does the same as a proxy would for `caller`.
+    pub fn send_for(&mut self, caller: Option<CallerNumber>, op: &Op, times: u64) -> io::Result<()> {
+        let request =
+            |id| Request { id, group: None, any_replica: false, caller, time_left: None, op: op.clone() };
         self.write(|out| (0..times).for_each(|id| request(id).encode_frame(out)))
     }
 

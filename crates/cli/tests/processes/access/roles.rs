@@ -94,7 +94,8 @@ async fn no_client_can_speak_as_a_machine() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn roles_hold_on_every_machine_whether_it_forwards_or_serves() {
     let (cluster, mut records) = cluster_of_depots().await;
-    let (scanner, reader) = (issue(&cluster, "gate", "scanner:17,19"), issue(&cluster, "audit", "reader"));
+    let (scanner, reader) =
+        (issue(&cluster, "gate", "scanner:17,19+erase"), issue(&cluster, "audit", "reader"));
     let (own, foreign) = (one_of(&records, 17), one_of(&records, 18));
     let write = |write| Op::Write { id: None, write };
     let clear = |from, to| write(Write::Clear { from, to });
@@ -151,7 +152,7 @@ async fn roles_hold_on_every_machine_whether_it_forwards_or_serves() {
     }
     as_scanner(&format!("get {}", ScanKey::show(&foreign))).fails(3, "outside its depots");
     as_scanner("expire --depot 18 --before 2100-01-01T00:00:00Z").fails(3, "its depots");
-    as_scanner("expire --depot 19 --before 2100-01-01T00:00:00Z").succeeds();
+    as_scanner("expire --depot 19 --before 2100-01-01T00:00:00Z --yes").succeeds();
     records.split_off(&start_of(19));
     assert_holds_exactly(&cluster, &records).await;
 }

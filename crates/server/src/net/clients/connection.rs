@@ -280,8 +280,14 @@ impl Connection {
         request.caller = request.caller.filter(|_| pass.identity().role.serves_clients());
         // A connection that was greeted outside any cluster is served by none, so it needs no list.
         let must_wait = pass.must_wait_with(&request.op) && self.future_cluster.is_none();
+        // Only a proxy that knows nothing of the right to erase names a range delete's caller. It may have a machine's certificate.
+        let is_unchecked_erasure = request.op.deletes_range() && request.caller.is_some();
         let refusal = match pass.admit(&mut request.op) {
             Err(denied) => Outcome::failed(FailureKind::Denied, denied.0),
+            Ok(()) if is_unchecked_erasure => Outcome::failed(
+                FailureKind::Denied,
+                "the proxy is too old to check who may delete a range. Upgrade it, or call a machine",
+            ),
             Ok(()) if must_wait => {
                 let may_be_cut_off = pass.has_old_list();
                 let kind = if may_be_cut_off { FailureKind::Unavailable } else { FailureKind::Busy };
