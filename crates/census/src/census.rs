@@ -14,6 +14,7 @@ use rightlink_wire::Address;
 use crate::anomaly::{Anomaly, Suspicion};
 use crate::fleet::{Fleet, NoRoster, for_each};
 use crate::group::Group;
+use crate::indirect::IndirectView;
 use crate::lag::{self, Lag};
 
 /// In a cluster that holds elections all the time, some census must be the last.
@@ -41,6 +42,8 @@ pub struct Census {
     looks: u32,
     /// The groups that were found to serve, although no machine that answered leads them.
     pub out_of_sight: BTreeSet<GroupId>,
+    /// All that a [confirmed](Census::take_confirmed) census knows if no machine answered at its own address.
+    pub indirect: Option<IndirectView>,
 }
 
 pub enum Presence {
@@ -79,6 +82,7 @@ impl Census {
             were_out_of_touch: BTreeSet::new(),
             looks: 1,
             out_of_sight: BTreeSet::new(),
+            indirect: None,
         };
         census.suspicion = Suspicion::of(&census);
         census
@@ -98,6 +102,13 @@ impl Census {
             let presence = |id| census.machines.get(&id).or(census.keepers.get(&id));
             let is_silent = |id| census.looks > 1 && matches!(presence(id), Some(Presence::Down));
             census = Census::take_without(fleet, is_silent).await?.after(&census);
+        }
+        if census
+            .machines
+            .values()
+            .all(|presence| matches!(presence, Presence::Down | Presence::Displaced(_)))
+        {
+            census.indirect = IndirectView::take(fleet, &census.roster).await;
         }
         let serves = |(address, group): (Address, GroupId)| async move {
             fleet.probe(&address, AdminRequest::try_group(group)).await.is_ok().then_some(group)
@@ -291,6 +302,7 @@ impl Census {
                     replicas,
                     copies_due,
                     is_out_of_sight,
+                    is_unexamined: self.indirect.as_ref().is_some_and(|view| !view.refused.contains(&id)),
                     has_laggard,
                     faulty_disks,
                 },

@@ -17,6 +17,8 @@ pub struct Group<'a> {
     pub(crate) copies_due: usize,
     /// No machine that answered leads it, but one of them could read from it.
     pub is_out_of_sight: bool,
+    /// No machine could be asked about its replicas, and no request for it was refused.
+    pub(crate) is_unexamined: bool,
     pub(crate) has_laggard: bool,
     /// The members whose disks have hung, fail reads or are full.
     pub(crate) faulty_disks: Vec<MachineId>,
@@ -54,7 +56,10 @@ impl<'a> Group<'a> {
 
     /// An unborn group holds no keys, so nothing is refused for its sake.
     pub fn is_unavailable(&self) -> bool {
-        self.leader().is_none() && !self.is_out_of_sight && self.entry.stage != Stage::Unborn
+        self.leader().is_none()
+            && !self.is_out_of_sight
+            && !self.is_unexamined
+            && self.entry.stage != Stage::Unborn
     }
 
     /// By the group's own log, which follows the roster at its own pace.
@@ -100,7 +105,7 @@ impl<'a> Group<'a> {
 
     /// Whether the loss of one more machine could stop it, for good or until a member has recovered.
     pub fn is_under_replicated(&self) -> bool {
-        self.lacks_a_voter()
+        (self.lacks_a_voter() && !self.is_unexamined)
             || self.has_laggard
             || !self.faulty_disks.is_empty()
             || self.out_of_touch().next().is_some()

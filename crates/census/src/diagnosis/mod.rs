@@ -27,7 +27,7 @@ pub use self::notes::{notes, past_losses};
 pub use self::remains::unsalvaged;
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, list};
-use crate::{Census, Group, Lag, Presence};
+use crate::{Census, Group, IndirectView, Lag, Presence};
 
 /// In microseconds. Machines answer at different moments, so smaller differences mean nothing.
 const CLOCK_TOLERANCE: u64 = 60_000_000;
@@ -35,6 +35,9 @@ const RUNS_NAMED: usize = 8;
 
 /// The gravest first. A healthy cluster has none, but only a [confirmed](Census::take_confirmed) census can show that.
 pub fn problems(census: &Census) -> Vec<String> {
+    if let Some(view) = &census.indirect {
+        return seen_indirectly(view);
+    }
     let groups = census.groups();
     let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.is_unavailable());
     let mut problems = Vec::from_iter(rival_histories(census));
@@ -103,6 +106,21 @@ fn out_of_sight(census: &Census) -> Option<String> {
             list(&census.out_of_sight)
         )
     })
+}
+
+fn seen_indirectly(IndirectView { address, refused, .. }: &IndirectView) -> Vec<String> {
+    let outage = (!refused.is_empty()).then(|| {
+        format!(
+            "{address} finds no majority in {} ({}), and refuses their requests.",
+            count(refused.len(), "group"),
+            list(refused)
+        )
+    });
+    let unreached = format!(
+        "The cluster answers at {address}, but this computer cannot reach any machine at its own address, so their state is \
+         unknown. Run `rightlink status` where those addresses can be reached, or check the network, names and certificates."
+    );
+    outage.into_iter().chain([unreached]).collect()
 }
 
 fn stranded_keys(group: &Group) -> String {

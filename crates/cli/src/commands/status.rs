@@ -87,9 +87,20 @@ fn to_json(census: &Census) -> Value {
     })
 }
 
-fn to_text(census: &Census) -> String {
+fn summary(census: &Census) -> String {
     let groups = census.tree_groups();
-    let summary = format!(
+    if let Some(view) = &census.indirect {
+        let tried = match groups.iter().filter(|group| view.serving.contains(&group.id)).count() {
+            0 if view.refused.is_empty() => "and no group could be tried".into(),
+            serving => format!("{serving} of {} seen serving", count(groups.len(), "group")),
+        };
+        let machines = count(census.machines.len(), "machine");
+        return format!(
+            "Cluster {}: {machines} out of reach, {tried} through {}.",
+            census.roster.cluster, view.address
+        );
+    }
+    format!(
         "Cluster {}: {} of {} up, {} of {} serving, {}.",
         census.roster.cluster,
         census.up().count(),
@@ -97,7 +108,11 @@ fn to_text(census: &Census) -> String {
         groups.iter().filter(|group| group.leader().is_some()).count(),
         count(groups.len(), "group"),
         count(census.records(), "record"),
-    );
+    )
+}
+
+fn to_text(census: &Census) -> String {
+    let summary = summary(census);
     let problems: Vec<_> = diagnosis::problems(census).iter().map(|problem| format!("! {problem}")).collect();
     let verdict = if problems.is_empty() { "All is well.".into() } else { problems.join("\n") };
     let activities: String = diagnosis::activities(census).iter().map(|line| format!("\n> {line}")).collect();
@@ -116,6 +131,7 @@ fn machine_table(census: &Census) -> String {
             Presence::Returning => "RETURNING",
             Presence::Displaced(_) => "OTHER CLUSTER",
             Presence::StandsAside => "STANDS ASIDE",
+            Presence::Down if census.indirect.is_some() => "unknown",
             Presence::Down => "DOWN",
         };
         let sum = |of: fn(&ReplicaStatus) -> u64| presence.status().map(|status| total(status, of));

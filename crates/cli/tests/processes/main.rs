@@ -19,6 +19,7 @@ mod drain;
 mod expiry;
 mod failed_disk;
 mod failures;
+mod forwarded_port;
 mod growth;
 mod keys;
 mod late_writes;
