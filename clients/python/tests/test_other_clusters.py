@@ -58,6 +58,7 @@ def test_addresses_of_two_clusters_are_invalid_unless_the_id_says_which_is_meant
             Client(addresses, timeout=PATIENCE_S).put(KEY, b"astray")
         for time in range(8):
             Client(addresses, timeout=PATIENCE_S, cluster_id=cluster_id).put(Key(1, time, "P"), b"")
+            assert Client(f"{cluster_id}@{', '.join(addresses)}", timeout=PATIENCE_S).get(Key(1, time, "P")) == b""
         assert (len(list(meant.client().scan())), list(other.client().scan())) == (8, [])
 
 

@@ -1,15 +1,15 @@
 //! Founding a cluster, for `init`, `local up` and `demo`.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use rightlink_census::Fleet;
-use rightlink_census::fleet::for_each;
+use rightlink_census::fleet::{Reply, for_each, was_answered};
 use rightlink_client::{ClusterAddress, Error};
 use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::roster::{Applicant, Roster, Settings};
+use rightlink_protocol::roster::{Applicant, REPLICAS, Roster, Settings};
 use rightlink_wire::{Address, FailureKind};
 
 use crate::failure::{Exit, Failure, Result, unexpected};
@@ -19,8 +19,9 @@ use crate::wait;
 /// A draft takes many syncs, so a slow disk gets so many timeouts for it.
 const DRAFT_ATTEMPTS: u32 = 6;
 
-/// A running member calls a missing mate within this time, even if its last call went unanswered.
-pub const TIME_TO_BE_CALLED: Duration = Duration::from_secs(2);
+/// Why a cluster of two machines is refused.
+pub const NOT_TWO: &str = "a cluster is founded on three machines or more, or on one for a trial. With two, the loss of \
+    either would stop it. Nothing was changed.";
 
 /// The tree's shape, which is fixed when the cluster is founded.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
@@ -40,24 +41,30 @@ pub fn address_of(cluster: ClusterId, machines: &[impl AsRef<str>]) -> ClusterAd
     ClusterAddress { id: Some(cluster), hosts }
 }
 
-/// Founds a cluster on the fleet's machines, and on those that have asked to join them. It does not if one of them has been
-/// called by, or has been a member of, a cluster that `may_take_from` rejects. They may have only just started, so they are
-/// given `time_to_be_called`.
-pub async fn found(
-    fleet: &Fleet,
-    shape: Shape,
-    may_take_from: impl Fn(ClusterId) -> bool,
-    time_to_be_called: Duration,
-) -> Result<Roster> {
-    let applicants = applicants(fleet).await?;
-    let seeds = check_seeds(fleet, &applicants).await?;
-    check_callers(fleet, &applicants, &may_take_from).await?;
-    if !time_to_be_called.is_zero() {
-        tokio::time::sleep(time_to_be_called).await;
-        check_callers(fleet, &applicants, &may_take_from).await?;
-    }
-    if applicants.len() < 3 {
-        note("warning: with fewer than three machines, the loss of one stops the cluster and may lose data.");
+/// Founds a cluster on the fleet's machines, and on those that have asked to join them. While these are fewer than three,
+/// it waits up to `patience` for more, which may have only just been started.
+pub async fn found(fleet: &Fleet, shape: Shape, patience: Duration) -> Result<Roster> {
+    let deadline = Instant::now() + patience;
+    let applicants = loop {
+        let applicants = applicants(fleet).await?;
+        if applicants.len() >= REPLICAS || Instant::now() >= deadline {
+            break applicants;
+        }
+        wait::pause(applicants.len()).await;
+    };
+    check_seeds(fleet, &applicants).await?;
+    match &applicants[..] {
+        [_] => note(
+            "warning: with fewer than three machines, a cluster is only for a trial. It keeps one copy of each record, \
+             and no machine can be added to it.",
+        ),
+        [first, second] => {
+            let (first, second) = (&first.address, &second.address);
+            return Err(
+                Exit::BadInput.because(format!("only {first} and {second} are waiting, but {NOT_TWO}"))
+            );
+        }
+        _ => {}
     }
     let usual = Settings::default();
     let leaf_records = shape.leaf_records.unwrap_or(usual.leaf_records);
@@ -68,11 +75,8 @@ pub async fn found(
     let drafts = for_each(&applicants, |applicant| draft(fleet, &applicant.address, &roster)).await;
     drafts.into_iter().collect::<Result>()?;
 
-    // Two operators who found at once both go to the same machine first, and it takes only one of them. That is the one
-    // which the most name with `--join`. If the power then fails, the others enter only a cluster that their seeds are in.
-    let mut founders: Vec<_> = applicants.iter().map(|applicant| &applicant.address).collect();
-    founders.sort_by_key(|&founder| Reverse(seeds.get(founder)));
-    let mut founders = founders.into_iter();
+    // Two operators who found at once both go to the same machine first, and it takes only one of them.
+    let mut founders = applicants.iter().map(|applicant| &applicant.address);
     if let Some(first) = founders.next() {
         enrol(fleet, first, &roster).await?;
     }
@@ -95,15 +99,35 @@ pub fn is_founded(machine: &str, cluster: ClusterId) -> Failure {
     ))
 }
 
+/// Asks every machine that these names stand for, and returns each reply with its name.
+async fn ask_for_rosters<'a>(
+    fleet: &Fleet,
+    names: impl IntoIterator<Item = &'a Address>,
+) -> Vec<(&'a Address, Reply)> {
+    let ask_all = async |name: &'a Address| {
+        let sockets: BTreeSet<_> = tokio::net::lookup_host(&**name).await.into_iter().flatten().collect();
+        if sockets.len() < 2 {
+            return vec![(name, fleet.ask(name, AdminRequest::Roster).await)];
+        }
+        let has_ipv4 = sockets.iter().any(SocketAddr::is_ipv4);
+        let ask = async |socket: SocketAddr| {
+            let reply = fleet.connect(name).at(socket).call(AdminRequest::Roster).await;
+            // A machine listens on IPv4 if its name has both kinds.
+            (was_answered(&reply) || socket.is_ipv4() == has_ipv4).then_some((name, reply))
+        };
+        for_each(sockets, ask).await.into_iter().flatten().collect()
+    };
+    for_each(names, ask_all).await.into_iter().flatten().collect()
+}
+
 /// Each machine is asked about itself: one that has restarted since it asked to join is a new applicant.
 async fn applicants(fleet: &Fleet) -> Result<Vec<Applicant>> {
     let mut applicants = BTreeMap::new();
     let mut asked = BTreeSet::new();
     let mut next: BTreeSet<Address> = fleet.seeds().iter().cloned().collect();
     while !next.is_empty() {
-        let replies = for_each(&next, |address| fleet.ask(address, AdminRequest::Roster)).await;
         let mut listed = BTreeSet::new();
-        for (address, reply) in next.iter().zip(replies) {
+        for (address, reply) in ask_for_rosters(fleet, &next).await {
             match reply {
                 Ok(AdminReply::Waiting(waiting)) => {
                     listed.extend(waiting.iter().skip(1).map(|other| other.address.clone()));
@@ -123,81 +147,35 @@ async fn applicants(fleet: &Fleet) -> Result<Vec<Applicant>> {
     Ok(applicants.into_values().collect())
 }
 
-/// Fails unless every machine to which the founders' `--join` leads is a founder too. Returns how often each is named.
+/// Fails unless every machine that the founders' `--join` names is a founder too.
 ///
-/// A seed that is silent may belong to a cluster that is down, of which the founder is a spare. One that is waiting may
-/// have lost its disk. Its own seeds are asked in turn, since they may give the better reason.
-async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result<BTreeMap<Address, usize>> {
-    let mut waiting: Vec<_> = founders.iter().map(|founder| founder.address.clone()).collect();
-    let mut asked: BTreeSet<_> = waiting.iter().cloned().collect();
-    let is_founder = |machine: &Applicant| founders.iter().any(|founder| founder.address == machine.address);
-    let (mut left_out, mut times_named) = (None, BTreeMap::new());
-    while !waiting.is_empty() {
-        let replies = for_each(&waiting, |address| fleet.ask(address, AdminRequest::Seeds)).await;
-        let mut named = Vec::new();
-        for (address, reply) in waiting.iter().zip(replies) {
-            let AdminReply::Seeds(seeds) = reply? else { return Err(unexpected(address)) };
-            seeds.iter().for_each(|seed| *times_named.entry(seed.clone()).or_default() += 1);
-            let new = seeds.into_iter().filter(|seed| asked.insert(seed.clone()));
-            named.extend(new.map(|seed| (address, seed)));
-        }
-        let replies = for_each(&named, |(_, seed)| fleet.ask(seed, AdminRequest::Roster)).await;
-        for ((address, seed), reply) in named.iter().zip(replies) {
-            let problem = match reply {
-                // A seed may be a founder under another name.
-                Ok(AdminReply::Waiting(listed)) if listed.first().is_some_and(is_founder) => {
-                    let times = times_named[seed];
-                    *times_named.entry(listed[0].address.clone()).or_default() += times;
-                    continue;
-                }
-                Ok(AdminReply::Waiting(_)) => {
-                    left_out.get_or_insert(format!("the --join of {address} names {seed}"));
-                    continue;
-                }
-                Ok(AdminReply::Roster(roster)) => format!("is in cluster {}.", roster.cluster),
-                Ok(_) => return Err(unexpected(seed)),
-                Err(error) => format!("has not said that it is in no cluster:\n{error}"),
-            };
-            return Err(Exit::Refused.because(format!(
-                "the --join of {address} names {seed}, which {problem}\nNo cluster was founded, since {address} may \
-                 be a spare of one that exists. If this is a new cluster, start all the machines of --join first, or \
-                 restart {address} without naming that one."
-            )));
-        }
-        waiting = named.into_iter().map(|(_, seed)| seed).collect();
-    }
-    left_out.map_or(Ok(times_named), |naming| {
-        Err(Exit::Refused.because(format!(
-            "{naming}, which is waiting too, but is not among the founders.\nNo cluster was founded, since it may be \
-             a member of one that exists, and have lost its disk. If this is a new cluster, add it to --cluster."
-        )))
-    })
-}
-
-/// A cluster that calls a founder has had a member at that address, which the founder may still be, with its disk lost.
-/// So has a cluster that the founder's own computer remembers.
-async fn check_callers(
-    fleet: &Fleet,
-    founders: &[Applicant],
-    may_take_from: impl Fn(ClusterId) -> bool,
-) -> Result {
-    let replies = for_each(founders, |founder| fleet.ask(&founder.address, AdminRequest::Callers)).await;
+/// Otherwise a founder may be meant as a spare of a cluster that exists, or the others may have yet to start. A cluster
+/// that was founded on one machine by mistake could not take them in later.
+async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result {
+    let replies = for_each(founders, |founder| fleet.ask(&founder.address, AdminRequest::Seeds)).await;
+    let mut named_by = BTreeMap::new();
     for (Applicant { address, .. }, reply) in founders.iter().zip(replies) {
-        let AdminReply::Callers(callers) = reply? else { return Err(unexpected(address)) };
-        if let Some((caller, cluster)) = callers.iter().find(|(_, cluster)| !may_take_from(*cluster)) {
-            let (sign, remedy) = if caller == address {
-                let remedy =
-                    "check its volume and its --dir, or start it with --join and another member's address";
-                (format!("was in cluster {cluster} when it last ran on its computer"), remedy.to_owned())
-            } else {
-                let sign = format!("has been called by {caller}, which is in cluster {cluster}");
-                (sign, format!("start it with --join {caller}"))
-            };
-            return Err(Exit::Refused.because(format!(
-                "{address} {sign}.\nNo cluster was founded, since {address} may be a member that has lost its disk. If it \
-                 is, {remedy}. If it is meant to leave for a new, empty cluster, run init with --take-from {cluster}."
-            )));
-        }
+        let AdminReply::Seeds(seeds) = reply? else { return Err(unexpected(address)) };
+        named_by.extend(seeds.into_iter().map(|seed| (seed, address)));
+    }
+    let is_founder = |address: &Address| founders.iter().any(|founder| founder.address == *address);
+    for (seed, reply) in ask_for_rosters(fleet, named_by.keys().filter(|seed| !is_founder(seed))).await {
+        let problem = match reply {
+            // A seed may be a founder under another name.
+            Ok(AdminReply::Waiting(listed)) if listed.first().is_some_and(|own| is_founder(&own.address)) => {
+                continue;
+            }
+            Ok(AdminReply::Waiting(_)) => "is waiting too, but is not among the founders.".to_owned(),
+            Ok(AdminReply::Roster(roster)) => format!("is in cluster {}.", roster.cluster),
+            Ok(_) => return Err(unexpected(seed)),
+            Err(error) => format!("has not said that it is in no cluster:\n{error}"),
+        };
+        let founder = named_by[seed];
+        return Err(Exit::Refused.because(format!(
+            "the --join of {founder} names {seed}, which {problem}\nNo cluster was founded, since {founder} may be a \
+             spare of one that exists. If this is a new cluster, start all the machines of --join and give them to \
+             --cluster, or restart {founder} without naming that one."
+        )));
     }
     Ok(())
 }
@@ -325,46 +303,6 @@ mod tests {
         let fleet = Fleet::new(vec![address.clone()], Duration::from_secs(2), None);
         let roster = roster_of(OURS, &address);
         tokio::time::timeout(wait::patience(0), enrol(&fleet, &address, &roster)).await.unwrap()
-    }
-
-    /// Plays a waiting machine that a member of another cluster first calls a second after `started`.
-    async fn wait_to_be_called(mut stream: TcpStream, address: Address, started: Instant) {
-        let mut greeting = Vec::new();
-        next_frame(&mut stream).await;
-        Hello::of_machine(None).encode_frame(&mut greeting);
-        stream.write_all(&greeting).await.unwrap();
-        while stream.peek(&mut [0]).await.is_ok_and(|len| len > 0) {
-            let request = Request::decode(next_frame(&mut stream).await).unwrap();
-            let rightlink_wire::Op::Admin(asked) = &request.op else { continue };
-            let (address, start) = (address.clone(), rightlink_protocol::Start(1));
-            let reply = match codec::decode(asked).unwrap() {
-                AdminRequest::Roster => {
-                    AdminReply::Waiting(vec![Applicant { address, zone: String::new(), start }])
-                }
-                AdminRequest::Seeds => AdminReply::Seeds(Vec::new()),
-                AdminRequest::Callers if started.elapsed().as_secs() == 0 => AdminReply::Callers(Vec::new()),
-                AdminRequest::Callers => AdminReply::Callers(vec![("member:1".into(), ClusterId(2))]),
-                _ => AdminReply::Done,
-            };
-            let mut out = Vec::new();
-            Response::plain(request.id, Outcome::Admin(codec::encode(&reply).into())).encode_frame(&mut out);
-            stream.write_all(&out).await.unwrap();
-        }
-    }
-
-    #[tokio::test]
-    async fn init_waits_for_the_call_of_a_member_that_has_not_dialled_yet() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address: Address = listener.local_addr().unwrap().to_string().into();
-        let fleet = Fleet::new(vec![address.clone()], Duration::from_secs(60), None);
-        let started = Instant::now();
-        tokio::spawn(async move {
-            while let Ok((stream, _)) = listener.accept().await {
-                tokio::spawn(wait_to_be_called(stream, address.clone(), started));
-            }
-        });
-        let failure = found(&fleet, Shape::default(), |_| false, TIME_TO_BE_CALLED).await.unwrap_err();
-        assert!(failure.message.contains("has been called by member:1"), "{}", failure.message);
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 //! Operators' requests. Each goes to one named machine, once: there is no routing and no retry.
 
 use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rightlink_access::Credentials;
@@ -28,6 +29,8 @@ pub async fn admin(
 /// For a tool that asks one machine many things. It connects when first used, and again after a failure.
 pub struct AdminConnection {
     address: String,
+    /// Where to connect, if not wherever the address resolves to.
+    socket: Option<SocketAddr>,
     binding: Binding,
     timeout: Duration,
     tls: Option<Credentials>,
@@ -48,6 +51,7 @@ impl AdminConnection {
         let timeout = timeout.min(MAX_TIMEOUT);
         AdminConnection {
             address,
+            socket: None,
             binding,
             timeout,
             tls,
@@ -55,6 +59,11 @@ impl AdminConnection {
             other_cluster: None,
             is_port_closed: false,
         }
+    }
+
+    /// Calls one particular IP address of those that the name stands for.
+    pub fn at(self, socket: SocketAddr) -> AdminConnection {
+        AdminConnection { socket: Some(socket), ..self }
     }
 
     pub fn address(&self) -> &str {
@@ -84,7 +93,8 @@ impl AdminConnection {
             Some(connection) => connection,
             None => {
                 parse_address(address).map_err(|reason| Error::Invalid { reason })?;
-                let opening = Connection::open_for_admin(address, &self.binding, self.tls.as_ref());
+                let opening =
+                    Connection::open_for_admin(address, self.socket, &self.binding, self.tls.as_ref());
                 let opened = within(deadline, opening).await;
                 let refusal = opened.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
                 self.other_cluster = refusal.map(|&OtherCluster { theirs, .. }| theirs);

@@ -1,6 +1,7 @@
 //! One socket to one machine, with its buffers.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
@@ -33,26 +34,31 @@ pub struct Connection {
 impl Connection {
     /// Connects and exchanges Hellos. Sends no request, so a failure here has changed nothing.
     pub async fn open(address: &str, binding: &Binding, tls: Option<&Credentials>) -> io::Result<Connection> {
-        Ok(Connection::greet(address, binding, tls, true).await?.0)
+        Ok(Connection::greet(address, None, binding, tls, true).await?.0)
     }
 
     /// For operators' requests, which are in the machines' own format.
     pub async fn open_for_admin(
         address: &str,
+        socket: Option<SocketAddr>,
         binding: &Binding,
         tls: Option<&Credentials>,
     ) -> io::Result<Connection> {
-        let (connection, hello) = Connection::greet(address, binding, tls, false).await?;
+        let (connection, hello) = Connection::greet(address, socket, binding, tls, false).await?;
         hello.check_format().map(|()| connection).map_err(io::Error::other)
     }
 
     async fn greet(
         address: &str,
+        socket: Option<SocketAddr>,
         binding: &Binding,
         tls: Option<&Credentials>,
         wants_progress: bool,
     ) -> io::Result<(Connection, Hello)> {
-        let stream = TcpStream::connect(address).await?;
+        let stream = match socket {
+            Some(socket) => TcpStream::connect(socket).await?,
+            None => TcpStream::connect(address).await?,
+        };
         stream.set_nodelay(true)?;
         let (session, identity) = tls.map(|tls| tls.dial_with_identity(address)).transpose()?.unzip();
         let mut connection = Connection {

@@ -62,7 +62,6 @@ fn of_one_machine(verb: &str) -> Result<fn(MachineId) -> Fault> {
         "restore-with-watermark" => |id| Fault::Injure(id, Injury::RestoreWithWatermark),
         "lose-watermark" => |id| Fault::Injure(id, Injury::LoseWatermark),
         "keep-no-watermark" => |id| Fault::KeepWatermark(id, false),
-        "silent-seed" => Fault::SilentSeed,
         "swap-watermark" => |id| Fault::Injure(id, Injury::SwapWatermark),
         "move-disk" => |id| Fault::Injure(id, Injury::Move),
         "wipe" => |id| Fault::Injure(id, Injury::Wipe),

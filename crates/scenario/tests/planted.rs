@@ -48,6 +48,7 @@ mod hunt {
             Bug::ScanRepeatsLastRow => "shipped-splits-disturb-clients",
             Bug::ScanSkipsFenceKey => "brief-split-storm-with-moves",
             Bug::ForgetPost => "brief-half-done-split",
+            Bug::GrowsFromOne => "rule9-cluster-of-one-admits-nobody",
             Bug::DropRestOfFact => "rule2-post-meets-split-parent",
             Bug::LastFactWins => "rule2-post-overtaken",
             Bug::ApplyRetryAgain => "shipped-retry-across-split",

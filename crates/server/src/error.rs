@@ -68,8 +68,8 @@ pub enum ServerError {
     OtherCluster { ours: ClusterId, theirs: ClusterId, via: Address },
 
     #[error(
-        "the data directory belongs to cluster {ours}, and --cluster-id names {given}. Nothing was changed. \
-         Correct --cluster-id, or choose an empty --dir to join that cluster."
+        "the data directory belongs to cluster {ours}, and --join or --cluster-id names {given}. Nothing was changed. \
+         Correct that id, or choose an empty --dir to join that cluster."
     )]
     NotTheGivenCluster { ours: ClusterId, given: ClusterId },
 
@@ -78,6 +78,9 @@ pub enum ServerError {
          --join, or say with --cluster-id which is meant.", .first.0, .first.1, .second.0, .second.1
     )]
     SeedsDisagree { first: (Address, ClusterId), second: (Address, ClusterId) },
+
+    #[error("{0}")]
+    NotAdmitted(String),
 
     #[error(
         "another process is running as the machine at {address}, and {witness} listens to that one, so this one has \

@@ -12,9 +12,8 @@ use rightlink_wire::Address;
 
 use crate::identity::directory::{Contents, Directory};
 use crate::identity::join::Joiner;
-use crate::identity::last_cluster::LastCluster;
 use crate::identity::waiting::Waiting;
-use crate::identity::{directory, join};
+use crate::identity::{directory, seeds};
 use crate::meter::Readings;
 use crate::net::address;
 use crate::net::cert_reloader::Sentry;
@@ -111,7 +110,7 @@ impl Server {
         if let Contents::Member(identity) = &contents
             && !is_cluster_given
         {
-            join::check_seeds(identity.roster.cluster, &seeds, tls.as_ref())?;
+            seeds::check(identity.roster.cluster, &seeds, tls.as_ref())?;
         }
         Ok(Server { host, contents, seeds, door })
     }
@@ -133,13 +132,11 @@ impl Server {
             guard.iter().for_each(|guard| guard.open_without_list());
             let (applicant, cluster) = (host.me.clone(), Arc::new(OnceLock::clone(&host.cluster)));
             let joiner = Joiner { applicant, owner, cluster, seeds, guard, driver: host.notices.clone() };
-            Waiting::begin(joiner, host.last_cluster.clone())
-                .map(Box::new)
-                .map_err(ServerError::while_trying_to("start a thread"))
+            Waiting::begin(joiner).map(Box::new).map_err(ServerError::while_trying_to("start a thread"))
         };
         let phase = match contents {
             Contents::Member(identity) => {
-                let mut member = host.start_member(*identity)?;
+                let member = host.start_member(*identity)?;
                 let guard = host.sentry.as_ref().map(|sentry| sentry.guard.clone());
                 member.ask_seeds(&seeds, guard, &host.notices);
                 Phase::Member(member)
@@ -178,7 +175,6 @@ fn start_threads(
     io_threads: IoThreads,
 ) -> io::Result<(Host, Worker)> {
     let start = Start(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
-    let last_cluster = LastCluster::locate(&address, &options.dir, options.watermark_dir.as_deref())?;
     let me = Applicant { address, zone: options.zone, start };
     let cluster =
         Arc::new(cluster_of(contents).or(options.cluster).map_or_else(OnceLock::new, OnceLock::from));
@@ -213,7 +209,6 @@ fn start_threads(
             sentry,
             watermark_dir: options.watermark_dir,
             trust_watermark: options.trust_watermark,
-            last_cluster,
         },
         door,
     ))

@@ -70,16 +70,11 @@ impl Cluster {
         for node in self.nodes() {
             stopwatch.retry(START_PATIENCE, || self.ask(node, AdminRequest::Roster))?;
         }
-        let mut command = format!("init --leaf-records {LEAF_RECORDS} --fanout {FANOUT}");
-        // Earlier runs have had the same addresses on this computer, which remembers their clusters.
-        let init = loop {
-            let init = self.rightlink(&command.split(' ').collect::<Vec<_>>())?;
-            let said = String::from_utf8_lossy(&init.stderr);
-            match said.split_once("--take-from ").and_then(|(_, rest)| rest.split('.').next()) {
-                Some(earlier) if !command.contains(earlier) => command += &format!(" --take-from {earlier}"),
-                _ => break init,
-            }
-        };
+        let init = self.rightlink(&[
+            "init",
+            &format!("--leaf-records={LEAF_RECORDS}"),
+            &format!("--fanout={FANOUT}"),
+        ])?;
         // Even a founding that failed may have left marks to clean up.
         let _ = self.learn_roster_from(0);
         ensure!(init.status.success(), "`rightlink init` failed: {}", String::from_utf8_lossy(&init.stderr));

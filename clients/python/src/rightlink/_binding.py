@@ -6,7 +6,7 @@ import queue
 import re
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -15,6 +15,7 @@ import grpc
 from ._errors import Invalid
 
 HEADER = "rightlink-cluster-id"
+HOST = r"([\w.-]+|\[[\w:.%-]+\]):[0-9]+"
 # How long a silent machine is waited for, once the silent ones can no longer outnumber those that have answered.
 SHORT_WAIT_S = 0.1
 
@@ -22,6 +23,19 @@ SHORT_WAIT_S = 0.1
 def cluster_of(call: grpc.Call) -> str | None:
     """The cluster that a machine named in its answer, unless it is in none."""
     return next((str(value) for key, value in call.initial_metadata() or () if key == HEADER), None)
+
+
+def parse_address(address: str | Sequence[str], cluster_id: str | None) -> tuple[str | None, list[str]]:
+    """Splits `ID@HOST:PORT,HOST:PORT`, whole or in parts, into the id and the hosts. The id may also come by itself."""
+    text = address if isinstance(address, str) else ",".join(address)
+    items = [item.rpartition("@") for item in text.replace(",", " ").split()]
+    ids = {given.lower() for given, at, _ in items if at} | (set() if cluster_id is None else {cluster_id.strip().lower()})
+    hosts = [host for _, _, host in items if host]
+    if not hosts or not all(re.fullmatch(HOST, host) and 0 < int(host.rpartition(":")[2]) < 65536 for host in hosts):
+        raise ValueError(f"{address!r} is not an address of the form ID@HOST:PORT,HOST:PORT")
+    if len(ids) > 1:
+        raise ValueError(f"two clusters are named: {' and '.join(sorted(ids))}")
+    return next(iter(ids), None), hosts
 
 
 class Binding:

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from . import _batch
 from . import store_pb2 as pb
-from ._binding import Binding
+from ._binding import Binding, parse_address
 from ._errors import Error, Incomplete, Refused
 from ._key import Key
 from ._machines import Machines
@@ -36,12 +36,13 @@ class NoStamp(Exception):
 class Client:
     """A client of one cluster, which threads may share. A key is a `Key` or any other bytes.
 
-    `addresses` are some of the machines, each as HOST:PORT, in a list or between commas. When one fails, calls go on
-    through another, and a write still takes effect at most once. `timeout` is in seconds, for each call, batch or page
-    of a scan, retries included. `tls` is a directory from `rightlink cert issue`, with ca.pem, cert.pem and key.pem.
+    `addresses` is the cluster's address as `rightlink init` printed it, ID@HOST:PORT,HOST:PORT, whole or as a list. The id
+    may be given as `cluster_id` instead. Machines of any other cluster refuse the client's calls, and only a cluster on
+    loopback without TLS serves a client that has no id.
 
-    The client keeps to one cluster for life: the one whose id is `cluster_id`, as `rightlink status` prints it, or else
-    the one that it first reaches. Machines of any other refuse its calls.
+    When one machine fails, calls go on through another, and a write still takes effect at most once. `timeout` is in
+    seconds, for each call, batch or page of a scan, retries included. `tls` is a directory from `rightlink cert issue`,
+    with ca.pem, cert.pem and key.pem.
     """
 
     def __init__(
@@ -52,11 +53,8 @@ class Client:
         tls: str | Path | None = None,
         cluster_id: str | None = None,
     ) -> None:
-        addresses = addresses.split(",") if isinstance(addresses, str) else addresses
-        if not addresses or not all(address.rpartition(":")[2].isdigit() for address in addresses):
-            raise ValueError(f"{addresses} are not addresses of the form HOST:PORT")
-        addresses = [address.strip() for address in addresses]
-        self._machines = Machines(addresses, Path(tls) if tls else None, Binding(cluster_id))
+        cluster_id, hosts = parse_address(addresses, cluster_id)
+        self._machines = Machines(hosts, Path(tls) if tls else None, Binding(cluster_id))
         self._session = Session()
         self._timeout = min(timeout, MAX_TIMEOUT_S)
 

@@ -257,17 +257,6 @@ fn silent_holders(owners: &[MachineId], census: &Census) -> Option<String> {
     })
 }
 
-/// Says that the only voter of a group may be waiting for its seeds, which no roster lists.
-fn silent_seeds(census: &Census) -> Option<&'static str> {
-    let mut replicas = census.up().flat_map(|status| &status.replicas);
-    let is_waiting =
-        replicas.any(|replica| replica.proof == ProofStatus::MayBeImage && replica.voters.len() == 1);
-    is_waiting.then_some(
-        "A machine that is the only voter has rebooted, and waits for every machine that its --join names, in case the \
-         cluster has grown since its disk was written. Its log says which are silent. Start those first. ",
-    )
-}
-
 impl Advice {
     /// The advice in words. A command comes last, and runs as it stands.
     pub fn describe(&self, census: &Census) -> String {
@@ -285,11 +274,10 @@ impl Advice {
             Advice::Vouch { machines } => {
                 let awaited = awaited_machines(census.best_informed(machines.iter().copied()), census);
                 format!(
-                    "{}{}{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
+                    "{}{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
                      have started without their data, or because their watermarks are missing. If that cannot be put right, {}these disks were not wiped or restored, and no \
                      other copy of them will ever be started, give your word: `rightlink vouch {} --cluster-id {}`",
                     silent_holders(machines, census).unwrap_or_default(),
-                    silent_seeds(census).unwrap_or_default(),
                     awaited.as_deref().unwrap_or_default(),
                     if awaited.is_some() { "no loss was accepted elsewhere, " } else { "" },
                     arguments(machines),

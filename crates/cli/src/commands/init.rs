@@ -1,6 +1,7 @@
 //! `rightlink init`
 
-use rightlink_protocol::ClusterId;
+use std::time::Duration;
+
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 
 use crate::failure::{Exit, Result};
@@ -9,13 +10,13 @@ use crate::output::{self, count};
 use crate::target::Target;
 use crate::wait;
 
+/// A machine that has been started asks its seeds for admission within this time.
+const TIME_TO_APPLY: Duration = Duration::from_secs(2);
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     shape: Shape,
-    /// Go on although the machines were in this cluster, or it still calls them. The new one has none of its records
-    #[arg(long, value_name = "ID")]
-    take_from: Vec<ClusterId>,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
@@ -30,8 +31,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
             )),
         });
     }
-    let may_take_from = |cluster| args.take_from.contains(&cluster);
-    let roster = founding::found(&fleet, args.shape, may_take_from, founding::TIME_TO_BE_CALLED).await?;
+    let roster = founding::found(&fleet, args.shape, TIME_TO_APPLY).await?;
     let founders: Vec<_> = roster.machines.values().map(|entry| entry.address.clone()).collect();
     let census = wait::until_serving(&fleet, &founders, || Ok(())).await.map_err(|failure| {
         Exit::Unknown.because(format!("cluster {} is founded, but {}", roster.cluster, failure.message))

@@ -47,7 +47,7 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Wishes {
-    /// How many nodes [default: 3]
+    /// How many nodes: three or more, or one, to which none can be added [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
     /// Node I listens on 127.0.0.1:(P+I) [default: 7400]
@@ -101,6 +101,9 @@ async fn up(
     wishes: &Wishes,
 ) -> Result<(LocalCluster, ClusterId)> {
     if let Err(LocalError::NoCluster(_)) = opened {
+        if wishes.nodes == Some(2) {
+            return Err(Exit::BadInput.because(founding::NOT_TWO));
+        }
         let usual = Settings {
             nodes: DEFAULT_NODES,
             base_port: DEFAULT_BASE_PORT,
@@ -163,8 +166,7 @@ pub async fn bring_up(local: &LocalCluster) -> Result<ClusterId> {
     let is_new = replies.iter().all(|reply| matches!(reply, Ok(AdminReply::Waiting(_))));
     if is_new {
         let Settings { leaf_records, fanout, .. } = *local.settings();
-        // These nodes were made just now, so a call, or a note of another cluster, is about whoever had their ports before.
-        founding::found(&fleet, Shape { leaf_records, fanout }, |_| true, Duration::ZERO).await?;
+        founding::found(&fleet, Shape { leaf_records, fanout }, Duration::ZERO).await?;
     }
     let all_running = || Ok(started.iter().try_for_each(|&node| local.require_running(node))?);
     let census = wait::until_serving(&fleet, &addresses(local, &started), all_running).await?;
@@ -175,6 +177,12 @@ pub async fn bring_up(local: &LocalCluster) -> Result<ClusterId> {
 }
 
 async fn start(local: &LocalCluster, node: usize) -> Result {
+    if node != 0 && local.nodes() == [0] {
+        return Err(Exit::BadInput.because(
+            "this cluster has one node, and such a cluster cannot grow. Nothing was changed. Make one of three nodes or \
+             more, and move the records to it with `rightlink backup` and `rightlink restore`.",
+        ));
+    }
     let started = local.start(&[node])?;
     until_answering(local, &fleet(local, &started)?, &started).await?;
     let state = if started.is_empty() { "was already running" } else { "is running" };

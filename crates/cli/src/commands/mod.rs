@@ -51,8 +51,8 @@ pub enum Command {
     Proxy(proxy::Args),
     /// Found a cluster on waiting machines, once
     ///
-    /// The founders are the machines named by --cluster, and those that are asking to join them. Returns when
-    /// every group serves.
+    /// The founders are the machines named by --cluster, and those that are asking to join them. They must be
+    /// three or more, or one for a trial, which cannot grow. Once every group serves, it prints the cluster's address.
     Init(init::Args),
     /// Make an authority, issue certificates, and revoke them
     #[command(after_help = cert::EXAMPLE)]

@@ -195,6 +195,16 @@ async fn a_cluster_is_founded_once_on_the_machines_that_wait() {
 }
 
 #[test]
+fn no_cluster_is_founded_on_two_machines() {
+    let cluster = Cluster::waiting(2);
+    cluster.run("init").fails(2, "three machines or more");
+    cluster.run("status").fails(3, "in no cluster yet");
+    let dir = cluster.dir().join("other");
+    rightlink(&format!("local up --nodes 2 --dir {}", dir.display())).fails(2, "three machines or more");
+    assert!(!dir.exists());
+}
+
+#[test]
 fn one_machine_is_a_cluster_too_with_a_warning() {
     let cluster = Cluster::waiting(1);
     let ran = cluster.run("init");

@@ -5,9 +5,9 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use rightlink_client::{Binding, Client, Error, Options};
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::admin::AdminRequest;
 
-use crate::support::{BINARY, Cluster, eventually, fetch_with, key, rightlink, until};
+use crate::support::{BINARY, Cluster, fetch_with, key, rightlink, until};
 
 /// A machine that listens where one of a cluster used to, and has no seeds or data of that cluster.
 struct Successor {
@@ -55,8 +55,8 @@ async fn init_founds_no_cluster_on_a_spare_of_one_that_is_down() {
     let spare = Successor::joining(&old, 1, &seed).await;
     // This one's only seed answers, and is in no cluster.
     let further = Successor::joining(&old, 2, &spare.address).await;
-    for machine in [&spare, &further] {
-        machine.run("init").fails(3, &format!("the --join of {} names {seed}", spare.address));
+    for (machine, seed) in [(&spare, &seed), (&further, &spare.address)] {
+        machine.run("init").fails(3, &format!("the --join of {} names {seed}", machine.address));
     }
     for machine in [&spare, &further] {
         machine.run("status").fails(3, "in no cluster yet");
@@ -76,71 +76,11 @@ async fn init_founds_no_cluster_on_a_spare_whose_only_seed_has_lost_its_disk() {
     spare.run("status").fails(3, "in no cluster yet");
 }
 
-/// Its seeds name no other machine, so only the calls of the other members show that it is one of them.
-#[tokio::test]
-async fn init_founds_no_cluster_on_a_member_that_has_lost_its_disk_and_is_still_called() {
-    let old = Cluster::up(3, "");
-    let id = old.status()["cluster"].as_str().unwrap().to_owned();
-    let emptied = Successor::of(&old, 0).await;
-    let client = Client::connect(&[&emptied.address], Options::default()).await.unwrap();
-    eventually("a member has called it", async || {
-        let reply = client.admin(&emptied.address, AdminRequest::Callers).await;
-        matches!(reply, Ok(AdminReply::Callers(callers)) if !callers.is_empty()).then_some(())
-    })
-    .await;
-    for words in ["init", "init --take-from 0123456789abcdef"] {
-        emptied.run(words).fails(3, &format!("run init with --take-from {id}"));
-    }
-    emptied.run("status").fails(3, "in no cluster yet");
-}
-
-/// Nobody is left to call the machine, so only what lies beside its mark or its watermark shows that it was a member.
-#[tokio::test]
-async fn init_founds_no_cluster_on_a_member_whose_computer_remembers_another() {
-    let cluster = Cluster::up(1, "");
-    let watermarks = cluster.local.watermark_dir(0);
-    let own_prefix = format!("{}-", cluster.local.address(0));
-    // First the watermark's disk is lost too, and then the computer reboots instead.
-    for lost in [watermarks, format!("/dev/shm/rightlink-{}", rustix::process::geteuid().as_raw()).into()] {
-        let id = cluster.status()["cluster"].as_str().unwrap().to_owned();
-        cluster.local.kill(&[0]).unwrap();
-        fs::remove_dir_all(cluster.local.data_dir(0)).unwrap();
-        for file in fs::read_dir(lost).unwrap().map(Result::unwrap) {
-            let name = file.file_name().into_string().unwrap();
-            if name.starts_with(&id) || name.starts_with(&own_prefix) {
-                fs::remove_file(file.path()).unwrap();
-            }
-        }
-        cluster.local.start(&[0]).unwrap();
-        until("it waits", || cluster.run("status").stderr.contains("in no cluster yet")).await;
-        for words in ["init", "init --take-from 0123456789abcdef"] {
-            cluster.run(words).fails(3, &format!("was in cluster {id} when it last ran"));
-        }
-        cluster.run(&format!("init --take-from {id} --timeout 60s")).succeeds();
-    }
-}
-
-#[tokio::test]
-async fn a_drained_machine_does_not_remember_its_cluster() {
-    let cluster = Cluster::up(4, "");
-    let address = cluster.local.address(3);
-    cluster.run(&format!("drain {address} --timeout 60s")).succeeds();
-    until("it has left", || cluster.local.require_running(3).is_err()).await;
-    cluster.local.kill(&[0, 1, 2]).unwrap();
-    let mut command = Command::new(BINARY);
-    command.args(["node", "--listen", &address, "--cache-mb", "8", "--dir"]).arg(cluster.local.data_dir(3));
-    command.arg("--watermark-dir").arg(cluster.local.watermark_dir(3));
-    let drained = Successor { process: command.stderr(Stdio::null()).spawn().unwrap(), address };
-    until("it waits", || drained.run("status").stderr.contains("in no cluster yet")).await;
-    drained.run("init --timeout 60s").succeeds();
-}
-
 #[tokio::test]
 async fn status_says_when_another_cluster_has_taken_an_address() {
     let old = Cluster::up(3, "");
-    let id = old.status()["cluster"].as_str().unwrap().to_owned();
     let new = Successor::of(&old, 0).await;
-    new.run(&format!("init --take-from {id} --timeout 60s")).succeeds();
+    new.run("init --timeout 60s").succeeds();
     let theirs = new.run("status --json").json()["cluster"].as_str().unwrap().to_owned();
 
     let said = rightlink(&format!("status --cluster {} --timeout 60s", old.local.address(1))).succeeds();
@@ -157,7 +97,7 @@ async fn commands_keep_to_their_cluster() {
     let id = old.status()["cluster"].as_str().unwrap().to_owned();
     let new = Successor::of(&old, 0).await;
     new.run(&format!("init --cluster-id {id}")).fails(2, "draws an id of its own");
-    new.run(&format!("init --take-from {id} --timeout 60s")).succeeds();
+    new.run("init --timeout 60s").succeeds();
     let before = new.run("status --json").json();
 
     // The old roster still lists the address, and both clusters call the machine there their first.
@@ -220,17 +160,18 @@ async fn a_client_does_not_follow_a_waiting_machine_into_another_cluster() {
 
 /// A machine with seeds does not follow whoever calls it, so `local` must give it seeds that are still there.
 #[tokio::test]
-async fn a_local_node_that_lost_its_disk_returns_after_the_founder_has_gone() {
-    let cluster = Cluster::up(1, "--cache-mb 8");
-    for node in 1..=4 {
+async fn a_local_node_that_lost_its_disk_returns_after_the_founders_have_gone() {
+    let cluster = Cluster::up(3, "--cache-mb 8");
+    let founders = cluster.local.addresses().join(" ");
+    for node in 3..=6 {
         cluster.local_command(&format!("start --node {node}")).succeeds();
     }
-    cluster.at_rest(5).await;
-    cluster.run(&format!("drain {}", cluster.local.address(0))).succeeds();
+    cluster.at_rest(7).await;
+    cluster.run(&format!("drain {founders}")).succeeds();
     cluster.at_rest(4).await;
-    cluster.local.kill(&[0, 1]).unwrap();
-    fs::remove_dir_all(cluster.local.data_dir(1)).unwrap();
-    cluster.local_command("start --node 1").succeeds();
+    cluster.local.kill(&[0, 1, 2, 3]).unwrap();
+    fs::remove_dir_all(cluster.local.data_dir(3)).unwrap();
+    cluster.local_command("start --node 3").succeeds();
     until("it is back", || cluster.status()["nodes_up"] == 4).await;
 }
 

@@ -176,24 +176,24 @@ async fn founders_that_lose_power_before_any_is_a_member_can_found_another_clust
     }
 }
 
-/// Each founder's only seed is itself under another name, so the two that are not yet members ignore the first one's calls.
+/// Each founder's only seed is itself under another name, so only their drafts lead the other two to the first one's cluster.
 #[tokio::test]
-async fn founders_that_only_wait_are_told_the_cluster_id_and_no_word_is_asked_for() {
+async fn founders_follow_a_caller_from_the_cluster_of_their_drafts_with_no_operator() {
     let (founders, id) = (Cluster::waiting(3), ClusterId(rand::random()));
     let local = &founders.local;
-    let start = |node: usize, options: &str| {
+    let start = |node: usize| {
         let (address, mut command) = (local.address(node), Command::new(BINARY));
         let seed = address.replace("127.0.0.1", "localhost");
         command.args(["node", "--cache-mb", "8", "--listen", &address, "--join", &seed]);
         command.arg("--dir").arg(local.data_dir(node)).arg("--watermark-dir").arg(local.watermark_dir(node));
-        Node(command.args(options.split_whitespace()).stderr(Stdio::null()).spawn().unwrap())
+        Node(command.stderr(Stdio::null()).spawn().unwrap())
     };
     let status_with = async |words: &str| {
         let status = async || Some(founders.run("status").stdout).filter(|status| status.contains(words));
         eventually(&format!("status says `{words}`"), status).await
     };
     local.kill(&[0, 1, 2]).unwrap();
-    let (nodes, mut applicants) = ([0, 1, 2].map(|node| start(node, "")), Vec::new());
+    let (nodes, mut applicants) = ([0, 1, 2].map(start), Vec::new());
     let admin =
         async |node, request| rightlink_client::admin(&local.address(node), request, PATIENCE, None).await;
     for node in 0..3 {
@@ -215,23 +215,15 @@ async fn founders_that_only_wait_are_told_the_cluster_id_and_no_word_is_asked_fo
     }
     assert!(status_with("--accept-loss").await.contains("Running with a lost disk"));
 
+    let [member, others @ ..] = nodes;
+    drop(member);
     for node in [1, 2] {
         ask(node, AdminRequest::Draft, id).await;
     }
-    let status = founders.run("status").stdout;
-    assert!(!status.contains("vouch") && !status.contains("lost disk"), "{status}");
-
-    drop(nodes);
+    drop(others);
     let marks = (1..=3).filter_map(|machine| rightlink_disk::mark_path(id, MachineId(machine)));
     marks.for_each(|mark| drop(fs::remove_file(mark)));
-    let [_member, second, third] = [0, 1, 2].map(|node| start(node, ""));
-    let status =
-        status_with(&format!("in the cluster: {} and {}.", local.address(1), local.address(2))).await;
-    assert!(!status.contains("vouch") && !status.contains("lost disk"), "{status}");
-
-    drop((second, third));
-    let option = status.split('`').find(|text| text.starts_with("--cluster-id")).expect(&status);
-    let _founders = [1, 2].map(|node| start(node, option));
+    let _founders = [0, 1, 2].map(start);
     until("a put is served", || founders.run("put parcel scanned --timeout 2s").code == Some(0)).await;
     status_with("All is well.").await;
 }

@@ -95,17 +95,22 @@ async fn a_group_without_a_majority_is_left_alone_and_status_names_its_keys() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_of_one_grows_to_three_copies() {
-    let cluster = Cluster::up(1, SMALL);
+async fn a_cluster_of_one_refuses_to_grow_and_its_records_move_by_backup() {
+    let (backup, cluster) = (tempfile::tempdir().unwrap(), Cluster::up(1, SMALL));
     let load = Load::start(&cluster, 8, 8).await;
-    for node in 1..=3 {
-        load.advance(500).await;
-        cluster.local_command(&format!("start --node {node}")).succeeds();
-        cluster.at_rest(node + 1).await;
-    }
+    load.advance(500).await;
+    cluster.local_command("start --node 1").fails(2, "`rightlink backup` and `rightlink restore`");
+    let (dir, [first, second]) = (cluster.dir().display(), [0, 1].map(|node| cluster.local.address(node)));
+    rightlink(&format!("node --dir {dir}/second --listen {second} --join {first}")).fails(2, "cannot grow");
+    load.advance(500).await;
     let records = load.finish().await;
-    cluster.local.kill(&[0]).unwrap();
-    assert_holds_exactly(&cluster, &records).await;
+    cluster.run(&format!("backup {}", backup.path().display())).succeeds();
+    drop(cluster);
+
+    let larger = Cluster::up(3, SMALL);
+    larger.run(&format!("restore {}", backup.path().display())).succeeds();
+    larger.local.kill(&[0]).unwrap();
+    assert_holds_exactly(&larger, &records).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

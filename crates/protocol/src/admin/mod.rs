@@ -86,8 +86,7 @@ pub enum AdminRequest {
     VouchForRoster,
     /// Has a waiting machine sync what it would begin with as a founder of this cluster. It stays free to enter another.
     Draft(Box<Roster>),
-    /// The machines that have called a waiting machine as a peer, each with its cluster. It lists itself too, if its
-    /// computer shows that it has been a member of one.
+    /// No machine answers this. It keeps its place in the encoding.
     Callers,
     /// The clusters for which a waiting machine holds a [draft](AdminRequest::Draft), of those that it may still enter.
     Drafts,

@@ -40,6 +40,7 @@ mod switch {
         ScanRepeatsLastRow,
         ScanSkipsFenceKey,
         ForgetPost,
+        GrowsFromOne,
         DropRestOfFact,
         LastFactWins,
         ApplyRetryAgain,

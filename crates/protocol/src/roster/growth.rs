@@ -9,6 +9,7 @@ use super::{
     Applicant, GROUPS_LED_BY_EACH, GroupEntry, GroupEntryExt, MachineEntry, REPLICAS, Reseating, Roster,
     Stage, is_roster_group,
 };
+use crate::base::planted::planted;
 use crate::{MachineId, Start};
 
 pub fn admit(roster: &mut Roster, applicant: &Applicant) {
@@ -25,6 +26,21 @@ pub fn admit(roster: &mut Roster, applicant: &Applicant) {
 }
 
 impl Roster {
+    /// Fails if the machine at this address would be the second. An image of the first from before then could not be told
+    /// from the whole cluster, and would serve its old records.
+    ///
+    /// This is checked before an admission is proposed. One that is in a log already keeps its effect.
+    pub fn check_admission(&self, applicant: &str) -> Result<(), String> {
+        if self.machines.len() != 1 || self.machine_at(applicant).is_some() || planted!(GrowsFromOne) {
+            return Ok(());
+        }
+        Err(format!(
+            "cluster {} has one machine, and such a cluster cannot grow. Nothing was changed. Found a new cluster on \
+             three machines or more, and move the records to it with `rightlink backup` and `rightlink restore`.",
+            self.cluster
+        ))
+    }
+
     pub(super) fn lasting_groups(&self) -> usize {
         self.tree_groups().filter(|(_, entry)| entry.stage != Stage::Retiring).count()
     }

@@ -2,7 +2,8 @@
 //!
 //! A machine applies to one cluster only. That is the cluster of its data, or else the one that the operator named
 //! by its id, or else the one that its seeds are in. Only with none of these does it go with the first cluster that
-//! calls its address, since that call may be meant for whichever machine had the address before.
+//! calls its address, since that call may be meant for whichever machine had the address before. But it always goes
+//! with a caller from the cluster of its own [draft](crate::identity::draft), since `init` made it a founder of that one.
 
 use std::collections::VecDeque;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
@@ -14,10 +15,11 @@ use rightlink_access::{Credentials, Guard};
 use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::{Applicant, Roster};
-use rightlink_wire::Address;
+use rightlink_wire::{Address, Hello};
 
 use crate::ServerError;
 use crate::identity::file::Owner;
+use crate::identity::seeds;
 use crate::net::call::Call;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::notice::Notice;
@@ -26,13 +28,16 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 const MAX_CALLERS: usize = 4;
-const MAX_SEEDS_ASKED: usize = 16;
-/// All that a restart will wait for machines that neither answer nor refuse.
-const RESTART_PATIENCE: Duration = Duration::from_millis(200);
-/// Once one seed has named its cluster, how long the others have to name a different one.
-const DISSENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the driver has to note the application. It never does if it has stopped.
 const NOTE_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A machine that has called this one as a peer, and so must know of it.
+#[derive(PartialEq)]
+pub struct Invitation {
+    pub from: Address,
+    /// The caller's cluster, if this machine has a draft for it.
+    pub drafted: Option<ClusterId>,
+}
 
 /// Keeps asking to be admitted, on a thread of its own, until a [`Notice`] has the result.
 pub struct Joiner {
@@ -48,28 +53,32 @@ pub struct Joiner {
 }
 
 impl Joiner {
-    /// Takes the addresses of machines that called this one as a peer, and so must know of it. That is how a
-    /// machine that was started with no seeds finds its way back after losing its disk. The joiner stops
-    /// when the sender is dropped.
-    pub fn spawn(self) -> io::Result<SyncSender<Address>> {
+    /// Returns where to send invitations. They are how a machine that was started with no seeds finds its way back after
+    /// losing its disk. The joiner stops when the sender is dropped.
+    pub fn spawn(self) -> io::Result<SyncSender<Invitation>> {
         let (sender, receiver) = mpsc::sync_channel(MAX_CALLERS);
         thread::Builder::new().name("join".to_owned()).spawn(move || self.run(receiver))?;
         Ok(sender)
     }
 
-    fn run(self, new_callers: Receiver<Address>) {
-        let (mut callers, noting) = (VecDeque::new(), Once::new());
+    fn run(self, new_callers: Receiver<Invitation>) {
+        let (mut callers, noting) = (VecDeque::<Invitation>::new(), Once::new());
         let mut pause = FIRST_PAUSE;
         let mut last_complaint = Instant::now();
         loop {
             if self.cluster.get().is_none() {
-                match common_cluster(&self.seeds, self.guard.as_deref().map(Guard::credentials)) {
+                match seeds::common_cluster(&self.seeds, self.tls()) {
                     Ok(cluster) => cluster.into_iter().for_each(|cluster| _ = self.cluster.set(cluster)),
                     Err(error) => return self.driver.post(Notice::Failed(error)),
                 }
             }
-            for address in callers.iter().chain(&self.seeds) {
-                match self.apply_to(address, &noting) {
+            let to_callers = callers
+                .iter()
+                .map(|caller| (&caller.from, caller.drafted, Call::open(&caller.from, self.tls())));
+            let to_seeds =
+                self.seeds.iter().flat_map(|seed| self.call_seed(seed).map(move |call| (seed, None, call)));
+            for (address, drafted, call) in to_callers.chain(to_seeds) {
+                match call.and_then(|call| self.apply_to(address, drafted, call, &noting)) {
                     Ok(Some(notice)) => return self.driver.post(notice),
                     Err(error) if last_complaint.elapsed() > COMPLAIN_EVERY => {
                         tracing::warn!(event = "cannot_join", through = %address, %error, "cannot join, and will keep trying");
@@ -89,9 +98,27 @@ impl Joiner {
         }
     }
 
+    fn tls(&self) -> Option<&Credentials> {
+        self.guard.as_deref().map(Guard::credentials)
+    }
+
+    /// Calls the seed's addresses one after another, as the result is read.
+    fn call_seed(&self, seed: &Address) -> impl Iterator<Item = io::Result<Call>> {
+        let sockets: Vec<_> = match seeds::resolve(seed) {
+            Ok(sockets) => sockets.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        };
+        sockets.into_iter().map(|socket| Call::open_at(seed, socket?, self.tls(), &Hello::new(None)))
+    }
+
     /// `None` if that machine cannot settle the matter, perhaps because it is waiting too.
-    fn apply_to(&self, address: &Address, noting: &Once) -> io::Result<Option<Notice>> {
-        let mut call = Call::open(address, self.guard.as_deref().map(Guard::credentials))?;
+    fn apply_to(
+        &self,
+        address: &Address,
+        drafted: Option<ClusterId>,
+        mut call: Call,
+        noting: &Once,
+    ) -> io::Result<Option<Notice>> {
         call.require_machine(self.guard.as_deref())?;
         // Asking to join changes the roster, so first make sure that the data we hold would belong there.
         if let Some(owner) = self.owner {
@@ -111,7 +138,7 @@ impl Joiner {
             (Some(ours), Some(theirs)) if ours != theirs => {
                 return Err(io::Error::other(format!("it is in cluster {theirs}, not {ours}")));
             }
-            (None, Some(theirs)) if !self.seeds.is_empty() => {
+            (None, Some(theirs)) if !self.seeds.is_empty() && drafted != Some(theirs) => {
                 return Err(io::Error::other(format!(
                     "it is in cluster {theirs}, which no machine of --join has named. If that is the right \
                      cluster, start this machine with --cluster-id {theirs}"
@@ -119,11 +146,15 @@ impl Joiner {
             }
             _ => {}
         }
-        // A cluster also calls the machines that it has removed, to tell them so. That is no invitation.
-        if !self.seeds.contains(address) {
+        let is_seed = self.seeds.contains(address);
+        if call.cluster.is_some() || !is_seed {
             let AdminReply::Roster(roster) = call.ask(&AdminRequest::Roster)? else { return Ok(None) };
-            if roster.machine_at(&self.applicant.address).is_none() {
+            // A cluster also calls the machines that it has removed, to tell them so. That is no invitation.
+            if !is_seed && roster.machine_at(&self.applicant.address).is_none() {
                 return Ok(None);
+            }
+            if let Err(reason) = roster.check_admission(&self.applicant.address) {
+                return Ok(Some(Notice::Failed(ServerError::NotAdmitted(reason))));
             }
         }
         // The request may take effect though its answer is lost, so no other cluster is asked from now on.
@@ -160,87 +191,4 @@ impl Joiner {
         let is_old = |machine| roster.is_first_edition() || !roster.has_admitted(machine, *start);
         roster.machine_at(address).is_some_and(is_old)
     }
-}
-
-/// Greets all the seeds at once. Each that is in a cluster is reported, and the channel closes after the last.
-fn ask_clusters(seeds: &[Address], tls: Option<&Credentials>) -> Receiver<(Address, ClusterId)> {
-    let (sender, answers) = mpsc::channel();
-    for seed in seeds {
-        let (seed, sender, tls) = (seed.clone(), sender.clone(), tls.cloned());
-        let ask = move || {
-            Call::open(&seed, tls.as_ref()).ok()?.cluster.map(|cluster| sender.send((seed, cluster)).is_ok())
-        };
-        // Without a thread, this seed is as good as down.
-        let _ = thread::Builder::new().name("check-seed".to_owned()).spawn(ask);
-    }
-    answers
-}
-
-/// Returns the cluster that the seeds are in, if any is in one. Fails if they are in several.
-fn common_cluster(seeds: &[Address], tls: Option<&Credentials>) -> Result<Option<ClusterId>, ServerError> {
-    let answers = ask_clusters(seeds, tls);
-    let Ok(first) = answers.recv() else { return Ok(None) };
-    let deadline = Instant::now() + DISSENT_TIMEOUT;
-    while let Ok(second) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
-        if second.1 != first.1 {
-            return Err(ServerError::SeedsDisagree { first, second });
-        }
-    }
-    Ok(Some(first.1))
-}
-
-/// On a restart, fails if some of the seeds are in another cluster and none is in ours.
-///
-/// This only catches an operator's slip. Safety does not rest on it, since every link checks the cluster.
-pub fn check_seeds(ours: ClusterId, seeds: &[Address], tls: Option<&Credentials>) -> Result<(), ServerError> {
-    let answers = ask_clusters(seeds, tls);
-    let deadline = Instant::now() + RESTART_PATIENCE;
-    let mut verdict = Ok(());
-    while let Ok((via, theirs)) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
-        if theirs == ours {
-            return Ok(());
-        }
-        verdict = Err(ServerError::OtherCluster { ours, theirs, via });
-    }
-    verdict
-}
-
-/// Asks a few of the seeds for their rosters, all at once. It posts each that is of this cluster, and then who answered.
-///
-/// A seed that is in no cluster has not answered if anything shows that it was in this one. It has then lost the disk that
-/// would know better.
-pub fn fetch_rosters(
-    mut seeds: Vec<Address>,
-    ours: ClusterId,
-    guard: Option<Arc<Guard>>,
-    driver: Mailbox<Notice>,
-) {
-    seeds.truncate(MAX_SEEDS_ASKED);
-    let fetch_all = move || {
-        let fetch = |seed: &Address| {
-            let mut call = Call::open(seed, guard.as_deref().map(Guard::credentials)).ok()?;
-            call.require_machine(guard.as_deref()).ok()?;
-            if call.cluster == Some(ours) {
-                let AdminReply::Roster(roster) = call.ask(&AdminRequest::Roster).ok()? else { return None };
-                driver.post(Notice::SeedRoster(roster));
-            } else if call.cluster.is_none() {
-                let AdminReply::Callers(signs) = call.ask(&AdminRequest::Callers).ok()? else { return None };
-                if signs.iter().any(|&(_, cluster)| cluster == ours) {
-                    return None;
-                }
-            }
-            Some(seed.clone())
-        };
-        let heard = thread::scope(|scope| {
-            // Without a thread, a seed is as good as down.
-            let spawn = |seed| {
-                thread::Builder::new().name("ask-seed".to_owned()).spawn_scoped(scope, move || fetch(seed))
-            };
-            let threads: Vec<_> = seeds.iter().flat_map(spawn).collect();
-            threads.into_iter().filter_map(|thread| thread.join().ok()?).collect()
-        });
-        driver.post(Notice::SeedsAsked(heard));
-    };
-    // Without this one, every seed stays silent.
-    let _ = thread::Builder::new().name("ask-seeds".to_owned()).spawn(fetch_all);
 }

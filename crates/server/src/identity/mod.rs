@@ -5,6 +5,6 @@ pub(crate) mod directory;
 pub(crate) mod draft;
 pub(crate) mod file;
 pub(crate) mod join;
-pub(crate) mod last_cluster;
 pub(crate) mod mark_lock;
+pub(crate) mod seeds;
 pub(crate) mod waiting;

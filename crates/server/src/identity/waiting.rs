@@ -13,8 +13,7 @@ use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
 
 use crate::identity::directory::Directory;
 use crate::identity::file::{Identity, Owner};
-use crate::identity::join::Joiner;
-use crate::identity::last_cluster::LastCluster;
+use crate::identity::join::{Invitation, Joiner};
 use crate::runtime::notice::Caller;
 
 /// An applicant that has not asked again for so long has probably stopped.
@@ -35,8 +34,7 @@ pub struct Waiting {
     applicants: BTreeMap<Address, (Applicant, Instant)>,
     /// Founders start moments apart. Keeping the calls of the early ones saves their first envelopes.
     callers: VecDeque<Caller>,
-    last_cluster: LastCluster,
-    joiner: SyncSender<Address>,
+    joiner: SyncSender<Invitation>,
 }
 
 pub enum Answer {
@@ -48,7 +46,7 @@ pub enum Answer {
 }
 
 impl Waiting {
-    pub fn begin(joiner: Joiner, last_cluster: LastCluster) -> io::Result<Waiting> {
+    pub fn begin(joiner: Joiner) -> io::Result<Waiting> {
         match joiner.owner {
             None => {
                 tracing::info!(event = "waiting", address = %joiner.applicant.address, "waiting to join a cluster or found one")
@@ -68,14 +66,15 @@ impl Waiting {
             drafted: None,
             applicants: BTreeMap::new(),
             callers: VecDeque::new(),
-            last_cluster,
             joiner: joiner.spawn()?,
         })
     }
 
-    pub fn handle_caller(&mut self, caller: Caller) {
+    pub fn handle_caller(&mut self, caller: Caller, directory: &Directory) {
+        let mut drafts = directory.drafts().unwrap_or_default().into_iter().map(|draft| draft.cluster);
+        let drafted = drafts.find(|&cluster| cluster == caller.cluster);
         // If the joiner has its hands full, this caller will call again.
-        let _ = self.joiner.try_send(caller.hello.address.clone());
+        let _ = self.joiner.try_send(Invitation { from: caller.hello.address.clone(), drafted });
         self.callers.retain(|earlier| earlier.hello.address != caller.hello.address);
         self.callers.push_front(caller);
         self.callers.truncate(MAX_CALLERS);
@@ -89,10 +88,6 @@ impl Waiting {
         if *op == Op::from(&AdminRequest::Drafts) {
             return self.list_drafts(directory);
         }
-        // A restarted machine asks this of its seeds too, whichever cluster they are waiting for.
-        if matches!(op, Op::Admin(request) if matches!(codec::decode(request), Ok(AdminRequest::Callers))) {
-            return self.list_callers();
-        }
         if let Some(Owner { cluster, .. }) = self.owner {
             let message = format!(
                 "{} holds data of cluster {cluster} and is waiting to rejoin it. Nothing was changed. Start \
@@ -103,8 +98,8 @@ impl Waiting {
         }
         if let Some(cluster) = self.cluster {
             let message = format!(
-                "{} was started with --cluster-id {cluster}, and is waiting to join that cluster. Nothing was \
-                 changed.",
+                "{} was given the id {cluster}, in --join or --cluster-id, and is waiting to join that cluster. \
+                 Nothing was changed.",
                 self.me.address
             );
             return failed(FailureKind::Busy, message);
@@ -147,25 +142,6 @@ impl Waiting {
         let others = self.applicants.values().map(|(applicant, _)| applicant);
         let all = [&self.me].into_iter().chain(others).cloned().collect();
         Answer::Reply(admin_outcome(&AdminReply::Waiting(all)))
-    }
-
-    /// Lists the machines that have called, and then this one if it has been a member of a cluster.
-    fn list_callers(&self) -> Answer {
-        let address = &self.me.address;
-        let noted = match self.last_cluster.read() {
-            Ok(clusters) => clusters,
-            Err(error) => {
-                let message = format!(
-                    "{address} cannot read which cluster it was last in ({error}). Nothing was changed. If it is meant \
-                     for a new, empty cluster, delete that file."
-                );
-                return failed(FailureKind::Invalid, message);
-            }
-        };
-        let own = noted.into_iter().chain(self.owner.map(|owner| owner.cluster));
-        let own = own.map(|cluster| (address.clone(), cluster));
-        let callers = self.callers.iter().map(|caller| (caller.hello.address.clone(), caller.cluster));
-        Answer::Reply(admin_outcome(&AdminReply::Callers(callers.chain(own).collect())))
     }
 
     /// This is how `status` tells a founder that has yet to enter its cluster from a member that has lost its disk.

@@ -1,7 +1,7 @@
 //! A short, blocking conversation with another machine, held as its client. Only for use off the event loops.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -30,7 +30,17 @@ impl Call {
     }
 
     pub fn open_with(address: &str, tls: Option<&Credentials>, greeting: &Hello) -> io::Result<Call> {
-        let mut socket = TcpStream::connect_timeout(&address::resolve(address)?, CONNECT_TIMEOUT)?;
+        Call::open_at(address, address::resolve(address)?, tls, greeting)
+    }
+
+    /// Calls one particular IP address of those that `address` stands for.
+    pub fn open_at(
+        address: &str,
+        at: SocketAddr,
+        tls: Option<&Credentials>,
+        greeting: &Hello,
+    ) -> io::Result<Call> {
+        let mut socket = TcpStream::connect_timeout(&at, CONNECT_TIMEOUT)?;
         socket.set_read_timeout(Some(ANSWER_TIMEOUT))?;
         socket.set_write_timeout(Some(ANSWER_TIMEOUT))?;
         let mut session = tls.map(|tls| tls.dial(address)).transpose()?;

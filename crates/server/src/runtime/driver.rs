@@ -17,7 +17,6 @@ use rightlink_wire::{Request, Response};
 use crate::ServerError;
 use crate::identity::directory::Directory;
 use crate::identity::file::{Identity, Owner};
-use crate::identity::last_cluster::LastCluster;
 use crate::identity::waiting;
 use crate::identity::waiting::{Answer, Waiting};
 use crate::meter::Readings;
@@ -54,7 +53,6 @@ pub struct Host {
     pub directory: Directory,
     pub watermark_dir: Option<PathBuf>,
     pub trust_watermark: bool,
-    pub last_cluster: LastCluster,
     /// Only with TLS.
     pub sentry: Option<Sentry>,
 }
@@ -62,7 +60,6 @@ pub struct Host {
 impl Host {
     /// Erases the data of a machine that has left its cluster.
     pub fn erase(&self, owner: Owner) -> Result<(), ServerError> {
-        self.last_cluster.remove(owner.cluster);
         self.directory
             .erase(owner)
             .map_err(ServerError::while_trying_to("erase the data of a drained machine"))?;
@@ -87,7 +84,6 @@ impl Host {
             data_folder: data_folder.map_err(ServerError::while_trying_to("create the data folder"))?,
             watermark_dir: self.watermark_dir.clone(),
             trust_watermark: self.trust_watermark,
-            last_cluster: self.last_cluster.clone(),
             applications: self.directory.applications().unwrap_or_default(),
             registry: self.events.registry().map_err(ServerError::while_trying_to("watch sockets"))?,
             driver: self.notices.clone(),
@@ -261,9 +257,10 @@ impl Driver {
                 member.handle_dialled(now, peer, result)
             }
             (Notice::SeedRoster(roster), Phase::Member(member)) => member.handle_seed_roster(now, roster),
-            (Notice::SeedsAsked(heard), Phase::Member(member)) => member.handle_seeds_asked(now, &heard),
             (Notice::Caller(caller), Phase::Member(member)) => member.handle_caller(now, caller),
-            (Notice::Caller(caller), Phase::Waiting(waiting)) => waiting.handle_caller(caller),
+            (Notice::Caller(caller), Phase::Waiting(waiting)) => {
+                waiting.handle_caller(caller, &self.host.directory)
+            }
             // If the note cannot be written, a power cut only leaves the machine as one that may have lost its disk.
             (Notice::Applying(_noted), Phase::Waiting(_)) => {
                 let _ = self.host.directory.note_application(self.host.me.start);
@@ -275,11 +272,7 @@ impl Driver {
             // The machine was made a founder while its request to join was on its way.
             (Notice::Applying(_) | Notice::Admitted(_), Phase::Member(_)) => {}
             (
-                Notice::Disk(_)
-                | Notice::Resolved(..)
-                | Notice::Dialled(..)
-                | Notice::SeedRoster(_)
-                | Notice::SeedsAsked(_),
+                Notice::Disk(_) | Notice::Resolved(..) | Notice::Dialled(..) | Notice::SeedRoster(_),
                 Phase::Waiting(_),
             ) => {
                 unreachable!("only a member asks")

@@ -14,8 +14,8 @@ use rightlink_disk::Disk;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{
-    ClientId, ClusterId, Config, Effect, Envelope, Eviction, Machine, MachineId, RequestQueue, Start, Time,
-    TimeOfDay, codec,
+    ClientId, Config, Effect, Envelope, Eviction, Machine, MachineId, RequestQueue, Start, Time, TimeOfDay,
+    codec,
 };
 use rightlink_tree::{Point, prefetch_bytes};
 use rightlink_wire::{Address, Op, Request};
@@ -23,9 +23,8 @@ use rightlink_wire::{Address, Op, Request};
 use crate::ServerError;
 use crate::identity::directory::{IDENTITY, IDENTITY_MIRROR};
 use crate::identity::file::{Identity, Owner};
-use crate::identity::last_cluster::LastCluster;
 use crate::identity::mark_lock::MarkLock;
-use crate::identity::waiting;
+use crate::identity::{seeds, waiting};
 use crate::meter::Readings;
 use crate::net::cert_reloader::Revocations;
 use crate::net::clients::{Clients, MAX_QUEUE, is_bound};
@@ -40,8 +39,6 @@ use crate::status_log::Chronicle;
 
 /// Longer than the cluster takes to call a machine that it has removed.
 const LONELY_AFTER: Duration = Duration::from_secs(30);
-/// How often a machine that takes itself for the whole cluster asks its seeds whether they know better.
-const ASK_SEEDS_EVERY: Duration = Duration::from_secs(1);
 /// How often the machine is told how busy its thread is, for balancing, and how long it waits for a core, for its health.
 const BUSY_SPAN: Duration = Duration::from_secs(1);
 const CPU_WAIT_SPAN: Duration = Duration::from_millis(250);
@@ -54,7 +51,6 @@ pub struct Equipment {
     pub data_folder: PathBuf,
     pub watermark_dir: Option<PathBuf>,
     pub trust_watermark: bool,
-    pub last_cluster: LastCluster,
     /// The starts that asked to join from this directory, if it has logged nothing since.
     pub applications: Vec<Start>,
     pub registry: Registry,
@@ -67,26 +63,6 @@ pub struct Equipment {
 pub struct Memory {
     pub cache_bytes: usize,
     pub take_reading: fn() -> Option<usize>,
-}
-
-/// The seeds that the roster did not list at the start.
-struct Seeds {
-    addresses: Vec<Address>,
-    /// Those that have not answered during this start.
-    silent: Vec<Address>,
-    has_warned: bool,
-    guard: Option<Arc<Guard>>,
-    driver: Mailbox<Notice>,
-    ask_again_at: Option<Instant>,
-}
-
-impl Seeds {
-    fn ask(&self, cluster: ClusterId) {
-        // Only a few are asked at once, so the silent ones come first.
-        let heard = self.addresses.iter().filter(|seed| !self.silent.contains(seed));
-        let seeds = self.silent.iter().chain(heard).cloned().collect();
-        crate::identity::join::fetch_rosters(seeds, cluster, self.guard.clone(), self.driver.clone());
-    }
 }
 
 /// Locks the machine's mark, and returns the options with which its disk finds that and the watermark.
@@ -115,7 +91,6 @@ pub struct Member {
     epoch: Instant,
     /// When to warn, unless another machine has been heard by then.
     lonely_at: Option<Instant>,
-    seeds: Option<Seeds>,
     busy: BusyMeter,
     cpu_wait: BusyMeter,
     memory: Memory,
@@ -136,7 +111,6 @@ impl Member {
             data_folder,
             watermark_dir,
             trust_watermark,
-            last_cluster,
             applications,
             registry,
             driver,
@@ -144,7 +118,6 @@ impl Member {
             readings,
         } = equipment;
         let (mark_lock, marks) = locate_marks(identity.owner(), &data_folder, watermark_dir.as_deref())?;
-        let mark_files = [marks.mark_path.clone(), marks.watermark_path.clone()];
         let identity_files = [data_folder.with_file_name(IDENTITY), data_folder.join(IDENTITY_MIRROR)];
         let constant_files = identity_files.map(|path| (path, identity.encode())).into();
         let options = rightlink_disk::Options { constant_files, ..marks };
@@ -152,7 +125,6 @@ impl Member {
         let (disk, recovered) = Disk::open(&data_folder, options, move |event| {
             to_driver.post(event.map_or_else(|error| Notice::Failed(error.into()), Notice::Disk));
         })?;
-        last_cluster.write(identity.roster.cluster, mark_files.iter().flatten());
         if recovered.damaged {
             tracing::warn!(
                 event = "data_lost",
@@ -198,7 +170,6 @@ impl Member {
             mark_lock,
             epoch,
             lonely_at,
-            seeds: None,
             busy: BusyMeter::new(epoch, BUSY_SPAN),
             cpu_wait: BusyMeter::new(epoch, CPU_WAIT_SPAN),
             memory,
@@ -307,11 +278,6 @@ impl Member {
             },
             PeerEvent::LinkClosed(peer, start) => self.machine.handle_link_closed(time, peer, start),
         });
-        if let Some(seeds) = &mut self.seeds
-            && seeds.ask_again_at.take_if(|at| now >= *at).is_some()
-        {
-            seeds.ask(self.owner.cluster);
-        }
         if self.lonely_at.take_if(|at| now >= *at).is_some() {
             tracing::warn!(
                 "no other machine has been heard since this one started, and it will keep trying. If `rightlink status` \
@@ -402,47 +368,15 @@ impl Member {
 
     /// Asks the seeds that the roster does not list for theirs. The cluster may have moved to them after a recovery, and
     /// left nobody at the old addresses to say so.
-    pub fn ask_seeds(&mut self, seeds: &[Address], guard: Option<Arc<Guard>>, driver: &Mailbox<Notice>) {
+    pub fn ask_seeds(&self, seeds: &[Address], guard: Option<Arc<Guard>>, driver: &Mailbox<Notice>) {
         let roster = self.machine.roster();
         let unlisted: Vec<_> =
             seeds.iter().filter(|seed| roster.machine_at(seed).is_none()).cloned().collect();
-        if !unlisted.is_empty() {
-            let seeds = Seeds {
-                silent: unlisted.clone(),
-                addresses: unlisted,
-                has_warned: false,
-                guard,
-                driver: driver.clone(),
-                ask_again_at: None,
-            };
-            self.seeds.insert(seeds).ask(roster.cluster);
-            self.machine.await_seeds();
-        }
+        seeds::fetch_rosters(unlisted, roster.cluster, guard, driver.clone());
     }
 
     pub fn handle_seed_roster(&mut self, now: Instant, roster: Box<Roster>) {
         self.machine.handle_seed_roster(self.time(now), *roster);
-    }
-
-    pub fn handle_seeds_asked(&mut self, now: Instant, heard: &[Address]) {
-        let Some(seeds) = &mut self.seeds else { return };
-        seeds.silent.retain(|seed| !heard.contains(seed));
-        self.machine.handle_seeds_asked(!seeds.silent.is_empty());
-        if self.machine.stands_aside() {
-            return;
-        }
-        let is_waiting = self.machine.needs_silent_seeds();
-        if is_waiting && !std::mem::replace(&mut seeds.has_warned, true) {
-            tracing::warn!(
-                "this machine has rebooted, and its disk may be an image from before the cluster grew. It waits for these \
-                 machines of --join, which would know: {}. Start them on their own disks, or restart it without naming them",
-                seeds.silent.iter().map(|seed| &**seed).collect::<Vec<_>>().join(", ")
-            );
-        }
-        // Its disk may be an image from before the cluster grew, and if it was drained since, nobody will call it.
-        if is_waiting || self.machine.roster().machines.len() == 1 {
-            seeds.ask_again_at = Some(now + ASK_SEEDS_EVERY);
-        }
     }
 
     pub fn is_removed(&self) -> bool {

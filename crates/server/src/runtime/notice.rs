@@ -7,7 +7,7 @@ use std::sync::mpsc::SyncSender;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{ClusterId, MachineId};
-use rightlink_wire::{Address, PeerHello};
+use rightlink_wire::PeerHello;
 
 use crate::ServerError;
 use crate::net::stream::Stream;
@@ -26,8 +26,6 @@ pub enum Notice {
     Admitted(Box<Roster>),
     /// The roster of a seed that a restarted machine has asked.
     SeedRoster(Box<Roster>),
-    /// It has asked them all, and these have answered, if only to say that they are not in its cluster.
-    SeedsAsked(Vec<Address>),
     Failed(ServerError),
     Stop,
 }

@@ -93,9 +93,9 @@ fn a_restarted_machine_takes_a_newer_roster_from_a_seed_that_its_own_does_not_li
     eventually("it has the seed's roster", || (roster_of(&node).edition == newer.edition).then_some(()));
 }
 
-/// Its disk may be an image from before the cluster grew. If it was drained since, no machine will ever call it.
+/// Its disk may be an image from before the cluster grew in format 7. If it was drained since, no machine will ever call it.
 #[test]
-fn a_machine_that_is_alone_goes_on_asking_its_seeds_and_stands_aside_if_they_know_better() {
+fn a_machine_that_is_alone_asks_its_seeds_and_stands_aside_if_they_know_better() {
     let dir = tempdir().unwrap();
     let node = Node::start(options(dir.path()));
     node.found_alone();
@@ -108,9 +108,7 @@ fn a_machine_that_is_alone_goes_on_asking_its_seeds_and_stands_aside_if_they_kno
     later.machines.insert(MachineId(2), entry);
     later.edition += 1000;
 
-    let node = Node::start(Options { join: vec![seed.clone()], ..node.stop() });
-    put(&node, "acknowledged while the seed was down");
-    stand_in_member_at(seed, later);
+    let node = Node::start(Options { join: vec![stand_in_member_at(seed, later)], ..node.stop() });
     eventually("it stands aside", || match node.connect().ask(Op::Get { key: "old".into() }) {
         Outcome::Failed(failure) => failure.message.contains("stood aside").then_some(()),
         _ => None,

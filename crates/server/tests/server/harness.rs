@@ -118,6 +118,14 @@ impl Node {
         roster.cluster
     }
 
+    /// Founds a cluster on this machine, on `other`, which is not told, and on a third that never starts.
+    pub fn found_with_absent(&self, other: Applicant) -> ClusterId {
+        let absent = Applicant { address: free_address().into(), ..other.clone() };
+        let roster = new_roster(&[self.applicants().remove(0), other, absent]);
+        assert_eq!(self.connect().admin(&AdminRequest::Found(roster.clone())), Ok(AdminReply::Done));
+        roster.cluster
+    }
+
     pub fn stop(mut self) -> Options {
         self.stopper.stop();
         self.thread.take().unwrap().join().unwrap().unwrap();

@@ -5,9 +5,9 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::roster::Roster;
+use rightlink_protocol::roster::{Applicant, Roster};
+use rightlink_protocol::{ClusterId, Start};
 use rightlink_server::{Options, ProxyOptions, ProxyServer, Server, ServerError};
 use rightlink_wire::{FailureKind, Hello, Op, Outcome, PeerHello, Request};
 use tempfile::tempdir;
@@ -90,7 +90,7 @@ fn a_machine_with_seeds_asks_nothing_of_a_cluster_that_merely_calls_its_address(
     assert_eq!(called_back.frame(), None);
     drop(listener);
 
-    let new = seed.found_alone();
+    let new = seed.found_with_absent(node.applicants().remove(0));
     assert_eq!(eventually("it has joined", || node.cluster()), new);
 }
 
@@ -98,9 +98,11 @@ fn a_machine_with_seeds_asks_nothing_of_a_cluster_that_merely_calls_its_address(
 fn seeds_of_two_clusters_are_an_error_unless_the_id_says_which_is_meant() {
     let dirs = [(); 3].map(|()| tempdir().unwrap());
     let seeds = [0, 1].map(|n| Node::start(options(dirs[n].path())));
-    let [_, meant] = seeds.each_ref().map(Node::found_alone);
     let join = seeds.iter().map(|seed| seed.address().to_owned()).collect();
     let options = Options { join, ..options(dirs[2].path()) };
+    seeds[0].found_alone();
+    let address = options.listen.as_str().into();
+    let meant = seeds[1].found_with_absent(Applicant { address, zone: String::new(), start: Start(1) });
     assert!(matches!(Node::start(options.clone()).await_failure(), ServerError::SeedsDisagree { .. }));
     assert!(files(dirs[2].path()).is_empty());
 

@@ -91,6 +91,22 @@ fn a_spare_that_is_asking_to_join_a_cluster_founds_no_other() {
     assert_eq!(spare.cluster(), None);
 }
 
+#[test]
+fn a_cluster_of_one_admits_nobody() {
+    let dirs = [tempdir().unwrap(), tempdir().unwrap()];
+    let member = Node::start(options(dirs[0].path()));
+    member.found_alone();
+    let error = Node::start(joining(dirs[1].path(), member.address())).await_failure();
+    assert!(error.is_bad_input() && error.to_string().contains("`rightlink restore`"), "{error}");
+    assert!(files(dirs[1].path()).is_empty());
+
+    let applicant = Applicant { address: free_address().into(), zone: String::new(), start: Start(1) };
+    assert_eq!(
+        member.connect().admin(&AdminRequest::Join(applicant)).unwrap_err().kind,
+        FailureKind::Invalid
+    );
+}
+
 /// Such a call is meant for a removed machine that had this address.
 #[test]
 fn a_call_from_a_cluster_that_does_not_list_it_is_no_invitation() {

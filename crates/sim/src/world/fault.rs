@@ -44,8 +44,6 @@ pub enum Fault {
     Disk(MachineId, DiskHealth),
     /// Turns the watermark on or off. The machine must be down.
     KeepWatermark(MachineId, bool),
-    /// At its next start, the machine's `--join` names one that its roster does not list, and that never answers.
-    SilentSeed(MachineId),
     /// Copies the disk as it is, for [`Injury::Restore`].
     Backup(MachineId),
     /// Damaged pages aside, the machine must be down.
@@ -151,7 +149,6 @@ impl World {
             Fault::CloseLink(machine, peer) => self.close_link(peer, self.hosts[&peer].start(), machine),
             Fault::WallClock(machine, error) => self.host(machine).wall_clock_error = error,
             Fault::Disk(machine, health) => self.set_disk_health(machine, health),
-            Fault::SilentSeed(machine) => self.host(machine).has_silent_seed = true,
             Fault::KeepWatermark(machine, keeps) => {
                 if self.machine(machine).is_none() {
                     self.host(machine).disk.keeps_watermark = keeps;

@@ -41,8 +41,6 @@ pub struct Host {
     /// Whether the latest process found no application, and no mark or watermark that knows of recoveries. The machine wrote
     /// those itself, so this alone would excuse one that wrote them wrongly.
     pub began_as_no_witness: bool,
-    /// See [`Fault::SilentSeed`].
-    pub has_silent_seed: bool,
     /// With no process, it refuses connections. Otherwise it is silent.
     pub refuses: bool,
     /// In microseconds.
@@ -145,7 +143,6 @@ impl Host {
             has_claimed: false,
             has_started_bare: false,
             began_as_no_witness: false,
-            has_silent_seed: false,
             refuses: true,
             wall_clock_error: 0,
             slowdown: 1,
@@ -199,10 +196,6 @@ impl World {
         host.began_as_no_witness = marks.all(|mark| mark.recovery.is_none()) && application.is_none();
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         machine.declare_applications(application.as_slice());
-        if std::mem::take(&mut host.has_silent_seed) {
-            machine.await_seeds();
-            machine.handle_seeds_asked(true);
-        }
         if trusts_watermark {
             machine.trust_watermark();
         }

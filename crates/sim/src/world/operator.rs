@@ -7,7 +7,7 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, Setting};
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClientId, ClockReading, MachineId, Retention, codec};
 use rightlink_tree::{Fences, GroupId};
-use rightlink_wire::{Op, Outcome, Request, Response};
+use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
 
 use super::agenda::Event;
 use super::host::Input;
@@ -113,6 +113,11 @@ impl World {
     pub(super) fn answer_operator(&mut self, Response { id, outcome, .. }: Response) {
         if let Some(awaited) = self.operator.awaited.get_mut(&id) {
             *awaited = Some(outcome);
+        } else if self.operator.applications.contains(&id)
+            && matches!(&outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Invalid)
+        {
+            trace!(self, Story, "a machine is refused admission, and stops");
+            (self.operator.applicant, self.operator.applications) = Default::default();
         } else if self.operator.applications.contains(&id)
             && let Some(AdminReply::Roster(roster)) = decode(outcome)
             && let Some(applicant) = self.operator.applicant.take()

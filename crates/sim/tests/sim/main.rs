@@ -37,6 +37,7 @@ mod settling;
 mod slow_handoffs;
 mod slow_machines;
 mod small_zones;
+#[cfg(debug_assertions)]
 mod sole_voters;
 mod status;
 mod unborn_groups;

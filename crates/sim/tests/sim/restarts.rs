@@ -120,6 +120,7 @@ fn a_group_recovers_from_a_power_cut_that_leaves_its_newest_entry_with_a_learner
 
 /// For all that the second machine knows, the lost disk alone had acknowledged writes. Seeds do not draw this fault,
 /// since they demand that the cluster recovers.
+#[cfg(debug_assertions)]
 #[test]
 fn a_group_refuses_if_the_disk_is_lost_that_its_other_member_takes_for_the_only_voter()
 -> Result<(), Violation> {
@@ -131,7 +132,8 @@ fn a_group_refuses_if_the_disk_is_lost_that_its_other_member_takes_for_the_only_
         let client = world.add_client(ClientKind::Simple(first));
         let put = Op::Write { id: None, write: Write::Put { key: key.clone(), value: "scanned".into() } };
         world.call(client, put.clone(), SECOND)?.result.expect("the put is served");
-        let second = join(&mut world)?;
+        // A cluster of format 7 may have grown so.
+        let second = rightlink_protocol::planted::Bug::GrowsFromOne.plant_during(|| join(&mut world))?;
         let replica = |world: &World, id| {
             let replicas = world.machine(id).map(|up| up.status().replicas).unwrap_or_default();
             replicas.into_iter().find(|replica| replica.group == FIRST_GROUP)

@@ -1,8 +1,11 @@
 //! A disk is restored from a time when its machine was a group's only voter, together with its watermark.
 //! It could commit by itself, so it must not be taken for sound, and nobody may follow it.
+//!
+//! These clusters grow from one machine, as those of format 7 could. Their disks and logs still have to be safe.
 
 use std::time::Duration;
 
+use rightlink_protocol::planted::Bug;
 use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Machine, MachineId};
 use rightlink_sim::Violation;
@@ -20,9 +23,15 @@ fn put(world: &mut World, client: ClientNo, value: &'static str) -> Result<(), V
 }
 
 fn join(world: &mut World) -> Result<(), Violation> {
-    world.inject(Fault::Join)?;
-    assert!(world.run_until(10 * SECOND, |world| !world.is_joining())?);
-    Ok(())
+    join_until(world, |world| !world.is_joining())
+}
+
+fn join_until(world: &mut World, is_done: impl Fn(&World) -> bool) -> Result<(), Violation> {
+    Bug::GrowsFromOne.plant_during(|| {
+        world.inject(Fault::Join)?;
+        assert!(world.run_until(10 * SECOND, |world| is_done(world))?);
+        Ok(())
+    })
 }
 
 /// Grows a cluster from one machine to three, and puts the first machine's copy back. That is made while it is alone,
@@ -171,8 +180,7 @@ fn hand_over_the_roster_alone(world: &mut World) -> Result<bool, Violation> {
     let voters = |world: &World, group| replica(world, FIRST, group).map_or(0, |own| own.voters.len());
     let (home, second) = (world.roster().home(), MachineId(2));
     world.run_for(60 * SECOND)?;
-    world.inject(Fault::Join)?;
-    assert!(world.run_until(10 * SECOND, |world| voters(world, home) == 2)?);
+    join_until(world, |world| voters(world, home) == 2)?;
     world.inject(Fault::Disk(second, DiskHealth::StoreHung))?;
     for _ in 0..8 {
         world.run_for(SECOND / 10)?;

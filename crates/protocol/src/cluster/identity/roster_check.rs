@@ -17,25 +17,21 @@
 //! one, so the [mark](crate::storage::Mark) says how many there were. Without a mark, a machine is a witness only if its
 //! disk shows that it has logged nothing since it was admitted. Replicas that look sound may be copies from before a recovery.
 //!
-//! A machine that has proof still waits a moment for all that are running, and for the seeds that its roster does not
-//! list. That can only delay the end of the check.
+//! A machine that has proof still waits a moment for all that are running. That can only delay the end of the check.
 //!
 //! The check also protects a replica that takes itself for its group's only voter, and whose disk may be a copy from
 //! before the group grew (Rule 9). Only a newer roster can name the members that would know. The machines in the disk's
 //! roster may all be as far behind as it is. So such a replica waits out the timeout, in which later ones can call.
-//! If its group may have keys, it also waits for every seed, unless more than a watermark speaks for its disk.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
-
-use rightlink_tree::GroupId;
 
 use crate::cluster::gossip::Gossiper;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::identity::Comparison;
 use crate::persist::LogRecord;
-use crate::roster::{RecoveryNumber, Roster, Stage};
+use crate::roster::{RecoveryNumber, Roster};
 use crate::{MachineId, Start, Time};
 
 /// How long silent machines are waited for, if there is proof without them.
@@ -52,9 +48,6 @@ pub struct RosterCheck {
     started_at: Time,
     /// The machines whose answers are awaited until the timeout, in the order in which they are to be asked.
     awaited: VecDeque<MachineId>,
-    awaits_seeds: bool,
-    /// Some seed that the roster does not list has not answered during this start.
-    has_silent_seed: bool,
     /// The newest edition that an answer has named. It is awaited until the timeout too.
     newest_edition: u64,
     /// The machines that have answered. An answer stays here until this machine's roster is as new.
@@ -87,8 +80,6 @@ impl RosterCheck {
         RosterCheck {
             started_at: now,
             awaited,
-            awaits_seeds: false,
-            has_silent_seed: false,
             newest_edition: 0,
             answers: BTreeMap::from([(me, None)]),
             witnesses: BTreeSet::new(),
@@ -138,22 +129,6 @@ impl RosterCheck {
         self.awaits_callers
     }
 
-    /// Whether the only voter of this group may be from before the group grew, for all that a silent seed has said. A group
-    /// that is being added has no keys yet, so a dead seed need not hold it up.
-    pub fn may_have_missed_growth(&self, group: GroupId, roster: &Roster) -> bool {
-        self.has_silent_seed && roster.groups.get(&group).is_some_and(|entry| entry.stage != Stage::Unborn)
-    }
-
-    /// Notes that the driver has begun to ask seeds for their rosters.
-    pub fn await_seeds(&mut self) {
-        (self.awaits_seeds, self.has_silent_seed) = (true, true);
-    }
-
-    /// Notes that every seed has answered or failed.
-    pub fn handle_seeds_asked(&mut self, has_silent_seed: bool) {
-        (self.awaits_seeds, self.has_silent_seed) = (false, has_silent_seed);
-    }
-
     /// Notes that the machine has answered no recovery, unless its mark knows better.
     pub fn note_newcomer(&mut self) {
         self.owed_recovery.get_or_insert_default();
@@ -174,8 +149,7 @@ impl RosterCheck {
         }
         check.weigh_answers(env.me, &env.roster);
         check.awaited.retain(|&machine| !has_timed_out && !env.peers.is_closed(machine));
-        let has_heard_all =
-            check.awaited.is_empty() && !check.awaits_seeds && check.newest_edition <= env.roster.edition;
+        let has_heard_all = check.awaited.is_empty() && check.newest_edition <= env.roster.edition;
         if check.has_proof && (has_heard_all || has_timed_out) {
             if !check.witnesses.contains(&env.me) {
                 // The mark of this batch makes the machine a witness after its next restart.

@@ -15,7 +15,6 @@ use crate::machine::replicas::Replicas;
 use crate::message::Message;
 use crate::message::query::LeaderStatus;
 use crate::persist::LogRecord;
-use crate::persist::identity::Evidence;
 use crate::replica::Replica;
 use crate::roster::{Change, Description, Room, Roster, RosterDelta, Stage};
 use crate::state::Nodes;
@@ -187,13 +186,7 @@ impl Machine {
         self.upkeep.zone = Some(zone);
     }
 
-    /// Says that the driver is asking machines which the roster does not list for theirs. No election is held before
-    /// [`Machine::handle_seeds_asked`], or a timeout.
-    pub fn await_seeds(&mut self) {
-        self.env.identity.roster_check.await_seeds();
-    }
-
-    /// Takes the roster of one such machine.
+    /// Takes the roster of a machine of `--join` that this one's roster does not list.
     pub fn handle_seed_roster(&mut self, now: Time, roster: Roster) {
         self.env.set_time(now);
         // A machine that has run alone on an old disk may have acknowledged writes, and must keep them.
@@ -206,22 +199,6 @@ impl Machine {
                 self.upkeep.departure.doubt_removal(&self.env);
             }
         }
-    }
-
-    /// Says that every seed has answered or failed, and whether some seed has never answered during this start.
-    pub fn handle_seeds_asked(&mut self, has_silent_seed: bool) {
-        self.env.identity.roster_check.handle_seeds_asked(has_silent_seed);
-    }
-
-    /// Whether a replica may be waiting for a silent seed, which the driver should then ask again.
-    pub fn needs_silent_seeds(&self) -> bool {
-        let may_wait = |replica: &Replica| {
-            let core = replica.core();
-            replica.evidence() == Evidence::Watermark
-                && core.consensus.membership().voters.len() <= 1
-                && self.env.identity.roster_check.may_have_missed_growth(core.state.group(), &self.env.roster)
-        };
-        !self.env.health.trusts_watermark && self.replicas.active().any(may_wait)
     }
 
     pub fn is_roster_confirmed(&self) -> bool {

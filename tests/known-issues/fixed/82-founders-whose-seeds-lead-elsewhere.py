@@ -1,11 +1,11 @@
 """Four machines are two pairs, and each has only its partner as its `--join`. The power fails as soon as `init` has
 made one of them a member, and all four return. They must serve with no operator.
 
-The other pair enters only a cluster that its seeds are in, so it ignores that member's calls. In the control, that
-pair also names the first machine.
+The seeds of the other pair are in no cluster, so only their drafts tell them to follow that member's calls. With
+`linked`, that pair also names the first machine.
 """
 
-# fails always
+# passes
 # passes: linked
 
 import os
@@ -28,7 +28,7 @@ def start_all(site):
 
 with Site("abcd", watermarks=True) as site:
     # Slow syncs make the time between the first member and the next long enough to aim at.
-    library, source = f"{site.dir}/slow.so", Path(__file__).parent / "support/slow-sync.c"
+    library, source = f"{site.dir}/slow.so", Path(__file__).parent / "../support/slow-sync.c"
     subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
     os.environ.update(LD_PRELOAD=library, SYNC_MS="200")
     start_all(site)

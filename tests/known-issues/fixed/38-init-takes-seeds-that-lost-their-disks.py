@@ -1,19 +1,22 @@
 """Two of five machines are everybody's seeds, and both are replaced by bare computers. The other three are paused.
-`init` is run on the two, and founds a second cluster, which says that the first one's keys are absent.
+`init` is run on the two, and may found a second cluster. No caller may then be told that the first one's keys are absent,
+whether it names the first cluster or none.
 
 In the control, their --join also names a machine that has kept its disk. With `called`, the other three are not paused.
 With `same-computers`, the two lose only their data directories, and reboot. With `other-dir`, they are also given
-another --dir, which at a loopback address hides their notes of the cluster. With `at-once`, the other three are not paused, and
+another --dir. With `at-once`, the other three are not paused, and
 `init` is run as soon as the two have started.
 """
 
-# fails always
-# fails always: other-dir
+# passes
+# passes: other-dir
 # passes: control
 # passes: called
 # passes: same-computers
 # passes: at-once
 
+import json
+import os
 import shutil
 import sys
 import time
@@ -25,6 +28,7 @@ KEY = "7/1798761600000000/p"
 with Site("abcde", watermarks=True) as site:
     site.found()
     site.put(KEY, "saved")
+    cluster = json.loads(site.cli("status", "--json").stdout)["cluster"]
     site.kill(*"ab")
     if not {"called", "at-once"} & set(sys.argv):
         site.pause(*"cde")
@@ -46,5 +50,6 @@ with Site("abcde", watermarks=True) as site:
         site.until(lambda: all("waiting" in site.log(disk) for disk in disks), "the seeds did not start")
         time.sleep(3)
     print("init exits with", site.cli("init", at="ab").returncode)
+    os.environ["RIGHTLINK_CLUSTER_ID"] = cluster
     value = site.get(KEY, at="ab", seconds=10)
     judge(value not in ("saved", "refused"), f"at the seeds, the key read {value}")
