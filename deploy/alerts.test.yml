@@ -19,6 +19,19 @@ tests:
           - { labels: '{alertname="RightlinkMachineDown"}', value: 1 }
           - { labels: '{alertname="RightlinkUnderReplicated"}', value: 1 }
 
+  - name: Clients show that a group was rolled back, and later that a machine has missed a recovery
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
+      - { series: 'rightlink_groups_rolled_back{instance="a"}', values: 0x4 2x4 0x10 }
+      - { series: 'rightlink_recovery_missed{instance="a"}', values: 0x14 1x4 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 4m, exp_samples: [] }
+      - { expr: *firing, eval_time: 5m, exp_samples: [{ labels: '{alertname="RightlinkRolledBack"}', value: 1 }] }
+      - { expr: *firing, eval_time: 12m, exp_samples: [] }
+      - { expr: *firing, eval_time: 15m, exp_samples: [{ labels: '{alertname="RightlinkRecoveryMissed"}', value: 1 }] }
+
   - name: A member is cut off from its leader, though not from Prometheus
     interval: 1m
     input_series:

@@ -18,6 +18,16 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Some keys cannot be served, although their groups have leaders" }
 
+      - alert: RightlinkRolledBack
+        expr: rightlink_groups_rolled_back > 0
+        labels: { severity: page }
+        annotations: { summary: "A group that {{ $labels.instance }} leads lacks writes that it had confirmed" }
+
+      - alert: RightlinkRecoveryMissed
+        expr: rightlink_recovery_missed == 1
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} still serves, although its loss may have been accepted" }
+
       - alert: RightlinkGroupSilent
         expr: |
           max by (job) (rightlink_cluster_groups)

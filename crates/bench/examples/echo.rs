@@ -125,8 +125,16 @@ impl Echoes {
 
 impl Driver for Echoes {
     fn submit(&mut self, _: Instant, client: usize, Ticket(ticket): Ticket, op: Op) {
-        Request { id: ticket as u64, group: None, any_replica: false, caller: None, time_left: None, op }
-            .encode_frame(self.sockets.outbox(self.clients[client]));
+        Request {
+            id: ticket as u64,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left: None,
+            seen: Default::default(),
+            op,
+        }
+        .encode_frame(self.sockets.outbox(self.clients[client]));
     }
 
     fn wait(&mut self, deadline: Instant, completions: &mut Vec<Completion>) {

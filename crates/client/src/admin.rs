@@ -109,6 +109,7 @@ impl AdminConnection {
             any_replica: false,
             caller: None,
             time_left: None,
+            seen: Default::default(),
             op: (&request).into(),
         };
         let response = within(deadline, connection.call(&request))

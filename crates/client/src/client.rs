@@ -8,7 +8,7 @@ use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::client::Router;
 use rightlink_tree::{Fact, Fences};
-use rightlink_wire::{Op, Outcome, Page, Route, Scan, Stamp, Write, WriteId};
+use rightlink_wire::{Op, Outcome, Page, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -134,11 +134,7 @@ impl Client {
 
     /// The value of the latest write that was acknowledged before this call, or of a later one.
     pub async fn get(&self, key: impl Into<Bytes>) -> Result<Option<Bytes>, Error> {
-        match self.call(Op::Get { key: key.into() }).await?.outcome {
-            // A slice would keep the connection's whole read buffer alive for as long as the caller likes.
-            Outcome::Value(value) => Ok(value.as_deref().map(Bytes::copy_from_slice)),
-            _ => Err(mismatch(false)),
-        }
+        Ok(self.pass_on(Op::Get { key: key.into() }, Seen::default()).await?.0)
     }
 
     /// Returns once the record is on two disks. However often it is retried inside, it applies at most once.
@@ -198,11 +194,19 @@ impl Client {
 
     /// One page, which may be short or empty and still have a cursor. [`Client::scan`] follows the cursors.
     pub async fn scan_page(&self, scan: Scan) -> Result<Page, Error> {
+        Ok(self.scan_page_presenting(scan, Seen::default()).await?.0)
+    }
+
+    pub(crate) async fn scan_page_presenting(
+        &self,
+        scan: Scan,
+        seen: Seen,
+    ) -> Result<(Page, Option<Receipt>), Error> {
         if scan.is_empty() {
-            return Ok(Page::default());
+            return Ok(Default::default());
         }
-        match self.call(Op::Scan(scan)).await?.outcome {
-            Outcome::Page(page) => Ok(page),
+        match self.call_presenting(Op::Scan(scan), seen).await? {
+            Answer { outcome: Outcome::Page(page), receipt, .. } => Ok((page, receipt)),
             _ => Err(mismatch(false)),
         }
     }
@@ -246,19 +250,40 @@ impl Client {
         }
     }
 
-    /// A recent stamp for such an id. Only the group of `key` need be up.
+    /// Does a lookup, a put or a delete for somebody who keeps receipts, and has `seen` these. They are checked beside this
+    /// client's own, and are not kept. Returns what a lookup found, and the answer's receipt.
+    pub async fn pass_on(&self, op: Op, seen: Seen) -> Result<(Option<Bytes>, Option<Receipt>), Error> {
+        let writes = match op {
+            Op::Get { .. } => false,
+            Op::Write { write: Write::Put { .. } | Write::Delete { .. }, .. } => true,
+            _ => return Err(Error::Invalid { reason: "the operation is no lookup, put or delete".into() }),
+        };
+        let Answer { outcome, receipt, .. } = self.call_presenting(op, seen).await?;
+        match outcome {
+            // A slice would keep the connection's whole read buffer alive for as long as the caller likes.
+            Outcome::Value(value) if !writes => Ok((value.as_deref().map(Bytes::copy_from_slice), receipt)),
+            Outcome::Written if writes => Ok((None, receipt)),
+            _ => Err(mismatch(writes)),
+        }
+    }
+
+    /// A recent stamp for a write's id. Only the group of `key` need be up.
     pub async fn stamp(&self, key: impl Into<Bytes>) -> Result<Stamp, Error> {
         let Answer { stamp, .. } = self.call(Op::Locate { key: key.into() }).await?;
         let kind = Some(rightlink_wire::FailureKind::Busy);
         stamp.ok_or_else(|| Error::Refused { reason: "the machine is starting".into(), kind })
     }
 
-    async fn call(&self, op: Op) -> Result<Answer, Error> {
+    fn call(&self, op: Op) -> impl Future<Output = Result<Answer, Error>> {
+        self.call_presenting(op, Seen::default())
+    }
+
+    async fn call_presenting(&self, op: Op, seen: Seen) -> Result<Answer, Error> {
         const STOPPED: &str = "the runtime on which this client was made has stopped";
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
         let permit = Some(self.lane.enter(deadline).await?);
-        let caller = Caller { reply, permit, principal: self.principal.clone() };
+        let caller = Caller { reply, permit, principal: self.principal.clone(), seen };
         self.calls
             .send(Call { op, deadline, grace: self.patience.saturating_sub(self.timeout), caller })
             .map_err(|_| Error::unanswered(STOPPED))?;

@@ -30,6 +30,9 @@ fn advice(kind: Option<FailureKind>) -> &'static str {
         Some(FailureKind::Forgotten) => {
             "Get a new stamp. If no earlier call can have made this write, give it a new id."
         }
+        Some(FailureKind::RolledBack) => {
+            "Confirmed writes may be lost. See `rightlink status`. Only a new client will use that group again."
+        }
         Some(_) => "Try again, and see `rightlink status` if this lasts.",
         None => "Check the addresses, any certificate, and that the machines are running.",
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures_util::Stream;
 use rightlink_tree::Rows;
-use rightlink_wire::Scan;
+use rightlink_wire::{Receipt, Scan, Seen};
 
 use crate::{Client, Error, ScanKey};
 
@@ -52,36 +52,55 @@ pub struct ScanError {
 pub struct Pages {
     client: Client,
     rest: Option<ScanRange>,
+    seen: Seen,
+    receipt: Option<Receipt>,
 }
 
 impl Pages {
     pub(crate) fn new(client: Client, range: ScanRange) -> Pages {
-        Pages { client, rest: Some(range) }
+        Pages { client, rest: Some(range), seen: Seen::default(), receipt: None }
+    }
+
+    /// Presents these receipts for every page, as [`Client::pass_on`] does.
+    pub fn presenting(self, seen: Seen) -> Pages {
+        Pages { seen, ..self }
+    }
+
+    /// The receipt of the page that was read last.
+    pub fn receipt(&self) -> Option<Receipt> {
+        self.receipt
     }
 
     /// The next rows, at least one, or `None` once the range is exhausted or the limit is reached.
     pub async fn next_page(&mut self) -> Result<Option<Rows>, ScanError> {
-        while let Some(rest) = self.rest.as_mut().filter(|rest| rest.limit != Some(0)) {
-            let max_rows = rest.limit.map_or(0, |limit| limit.min(Scan::MAX_ROWS.into()) as u32);
-            let mut scan = Scan {
-                from: rest.from.clone(),
-                to: rest.to.clone(),
-                reverse: rest.reverse,
-                max_rows,
-                max_bytes: 0,
-            };
-            let page = self.client.scan_page(scan.clone()).await;
-            let page = page.map_err(|error| ScanError { error, rest: Box::new(rest.clone()) })?;
-            let limit = rest.limit.map(|limit| limit.saturating_sub(page.rows.len() as u64));
-            self.rest = page.cursor.map(|cursor| {
-                scan.resume(cursor);
-                ScanRange { from: scan.from, to: scan.to, reverse: scan.reverse, limit }
-            });
-            if !page.rows.is_empty() {
-                return Ok(Some(page.rows));
+        loop {
+            match self.next_page_even_if_empty().await? {
+                Some(rows) if rows.is_empty() => {}
+                page => return Ok(page),
             }
         }
-        Ok(None)
+    }
+
+    /// Does the same, but also returns the pages that have no rows, since each has a receipt.
+    pub async fn next_page_even_if_empty(&mut self) -> Result<Option<Rows>, ScanError> {
+        let Some(rest) = self.rest.as_mut().filter(|rest| rest.limit != Some(0)) else { return Ok(None) };
+        let max_rows = rest.limit.map_or(0, |limit| limit.min(Scan::MAX_ROWS.into()) as u32);
+        let mut scan = Scan {
+            from: rest.from.clone(),
+            to: rest.to.clone(),
+            reverse: rest.reverse,
+            max_rows,
+            max_bytes: 0,
+        };
+        let page = self.client.scan_page_presenting(scan.clone(), self.seen.clone()).await;
+        let (page, receipt) = page.map_err(|error| ScanError { error, rest: Box::new(rest.clone()) })?;
+        let limit = rest.limit.map(|limit| limit.saturating_sub(page.rows.len() as u64));
+        self.rest = page.cursor.map(|cursor| {
+            scan.resume(cursor);
+            ScanRange { from: scan.from, to: scan.to, reverse: scan.reverse, limit }
+        });
+        self.receipt = receipt;
+        Ok(Some(page.rows))
     }
 
     /// What lies beyond the pages returned so far, unless the range is known to be exhausted.

@@ -13,6 +13,7 @@ use crate::base::dated::TimeOfDay;
 use crate::base::overload::throttle::Throttle;
 use crate::base::overload::value_budget::HeldBytes;
 use crate::cluster::health::Health;
+use crate::cluster::identity::alarms::Alarms;
 use crate::cluster::identity::roster_check::RosterCheck;
 use crate::cluster::identity::twins::Twins;
 use crate::cluster::leader_cache::{LeaderCache, Target};
@@ -80,6 +81,7 @@ pub struct Identity {
     pub may_lack_edition: bool,
     pub roster_check: RosterCheck,
     pub twins: Twins,
+    pub alarms: Alarms,
 }
 
 /// How busy this machine and its peers are, and what it does about that.
@@ -180,6 +182,9 @@ impl Env {
             (&Origin::Client { client, id, .. }, Answer::Done { outcome, found: None }) => {
                 self.reply(client, id, outcome)
             }
+            (&Origin::Client { client, id, .. }, Answer::Served { outcome, found: None, receipt }) => {
+                self.replies.push((client, Response { receipt: Some(receipt), ..self.response(id, outcome) }))
+            }
             // Many writes may be refused between two polls, and their values must not wait for the next.
             (&Origin::Search { machine, ticket, .. }, answer) if query.ask.value_bytes() > 0 => {
                 self.send(machine, Message::Answer { ticket, answer })
@@ -214,6 +219,12 @@ impl Env {
         let members = listed.iter().chain(Some(&leader).filter(|leader| !listed.contains(leader)));
         let replicas = members.filter_map(|&member| self.roster.address_of(member).cloned()).collect();
         Some(Route { fences, group, leader: self.roster.address_of(leader)?.clone(), replicas })
+    }
+
+    /// Whether receipts are given and checked. A machine of format 7 could not pass them on.
+    #[inline]
+    pub fn has_receipts(&self) -> bool {
+        self.format() >= Format::V8
     }
 
     pub fn is_held(&self, chore: Chore) -> bool {

@@ -74,6 +74,10 @@ fn measure(line: &mut Line<'_>, stage: &mut Stage) -> Result<u64> {
         "load-failed" => load.failed,
         "load-keys-written" => load.keys_written(),
         "machines-down" => world.machines().iter().filter(|&&id| world.machine(id).is_none()).count() as u64,
+        "recoveries-known-to" => {
+            let up = cast.machines(line, world)?.into_iter().filter_map(|id| world.machine(id));
+            up.map(|machine| u64::from(u16::from(machine.roster().recoveries()))).sum()
+        }
         "twins-up" => world.twins_up() as u64,
         "depth" | "leaves" | "unposted" | "home-of" => shape(word, line, world)?,
         _ => mark.passed(moment(word)?, world),

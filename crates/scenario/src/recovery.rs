@@ -35,6 +35,13 @@ impl Stage {
         Err(Flop::Unmet(format!("status says: {}", problems(&census).join(" "))))
     }
 
+    /// `problem => WORDS` runs `status`, which must list a problem with those words.
+    pub fn expect_problem(&mut self, line: &mut Line<'_>) -> Result<()> {
+        let said = problems(&self.world.status(World::run_for)?).join(" ");
+        let words = line.expectation().ok_or_else(|| malformed("`problem` needs an expectation"))?;
+        said.contains(words).then_some(()).ok_or_else(|| Flop::Unmet(format!("status says: {said}")))
+    }
+
     /// `save-remains => N` saves every unsalvaged replica that `status` lists. They must have N different keys.
     pub fn save_remains(&mut self, line: &mut Line<'_>) -> Result<String> {
         self.world.run_for(TIME_TO_REPORT)?;

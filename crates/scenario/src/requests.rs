@@ -24,6 +24,7 @@ impl Stage {
         let (who, value) = (Who::parse(line), line.option("value"));
         let timeout = Duration::from_secs(line.option_or("timeout-s", TIMEOUT_S)?);
         let padded_len: usize = line.option_or("value-bytes", 0)?;
+        let presents = line.option_or("last-receipt", false)?;
         let mut ended = Vec::new();
         for key in ScriptKey::parse_all(line)?.into_iter().map(ScriptKey::bytes) {
             self.puts += 1;
@@ -36,6 +37,9 @@ impl Stage {
                 _ => return Err(malformed(format!("`{verb}` is no request"))),
             };
             let client = self.cast.client(who, &mut self.world)?;
+            if let Some(receipt) = self.world.last_receipt().filter(|_| presents) {
+                self.world.present(client, receipt);
+            }
             let ticket = self.world.submit(client, op, timeout);
             if waits { ended.push(self.wait(ticket)?) } else { self.begun.push(ticket) }
         }
@@ -114,6 +118,9 @@ fn words(ended: &Ended) -> Vec<String> {
         Ok(Outcome::Value(None)) => &["absent"],
         Err(Error::Refused(Cause::Failed(failure))) if failure.kind == FailureKind::DiskFull => {
             &["refused", "failed", "refused, disks full"]
+        }
+        Err(Error::Refused(Cause::Failed(failure))) if failure.kind == FailureKind::RolledBack => {
+            &["refused", "failed", "refused, rolled back"]
         }
         Err(Error::Refused(_)) => &["refused", "failed"],
         Err(Error::Unknown(_)) => &["unknown", "failed"],

@@ -149,6 +149,8 @@ impl Stage {
                 let machines = self.cast.machines(&mut line, &mut self.world)?;
                 self.world.cut_power_before_writes_land(&machines)?;
             }
+            "exceed-fault-model" => self.world.exceed_fault_model(),
+            "problem" => self.expect_problem(&mut line)?,
             "interrupt" => self.world.interrupt_recovery(),
             "settle" => self.settle()?,
             "check" => seen = Some(self.check()?),
@@ -244,6 +246,9 @@ impl Stage {
         self.world.heal();
         self.renew_holds();
         self.world.check_history()?;
+        if self.world.exceeds_fault_model() {
+            return Ok("no client was given a wrong answer".into());
+        }
         self.settle()?;
         self.mark = Mark::now(&self.world);
         let records = self.world.read_back(false)?;

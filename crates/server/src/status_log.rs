@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
+use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReceiptAlarms, ReplicaStatus};
 use rightlink_protocol::{Machine, MachineId, RIVAL_HISTORIES};
 use tracing::{error, info, warn};
 
@@ -67,6 +67,7 @@ impl Chronicle {
         } else if before.lacks_roster_proof && !after.lacks_roster_proof {
             info!(event = "machines_heard", "this machine has missed no recovery, and votes again");
         }
+        note_alarms(&before.ext.alarms, &after.ext.alarms);
         let name = |id: MachineId| machine.roster().address_of(id).map_or(id.to_string(), |a| a.to_string());
         let mut gone: BTreeMap<_, _> =
             before.replicas.iter().map(|replica| (replica.group, replica)).collect();
@@ -83,6 +84,23 @@ impl Chronicle {
                 "dropped a replica that its group no longer needs"
             );
         }
+    }
+}
+
+fn note_alarms(before: &ReceiptAlarms, after: &ReceiptAlarms) {
+    for group in after.rolled_back.iter().filter(|group| !before.rolled_back.contains(group)) {
+        error!(
+            event = "rolled_back",
+            group = group.0,
+            "the group lacks changes for which a client has a receipt. See `rightlink status`"
+        );
+    }
+    if let (None, Some((group, _))) = (before.missed_recovery, after.missed_recovery) {
+        error!(
+            event = "recovery_missed",
+            group = group.0,
+            "a client has been told of a recovery that may have given the group up. See `rightlink status`"
+        );
     }
 }
 

@@ -26,6 +26,8 @@ pub enum Broken {
     Availability,
     /// `rightlink status` hid a key that cannot be served, raised a false alarm, or gave no advice that helps.
     Status,
+    /// A request was refused for its receipt or its recovery number, although its group had lost nothing.
+    FalseAlarm,
 }
 
 impl Broken {

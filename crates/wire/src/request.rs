@@ -8,6 +8,8 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 use serde::{Deserialize, Serialize};
 
+use crate::Seen;
+
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
 
@@ -29,6 +31,7 @@ pub struct Request {
     /// How much longer the client will wait. A machine that cannot begin the request in that time refuses it.
     /// It travels in whole milliseconds, and as at least one.
     pub time_left: Option<Duration>,
+    pub seen: Seen,
     pub op: Op,
 }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Rows};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Stamp};
+use crate::{Address, Receipt, Stamp};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
@@ -24,6 +24,8 @@ pub struct Response {
     /// The request was refused because this machine's own queue is full, whatever its key. With a success, it says
     /// that requests wait in that queue for a second or more.
     pub queue_is_full: bool,
+    /// Comes with a success that a group has served.
+    pub receipt: Option<Receipt>,
     pub outcome: Outcome,
 }
 
@@ -39,6 +41,7 @@ impl Response {
             offload_percent: 0,
             on_probation: false,
             queue_is_full: false,
+            receipt: None,
             outcome,
         }
     }
@@ -131,6 +134,8 @@ pub enum FailureKind {
     Unknown,
     /// The caller's role does not allow the request, or its identity is revoked.
     Denied,
+    /// The key's group lacks changes for which the request has a [`Receipt`]. Sending it again will not help.
+    RolledBack,
 }
 
 impl Outcome {

@@ -49,10 +49,15 @@ fn request() -> impl Strategy<Value = Request> {
         any_replica: id % 2 == 1,
         caller: CallerNumber::new(id as u16),
         time_left: (id % 3 > 0).then(|| std::time::Duration::from_millis(1 + id % 5000)),
+        seen: Seen::new(id as u16 % 3, (0..id % 4).map(|n| receipt(id ^ n)).collect()),
         id,
         group: group.map(|group| GroupId(group as u32)),
         op,
     })
+}
+
+fn receipt(number: u64) -> Receipt {
+    Receipt { group: GroupId(number as u32), index: number / 3, hash: !number, recovery: number as u16 }
 }
 
 fn outcome() -> impl Strategy<Value = Outcome> {
@@ -70,6 +75,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
     });
     let kind = prop::sample::select(vec![
         Invalid,
+        RolledBack,
         Unavailable,
         Busy,
         Overloaded,
@@ -107,6 +113,7 @@ fn response() -> impl Strategy<Value = Response> {
             offload_percent: (id % 101) as u8,
             queue_is_full: id % 3 == 0,
             on_probation: id % 2 == 1,
+            receipt: (id % 5 > 0).then(|| receipt(id)),
             id,
             stamp,
             forwards,
@@ -184,6 +191,7 @@ fn the_bytes_of_version_one_do_not_change() {
         any_replica: false,
         caller: None,
         time_left: None,
+        seen: Default::default(),
         op: Op::Get { key: "k".into() },
     }
     .encode_frame(&mut out);

@@ -10,8 +10,8 @@
 """
 
 from ._client import Client
-from ._errors import Denied, Error, Incomplete, Invalid, OutcomeUnknown, Refused
+from ._errors import Denied, Error, Incomplete, Invalid, OutcomeUnknown, Refused, RolledBack
 from ._key import Key
 from ._scan import Scan
 
-__all__ = ["Client", "Denied", "Error", "Incomplete", "Invalid", "Key", "OutcomeUnknown", "Refused", "Scan"]
+__all__ = ["Client", "Denied", "Error", "Incomplete", "Invalid", "Key", "OutcomeUnknown", "Refused", "RolledBack", "Scan"]

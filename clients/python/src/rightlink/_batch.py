@@ -1,11 +1,13 @@
 """Carrying out lookups, puts and deletes. One alone is a batch of one."""
 
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 
 from . import store_pb2 as pb
 from ._errors import Error
 from ._machines import Machine, Machines, Trouble
+from ._receipts import Receipts
 from ._setbacks import CALL_ERRORS, Setbacks, failure_of
 from ._shield import shielded
 
@@ -65,7 +67,7 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
         owner = machine.owner_of_ids
         for place in pending.keys() & ids.keys():
             ids[place].ready_for(machine, in_doubt=pending[place].in_doubt)
-        results = ask(machine, [batch[place] for place in pending], patience)
+        results = ask_with_receipts(machine, [batch[place] for place in pending], machines.receipts, patience)
         if retries and not any(result.HasField("failure") for result in results):
             machines.budget.refund()
         for (place, setbacks), result in zip(list(pending.items()), results, strict=True):
@@ -83,8 +85,32 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
     return outcomes
 
 
-def ask(machine: Machine, operations: list[pb.Operation], patience: float) -> Sequence[pb.OperationResult]:
+def ask_with_receipts(
+    machine: Machine, operations: list[pb.Operation], receipts: Receipts, patience: float
+) -> list[pb.OperationResult]:
+    """Keeps the receipts of the answers, and repeats the lookups whose groups must first be shown an earlier one."""
+    deadline, shared = time.monotonic() + patience, receipts.to_present()
+    results = list(ask(machine, pb.BatchRequest(operations=operations, receipts=shared), patience))
+    repeats: dict[int, pb.Operation] = {}
+    # Most operations of a batch get the same receipt as the one before.
+    kept = b""
+    for place, (operation, result) in enumerate(zip(operations, results, strict=True)):
+        if (receipt := result.receipt) == kept:
+            continue
+        presented = operation.get.receipts or shared
+        if operation.HasField("get") and (owed := receipts.owed(receipt, presented)):
+            repeats[place] = pb.Operation(get=pb.GetRequest(key=operation.get.key, receipts=owed))
+        else:
+            receipts.keep(kept := receipt, presented)
+    if repeats:
+        repeated = ask_with_receipts(machine, list(repeats.values()), receipts, deadline - time.monotonic())
+        for place, result in zip(repeats, repeated, strict=True):
+            results[place] = result
+    return results
+
+
+def ask(machine: Machine, request: pb.BatchRequest, patience: float) -> Sequence[pb.OperationResult]:
     try:
-        return shielded(partial(machine.batch, pb.BatchRequest(operations=operations), patience)).results
+        return shielded(partial(machine.batch, request, patience)).results
     except CALL_ERRORS as error:
-        return [pb.OperationResult(failure=failure_of(error, machine.address))] * len(operations)
+        return [pb.OperationResult(failure=failure_of(error, machine.address))] * len(request.operations)

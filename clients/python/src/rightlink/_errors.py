@@ -19,6 +19,10 @@ class Denied(Refused):
     """The client's certificate does not allow this."""
 
 
+class RolledBack(Refused):
+    """The key's group lacks changes that it had confirmed to this client, or to the machine or proxy that it asked."""
+
+
 class OutcomeUnknown(Error):
     """The write may have been applied, or may yet be. A read never ends so."""
 

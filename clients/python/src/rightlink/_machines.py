@@ -20,6 +20,7 @@ from . import store_pb2 as pb
 from ._binding import Binding, cluster_of
 from ._budget import RetryBudget
 from ._certificate import owner_of_ids
+from ._receipts import Receipts
 from ._setbacks import CALL_ERRORS, Setbacks, failure_of
 from ._shield import shielded
 
@@ -131,6 +132,7 @@ class Machines:
         random.shuffle(self._all)
         self._current = 0
         self.budget = RetryBudget()
+        self.receipts = Receipts()
         self._is_closed = False
 
     def attempts(self, deadline: float, trouble: Trouble) -> Iterator[tuple[Machine, float]]:

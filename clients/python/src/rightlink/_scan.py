@@ -48,14 +48,24 @@ class Scan(Iterator[tuple[Key, bytes]]):
     def _next_page(self, stream: Stream | None, rest: pb.ScanRequest) -> tuple[pb.ScanResponse, Stream]:
         # Every stream has a deadline, or a frozen machine would hold us for ever. So a long scan takes several,
         # and that one broke after some pages is no failure yet. Nor is its end taken for the end of the range.
+        receipts = self._machines.receipts
         if stream is not None:
             with suppress(grpc.RpcError, StopIteration):
-                return next(stream), stream
+                # A page whose group has yet to accept an earlier receipt is read again, by a new stream.
+                if not receipts.owed((page := next(stream)).receipt, b""):
+                    receipts.keep(page.receipt, b"")
+                    return page, stream
 
         def begin(machine: Machine, patience: float) -> tuple[pb.ScanResponse, Stream]:
-            stream = machine.scan(rest, patience)
-            # A machine answers a scan of an empty range with no page at all.
-            return next(stream, pb.ScanResponse()), ShieldedStream(stream)
+            deadline, rest.receipts = time.monotonic() + patience, receipts.to_present()
+            while True:
+                stream = machine.scan(rest, deadline - time.monotonic())
+                # A machine may answer a scan of an empty range with no page at all.
+                page = next(stream, pb.ScanResponse())
+                if not (owed := receipts.owed(page.receipt, rest.receipts)):
+                    receipts.keep(page.receipt, rest.receipts)
+                    return page, ShieldedStream(stream)
+                rest.receipts = owed
 
         return self._machines.read(begin, time.monotonic() + self._timeout)
 

@@ -7,6 +7,7 @@ mod health;
 mod lost_leaves;
 mod notes;
 mod partition;
+mod receipts;
 mod remains;
 mod repairs;
 #[cfg(test)]
@@ -41,6 +42,8 @@ pub fn problems(census: &Census) -> Vec<String> {
     let groups = census.groups();
     let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.is_unavailable());
     let mut problems = Vec::from_iter(rival_histories(census));
+    problems.extend(receipts::rolled_back(census));
+    problems.extend(receipts::missed_recovery(census));
     problems.extend(forked_replicas(census));
     problems.extend(stopped.iter().map(|group| outage(census, group)));
     problems.extend(out_of_sight(census));

@@ -13,7 +13,7 @@ const LANGUAGE: (&str, &str) = ("accept-language", "en");
 /// Sends a put of `key` over HTTP/1.1, and returns the response.
 pub fn send_put(address: &str, method: &str, headers: &str, key: &str) -> String {
     let key = key.parse::<rightlink_client::ScanKey>().unwrap().encode();
-    let message = PutRequest { key, value: "forged".into(), id: None }.encode_to_vec();
+    let message = PutRequest { key, value: "forged".into(), ..Default::default() }.encode_to_vec();
     let head = format!(
         "{method} /rightlink.store.v1.Store/Put HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\n{headers}\
          content-length: {}\r\n\r\n\0",

@@ -28,6 +28,7 @@ mod older_copy;
 mod other_clusters;
 mod proxies;
 mod reboots;
+mod receipts;
 mod recovery;
 mod repair;
 mod rival_histories;

@@ -14,7 +14,7 @@ use crate::support::*;
 const SMALL_NODES: &str = "--leaf-records 8 --fanout 16 --cache-mb 8";
 
 /// Returns a function that does to a stopped node what a reboot does: it clears the node's mark, and starts it.
-async fn rebooter(cluster: &Cluster) -> impl Fn(usize) {
+pub async fn rebooter(cluster: &Cluster) -> impl Fn(usize) {
     let reply =
         rightlink_client::admin(&cluster.local.address(0), AdminRequest::Roster, PATIENCE, None).await;
     let Ok(AdminReply::Roster(roster)) = reply else { panic!("{reply:?}") };
@@ -25,13 +25,13 @@ async fn rebooter(cluster: &Cluster) -> impl Fn(usize) {
     }
 }
 
-fn replace_with_copy(of: &Path, at: &Path) {
+pub fn replace_with_copy(of: &Path, at: &Path) {
     let _ = fs::remove_dir_all(at);
     assert!(Command::new("cp").arg("-a").arg(of).arg(at).status().unwrap().success());
 }
 
 /// Puts a copy back as an image of the device would. The files keep their times of creation.
-fn write_over(from: &Path, at: &Path) {
+pub fn write_over(from: &Path, at: &Path) {
     assert!(Command::new("cp").arg("-a").arg(from.join(".")).arg(at).status().unwrap().success());
 }
 

@@ -7,25 +7,27 @@ use futures_util::future::join_all;
 use tonic::Code;
 
 use super::caller::Caller;
-use super::operation;
 use super::proto::{BatchRequest, BatchResponse, Failure, OperationResult};
+use super::{operation, receipts};
 
 /// gRPC libraries drop a response beyond 4 MiB, and with it the outcomes of the batch's writes.
 const MAX_FOUND_BYTES: usize = 3 << 20;
 
-pub async fn perform(caller: &Caller, request: BatchRequest) -> BatchResponse {
+pub async fn perform(caller: &Caller, request: BatchRequest) -> Result<BatchResponse, Failure> {
+    let shared = receipts::decode(&request.receipts)?;
     let found_bytes = AtomicUsize::new(0);
     let perform = async |operation| {
-        let value = caller.perform(operation::any(operation)?).await?;
-        value.map(|value| fit(value, &found_bytes, caller)).transpose()
+        let (op, own) = operation::any(operation)?;
+        let (value, receipt) = caller.perform(op, if own.is_empty() { shared.clone() } else { own }).await?;
+        Ok((value.map(|value| fit(value, &found_bytes, caller)).transpose()?, receipt))
     };
     // All at once, so that those for a dead range hold up no others.
     let results = join_all(request.operations.into_iter().map(perform)).await;
     let results = results.into_iter().map(|result| match result {
-        Ok(value) => OperationResult { value, failure: None },
-        Err(failure) => OperationResult { value: None, failure: Some(failure) },
+        Ok((value, receipt)) => OperationResult { value, receipt, failure: None },
+        Err(failure) => OperationResult { failure: Some(failure), ..Default::default() },
     });
-    BatchResponse { results: results.collect() }
+    Ok(BatchResponse { results: results.collect() })
 }
 
 fn fit(value: Bytes, found_bytes: &AtomicUsize, caller: &Caller) -> Result<Bytes, Failure> {

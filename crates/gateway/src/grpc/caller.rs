@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_access::{Identity, UNINFORMED};
 use rightlink_client::{Client, Error, FailureKind};
-use rightlink_wire::{Op, Write};
+use rightlink_wire::{Op, Seen};
 use tonic::Request;
 
 use super::proto::Failure;
+use super::receipts;
 use crate::visitor::Visitor;
 
 /// A call holds a place in its lane, so one must not be able to ask for minutes.
@@ -54,17 +55,10 @@ impl Caller {
         self.visitor.bill.admit(bytes).then_some(()).ok_or_else(Failure::over_allowance)
     }
 
-    /// Does a lookup, a put or a delete, and returns what a lookup found.
-    pub async fn perform(&self, mut op: Op) -> Result<Option<Bytes>, Failure> {
-        let client = self.admit(&mut op)?;
-        match op {
-            Op::Get { key } => Ok(client.get(key).await?),
-            Op::Write { id, write: write @ (Write::Put { .. } | Write::Delete { .. }) } => {
-                client.write(id, write).await?;
-                Ok(None)
-            }
-            _ => unreachable!("no request is read as {op:?}"),
-        }
+    /// Does a lookup, a put or a delete, and returns what a lookup found and the encoded receipt.
+    pub async fn perform(&self, mut op: Op, seen: Seen) -> Result<(Option<Bytes>, Bytes), Failure> {
+        let (value, receipt) = self.admit(&mut op)?.pass_on(op, seen).await?;
+        Ok((value, receipts::encode(receipt)))
     }
 }
 

@@ -1,6 +1,6 @@
 //! The store's operations, for callers in any language: `proto/rightlink/store.proto`.
 //!
-//! The gateway keeps nothing about its callers. A write's id and a scan's cursor are theirs to hold, so any
+//! The gateway keeps nothing about its callers. A write's id, a scan's cursor and receipts are theirs to hold, so any
 //! machine can carry on where a dead one stopped.
 
 mod batch;
@@ -9,6 +9,7 @@ mod failure;
 mod health;
 mod intake;
 mod operation;
+mod receipts;
 mod scan;
 mod service;
 

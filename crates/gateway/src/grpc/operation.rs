@@ -1,25 +1,28 @@
-//! Requests for one key, as operations of the store.
+//! Requests for one key, as operations of the store, each with the receipts that it presents.
 
-use rightlink_wire::{Op, SessionId, Stamp, Write, WriteId};
+use rightlink_wire::{Op, Seen, SessionId, Stamp, Write, WriteId};
 
 use super::proto::operation::Request;
 use super::proto::{self, DeleteRequest, Failure, GetRequest, Operation, PutRequest};
+use super::receipts;
 
-pub fn get(GetRequest { key }: GetRequest) -> Op {
-    Op::Get { key }
+pub fn get(GetRequest { key, receipts }: GetRequest) -> Result<(Op, Seen), Failure> {
+    Ok((Op::Get { key }, receipts::decode(&receipts)?))
 }
 
-pub fn put(PutRequest { key, value, id }: PutRequest) -> Result<Op, Failure> {
-    Ok(Op::Write { id: id.map(write_id).transpose()?, write: Write::Put { key, value } })
+pub fn put(PutRequest { key, value, id, receipts }: PutRequest) -> Result<(Op, Seen), Failure> {
+    let op = Op::Write { id: id.map(write_id).transpose()?, write: Write::Put { key, value } };
+    Ok((op, receipts::decode(&receipts)?))
 }
 
-pub fn delete(DeleteRequest { key, id }: DeleteRequest) -> Result<Op, Failure> {
-    Ok(Op::Write { id: id.map(write_id).transpose()?, write: Write::Delete { key } })
+pub fn delete(DeleteRequest { key, id, receipts }: DeleteRequest) -> Result<(Op, Seen), Failure> {
+    let op = Op::Write { id: id.map(write_id).transpose()?, write: Write::Delete { key } };
+    Ok((op, receipts::decode(&receipts)?))
 }
 
-pub fn any(operation: Operation) -> Result<Op, Failure> {
+pub fn any(operation: Operation) -> Result<(Op, Seen), Failure> {
     match operation.request {
-        Some(Request::Get(request)) => Ok(get(request)),
+        Some(Request::Get(request)) => get(request),
         Some(Request::Put(request)) => put(request),
         Some(Request::Delete(request)) => delete(request),
         None => Err(Failure::invalid("the operation is none that this machine knows")),

@@ -8,32 +8,42 @@ use tonic::metadata::MetadataValue;
 
 use super::caller::Caller;
 use super::proto::{Failure, Row, ScanRequest, ScanResponse};
+use super::receipts;
 
 const CURSOR: &str = "rightlink-cursor-bin";
 
 pub type Responses = BoxStream<'static, Result<ScanResponse, Status>>;
 
 pub async fn begin(caller: &Caller, request: ScanRequest) -> Result<Responses, Status> {
-    let ScanRequest { start: from, end: to, reverse, limit } = request;
+    let ScanRequest { start: from, end: to, reverse, limit, receipts } = request;
+    // A caller that keeps receipts must also be able to doubt a page that says there is nothing.
+    let wants_empty = !receipts.is_empty();
     let whole = Scan { from: from.clone(), to: to.clone(), reverse, max_rows: 0, max_bytes: 0 };
     let client = caller.admit(&mut Op::Scan(whole))?;
-    let mut pages = client.scan(ScanRange { from, to, reverse, limit: (limit > 0).then_some(limit) });
+    let mut pages = client
+        .scan(ScanRange { from, to, reverse, limit: (limit > 0).then_some(limit) })
+        .presenting(receipts::decode(&receipts)?);
     // Most scans have one page. With it in hand, the headers, the rows and the trailers leave in one write.
-    let first = next_response(&mut pages).await?;
+    let first = next_response(&mut pages, wants_empty).await?;
     let row_bytes = |row: &Row| size_of::<Row>() + row.key.len() + row.value.len();
     caller.keep(first.iter().flat_map(|page| &page.rows).map(row_bytes).sum())?;
-    let rest = stream::try_unfold(pages, async |mut pages| {
-        Ok(next_response(&mut pages).await?.map(|response| (response, pages)))
+    let rest = stream::try_unfold(pages, move |mut pages| async move {
+        Ok(next_response(&mut pages, wants_empty).await?.map(|response| (response, pages)))
     });
     Ok(stream::iter(first.map(Ok)).chain(rest).boxed())
 }
 
-async fn next_response(pages: &mut Pages) -> Result<Option<ScanResponse>, Status> {
-    let Some(rows) = pages.next_page().await.map_err(stopped)? else { return Ok(None) };
+async fn next_response(pages: &mut Pages, wants_empty: bool) -> Result<Option<ScanResponse>, Status> {
+    let page = if wants_empty { pages.next_page_even_if_empty().await } else { pages.next_page().await };
+    let Some(rows) = page.map_err(stopped)? else { return Ok(None) };
     let bytes = rows.packed();
     let rows =
         rows.iter().map(|(key, value)| Row { key: bytes.slice_ref(key), value: bytes.slice_ref(value) });
-    Ok(Some(ScanResponse { rows: rows.collect(), cursor: pages.rest().and_then(ScanRange::cursor).cloned() }))
+    Ok(Some(ScanResponse {
+        rows: rows.collect(),
+        cursor: pages.rest().and_then(ScanRange::cursor).cloned(),
+        receipt: receipts::encode(pages.receipt()),
+    }))
 }
 
 fn stopped(ScanError { error, rest }: ScanError) -> Status {

@@ -17,21 +17,24 @@ impl store_server::Store for Service {
 
     async fn get(&self, request: Request<GetRequest>) -> Reply<GetResponse> {
         let (caller, get) = Caller::of(request);
-        let value = caller.perform(operation::get(get)).await?;
+        let (op, seen) = operation::get(get)?;
+        let (value, receipt) = caller.perform(op, seen).await?;
         value.iter().try_for_each(|value| caller.keep(value.len()))?;
-        Ok(Response::new(GetResponse { value }))
+        Ok(Response::new(GetResponse { value, receipt }))
     }
 
     async fn put(&self, request: Request<PutRequest>) -> Reply<PutResponse> {
         let (caller, put) = Caller::of(request);
-        caller.perform(operation::put(put)?).await?;
-        Ok(Response::new(PutResponse {}))
+        let (op, seen) = operation::put(put)?;
+        let (_, receipt) = caller.perform(op, seen).await?;
+        Ok(Response::new(PutResponse { receipt }))
     }
 
     async fn delete(&self, request: Request<DeleteRequest>) -> Reply<DeleteResponse> {
         let (caller, delete) = Caller::of(request);
-        caller.perform(operation::delete(delete)?).await?;
-        Ok(Response::new(DeleteResponse {}))
+        let (op, seen) = operation::delete(delete)?;
+        let (_, receipt) = caller.perform(op, seen).await?;
+        Ok(Response::new(DeleteResponse { receipt }))
     }
 
     async fn scan(&self, request: Request<ScanRequest>) -> Reply<scan::Responses> {
@@ -41,7 +44,7 @@ impl store_server::Store for Service {
 
     async fn batch(&self, request: Request<BatchRequest>) -> Reply<BatchResponse> {
         let (caller, request) = Caller::of(request);
-        Ok(Response::new(batch::perform(&caller, request).await))
+        Ok(Response::new(batch::perform(&caller, request).await?))
     }
 
     async fn get_stamp(&self, request: Request<GetStampRequest>) -> Reply<GetStampResponse> {

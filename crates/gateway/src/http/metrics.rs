@@ -30,7 +30,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 const MICROS_A_SECOND: f64 = 1e6;
 
 /// All are listed from the start, since Prometheus cannot see the first rise of a series that was absent.
-const FAILURES: [(FailureKind, &str); 8] = [
+const FAILURES: [(FailureKind, &str); 9] = [
     (FailureKind::Invalid, "invalid"),
     (FailureKind::Unavailable, "unavailable"),
     (FailureKind::Busy, "busy"),
@@ -39,6 +39,7 @@ const FAILURES: [(FailureKind, &str); 8] = [
     (FailureKind::Forgotten, "forgotten"),
     (FailureKind::Unknown, "unknown"),
     (FailureKind::Denied, "denied"),
+    (FailureKind::RolledBack, "rolled_back"),
 ];
 
 pub async fn serve(
@@ -155,6 +156,11 @@ impl Page<'_> {
             "Whether a group that it leads expires nothing, because the time of day has jumped",
             status.expiry_stopped.into(),
         )?;
+        let help =
+            "Groups that it has found in the last hour to lack changes for which a client has a receipt";
+        self.gauge("groups_rolled_back", help, status.ext.alarms.rolled_back.len() as f64)?;
+        let help = "Whether a client has been told of a recovery that it has not heard of";
+        self.gauge("recovery_missed", help, status.ext.alarms.missed_recovery.is_some().into())?;
         self.gauge("copied_runs", "Runs of nodes in its copies of the tree", status.runs as f64)?;
         self.gauge(
             "tree_depth",

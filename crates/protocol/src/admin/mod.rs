@@ -5,6 +5,7 @@
 
 mod counters;
 mod nodes;
+mod receipts;
 pub(crate) mod recovery;
 mod status;
 pub mod traffic;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::counters::{Counters, CountersExt};
 pub use self::nodes::{ContentsReport, CopyReport, NodeReport};
+pub use self::receipts::ReceiptAlarms;
 pub use self::status::*;
 use crate::base::codec;
 pub use crate::base::coverage::Coverage;

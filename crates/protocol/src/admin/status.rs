@@ -69,6 +69,8 @@ pub struct MachineStatus {
 
 extension! {
     pub struct MachineStatusExt for MachineStatus {
+        /// What clients have lately shown its groups to lack.
+        50 => pub alarms: super::ReceiptAlarms,
     }
 }
 

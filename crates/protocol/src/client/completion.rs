@@ -1,7 +1,7 @@
 //! How an operation ended.
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Failure, Outcome, Route};
+use rightlink_wire::{Failure, Outcome, Receipt, Route};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Completion {
@@ -15,6 +15,8 @@ pub struct Completion {
     pub route: Option<Box<Route>>,
     /// The group that has the key, as far as the client knows.
     pub group: Option<GroupId>,
+    /// The receipt that came with the successful answer, for a proxy or a gateway to pass on.
+    pub receipt: Option<Receipt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -17,6 +17,7 @@
 //! | `trend` | whether the backlog is growing |
 //! | `stuck` | how many operations for a range that is down may wait outside a driver's limit |
 //! | `session` | the ids that make a retried write apply at most once |
+//! | `receipts` | which receipts a request presents, and whether an answer may come from a group that has gone back |
 //! | `agenda` | which operation to look at next, so that nothing scans them all |
 
 mod agenda;
@@ -27,6 +28,7 @@ mod connections;
 mod demand;
 mod operation;
 mod probing;
+mod receipts;
 mod retry_queue;
 mod router;
 mod routes;

@@ -47,6 +47,7 @@ impl<T> Router<T> {
                 any_replica: false,
                 caller: None,
                 time_left: None,
+                seen: Default::default(),
                 op: Op::Ping,
             };
             self.effects.push(Effect::Send(connection, ping));

@@ -7,7 +7,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_tree::GroupId;
 use rightlink_wire::{
-    Address, CallerNumber, Failure, FailureKind, Op, Outcome, Request, Response, Route, SessionId, Stamp,
+    Address, CallerNumber, Failure, FailureKind, Op, Outcome, Receipt, Request, Response, Route, Seen,
+    SessionId, Stamp,
 };
 use slab::Slab;
 
@@ -17,6 +18,7 @@ use super::backoff::Overload;
 use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer, Transfer};
 use super::operation::{Attempt, Charge, Operation, Purpose, Step};
 use super::probing::Probe;
+use super::receipts::Receipts;
 use super::retry_queue::{Priority, RetryQueue};
 use super::routes::{Members, Routes};
 use super::session::Session;
@@ -30,6 +32,9 @@ const STAMP_WAIT: Duration = Duration::from_millis(50);
 /// An election or a handoff keeps a write busy for less than this.
 const DOUBT_STAMP_AFTER: Duration = Duration::from_secs(1);
 
+/// What came with a successful answer, besides its outcome.
+type Extras = (Option<Box<Route>>, Option<Receipt>);
+
 /// See the [module](super). The driver bounds how many operations are unfinished.
 pub struct Router<T> {
     pub(super) operations: Slab<Operation<T>>,
@@ -39,6 +44,7 @@ pub struct Router<T> {
     /// The probes that are under way. Each is one of the operations.
     pub(super) probes: BTreeSet<Probe>,
     session: Session,
+    receipts: Receipts,
     budget: RetryBudget,
     /// The operations whose appointments wait for [`Event::Budget`].
     retries: RetryQueue,
@@ -57,6 +63,8 @@ pub struct Router<T> {
     give_up_place: fn(&mut T),
     /// See [`Router::naming_callers`].
     caller_of: fn(&T) -> Option<CallerNumber>,
+    /// See [`Router::presenting`].
+    seen_by: fn(&T) -> Option<&Seen>,
 }
 
 impl<T> Router<T> {
@@ -74,6 +82,7 @@ impl<T> Router<T> {
             connections,
             routes: Routes::default(),
             session: Session::new(SessionId(rng.u64(..))),
+            receipts: Receipts::default(),
             probes: BTreeSet::new(),
             budget: RetryBudget::new(),
             retries: RetryQueue::default(),
@@ -87,6 +96,7 @@ impl<T> Router<T> {
             is_abandoned: |_| false,
             give_up_place: |_| {},
             caller_of: |_| None,
+            seen_by: |_| None,
         }
     }
 
@@ -105,6 +115,11 @@ impl<T> Router<T> {
     /// Asks this of a write's tag, and names that caller in each attempt. See [`Request::caller`].
     pub fn naming_callers(self, caller_of: fn(&T) -> Option<CallerNumber>) -> Router<T> {
         Router { caller_of, ..self }
+    }
+
+    /// Asks this of an operation's tag, and presents what its caller has seen in each attempt, beside the router's own.
+    pub fn presenting(self, seen_by: fn(&T) -> Option<&Seen>) -> Router<T> {
+        Router { seen_by, ..self }
     }
 
     /// Draws all sessions but the first from this source, and not from the seed. Outside a simulation it must be one that a
@@ -187,8 +202,14 @@ impl<T> Router<T> {
     }
 
     fn end_unsent(&mut self, tag: T, error: Error) {
-        let completion =
-            Completion { result: Err(error), hops: 0, root_restarts: 0, route: None, group: None };
+        let completion = Completion {
+            result: Err(error),
+            hops: 0,
+            root_restarts: 0,
+            route: None,
+            group: None,
+            receipt: None,
+        };
         self.effects.push(Effect::Done(tag, completion));
     }
 
@@ -431,9 +452,21 @@ impl<T> Router<T> {
         operation.hops = operation.hops.saturating_add(response.forwards);
         operation.root_restarts = operation.root_restarts.saturating_add(response.root_restarts);
         let only_located = matches!(operation.op, Op::Write { .. }) && !attempt.writes;
+        if let Some(receipt) = response.receipt {
+            let may_repeat = !matches!(operation.op, Op::Write { .. });
+            if may_repeat && self.receipts.doubt(&receipt, &attempt.seen) {
+                operation.doubted = Some(receipt.group);
+                operation.release();
+                return self.advance(now, slot);
+            }
+            let source = (response.forwards == 0).then(|| self.connections.id(attempt.peer));
+            self.receipts.keep(receipt, &attempt.seen, source);
+        }
         let mut failure = match response.outcome {
             Outcome::Failed(failure) => failure,
-            outcome if !only_located => return self.finish(now, slot, Ok(outcome), response.route),
+            outcome if !only_located => {
+                return self.finish(now, slot, Ok(outcome), Some((response.route, response.receipt)));
+            }
             // The write itself may have gone out since, on a stamp that another response brought.
             _ if !operation.is_hedging && operation.open.iter().any(|attempt| attempt.writes) => return,
             _ if self.session.has_stamp(now) => {
@@ -672,12 +705,26 @@ impl<T> Router<T> {
         let detour = route.filter(|&(_, leader)| leader != peer && !any_replica).map(|(group, _)| group);
         let led = route.filter(|&(_, leader)| leader == peer).map(|(group, _)| group);
         let (writes, is_charged) = (matches!(op, Op::Write { .. }), operation.charge == Charge::Paid);
-        let attempt = Attempt { request, peer, awaited_since: now, writes, detour, led, is_charged };
+        let group = route.map(|(group, _)| group);
+        let passed = match &operation.purpose {
+            Purpose::Caller(tag) => (self.seen_by)(tag),
+            Purpose::Probe(_) => None,
+        };
+        let seen = self.receipts.present(operation.doubted.or(group), connection, passed);
+        let attempt = Attempt {
+            request,
+            peer,
+            awaited_since: now,
+            writes,
+            detour,
+            led,
+            is_charged,
+            seen: seen.clone(),
+        };
         if let Some(dropped) = operation.begin(attempt) {
             self.connections.forget(dropped.peer, dropped.request);
         }
         self.connections.sent(now, peer, request, operation.deadline, slot);
-        let group = route.map(|(group, _)| group);
         operation.group = group;
         // A tenth is kept back, so that a refusal arrives while the caller can still be told of it.
         let time_left = operation.deadline.time_left(now).map(|left| left - left / 10);
@@ -685,7 +732,7 @@ impl<T> Router<T> {
             Purpose::Caller(tag) if writes => (self.caller_of)(tag),
             _ => None,
         };
-        let request = Request { id: request, group, any_replica, caller, time_left, op };
+        let request = Request { id: request, group, any_replica, caller, time_left, seen, op };
         self.effects.push(Effect::Send(connection, request));
         self.await_answer(now, slot, peer);
     }
@@ -736,7 +783,8 @@ impl<T> Router<T> {
         self.finish(now, slot, Err(error), None);
     }
 
-    fn finish(&mut self, now: Time, slot: Slot, result: Result<Outcome, Error>, route: Option<Box<Route>>) {
+    fn finish(&mut self, now: Time, slot: Slot, result: Result<Outcome, Error>, extras: Option<Extras>) {
+        let (route, receipt) = extras.unwrap_or_default();
         self.cancel_appointment(slot);
         let operation = self.operations.remove(slot.0);
         if operation.is_set_aside {
@@ -764,7 +812,7 @@ impl<T> Router<T> {
         };
         let group = route.as_ref().map(|route| route.group).or(operation.group);
         let Operation { hops, root_restarts, .. } = operation;
-        let completion = Completion { result, hops, root_restarts, route, group };
+        let completion = Completion { result, hops, root_restarts, route, group, receipt };
         self.effects.push(Effect::Done(tag, completion));
     }
 }

@@ -108,6 +108,7 @@ impl Machine {
                 None => env.send(from, Message::LeaderStatus(to, LeaderStatus::NoMajority)),
             },
             Message::Query { ticket, group, ask, followed, time_left, party } => {
+                let (ask, seen) = ask.unpack();
                 let admitted = match ask {
                     Ask::Op(_) if from != env.me => self.intake.admit_forwarded(env.now, from, time_left),
                     // This machine's own searches were admitted as they began, and upkeep must not be starved.
@@ -123,7 +124,7 @@ impl Machine {
                     }
                 };
                 let asker = Origin::Search { machine: from, ticket, followed, party };
-                let query = Query { asker, ask, arrived: env.now, deadline, claim: Claim::None };
+                let query = Query { asker, ask, arrived: env.now, deadline, claim: Claim::None, seen };
                 match self.replicas.get_mut(group) {
                     Some(replica) => replica.handle_query(query, env),
                     None => env.answer(query, Answer::NotLeader(LeaderStatus::NoMajority)),

@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Address, Response};
+use rightlink_wire::{Address, Response, Seen};
 
 use self::beat::Ticker;
 use self::identity::admissions::Admissions;
@@ -33,7 +33,7 @@ use self::overload::intake::Intake;
 pub use self::overload::intake::RequestQueue;
 use self::replicas::Replicas;
 use crate::admin::traffic::Traffic;
-use crate::admin::{Chore, NodeReport};
+use crate::admin::{Chore, NodeReport, ReceiptAlarms};
 use crate::base::clock::Clock;
 use crate::base::dated::TimeOfDay;
 use crate::base::identity::incarnation::IncarnationDigest;
@@ -42,6 +42,7 @@ use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::Recovery;
 use crate::cluster::gossip::Gossiper;
 use crate::cluster::health::DiskProgress;
+use crate::cluster::identity::alarms::Alarms;
 use crate::cluster::identity::roster_check::RosterCheck;
 use crate::cluster::identity::twins::Eviction;
 use crate::cluster::large_envelopes::LargeEnvelopes;
@@ -142,6 +143,7 @@ impl Machine {
                 may_lack_edition: false,
                 roster_check,
                 twins: Default::default(),
+                alarms: Default::default(),
             },
             load: env::Load {
                 loads: Default::default(),
@@ -373,6 +375,7 @@ impl Machine {
         self.replicas.tick(env);
         self.upkeep.tick(&self.replicas, env);
         LivenessReports::tick(env);
+        Alarms::tick(env);
         self.relays.tick(&mut self.copies, env);
         self.survey.tick(&self.replicas.current_states(env), env);
         let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.digest());
@@ -413,7 +416,11 @@ impl Machine {
     }
 
     fn search(&mut self, owner: Owner, ask: Ask, deadline: Time) {
-        self.with_searches(|searches, guide| searches.begin(owner, ask, deadline, guide));
+        self.search_presenting(owner, ask, Seen::default(), deadline);
+    }
+
+    fn search_presenting(&mut self, owner: Owner, ask: Ask, seen: Seen, deadline: Time) {
+        self.with_searches(|searches, guide| searches.begin(owner, ask, seen, deadline, guide));
     }
 
     fn with_searches(&mut self, work: impl FnOnce(&mut Searches, &mut SearchContext<'_>)) {
@@ -455,6 +462,11 @@ impl Machine {
     /// Why the process must stop at once, if it has learned that another one speaks for its machine (Rule 12).
     pub fn eviction(&self) -> Option<Eviction> {
         self.env.identity.twins.eviction(self.env.storage.log.synced())
+    }
+
+    /// What clients have lately shown this machine's groups to lack.
+    pub fn receipt_alarms(&self) -> ReceiptAlarms {
+        self.env.identity.alarms.report()
     }
 
     pub fn leads_any_group(&self) -> bool {

@@ -217,7 +217,7 @@ impl Machine {
             watermark: self.env.health.watermark,
             counters: self.env.counters.clone(),
             traffic: self.traffic.clone(),
-            ext: Default::default(),
+            ext: crate::admin::MachineStatusExt { alarms: self.receipt_alarms() },
         }
     }
 

@@ -1,7 +1,7 @@
 //! A client's request: who takes it on, and how the reply gets back.
 
 use rightlink_tree::{Fences, GroupId, Point};
-use rightlink_wire::{FailureKind, Op, Outcome, Page, Request, Response, Route, Write};
+use rightlink_wire::{FailureKind, Op, Outcome, Page, Request, Response, Route, Seen, Write};
 
 use super::Machine;
 use super::identity::rivals::refusal_while_aside;
@@ -17,8 +17,12 @@ impl Machine {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.set_time(now);
         self.beat.stir(now);
-        let Request { id, group, any_replica, caller, time_left, mut op } = request;
+        let Request { id, group, any_replica, caller, time_left, seen, mut op } = request;
         if let Err(problem) = op.validate() {
+            return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
+        }
+        if seen.receipts().len() > Seen::MAX_RECEIPTS {
+            let problem = format!("a request may present at most {} receipts", Seen::MAX_OF_A_CLIENT);
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
         if let Op::Admin(request) = op {
@@ -43,41 +47,43 @@ impl Machine {
             id.session = id.session.of_caller();
         }
 
-        let query = |op, knows_route| Query {
+        let query = |op, seen, knows_route| Query {
             asker: Origin::Client { client, id, caller, knows_route },
             ask: Ask::Op(op),
             arrived: now,
             deadline,
             claim: Claim::None,
+            seen,
         };
         let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Scan(_));
         // It is a search that gives a write its id, and that knows the path to a key.
         let needs_search = matches!(op, Op::Write { id: None, .. } | Op::Locate { .. });
         if is_shared_read && let Some(replica) = group.and_then(|group| self.replicas.get_mut(group)) {
-            replica.handle_shared_read(query(op, true), &mut self.env);
+            replica.handle_shared_read(query(op, seen, true), &mut self.env);
         } else if !needs_search && let Some((replica, knows_route)) = self.replicas.leading_for(group, &op) {
-            replica.handle_query(query(op, knows_route), &mut self.env);
+            replica.handle_query(query(op, seen, knows_route), &mut self.env);
         } else {
-            self.search(Owner::Client(client, id, caller), Ask::Op(op), deadline);
+            self.search_presenting(Owner::Client(client, id, caller), Ask::Op(op), seen, deadline);
         }
     }
 
     /// Passes on what this machine's replicas have answered.
     pub(super) fn deliver_answers(&mut self) {
         let mut answered = std::mem::take(&mut self.env.answered);
-        for (Query { asker, ask, deadline, .. }, answer) in answered.drain(..) {
+        for (Query { asker, ask, deadline, seen, .. }, answer) in answered.drain(..) {
             match (asker, answer) {
                 (Origin::Search { machine, ticket, .. }, answer) => {
                     self.env.send(machine, Message::Answer { ticket, answer })
                 }
-                (Origin::Client { client, id, .. }, Answer::Done { outcome, found }) => {
-                    let found = found.map(|found| (found, self.env.me));
-                    self.env.replies.push((client, response(id, outcome, found, &self.env)));
-                }
-                // The client's route was stale, so the machine finds the way for it.
-                (Origin::Client { client, id, caller, .. }, _) => {
-                    self.search(Owner::Client(client, id, caller), ask, deadline)
-                }
+                (Origin::Client { client, id, caller, .. }, answer) => match answer.take_receipt() {
+                    (Answer::Done { outcome, found }, receipt) => {
+                        let found = found.map(|found| (found, self.env.me));
+                        let response = Response { receipt, ..response(id, outcome, found, &self.env) };
+                        self.env.replies.push((client, response));
+                    }
+                    // The client's route was stale, so the machine finds the way for it.
+                    _ => self.search_presenting(Owner::Client(client, id, caller), ask, seen, deadline),
+                },
             }
         }
         answered.append(&mut self.env.answered);
@@ -103,7 +109,7 @@ impl Machine {
     }
 
     fn response_after_search(&mut self, id: u64, finished: Finished) -> Response {
-        let Finished { mut outcome, found, last_group, forwards, root_restarts, .. } = finished;
+        let Finished { mut outcome, found, last_group, forwards, root_restarts, receipt, .. } = finished;
         self.env.counters.searches += 1;
         self.env.counters.forwards += u64::from(forwards);
         if let (Outcome::Located { path }, Some((found, _))) = (&mut outcome, &found) {
@@ -111,9 +117,10 @@ impl Machine {
             *path = above.chain([found.leaf.clone()]).collect();
         }
         if let Outcome::Failed(failure) = &mut outcome {
-            failure.may_be_cut_off = self.replicas.has_no_majority(&self.env);
+            failure.may_be_cut_off |= self.replicas.has_no_majority(&self.env);
         }
-        let mut response = Response { forwards, root_restarts, ..response(id, outcome, found, &self.env) };
+        let mut response =
+            Response { forwards, root_restarts, receipt, ..response(id, outcome, found, &self.env) };
         if let (Outcome::Failed(_), Some(group)) = (&response.outcome, last_group) {
             // This machine may be the one that is cut off, and the only one that its client knows.
             response.route = introduction(group, self.env.roster.members_of(group), &self.env).map(Box::new);

@@ -54,7 +54,15 @@ impl Alone {
         self.0.handle_request(
             self.0.env.now,
             ClientId(1),
-            Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op },
+            Request {
+                id: 1,
+                group: None,
+                any_replica: false,
+                caller: None,
+                time_left: None,
+                seen: Default::default(),
+                op,
+            },
         );
         self.run_ms(100);
     }

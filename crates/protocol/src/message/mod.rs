@@ -152,6 +152,10 @@ impl Message {
             Message::Answer { answer: Answer::Done { outcome: Outcome::Page(page), found }, .. } => {
                 PAGE_OVERHEAD + page.rows.packed_len() + codec::encoded_len(&(&page.cursor, found))
             }
+            Message::Answer {
+                answer: Answer::Served { outcome: Outcome::Page(page), found, receipt },
+                ..
+            } => PAGE_OVERHEAD + page.rows.packed_len() + codec::encoded_len(&(&page.cursor, found, receipt)),
             _ => codec::encoded_len(self),
         }
     }

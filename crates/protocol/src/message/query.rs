@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
-use rightlink_wire::{CallerNumber, FailureKind, Op, Outcome};
+use rightlink_wire::{CallerNumber, FailureKind, Op, Outcome, Receipt, Seen};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Move;
@@ -19,6 +19,8 @@ pub struct Query {
     /// When its asker stops waiting. It may be [`Time::NEVER`].
     pub deadline: Time,
     pub claim: Claim,
+    /// What its client has presented.
+    pub seen: Seen,
 }
 
 #[derive(Debug)]
@@ -57,6 +59,8 @@ pub enum Ask {
     Recover(GroupId, Box<GroupRequest>),
     /// An operator gives up leaves that this group has let go of, and so no longer serves.
     EmptyLeaving(GroupId, Fences),
+    /// An operation with what its client has presented. It has this form only between two machines: see [`Ask::unpack`].
+    Presenting(Box<(Op, Seen)>),
 }
 
 /// A [`Point`] that owns its key.
@@ -84,6 +88,12 @@ pub enum Answer {
     NotYet,
     NotHere,
     NotLeader(LeaderStatus),
+    /// The same as `Done`, for a client's operation that has succeeded.
+    Served {
+        outcome: Outcome,
+        found: Option<Box<Found>>,
+        receipt: Receipt,
+    },
 }
 
 /// What corrects whoever was misled.
@@ -115,9 +125,34 @@ pub struct InternalQuery {
 pub struct InternalQueryId(pub u64);
 
 impl Ask {
+    /// Returns the form in which it travels to another machine, together with what its client has presented.
+    pub fn pack(self, seen: &Seen) -> Ask {
+        match self {
+            Ask::Op(op) if !seen.is_empty() => Ask::Presenting(Box::new((op, seen.clone()))),
+            ask => ask,
+        }
+    }
+
+    /// Undoes [`Ask::pack`].
+    pub fn unpack(self) -> (Ask, Seen) {
+        match self {
+            Ask::Presenting(packed) => (Ask::Op(packed.0), packed.1),
+            ask => (ask, Seen::default()),
+        }
+    }
+
+    /// The client's operation, in either form.
+    fn op(&self) -> Option<&Op> {
+        match self {
+            Ask::Op(op) => Some(op),
+            Ask::Presenting(packed) => Some(&packed.0),
+            _ => None,
+        }
+    }
+
     /// The size of the value that it carries, if it is a put.
     pub fn value_bytes(&self) -> usize {
-        let Ask::Op(Op::Write { write, .. }) = self else { return 0 };
+        let Some(Op::Write { write, .. }) = self.op() else { return 0 };
         write.value().map_or(0, Bytes::len)
     }
 
@@ -125,6 +160,7 @@ impl Ask {
     pub fn place(&self) -> Option<(Level, Point<'_>)> {
         match self {
             Ask::Op(op) => Some((Level::LEAF, op.point()?)),
+            Ask::Presenting(packed) => Some((Level::LEAF, packed.0.point()?)),
             Ask::Descend(level, aim) => Some((*level, aim.point())),
             Ask::Post(facts) => facts.first().map(|fact| (fact.level.above(), Point::At(&fact.fences.low))),
             Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
@@ -146,7 +182,7 @@ impl Ask {
     }
 
     pub fn is_write(&self) -> bool {
-        matches!(self, Ask::Op(Op::Write { .. }))
+        matches!(self.op(), Some(Op::Write { .. }))
     }
 }
 
@@ -179,6 +215,23 @@ impl Query {
 }
 
 impl Answer {
+    /// Returns the answer to a query that has been served, with its receipt if it has one.
+    #[inline]
+    pub fn served(outcome: Outcome, found: Option<Box<Found>>, receipt: Option<Receipt>) -> Answer {
+        match receipt {
+            Some(receipt) => Answer::Served { outcome, found, receipt },
+            None => Answer::Done { outcome, found },
+        }
+    }
+
+    /// Undoes [`Answer::served`].
+    pub fn take_receipt(self) -> (Answer, Option<Receipt>) {
+        match self {
+            Answer::Served { outcome, found, receipt } => (Answer::Done { outcome, found }, Some(receipt)),
+            answer => (answer, None),
+        }
+    }
+
     pub fn failed(kind: FailureKind, message: impl Into<String>) -> Answer {
         Answer::Done { outcome: Outcome::failed(kind, message), found: None }
     }

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use indexmap::IndexMap;
 use rightlink_tree::MAX_KEY_BYTES;
-use rightlink_wire::{Address, CallerNumber, Failure, FailureKind, Op, Outcome, Request, Response};
+use rightlink_wire::{Address, CallerNumber, Failure, FailureKind, Op, Outcome, Request, Response, Seen};
 use rustc_hash::FxBuildHasher;
 
 use self::revocations::{Poll, Revocations};
@@ -76,6 +76,7 @@ enum Origin {
         caller: Option<CallerNumber>,
         bytes: usize,
         came: Time,
+        seen: Seen,
         has_left: Arc<AtomicBool>,
     },
     /// The proxy's own request for the revoked names, and when it was begun.
@@ -115,7 +116,12 @@ impl Proxy {
             |origin: &_| matches!(origin, Origin::Client { has_left, .. } if has_left.load(Relaxed));
         let caller_of = |origin: &_| if let Origin::Client { caller, .. } = origin { *caller } else { None };
         Proxy {
-            router: Router::new(seed, machines).abandoning_if(is_abandoned).naming_callers(caller_of),
+            router: Router::new(seed, machines)
+                .abandoning_if(is_abandoned)
+                .naming_callers(caller_of)
+                .presenting(
+                    |origin| if let Origin::Client { seen, .. } = origin { Some(seen) } else { None },
+                ),
             bytes_in_flight: 0,
             given_up: BinaryHeap::new(),
             patrons: IndexMap::default(),
@@ -138,7 +144,7 @@ impl Proxy {
 
     /// Takes a request that the client's role allows.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
-        let Request { id, op, caller, time_left, .. } = request;
+        let Request { id, op, caller, time_left, seen, .. } = request;
         // The proxy's own gateway has named its caller already, by the number that the same door gave it.
         // A range delete names none, which tells the machine that its caller's right to erase was checked.
         let caller = caller.or(client.party_number()).filter(|_| !op.deletes_range());
@@ -156,7 +162,7 @@ impl Proxy {
             now,
             op,
             deadline..=latest,
-            Origin::Client { client, id, caller, bytes, came: now, has_left },
+            Origin::Client { client, id, caller, bytes, came: now, seen, has_left },
         );
     }
 
@@ -260,7 +266,7 @@ impl Proxy {
 
     /// Turns the end of an operation into the response to the request that began it.
     fn response(&self, now: Time, id: u64, completion: Completion) -> Response {
-        let Completion { result, hops, root_restarts, .. } = completion;
+        let Completion { result, hops, root_restarts, receipt, .. } = completion;
         let outcome = result.unwrap_or_else(|error| Outcome::Failed(failure(error, hops)));
         // After any other failure the proxy's stamp may be a minute old, and the client would keep it for another.
         let is_stamp_new = match &outcome {
@@ -272,6 +278,7 @@ impl Proxy {
             // The client counts its own request as one hop, so its total is the number of machines that were asked.
             forwards: hops.saturating_sub(1),
             root_restarts,
+            receipt,
             ..Response::plain(id, outcome)
         }
     }
@@ -363,6 +370,7 @@ mod tests {
                             any_replica: false,
                             caller: None,
                             time_left: None,
+                            seen: Default::default(),
                             op: write.clone(),
                         };
                         proxy.handle_request(now, ClientId(1), request);
@@ -417,7 +425,15 @@ mod tests {
     fn nothing_is_passed_on_once_the_list_of_revoked_names_is_five_seconds_old() {
         let (mut proxy, mut effects, mut has_answered) = (Proxy::new(1, &["a".into()]), Vec::new(), false);
         let op = Op::Get { key: "k".into() };
-        let request = Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op };
+        let request = Request {
+            id: 1,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left: None,
+            seen: Default::default(),
+            op,
+        };
         for ms in 0..20_000 {
             let now = Time::ZERO + Duration::from_millis(ms);
             proxy.poll(now, &mut effects);
@@ -445,7 +461,15 @@ mod tests {
         let (mut proxy, mut now, mut effects) = (stalled_proxy(), Time::ZERO, Vec::new());
         let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
         let op = Op::Write { id, write: Write::Delete { key: "k".into() } };
-        let request = Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op };
+        let request = Request {
+            id: 1,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left: None,
+            seen: Default::default(),
+            op,
+        };
         proxy.handle_request(now, ClientId(1), request);
         let mut attempts = 0;
         while !effects.iter().any(|effect| matches!(effect, Effect::Reply(..))) {
@@ -477,8 +501,15 @@ mod tests {
         let bound = [b'k'; MAX_KEY_BYTES + 1];
         let longest = AdminRequest::Scatter(rightlink_tree::Fences::new(&bound, Some(&bound)));
         for (op, in_flight) in [(Op::Admin(padded.into()), 0), (Op::from(&longest), 1)] {
-            let request =
-                Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op };
+            let request = Request {
+                id: 1,
+                group: None,
+                any_replica: false,
+                caller: None,
+                time_left: None,
+                seen: Default::default(),
+                op,
+            };
             proxy.handle_request(Time::ZERO, ClientId(1), request);
             assert_eq!(proxy.in_flight(), in_flight);
         }
@@ -494,6 +525,7 @@ mod tests {
             any_replica: false,
             caller: None,
             time_left: None,
+            seen: Default::default(),
             op: Op::Write { id: None, write },
         };
         let room = MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES;
@@ -513,7 +545,15 @@ mod tests {
         let op =
             Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
         let time_left = Some(Duration::from_millis(2));
-        let request = Request { id: 1, group: None, any_replica: false, caller: None, time_left, op };
+        let request = Request {
+            id: 1,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left,
+            seen: Default::default(),
+            op,
+        };
         for now in (0..1000).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
             (0..4).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
             proxy.poll(now, &mut effects);
@@ -536,7 +576,15 @@ mod tests {
         let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
         let op =
             Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
-        let request = Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op };
+        let request = Request {
+            id: 1,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left: None,
+            seen: Default::default(),
+            op,
+        };
         for _ in 0..2 * MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES {
             proxy.handle_request(Time::ZERO, ClientId(1), request.clone());
             assert!(proxy.own_replies.is_empty(), "refused with {} in flight", proxy.in_flight());
@@ -560,7 +608,15 @@ mod tests {
         let mut proxy = stalled_proxy();
         let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
         let op = Op::Write { id: None, write };
-        let request = Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op };
+        let request = Request {
+            id: 1,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left: None,
+            seen: Default::default(),
+            op,
+        };
         let mut admitted_of = |client, requests| {
             let before = proxy.in_flight();
             (0..requests).for_each(|_| proxy.handle_request(Time::ZERO, ClientId(client), request.clone()));

@@ -1,7 +1,7 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
 use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit};
-use rightlink_wire::{Op, Outcome, Write};
+use rightlink_wire::{Op, Outcome, Receipt, Write};
 
 use super::Core;
 use crate::admin::Chore;
@@ -36,7 +36,12 @@ pub fn command(query: &Query) -> Command<'_> {
             GroupRequest::Revert(reversion) => Command::Revert(reversion.clone()),
             GroupRequest::List(_) => unreachable!("it needs no log entry"),
         },
-        Ask::Op(_) | Ask::Adopt(_) | Ask::Descend(..) | Ask::Move(_) | Ask::Scatter(_) => {
+        Ask::Op(_)
+        | Ask::Presenting(_)
+        | Ask::Adopt(_)
+        | Ask::Descend(..)
+        | Ask::Move(_)
+        | Ask::Scatter(_) => {
             unreachable!("it needs no log entry")
         }
     }
@@ -82,13 +87,13 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
 }
 
 /// Answers with `outcome`, and with the facts that spare the asker its next search.
-pub fn finish(query: Query, outcome: Outcome, state: &GroupState, env: &mut Env) {
+pub fn finish(query: Query, outcome: Outcome, receipt: Option<Receipt>, state: &GroupState, env: &mut Env) {
     let needs_route = !matches!(query.asker, Origin::Client { knows_route: true, .. });
     let found = query.ask.place().filter(|_| needs_route).and_then(|(level, point)| {
         let leaf = state.nodes.serving(level, point)?.header.fact(state.group());
         Some(Box::new(Found { leaf, extent: state.nodes.extent(level, point)? }))
     });
-    env.answer(query, Answer::Done { outcome, found });
+    env.answer(query, Answer::served(outcome, found, receipt));
 }
 
 /// One step down the tree, from an interior node that this group serves.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{CallerNumber, FailureKind, Op, Outcome, SessionId, WriteId};
+use rightlink_wire::{CallerNumber, FailureKind, Op, Outcome, Receipt, Seen, SessionId, WriteId};
 
 use super::SearchContext;
 use super::crowds::Crowds;
@@ -50,6 +50,7 @@ pub struct Finished {
     pub last_group: Option<GroupId>,
     pub forwards: u32,
     pub root_restarts: u32,
+    pub receipt: Option<Receipt>,
 }
 
 pub struct Searches {
@@ -83,7 +84,14 @@ impl Searches {
         }
     }
 
-    pub fn begin(&mut self, owner: Owner, mut ask: Ask, deadline: Time, guide: &mut SearchContext<'_>) {
+    pub fn begin(
+        &mut self,
+        owner: Owner,
+        mut ask: Ask,
+        seen: Seen,
+        deadline: Time,
+        guide: &mut SearchContext<'_>,
+    ) {
         let id = self.next;
         self.next.0 += 1;
         let mut refusal = None;
@@ -94,7 +102,7 @@ impl Searches {
                 stamp.map(|stamp| WriteId { session: self.session, number: id.0, stamp, settled_below });
             refusal = stamp.is_none().then_some("this machine has heard from no other yet");
         }
-        let mut search = Search::new(owner, ask, guide.env.now, deadline);
+        let mut search = Search::new(owner, ask, seen, deadline, guide.env);
         if !self.has_memory_for(&search, guide) {
             refusal = Some("this machine has no memory for more writes that wait for their groups");
         }
@@ -112,6 +120,7 @@ impl Searches {
                 last_group: None,
                 forwards: 0,
                 root_restarts: 0,
+                receipt: None,
             });
         }
         self.budget.earn(self.active.len());
@@ -239,7 +248,7 @@ impl Searches {
                 STALL_CHECK
             }
             Next::End(outcome, found) => {
-                let Search { owner, last_group, forwards, root_restarts, .. } =
+                let Search { owner, last_group, forwards, root_restarts, receipt, .. } =
                     self.active.remove(&id).expect("just seen");
                 return self.finished.push(Finished {
                     owner,
@@ -248,6 +257,7 @@ impl Searches {
                     last_group,
                     forwards,
                     root_restarts,
+                    receipt,
                 });
             }
         };

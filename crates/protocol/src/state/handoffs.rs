@@ -168,6 +168,11 @@ impl Handoffs {
         self.is_paused_by(recovery)
     }
 
+    /// The latest run of a recovery whose fence the group has logged.
+    pub fn fenced_by(&self) -> RecoveryNumber {
+        self.fenced_by
+    }
+
     pub fn paused_by(&self) -> Option<RecoveryNumber> {
         self.is_paused.then_some(self.fenced_by)
     }

@@ -64,6 +64,7 @@ impl Call {
             any_replica: false,
             caller: None,
             time_left: None,
+            seen: Default::default(),
             op: Op::Admin(codec::encode(request).into()),
         };
         let answer = self.exchange(|out| request.encode_frame(out))?;

@@ -349,6 +349,7 @@ mod tests {
             any_replica: false,
             caller: None,
             time_left: Some(Duration::from_millis(millis)),
+            seen: Default::default(),
             op: Op::Write { id: None, write: write.clone() },
         };
         let mut now = Instant::now();

@@ -158,6 +158,7 @@ pub fn get(id: u64) -> Request {
         any_replica: false,
         caller: None,
         time_left: None,
+        seen: Default::default(),
         op: Op::Get { key: Bytes::from_static(b"key") },
     }
 }
@@ -228,8 +229,16 @@ impl Wire {
 
     pub fn ask(&mut self, op: Op) -> Outcome {
         self.send(|out| {
-            Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op }
-                .encode_frame(out)
+            Request {
+                id: 1,
+                group: None,
+                any_replica: false,
+                caller: None,
+                time_left: None,
+                seen: Default::default(),
+                op,
+            }
+            .encode_frame(out)
         });
         self.response().outcome
     }

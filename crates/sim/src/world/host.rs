@@ -375,6 +375,7 @@ impl World {
         }
         process.settle_debts(&effects)?;
         self.watch.see_leaderships(id, (process.start, self.twins.contains_key(&id)), &process.machine)?;
+        self.check_alarms(id)?;
         Ok(effects)
     }
 

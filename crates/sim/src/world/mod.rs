@@ -21,6 +21,7 @@ mod network;
 mod operator;
 mod overrun;
 mod processor;
+mod receipts;
 mod recovery;
 mod settle;
 mod status;

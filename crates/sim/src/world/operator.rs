@@ -104,6 +104,7 @@ impl World {
                 any_replica: false,
                 caller: None,
                 time_left: None,
+                seen: Default::default(),
                 op,
             }),
         );

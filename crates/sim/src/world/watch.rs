@@ -17,6 +17,8 @@ use crate::{Broken, Violation};
 
 #[derive(Default)]
 pub struct Watch {
+    /// See [`World::exceed_fault_model`].
+    pub allows_two_histories: bool,
     leaders: BTreeMap<(GroupId, Term), (MachineId, Start)>,
     furthest: BTreeMap<GroupId, Replica>,
     /// States seen since the last check that were not, or are no longer, the furthest.
@@ -54,7 +56,7 @@ impl Watch {
         (start, has_twin): (Start, bool),
         machine: &Machine,
     ) -> Result<(), Violation> {
-        for (group, term) in machine.leaderships() {
+        for (group, term) in machine.leaderships().filter(|_| !self.allows_two_histories) {
             let (first, first_start) = *self.leaders.entry((group, term)).or_insert((id, start));
             // A sole voter that crashes before its vote is synced has done nothing, and may lead that term again.
             if first != id || (has_twin && first_start != start) {
@@ -99,7 +101,7 @@ impl Watch {
             self.is_in_transit(finding) || (is_recovering && finding.flaw != Flaw::Overlap)
         };
         let unexcused = report.unsettled.iter().filter(|finding| !is_excused(finding));
-        match report.violations.iter().chain(unexcused).next() {
+        match report.violations.iter().chain(unexcused).find(|_| !self.allows_two_histories) {
             Some(finding) => Err(Broken::Tree.by(finding)),
             None => Ok(()),
         }
@@ -138,6 +140,11 @@ impl World {
         watch.see_roster(self.roster());
         self.watch = watch;
         self.watch.check()
+    }
+
+    /// Whether some machine that is up has the newest roster that was ever seen.
+    pub(super) fn has_newest_roster(&self) -> bool {
+        self.watch.newest_roster.as_ref().is_none_or(|newest| recency(newest) <= recency(self.roster()))
     }
 
     /// Returns a time since which no entry has been applied and no copy has changed. It is late by at most the time between

@@ -1,4 +1,5 @@
 //! Between the messages as the code sees them and as the schema has them.
 
+mod receipt;
 mod request;
 mod response;

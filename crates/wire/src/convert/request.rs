@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_tree::GroupId;
 
+use super::receipt;
 use crate::proto::request::Op as ProtoOp;
 use crate::{CallerNumber, Op, Request, Scan, SessionId, Stamp, WireError, Write, WriteId, frame, proto};
 
@@ -27,6 +28,8 @@ impl Request {
                 caller,
                 time_left_ms,
                 write_id,
+                receipts: self.seen.receipts().iter().copied().map(receipt::to_proto).collect(),
+                recovery: self.seen.recovery.into(),
                 op,
             },
         );
@@ -34,12 +37,13 @@ impl Request {
 
     /// Checks the form only. [`Op::validate`] checks the sizes, whose excess deserves an answer.
     pub fn decode(payload: Bytes) -> Result<Request, WireError> {
-        let proto::Request { id, group, any_replica, caller, time_left_ms, write_id, op } =
+        let proto::Request { id, group, any_replica, caller, time_left_ms, write_id, receipts, recovery, op } =
             frame::read_message(payload)?;
         let op = op_from_proto(op.ok_or(WireError::UnknownOp { id })?, write_id.map(write_id_from_proto));
         let time_left = (time_left_ms > 0).then(|| Duration::from_millis(time_left_ms.into()));
         let caller = u16::try_from(caller).ok().and_then(CallerNumber::new);
-        Ok(Request { id, group: group.map(GroupId), any_replica, caller, time_left, op })
+        let seen = receipt::seen_from_proto(recovery, &receipts);
+        Ok(Request { id, group: group.map(GroupId), any_replica, caller, time_left, seen, op })
     }
 }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Level, Rows, Version};
 
+use super::receipt;
 use crate::proto::failure::Kind;
 use crate::proto::response::Outcome as ProtoOutcome;
 use crate::{Failure, FailureKind, Outcome, Page, Response, Route, Stamp, WireError, frame, proto};
@@ -19,6 +20,7 @@ impl Response {
             offload_percent: self.offload_percent.into(),
             on_probation: self.on_probation,
             queue_is_full: self.queue_is_full,
+            receipt: self.receipt.map(receipt::to_proto),
             outcome: Some(outcome_to_proto(self.outcome)),
         };
         frame::write_message(out, &message);
@@ -35,6 +37,7 @@ impl Response {
             offload_percent: message.offload_percent.min(100) as u8,
             on_probation: message.on_probation,
             queue_is_full: message.queue_is_full,
+            receipt: message.receipt.map(receipt::from_proto),
             outcome: outcome_from_proto(required(message.outcome, "the response's outcome")?)?,
         })
     }
@@ -101,6 +104,7 @@ fn kind_to_proto(kind: FailureKind) -> Kind {
         FailureKind::Forgotten => Kind::Forgotten,
         FailureKind::Unknown => Kind::Unknown,
         FailureKind::Denied => Kind::Denied,
+        FailureKind::RolledBack => Kind::RolledBack,
     }
 }
 
@@ -114,6 +118,7 @@ fn kind_from_proto(kind: Kind) -> FailureKind {
         Kind::Forgotten => FailureKind::Forgotten,
         Kind::Unknown => FailureKind::Unknown,
         Kind::Denied => FailureKind::Denied,
+        Kind::RolledBack => FailureKind::RolledBack,
     }
 }
 

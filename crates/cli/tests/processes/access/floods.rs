@@ -103,7 +103,10 @@ async fn an_identity_that_holds_every_connection_it_can_leaves_room_for_others()
     assert_eq!(cluster.status()["nodes_up"], 1);
     let other = Intruder::new(&cluster, 0, Some(&issue(&cluster, "other", "scanner:1")));
     let line = other.connect_to_web().await.unwrap();
-    assert_eq!(line.call("Get", &proto::GetRequest { key: key(1) }).await.unwrap().0, 0);
+    assert_eq!(
+        line.call("Get", &proto::GetRequest { key: key(1), ..Default::default() }).await.unwrap().0,
+        0
+    );
     drop(idle);
     until("its connections are given back", || hog.connect().is_ok()).await;
 }
@@ -127,9 +130,10 @@ async fn an_identity_that_leaves_too_much_unread_or_half_sent_harms_only_its_own
     assert!(grown < 160, "the machine holds {grown} MiB more");
     drop(deaf);
 
-    let put = proto::PutRequest { key: key(1), value: large, id: None };
+    let put = proto::PutRequest { key: key(1), value: large, ..Default::default() };
     let operations = vec![proto::Operation { request: Some(operation::Request::Put(put)) }; 60];
-    let (batch, line) = (proto::BatchRequest { operations }, hog.connect_to_web().await.unwrap());
+    let (batch, line) =
+        (proto::BatchRequest { operations, ..Default::default() }, hog.connect_to_web().await.unwrap());
     let mut stalled = Vec::new();
     for _ in 0..90 {
         stalled.extend(line.begin("Batch", &batch, false).await);
@@ -216,8 +220,12 @@ async fn batches_are_charged_for_their_operations_until_their_caller_leaves() {
     let (line, other) = (hog.connect_to_web().await.unwrap(), other.connect_to_web().await.unwrap());
     // Without a majority, the operations wait for their turns.
     cluster.local.kill(&[1, 2]).unwrap();
-    let batch_of = |request| proto::BatchRequest { operations: vec![proto::Operation { request }; 1000] };
-    let lookups = batch_of(Some(operation::Request::Get(proto::GetRequest { key: key(1) })));
+    let batch_of = |request| proto::BatchRequest {
+        operations: vec![proto::Operation { request }; 1000],
+        ..Default::default()
+    };
+    let lookups =
+        batch_of(Some(operation::Request::Get(proto::GetRequest { key: key(1), ..Default::default() })));
     let mut calls = Vec::new();
     for _ in 0..190 {
         let request = http::Request::post("https://machine/rightlink.store.v1.Store/Batch");
@@ -263,7 +271,7 @@ async fn a_health_watch_keeps_no_long_name() {
     let line = hog.connect_to_web().await.unwrap();
     for (bytes, is_refused) in [(10, false), (100_000, true)] {
         // A watch's request has the same form as a lookup's.
-        let name = proto::GetRequest { key: vec![b'x'; bytes].into() };
+        let name = proto::GetRequest { key: vec![b'x'; bytes].into(), ..Default::default() };
         let request = http::Request::post("https://machine/grpc.health.v1.Health/Watch");
         let head = line.begin_with(request, &name, true).await.unwrap().await.unwrap();
         assert_eq!(head.headers().contains_key("grpc-status"), is_refused);

@@ -113,8 +113,15 @@ impl Line {
 
     /// Does the same as a proxy would for `caller`.
     pub fn send_for(&mut self, caller: Option<CallerNumber>, op: &Op, times: u64) -> io::Result<()> {
-        let request =
-            |id| Request { id, group: None, any_replica: false, caller, time_left: None, op: op.clone() };
+        let request = |id| Request {
+            id,
+            group: None,
+            any_replica: false,
+            caller,
+            time_left: None,
+            seen: Default::default(),
+            op: op.clone(),
+        };
         self.write(|out| (0..times).for_each(|id| request(id).encode_frame(out)))
     }
 

@@ -28,7 +28,8 @@ async fn revoking_ends_open_connections_everywhere_and_outlasts_restarts() {
     let (stolen, other) = (issue(&cluster, "stolen", "scanner:1"), issue(&cluster, "other", "scanner:1"));
     let thieves = [0, 1, 2, 3].map(|node| Intruder::new(&cluster, node, Some(&stolen)));
     let mut lines: Vec<_> = thieves.iter().map(|thief| thief.connect().unwrap()).collect();
-    let (web, lookup) = (thieves[1].connect_to_web().await.unwrap(), GetRequest { key: key(1) });
+    let (web, lookup) =
+        (thieves[1].connect_to_web().await.unwrap(), GetRequest { key: key(1), ..Default::default() });
     assert_eq!(web.call("Get", &lookup).await.unwrap().0, 0);
     let mut bystander = Intruder::new(&cluster, 1, Some(&other)).connect().unwrap();
 
@@ -76,7 +77,7 @@ async fn a_machine_that_returns_alone_takes_no_request_for_records_by_its_old_li
         outcome => panic!("{outcome:?}"),
     };
     for_want_of_a_list(line.call(&get(&key(1))).unwrap());
-    let put = PutRequest { key: key(1), value: "forged".into(), id: None };
+    let put = PutRequest { key: key(1), value: "forged".into(), ..Default::default() };
     let response =
         scanner.connect_to_web().await.unwrap().begin("Put", &put, true).await.unwrap().await.unwrap();
     assert!(response.headers()["grpc-message"].to_str().unwrap().contains("revoked"), "{response:?}");
@@ -213,7 +214,7 @@ async fn a_call_to_a_node_on_a_new_disk_is_not_carried_into_the_cluster() {
     cluster.local.start(&[2]).unwrap();
 
     let web = eventually("it lets callers in", async || thief.connect_to_web().await.ok()).await;
-    let put = PutRequest { key: key(1), value: "forged".into(), id: None };
+    let put = PutRequest { key: key(1), value: "forged".into(), ..Default::default() };
     let response = web.begin("Put", &put, true).await.unwrap().await.unwrap();
     assert_eq!(response.headers()["grpc-status"], UNAVAILABLE);
     // It was refused for want of a list, and not after trying until its time ran out.

@@ -164,11 +164,12 @@ async fn roles_hold_over_grpc_and_http() {
     let connect = async |identity| Intruder::new(&cluster, 0, Some(identity)).connect_to_web().await.unwrap();
     let (scanner, reader) = (connect(&scanner).await, connect(&reader).await);
     let (own, foreign) = (one_of(&records, 17), one_of(&records, 18));
-    let put = |key: &Bytes, value| proto::PutRequest { key: key.clone(), value, id: None };
-    let scan = |end| proto::ScanRequest { start: start_of(17), end, reverse: true, limit: 0 };
+    let put = |key: &Bytes, value| proto::PutRequest { key: key.clone(), value, ..Default::default() };
+    let scan =
+        |end| proto::ScanRequest { start: start_of(17), end, reverse: true, limit: 0, ..Default::default() };
 
-    let get = proto::GetRequest { key: foreign.clone() };
-    let delete = proto::DeleteRequest { key: foreign.clone(), id: None };
+    let get = proto::GetRequest { key: foreign.clone(), ..Default::default() };
+    let delete = proto::DeleteRequest { key: foreign.clone(), ..Default::default() };
     let stamp = proto::GetStampRequest { key: foreign.clone() };
     for (line, to_reads) in [(&scanner, PERMISSION_DENIED), (&reader, 0)] {
         assert_eq!(line.call("Get", &get).await.unwrap().0, to_reads);
@@ -181,7 +182,8 @@ async fn roles_hold_over_grpc_and_http() {
 
     let puts = [put(&own, value_of(&own)), put(&foreign, "smuggled".into())];
     let operations = puts.map(|put| proto::Operation { request: Some(operation::Request::Put(put)) }).into();
-    let (_, answer) = scanner.call("Batch", &proto::BatchRequest { operations }).await.unwrap();
+    let (_, answer) =
+        scanner.call("Batch", &proto::BatchRequest { operations, ..Default::default() }).await.unwrap();
     let results = proto::BatchResponse::decode(&answer[..]).unwrap().results;
     let codes: Vec<_> =
         results.into_iter().map(|result| result.failure.map(|failure| failure.code)).collect();
@@ -210,7 +212,7 @@ async fn one_identity_cannot_use_up_the_write_ids_of_another() {
     };
     let grpc = async |who: &Intruder, number, key: &Bytes, value| {
         let id = Some(proto::WriteId { session: 7, number, stamp: stamp.0.max(1), settled_below: 1 });
-        let put = proto::PutRequest { key: key.clone(), value, id };
+        let put = proto::PutRequest { key: key.clone(), value, id, ..Default::default() };
         assert_eq!(who.connect_to_web().await.unwrap().call("Put", &put).await.unwrap().0, 0);
     };
     let keys = [key(1), key(1), key(2), key(2)];
@@ -232,7 +234,7 @@ async fn denials_are_counted_in_every_protocol() {
     assert_eq!(failure(&scanner.connect().unwrap().call(&get(&foreign)).unwrap()), Some(FailureKind::Denied));
     let web = scanner.connect_to_web().await.unwrap();
     assert_eq!(web.status_of("/metrics").await.unwrap(), 403);
-    _ = web.call("Get", &rightlink_gateway::proto::GetRequest { key: foreign }).await;
+    _ = web.call("Get", &rightlink_gateway::proto::GetRequest { key: foreign, ..Default::default() }).await;
 
     let mut reader = Intruder::new(&cluster, 0, Some(&reader)).connect().unwrap();
     crate::support::until("three denials were counted", || {

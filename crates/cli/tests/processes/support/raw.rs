@@ -26,8 +26,16 @@ impl RawConnection {
     /// One attempt.
     pub fn call(&mut self, op: Op) -> Response {
         Response::decode(self.exchange(|out| {
-            Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op }
-                .encode_frame(out)
+            Request {
+                id: 1,
+                group: None,
+                any_replica: false,
+                caller: None,
+                time_left: None,
+                seen: Default::default(),
+                op,
+            }
+            .encode_frame(out)
         }))
         .unwrap()
     }

@@ -10,6 +10,8 @@
 
 use std::collections::VecDeque;
 
+use rightlink_tree::GroupId;
+use rightlink_wire::Receipt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -35,6 +37,16 @@ pub struct Prefix {
 pub struct Signature(u64);
 
 impl Prefix {
+    /// Returns the prefix that a receipt names.
+    pub(crate) fn of(receipt: &Receipt) -> Prefix {
+        Prefix { index: Index(receipt.index), hash: receipt.hash }
+    }
+
+    /// Returns the receipt for this prefix of the log of `group`, which must be committed.
+    pub(crate) fn receipt(self, group: GroupId, recovery: u16) -> Receipt {
+        Receipt { group, index: self.index.0, hash: self.hash, recovery }
+    }
+
     pub fn signature(self) -> Signature {
         Signature(self.hash)
     }

@@ -154,6 +154,7 @@ fn an_unanswered_attempt_that_is_forgotten_to_make_room_leaves_the_write_in_doub
         writes: true,
         detour: None,
         led: None,
+        seen: Default::default(),
         is_charged: false,
     };
     assert!((0..100).any(|request| operation.begin(attempt(request)).is_some()));

@@ -1,4 +1,5 @@
 //! Whether this process may speak for its machine.
 
+pub(crate) mod alarms;
 pub(crate) mod roster_check;
 pub(crate) mod twins;

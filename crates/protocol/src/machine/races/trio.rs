@@ -352,8 +352,15 @@ impl Trio {
         time_left: Option<Duration>,
     ) -> RequestId {
         self.serial += 1;
-        let request =
-            Request { id: self.serial, group: Some(GROUP), any_replica: true, caller, time_left, op };
+        let request = Request {
+            id: self.serial,
+            group: Some(GROUP),
+            any_replica: true,
+            caller,
+            time_left,
+            seen: Default::default(),
+            op,
+        };
         let host = self.host(to);
         host.machine.handle_request(host.now, client, request);
         RequestId(self.serial)

@@ -87,7 +87,10 @@ fn a_machine_does_not_refuse_a_write_that_it_forwarded_and_heard_no_more_of() {
 }
 
 fn is_answer(packet: &Packet) -> bool {
-    matches!(packet.message(), Message::Answer { answer: Answer::Done { outcome: Outcome::Written, .. }, .. })
+    matches!(
+        packet.message(),
+        Message::Answer { answer: Answer::Served { outcome: Outcome::Written, .. }, .. }
+    )
 }
 
 #[test]

@@ -3,6 +3,7 @@
 pub(crate) mod fork;
 mod halt;
 pub(crate) mod incarnation;
+pub(crate) mod receipts;
 pub(crate) mod rejoin;
 pub(crate) mod token;
 pub(crate) mod trust;

@@ -110,9 +110,10 @@ pub fn tell_committed(follower: MachineId, term: Term, round: Round, core: &Core
 }
 
 /// Rule 1: the fences are checked only now. A read whose leaf has left, or is on disk, becomes a search. So does one
-/// that this poll has no room to answer.
+/// that this poll has no room to answer, or whose client has seen more than this replica, which the leader then judges.
 fn read(query: Query, budget: &mut AnswerBudget, core: &mut Core, env: &mut Env) {
-    if !budget.allows(&query, env) {
+    let is_behind = core.lacks_receipt(&query.seen) || core.has_missed_recovery(&query.seen, env);
+    if (is_behind && !planted!(FollowerIgnoresReceipt)) || !budget.allows(&query, env) {
         return env.answer(query, Answer::NotHere);
     }
     match serve::read(&query, false, &mut core.state, env) {
@@ -120,7 +121,7 @@ fn read(query: Query, budget: &mut AnswerBudget, core: &mut Core, env: &mut Env)
             env.counters.reads += 1;
             budget.spend(&outcome, env);
             env.moments |= Moment::ReadByFollower;
-            env.answer(query, Answer::Done { outcome, found: None });
+            env.answer(query, Answer::served(outcome, None, core.receipt(env)));
         }
         Err(Miss::Elsewhere | Miss::Unread(_)) => env.answer(query, Answer::NotHere),
     }

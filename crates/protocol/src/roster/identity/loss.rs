@@ -45,6 +45,18 @@ impl RecoveryNumber {
     }
 }
 
+impl From<u16> for RecoveryNumber {
+    fn from(number: u16) -> RecoveryNumber {
+        RecoveryNumber(number)
+    }
+}
+
+impl From<RecoveryNumber> for u16 {
+    fn from(RecoveryNumber(number): RecoveryNumber) -> u16 {
+        number
+    }
+}
+
 /// A number that a run draws at random. Two runs that begin together want the same [`RecoveryNumber`] and the same
 /// era, and this tells each whether it was the one that got them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -41,8 +41,16 @@ mod tests {
     fn the_beginning_of_a_request_tells_its_id_and_length() {
         for id in [0, 1, 127, 128, 300, 1 << 40, u64::MAX] {
             let (op, mut bytes) = (Op::Get { key: vec![0xff; 100].into() }, Vec::new());
-            Request { id, group: None, any_replica: true, time_left: None, caller: None, op }
-                .encode_frame(&mut bytes);
+            Request {
+                id,
+                group: None,
+                any_replica: true,
+                time_left: None,
+                seen: Default::default(),
+                caller: None,
+                op,
+            }
+            .encode_frame(&mut bytes);
             let skipped = Skipped::of(&bytes[..20]);
             assert_eq!((skipped.id, skipped.bytes_left), ((id > 0).then_some(id), bytes.len()));
         }

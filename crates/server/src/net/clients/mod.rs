@@ -205,6 +205,7 @@ mod tests {
                 any_replica: false,
                 caller: None,
                 time_left: None,
+                seen: Default::default(),
                 op: Op::Get { key: Bytes::new() },
             }
             .encode_frame(&mut bytes);
@@ -225,8 +226,16 @@ mod tests {
         let puts = std::iter::repeat_n(Op::Write { id: None, write }, puts);
         let mut bytes = Vec::new();
         for (id, op) in (1..).zip(puts.chain([Op::Get { key: Bytes::new() }])) {
-            Request { id, group: None, any_replica: false, caller: None, time_left: None, op }
-                .encode_frame(&mut bytes);
+            Request {
+                id,
+                group: None,
+                any_replica: false,
+                caller: None,
+                time_left: None,
+                seen: Default::default(),
+                op,
+            }
+            .encode_frame(&mut bytes);
         }
         bytes
     }

@@ -275,8 +275,16 @@ mod tests {
         let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let mut bytes = Vec::new();
         let op = Op::Get { key: Bytes::new() };
-        Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op }
-            .encode_frame(&mut bytes);
+        Request {
+            id: 1,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left: None,
+            seen: Default::default(),
+            op,
+        }
+        .encode_frame(&mut bytes);
         socket.write_all(&bytes).unwrap();
         let (accepted, _) = listener.accept().unwrap();
         accepted.set_nonblocking(true).unwrap();

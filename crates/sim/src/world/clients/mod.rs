@@ -10,7 +10,7 @@ use rightlink_history::{Ending, History, Timing};
 use rightlink_protocol::client::{Cause, ConnectionId, Effect, Error, Router};
 use rightlink_protocol::{MachineId, Time};
 use rightlink_tree::{GroupId, Level, Point};
-use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
+use rightlink_wire::{Address, FailureKind, Op, Outcome, Receipt, Request, Response, Seen};
 
 use self::connections::{Connection, Purpose};
 pub use self::connections::{ConnectionNo, News};
@@ -55,6 +55,9 @@ pub struct Clients {
     pending: BTreeMap<Ticket, Pending>,
     ended: BTreeMap<Ticket, Ended>,
     tickets: u64,
+    /// The last that a smart client was given, and what each simple client presents.
+    last_receipt: Option<Receipt>,
+    presented: BTreeMap<ClientNo, Seen>,
     pub(super) history: History,
 }
 
@@ -118,6 +121,16 @@ impl World {
             Client::Proxy => unreachable!("a proxy has no operations of its own"),
         }
         ticket
+    }
+
+    /// The last receipt that any smart client was given.
+    pub fn last_receipt(&self) -> Option<Receipt> {
+        self.clients.last_receipt
+    }
+
+    /// Has a simple client present this receipt with every request.
+    pub fn present(&mut self, client: ClientNo, receipt: Receipt) {
+        self.clients.presented.insert(client, Seen::new(receipt.recovery, vec![receipt]));
     }
 
     /// How the operation ended, once it has. It is told only once.
@@ -219,7 +232,10 @@ impl World {
                     None => self.request_of_proxy(client, id, request),
                 },
                 Effect::Close(id) => drop(self.connections_of(client).remove(&id)),
-                Effect::Done(ticket, done) => self.end(ticket, done.result, done.hops, done.root_restarts),
+                Effect::Done(ticket, done) => {
+                    self.clients.last_receipt = done.receipt.or(self.clients.last_receipt);
+                    self.end(ticket, done.result, done.hops, done.root_restarts)
+                }
             }
         }
     }
@@ -276,6 +292,7 @@ impl World {
                         any_replica,
                         caller: None,
                         time_left: None,
+                        seen: self.clients.presented.get(&pending.client).cloned().unwrap_or_default(),
                         op: pending.op.clone(),
                     },
                 );

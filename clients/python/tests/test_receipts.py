@@ -1,0 +1,72 @@
+"""A caller that has seen a write is refused by a group which has lost it, although every gateway has forgotten it too."""
+
+import os
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from cluster import Cluster
+from grpc import StatusCode
+from plain import REFUSED, failure, plain
+
+from rightlink import RolledBack
+from rightlink._receipts import MAX_GROUPS, Receipts
+
+
+def receipt(group: int, term: int, index: int, recovery: int = 0) -> bytes:
+    return b"".join(n.to_bytes(size, "big") for n, size in [(group, 4), (term, 8), (index, 8), (recovery, 2)])
+
+
+def test_callers_that_saw_a_write_are_refused_after_a_rollback(cluster: Cluster, tmp_path: Path) -> None:
+    nodes, cluster_id = range(3), cluster.json("status")["cluster"]
+    cluster.run("put", "k", "old")
+    for node in nodes:
+        cluster.kill(node)
+    shutil.copytree(cluster.dir, tmp_path, dirs_exist_ok=True)
+    cluster.heal()
+    with cluster.client() as client:
+        client.put(b"lost", b"new")
+        seen = plain(cluster.addresses[0]).call("Get", key=b"lost").receipt
+        for node in nodes:
+            cluster.kill(node)
+            shutil.rmtree(cluster.dir / f"node-{node}")
+        shutil.copytree(tmp_path, cluster.dir, dirs_exist_ok=True)
+        for mark in Path(f"/dev/shm/rightlink-{os.geteuid()}").glob(f"{cluster_id}-*.mark"):
+            mark.unlink()
+        cluster.heal()
+
+        with pytest.raises(RolledBack):
+            client.put(b"k", b"later")
+        reads: list[Callable[[], object]] = [lambda: client.get(b"lost"), lambda: list(client.scan(b"l", b"m"))]
+        for read in reads:
+            # Once other groups have answered, this one's receipt is presented only after its answer has raised a doubt.
+            for group in range(100, 110):
+                client._machines.receipts.keep(receipt(group, 1, 1), b"")
+            with pytest.raises(RolledBack):
+                read()
+
+    caller = plain(cluster.addresses[1])
+    assert failure(lambda: caller.call("Get", key=b"k", receipts=seen)) == (StatusCode.DATA_LOSS, REFUSED)
+    assert failure(lambda: caller.call("Get", key=b"k", receipts=seen[1:])) == (StatusCode.INVALID_ARGUMENT, REFUSED)
+    assert caller.call("Get", key=b"k").value == b"old"
+
+
+def test_an_earlier_leaders_receipt_is_kept_until_its_group_has_accepted_it() -> None:
+    receipts, old, new = Receipts(), receipt(1, 9, 50), receipt(1, 2, 60)
+    receipts.keep(old, b"")
+    receipts.keep(receipt(1, 9, 40), b"")
+    assert (receipts.owed(new, b""), receipts.owed(new, old)) == (old, b"")
+    receipts.keep(new, b"")
+    assert receipts.to_present() == old + new
+    receipts.keep(new, old + new)
+    assert receipts.to_present() == new
+
+
+def test_the_stalest_group_is_forgotten_but_not_the_latest_recovery() -> None:
+    receipts, told = Receipts(), receipt(0, 1, 1, recovery=3)
+    receipts.keep(told, b"")
+    for group in range(1, MAX_GROUPS + 1):
+        receipts.keep(receipt(group, 1, 1), b"")
+    assert not receipts.owed(receipt(0, 2, 2), b"") and receipts.owed(receipt(1, 2, 2), b"")
+    assert receipts.to_present().startswith(told)

@@ -1,0 +1,75 @@
+//! Machines that are restored from images, and the receipts that give them away.
+
+use std::fs;
+
+use rightlink_client::{Client, Error, FailureKind};
+
+use crate::reboots::{rebooter, replace_with_copy, write_over};
+use crate::support::*;
+
+/// Kills the nodes, copies their disks and watermarks, and starts them again.
+fn take_images(cluster: &Cluster, nodes: &[usize]) {
+    cluster.local.kill(nodes).unwrap();
+    for &node in nodes {
+        replace_with_copy(&cluster.local.data_dir(node), &cluster.dir().join(format!("image-{node}")));
+        replace_with_copy(
+            &cluster.local.watermark_dir(node),
+            &cluster.dir().join(format!("second-image-{node}")),
+        );
+    }
+    cluster.local.start(nodes).unwrap();
+}
+
+/// Kills the nodes, and boots them from their images.
+async fn restore_images(cluster: &Cluster, nodes: &[usize]) {
+    let reboot = rebooter(cluster).await;
+    cluster.local.kill(nodes).unwrap();
+    for &node in nodes {
+        replace_with_copy(&cluster.dir().join(format!("image-{node}")), &cluster.local.data_dir(node));
+        write_over(&cluster.dir().join(format!("second-image-{node}")), &cluster.local.watermark_dir(node));
+        reboot(node);
+    }
+}
+
+async fn put(client: &Client, value: &'static str) {
+    eventually("the put is acknowledged", async || client.put("k", value).await.ok()).await;
+}
+
+/// Waits for a refusal as rolled back, and fails if the key is served first.
+async fn await_rolled_back(client: &Client) {
+    let is_rolled_back = |error| matches!(error, Error::Refused { kind: Some(FailureKind::RolledBack), .. });
+    eventually("the lookup is refused", async || {
+        is_rolled_back(client.get("k").await.unwrap_err()).then_some(())
+    })
+    .await;
+    assert!(is_rolled_back(client.put("k", "later").await.unwrap_err()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_that_saw_a_write_are_refused_once_it_is_rolled_back_and_the_alarm_is_raised() {
+    let (cluster, all) = (Cluster::up(3, "--cache-mb 8"), [0, 1, 2]);
+    cluster.run("put k old").succeeds();
+    take_images(&cluster, &all);
+    let (lasting, mut replaced) = (cluster.proxy(0, None).await, cluster.proxy(1, None).await);
+    let (direct, behind_proxy) =
+        (cluster.client().await, cluster.client_of(&[replaced.address().into()]).await);
+    put(&direct, "new").await;
+    put(&cluster.client_of(&[lasting.address().into()]).await, "newer").await;
+    assert_eq!(behind_proxy.get("k").await, Ok(Some("newer".into())));
+    replaced.kill();
+    restore_images(&cluster, &all).await;
+    let replaced = cluster.proxy(1, None).await;
+
+    await_rolled_back(&direct).await;
+    await_rolled_back(&behind_proxy).await;
+    // A proxy keeps receipts for callers that have none, but never takes one caller's word against another.
+    await_rolled_back(&cluster.client_of(&[lasting.address().into()]).await).await;
+    assert_eq!(cluster.client_of(&[replaced.address().into()]).await.get("k").await, Ok(Some("old".into())));
+
+    assert!(cluster.status()["problems"].to_string().contains("Rolled back: 1 group (1)"));
+    let has_metric =
+        |node| fetch(&cluster.local.address(node), "/metrics").unwrap().1.contains("groups_rolled_back 1");
+    assert!(all.into_iter().any(has_metric));
+    let has_logged = |node| fs::read_to_string(cluster.local.log_path(node)).unwrap().contains("rolled_back");
+    until("the event is logged", || all.into_iter().any(has_logged)).await;
+}

@@ -1,0 +1,15 @@
+//! What a machine reports about receipts that its groups could not honour.
+
+use rightlink_tree::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::roster::RecoveryNumber;
+
+/// What clients have shown a machine's leaders in the last hour. It rests on their word alone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptAlarms {
+    /// The groups that lack entries for which a client has a receipt.
+    pub rolled_back: Vec<GroupId>,
+    /// A group that has not heard of a recovery of which a client has been told.
+    pub missed_recovery: Option<(GroupId, RecoveryNumber)>,
+}

@@ -1,0 +1,83 @@
+//! A replica's half of [receipts](crate::client): it gives one with each answer, and checks those that come back.
+//!
+//! Two faults cannot be prevented without refusing innocent runs, so they are detected instead.
+//!
+//! - Both copies of a write are rolled back. The group then elects a leader whose log lacks a committed prefix, which no
+//!   other leader's does once a majority has confirmed its term. Comparing terms and indexes would not show that, since
+//!   the group soon has higher ones. So a receipt holds the [hash of the history](crate::base::identity::history).
+//! - A majority runs on behind a partition after its loss was accepted. It has then not heard of that recovery, whereas
+//!   every live group has logged it before any client is told its number.
+
+use rightlink_wire::{Failure, FailureKind, Outcome, Receipt, Seen};
+
+use crate::Index;
+use crate::base::identity::history::Prefix;
+use crate::base::planted::planted;
+use crate::env::Env;
+use crate::message::query::{Answer, Query};
+use crate::replica::Core;
+use crate::roster::RecoveryNumber;
+
+impl Core {
+    /// Returns the receipt for an answer that is made from the present state.
+    #[inline]
+    pub(crate) fn receipt(&self, env: &Env) -> Option<Receipt> {
+        let group = self.state.group();
+        env.has_receipts()
+            .then(|| self.consensus.applied_prefix().receipt(group, self.recovery_to_tell(env).into()))
+    }
+
+    /// Returns the latest recovery that every live group must have logged, given that this group serves some key.
+    #[inline]
+    fn recovery_to_tell(&self, env: &Env) -> RecoveryNumber {
+        let Some(open) = env.roster.recovery().filter(|_| !planted!(TellRecoveryEarly)) else {
+            return env.roster.recoveries();
+        };
+        // Each run has a successor, and gives it keys only after it has fenced every live group.
+        let later_runs = open.successors.iter().rev().take_while(|&&group| group != self.state.group());
+        u16::from(env.roster.recoveries()).saturating_sub(later_runs.count() as u16).into()
+    }
+
+    /// Whether the client has been told of a recovery that may have retired this group. A group that was founded later
+    /// has no fence in its log, but a roster with that recovery would have halted this replica if it were retired.
+    #[inline]
+    pub(crate) fn has_missed_recovery(&self, seen: &Seen, env: &Env) -> bool {
+        let told = RecoveryNumber::from(seen.recovery);
+        told > env.roster.recoveries()
+            && told > self.state.ledger.handoffs.fenced_by()
+            && !planted!(IgnoreRecoveryNumber)
+    }
+
+    /// Whether this log lacks entries for which the client has a receipt. That proves a rollback only at a leader whose
+    /// term has been confirmed since the request arrived.
+    #[inline]
+    pub(crate) fn lacks_receipt(&self, seen: &Seen) -> bool {
+        let is_covered = |receipt: &Receipt| {
+            self.consensus.compare(Prefix::of(receipt)).is_covered()
+                || (planted!(ReceiptIgnoresHistory) && Index(receipt.index) <= self.consensus.last().index)
+        };
+        seen.receipts().iter().any(|receipt| receipt.group == self.state.group() && !is_covered(receipt))
+    }
+}
+
+/// Refuses a request whose receipt a confirmed leader lacks, and raises the alarm.
+pub fn refuse_as_rolled_back(query: Query, core: &Core, env: &mut Env) {
+    let group = core.state.group();
+    env.counters.refusals += 1;
+    env.identity.alarms.raise_rollback(group, env.now);
+    let reason =
+        format!("group {group} has been rolled back: it lacks changes that it had confirmed to this client");
+    // A machine's status counts its failures by kind, and tools of format 7 do not know this one.
+    let kind = if env.has_receipts() { FailureKind::RolledBack } else { FailureKind::Unavailable };
+    env.answer(query, Answer::failed(kind, reason));
+}
+
+/// Refuses a request that names an unknown recovery, in a way that makes its client ask other machines.
+pub fn refuse_for_missed_recovery(query: Query, core: &Core, env: &mut Env) {
+    let (group, recovery) = (core.state.group(), query.seen.recovery);
+    env.counters.refusals += 1;
+    env.identity.alarms.raise_missed_recovery(group, recovery.into(), env.now);
+    let reason = format!("group {group} has not heard of recovery {recovery}, which may have given it up");
+    let failure = Failure { may_be_cut_off: true, ..Failure::new(FailureKind::Unavailable, reason) };
+    env.answer(query, Answer::Done { outcome: Outcome::Failed(failure), found: None });
+}

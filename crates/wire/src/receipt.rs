@@ -1,0 +1,57 @@
+//! What a client keeps in order to notice that a group has gone back in time.
+
+use std::sync::Arc;
+
+use rightlink_tree::GroupId;
+use serde::{Deserialize, Serialize};
+
+/// Names the committed part of a group's log from which a request was served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub group: GroupId,
+    /// The last entry that the group had applied.
+    pub index: u64,
+    /// The hash of the group's history up to that entry. It changes exactly when a leader is elected.
+    pub hash: u64,
+    /// The latest recovery from a lost majority that every live group is known to have logged, or zero.
+    pub recovery: u16,
+}
+
+impl Receipt {
+    /// Whether every log that has this receipt's entries is known to have those of `other`.
+    pub fn implies(&self, other: &Receipt) -> bool {
+        (self.group, self.hash) == (other.group, other.hash) && self.index >= other.index
+    }
+}
+
+/// What a request says that its client has seen. The group that would serve it refuses it unless it has seen as much.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    /// The highest [`Receipt::recovery`] that the client has been told.
+    pub recovery: u16,
+    /// Most requests have none, and are moved from queue to queue, so this is one word.
+    receipts: Option<Arc<Vec<Receipt>>>,
+}
+
+impl Seen {
+    /// The most receipts that a client may present at once.
+    pub const MAX_OF_A_CLIENT: usize = 16;
+    /// The most that a machine takes. It leaves room for those that a gateway and a proxy add.
+    pub const MAX_RECEIPTS: usize = 2 * Seen::MAX_OF_A_CLIENT;
+
+    #[inline]
+    pub fn new(recovery: u16, receipts: Vec<Receipt>) -> Seen {
+        Seen { recovery, receipts: (!receipts.is_empty()).then(|| Arc::new(receipts)) }
+    }
+
+    #[inline]
+    pub fn receipts(&self) -> &[Receipt] {
+        self.receipts.as_deref().map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether there is nothing to check.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.recovery == 0 && self.receipts.is_none()
+    }
+}
