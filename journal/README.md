@@ -48,6 +48,7 @@ that the work began from.
 | Speed | |
 |---|---|
 | [baseline](baseline.md), [results](results.md) | Where we began, and every run since |
+| [figures-before-format-8](figures-before-format-8.md) | The first targets, and which of them the builds up to `61b4a9f` met |
 | [following-the-bottleneck](following-the-bottleneck.md) | Step by step, with the ideas that failed |
 | [one-box](one-box.md), [eager-updates](eager-updates.md) | What broke on 1,000 machines, and splits that wait for every copy |
 | [many-light-nodes](many-light-nodes.md) | Every run of 60, 90 and 1,000 nodes after edges were gathered, and what got slower |
