@@ -14,7 +14,9 @@ use crate::base::overload::throttle::Throttle;
 use crate::base::overload::value_budget::HeldBytes;
 use crate::cluster::health::Health;
 use crate::cluster::identity::alarms::Alarms;
+use crate::cluster::identity::elector::Elector;
 use crate::cluster::identity::roster_check::RosterCheck;
+use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Twins;
 use crate::cluster::leader_cache::{LeaderCache, Target};
 use crate::cluster::liveness_reports::LivenessReports;
@@ -80,6 +82,8 @@ pub struct Identity {
     /// The roster's group may have committed a change that this machine has not applied. Kept only in a cluster of two.
     pub may_lack_edition: bool,
     pub roster_check: RosterCheck,
+    pub elector: Elector,
+    pub rounds: Rounds,
     pub twins: Twins,
     pub alarms: Alarms,
 }

@@ -15,7 +15,7 @@ use rightlink_tree::{GroupId, Records};
 use serde::{Deserialize, Serialize};
 
 use crate::Start;
-use crate::roster::RecoveryNumber;
+use crate::roster::{ElectorId, Epoch, RecoveryNumber};
 
 /// The log is written in units of this size.
 pub const LOG_SECTOR_BYTES: u64 = 4096;
@@ -55,9 +55,21 @@ pub struct Mark {
     /// said before, if there was one. The disk may be standing in by mistake, as when a volume is not mounted, and
     /// then the real one must find its mark as it left it.
     pub untouched: Vec<(GroupId, Option<GroupMark>)>,
-    /// The latest recovery that the machine has logged on any of its disks, if that is known. It outlives the loss of the
-    /// disk, and shows whether the machine's roster may have forgotten one.
-    pub recovery: Option<RecoveryNumber>,
+    /// What the machine has logged of the roster, on any of its disks.
+    pub pledge: Pledge,
+}
+
+/// What a machine's roster must not lack. It outlives the loss of the disk, and so shows whether that has forgotten a recovery.
+/// The first two variants are encoded as the `Option<RecoveryNumber>` of format 7.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pledge {
+    /// Nothing shows what this computer has logged.
+    #[default]
+    Unknown,
+    /// The latest recovery, in a cluster that has no electorate yet.
+    Recovery(RecoveryNumber),
+    /// The computer's id as an elector, and the latest epoch.
+    Elector { id: ElectorId, epoch: Epoch },
 }
 
 /// How far the last disk that may have promised anything in one group had got.

@@ -95,7 +95,7 @@ fn run(
             provisional: Vec::new(),
             watermarked: Vec::new(),
             untouched: Vec::new(),
-            recovery: None,
+            pledge: Default::default(),
         };
         disk.submit(DiskRequest::Append(LogBatch { seq, bytes: bytes.clone(), mark }));
         if !storing {

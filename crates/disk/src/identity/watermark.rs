@@ -127,7 +127,8 @@ impl Watermark {
             }
             if watermark.is_copy {
                 // It may also be from before a recovery.
-                slot.mark = slot.mark.take().map(|mark| Mark { recovery: None, ..mark.without_proofs() });
+                slot.mark =
+                    slot.mark.take().map(|mark| Mark { pledge: Default::default(), ..mark.without_proofs() });
             }
             epoch = epoch.max(watermark.slot.epoch) + 1;
             watermark.slot.epoch = epoch;

@@ -224,7 +224,7 @@ pub fn mark(seq: u64) -> Mark {
         provisional: Vec::new(),
         watermarked: Vec::new(),
         untouched: Vec::new(),
-        recovery: None,
+        pledge: Default::default(),
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 
 use rightlink_disk::fs::{Call, FileSystem, MemoryFs, read_whole, replace_durably};
 use rightlink_disk::{Disk, DiskError, Options};
-use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, Recovered};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, Pledge, Recovered};
 use rightlink_tree::GroupId;
 
 use crate::rig::{Open, batch, mark};
@@ -184,7 +184,7 @@ fn one_that_was_copied_to_a_new_file_proves_nothing() -> io::Result<()> {
         let (disk, recovered) = Disk::open(&data, options, move |event| drop(sender.send(event))).unwrap();
         (Open { disk, events, full: false.into(), log_room: None.into() }, recovered.watermark)
     };
-    let proof = Mark { proven: vec![GroupId(1)], recovery: Some(Default::default()), ..mark(1) };
+    let proof = Mark { proven: vec![GroupId(1)], pledge: Pledge::Recovery(Default::default()), ..mark(1) };
     let (open, _) = start();
     open.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(1), bytes: batch(1), mark: proof.clone() }));
     drop(open);

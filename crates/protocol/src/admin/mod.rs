@@ -27,7 +27,7 @@ pub use crate::base::identity::history::Ending;
 pub use crate::base::raft::Position;
 use crate::recovery::{GroupRequest, Listing, RecoveryReply, RecoveryRequest};
 pub use crate::roster::change::Setting;
-use crate::roster::{Applicant, RecoveryNumber, Roster};
+use crate::roster::{Applicant, Epoch, RecoveryNumber, Roster};
 use crate::{ClusterId, Index, MachineId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +92,9 @@ pub enum AdminRequest {
     Callers,
     /// The clusters for which a waiting machine holds a [draft](AdminRequest::Draft), of those that it may still enter.
     Drafts,
+    /// Done once a write quorum of the electorate has synced this epoch of the roster, or a later one of its era. Until then
+    /// it fails as busy, and must be repeated. Any machine will do.
+    AwaitQuorum(Epoch),
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on

@@ -10,7 +10,7 @@ use super::traffic::Traffic;
 use super::{Counters, Coverage, Ending, Position};
 use crate::base::extension::extension;
 use crate::base::ids::HandoffNumber;
-use crate::roster::{RecoveryNumber, is_roster_group};
+use crate::roster::{ElectorId, RecoveryNumber, is_roster_group};
 use crate::storage::{FileTrouble, WatermarkPlace};
 use crate::{Condition, Format, Index, MachineId, Start, Symptom, Term, TimeOfDay};
 
@@ -71,6 +71,8 @@ extension! {
     pub struct MachineStatusExt for MachineStatus {
         /// What clients have lately shown its groups to lack.
         50 => pub alarms: super::ReceiptAlarms,
+        /// Its id as an elector, while its roster has all that its watermark names.
+        20 => pub elector: Option<ElectorId>,
     }
 }
 

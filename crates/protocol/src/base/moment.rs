@@ -130,6 +130,8 @@ pub enum Moment {
     /// A peer's second process is told to stop.
     TwinRefused,
 
+    /// The roster's leader has found that the old list of electors may be dropped.
+    ElectorateChanged,
     ReplacementAsked,
     ReplicaDropped,
     GroupAbandoned,

@@ -8,6 +8,7 @@ use crate::admin::Chore;
 use crate::base::overload::value_budget::Claim;
 use crate::cluster::gossip::Gossiper;
 use crate::cluster::identity::roster_check::RosterCheck;
+use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Eviction;
 use crate::cluster::peers::{Echo, Fit, Verdict};
 use crate::env::Env;
@@ -172,6 +173,7 @@ impl Machine {
                 env.identity.confirmed_edition = Some(edition)
             }
             Message::Edition(..) => {}
+            Message::Quorum(message) => Rounds::handle(from, *message, env),
             Message::CompareRosters(start) => RosterCheck::answer(from, start, env),
             Message::RostersCompared(comparison) => RosterCheck::handle_answer(from, *comparison, env),
             Message::RosterDelta(amendment) if amendment.has_forked_from(&env.roster) => {

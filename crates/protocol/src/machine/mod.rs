@@ -43,7 +43,9 @@ use crate::checkpoint::restart::Recovery;
 use crate::cluster::gossip::Gossiper;
 use crate::cluster::health::DiskProgress;
 use crate::cluster::identity::alarms::Alarms;
+use crate::cluster::identity::elector::Elector;
 use crate::cluster::identity::roster_check::RosterCheck;
+use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Eviction;
 use crate::cluster::large_envelopes::LargeEnvelopes;
 use crate::cluster::liveness_reports::LivenessReports;
@@ -116,8 +118,9 @@ impl Machine {
         let (watermark, guards_set_aside) = (recovered.watermark_place, recovered.has_set_aside);
         let Recovery { replicas, lineage, roster, clock, log, pages } =
             Recovery::new(recovered, roster, start);
-        let owed_recovery = log.found_recovery();
-        let roster_check = RosterCheck::new(now, (me, start), &roster, !replicas.is_empty(), owed_recovery);
+        let pledge = log.found_pledge();
+        let elector = Elector::new(pledge, (me, start), &roster);
+        let roster_check = RosterCheck::new(now, (me, start), &roster, !replicas.is_empty(), pledge);
         let mut env = Env {
             me,
             address,
@@ -142,6 +145,8 @@ impl Machine {
                 removal_logged_in: Default::default(),
                 may_lack_edition: false,
                 roster_check,
+                elector,
+                rounds: Default::default(),
                 twins: Default::default(),
                 alarms: Default::default(),
             },
@@ -197,6 +202,7 @@ impl Machine {
         match event {
             DiskEvent::Logged(seq) => {
                 env.storage.log.handle_logged(seq, now);
+                env.identity.elector.handle_logged(seq);
                 self.replicas.handle_logged(env);
             }
             DiskEvent::Stored => {
@@ -386,6 +392,7 @@ impl Machine {
         // A sole voter that has stood aside before its check is over never elects itself.
         if !self.rivals.stands_aside {
             RosterCheck::poll(&mut self.env);
+            Rounds::poll(&mut self.env);
         }
         self.replicas.poll(&mut self.env, |fact| self.relays.learn(&fact, &mut self.copies));
         self.replicas.report_sought_leaders(&mut self.env);

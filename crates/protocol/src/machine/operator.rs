@@ -7,7 +7,9 @@ use super::Machine;
 use super::identity::rivals::refusal_while_aside;
 use super::requests::introduction;
 use crate::ClientId;
-use crate::admin::{AdminReply, AdminRequest, CopyReport, MachineStatus, Move, RevocationsVersion};
+use crate::admin::{
+    AdminReply, AdminRequest, CopyReport, MachineStatus, MachineStatusExt, Move, RevocationsVersion,
+};
 use crate::base::codec;
 use crate::message::query::Ask;
 use crate::roster::{Change, is_roster_group};
@@ -125,6 +127,7 @@ impl Machine {
                 self.env.identity.roster_check.vouch();
                 done
             }
+            AdminRequest::AwaitQuorum(epoch) => self.await_quorum(epoch)?,
             AdminRequest::Recover(request) => self.recover(request)?,
             AdminRequest::Revocations { known } => self.revocations(known),
         })
@@ -217,7 +220,10 @@ impl Machine {
             watermark: self.env.health.watermark,
             counters: self.env.counters.clone(),
             traffic: self.traffic.clone(),
-            ext: crate::admin::MachineStatusExt { alarms: self.receipt_alarms() },
+            ext: MachineStatusExt {
+                alarms: self.receipt_alarms(),
+                elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),
+            },
         }
     }
 

@@ -22,7 +22,7 @@ use crate::persist::identity::Evidence;
 use crate::replica::{Replica, TIME_TO_COMPARE};
 use crate::roster::{Roster, Stage, is_roster_group};
 use crate::state::GroupState;
-use crate::storage::DiskRequest;
+use crate::storage::{DiskRequest, Pledge};
 use crate::{MachineId, Moment, Time};
 
 pub struct Replicas {
@@ -354,7 +354,9 @@ impl Replicas {
         if let Some(mut batch) = env.storage.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.provisional = groups(|replica| replica.evidence() == Evidence::Mark);
             batch.mark.watermarked = groups(|replica| replica.evidence() == Evidence::Watermark);
-            batch.mark.recovery = env.identity.roster_check.recovery_to_mark(&env.roster);
+            let recovery = env.identity.roster_check.recovery_to_mark(&env.roster);
+            let in_format_7 = recovery.map_or(Pledge::Unknown, Pledge::Recovery);
+            batch.mark.pledge = env.identity.elector.pledge(batch.seq, env.me, &env.roster, in_format_7);
             if env.identity.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would
                 // be fenced and exit again, whereas one that asks first catches up.

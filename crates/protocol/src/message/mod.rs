@@ -5,6 +5,7 @@ pub(crate) mod identity;
 pub(crate) mod leaves;
 pub(crate) mod load;
 pub(crate) mod query;
+pub(crate) mod quorum;
 pub(crate) mod replica;
 pub(crate) mod routing;
 
@@ -19,6 +20,7 @@ use crate::message::identity::{Comparison, Descent, Seniority};
 use crate::message::leaves::HandoffMessage;
 use crate::message::load::Gossip;
 use crate::message::query::{Answer, Ask, LeaderStatus, Ticket};
+use crate::message::quorum::QuorumMessage;
 use crate::message::replica::ReplicaMessage;
 use crate::message::routing::{RelayMessage, SurveyMessage};
 use crate::roster::{Change, Roster, RosterDelta, RunId};
@@ -106,6 +108,7 @@ pub(crate) enum Message {
     Descent(Box<Descent>),
     /// The sender is of a rival history and has run for longer, so the receiver must stop serving.
     StandAside,
+    Quorum(Box<QuorumMessage>),
 }
 
 impl Envelope {

@@ -14,8 +14,8 @@ use crate::base::identity::incarnation::IncarnationMap;
 use crate::base::ids::MachineId;
 use crate::base::raft::{Ballot, Entry, Membership, Position};
 use crate::persist::identity::Token;
-use crate::roster::{RecoveryNumber, Roster};
-use crate::storage::{GroupMark, LogBatch, LogSeq, Mark};
+use crate::roster::Roster;
+use crate::storage::{GroupMark, LogBatch, LogSeq, Mark, Pledge};
 use crate::{Format, Index, Start, Time};
 
 /// Each batch is given room by the size of the last, so that it is seldom moved as it grows.
@@ -154,9 +154,13 @@ impl Log {
         self.found_marks.iter().find_map(|mark| mark.about(group))
     }
 
-    /// The latest recovery that the marks which were found at the start know of.
-    pub fn found_recovery(&self) -> Option<RecoveryNumber> {
-        self.found_marks.iter().filter_map(|mark| mark.recovery).max()
+    /// Returns the pledge of the most recent mark that was found at the start and has one.
+    pub fn found_pledge(&self) -> Pledge {
+        self.found_marks
+            .iter()
+            .map(|mark| mark.pledge)
+            .find(|&pledge| pledge != Pledge::Unknown)
+            .unwrap_or_default()
     }
 
     /// Makes new marks repeat what those found at the start said of `group`.
@@ -209,7 +213,7 @@ impl Log {
             provisional: Vec::new(),
             watermarked: Vec::new(),
             untouched: self.untouched.clone(),
-            recovery: None,
+            pledge: Pledge::Unknown,
         };
         let room = Vec::with_capacity((2 * self.open.len()).min(LARGEST_GUESS_BYTES));
         Some(LogBatch { seq: self.sealed, bytes: std::mem::replace(&mut self.open, room).into(), mark })

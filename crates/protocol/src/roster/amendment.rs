@@ -87,6 +87,7 @@ impl Roster {
     pub(super) fn publish(&mut self, before: &Roster, signature: Signature) {
         self.edition += 1;
         self.ancestry.note(self.edition, signature);
+        self.advance_epoch(before);
         self.bind_if_successor_is_open();
         let machines = differences(&before.machines, &self.machines).map(Subject::Machine);
         let groups = differences(&before.groups, &self.groups).map(Subject::Group);
@@ -110,6 +111,8 @@ impl Roster {
             }
         }
         let (settings, next) = (self.settings.clone(), (self.next_machine, self.next_group));
+        let mut ext = self.ext.clone();
+        ext.electorate.iter_mut().for_each(|electorate| electorate.omit_lists_known_in(since));
         Some(RosterDelta {
             since,
             edition: self.edition,
@@ -125,7 +128,7 @@ impl Roster {
             ancestry: self.ancestry.since(since),
             incarnations: self.incarnations,
             endings: self.endings.since(since),
-            ext: self.ext.clone(),
+            ext,
         })
     }
 
@@ -146,12 +149,15 @@ impl Roster {
             ancestry,
             incarnations,
             endings,
-            ext,
+            mut ext,
         } = amendment;
         if !(since..edition).contains(&self.edition) || self.has_forked_from(edition, &ancestry) {
             return false;
         }
         self.ancestry.extend(ancestry);
+        if let Some((electorate, known)) = ext.electorate.as_mut().zip(self.ext.electorate.take()) {
+            electorate.restore_lists_from(known);
+        }
         (self.incarnations, self.ext) = (incarnations, ext);
         self.endings.amend(self.edition, endings);
         self.history.extend(changes.into_iter().filter(|&(edition, _)| edition > self.edition));

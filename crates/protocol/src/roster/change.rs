@@ -7,6 +7,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{Address, FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
+use super::identity::electorate::ElectorateChange;
 use super::identity::{findings, loss};
 use super::planner::Move;
 use super::{
@@ -70,6 +71,7 @@ pub enum Change {
     Vouched(GroupId, IncarnationMap),
     /// From an operator: every machine has sealed its directory with this format.
     Activate(Format),
+    Electorate(ElectorateChange),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -161,6 +163,7 @@ impl Roster {
             Change::BeginRecovery(loss) => loss::begin(self, loss)?,
             Change::ConcludeRecovery(run) => loss::conclude(self, run),
             Change::NoteRecovery(run, finding) => findings::note(self, run, finding),
+            Change::Electorate(change) => self.change_electorate(change),
             Change::Incarnations(digest) => self.incarnations = digest,
             Change::Vouched(group, claim) => self.note_vouched(group, &claim),
             Change::Activate(format) => self.activate(format)?,
@@ -213,7 +216,7 @@ impl Roster {
                 let may_retire = entry.stage == Stage::Retiring && self.recovery().is_none();
                 reports.extend(may_retire.then(|| Change::Retired(group, Ending::default())));
             }
-            if reports.is_empty() {
+            if reports.is_empty() && !self.finish_change_of_electorate() {
                 return;
             }
             reports

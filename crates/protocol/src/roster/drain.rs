@@ -1,7 +1,7 @@
 //! Taking a machine out of the cluster, alive or dead.
 //!
 //! A smaller cluster needs fewer groups, so some of the machine's groups retire (see [`crate::ops::tree::retire`]). The
-//! others get a new member in its place. It is removed once no group can be counting on it.
+//! others get a new member in its place. It is removed once no group can be counting on it, and it has left the electorate.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -63,11 +63,26 @@ pub fn retire_surplus(roster: &mut Roster) {
     }
 }
 
+impl Roster {
+    /// Returns the machines that are being drained, and on which no group depends any more.
+    pub fn vacated_machines(&self) -> BTreeSet<MachineId> {
+        let mut vacated: BTreeSet<_> =
+            self.machines.keys().copied().filter(|&id| self.is_draining(id)).collect();
+        if !vacated.is_empty() {
+            self.groups
+                .values()
+                .flat_map(|entry| entry.holders())
+                .for_each(|holder| _ = vacated.remove(&holder));
+        }
+        vacated
+    }
+}
+
 pub fn remove_vacant(roster: &mut Roster) {
-    let holders = roster.groups.values().flat_map(|entry| entry.holders());
-    let needed: BTreeSet<_> = holders.filter(|&machine| roster.is_draining(machine)).collect();
+    let mut vacant = roster.vacated_machines();
+    vacant.retain(|&machine| !roster.is_elector(machine));
     roster.machines.retain(|machine, entry| {
-        let is_vacant = entry.draining && !needed.contains(machine);
+        let is_vacant = vacant.contains(machine);
         roster.departed.extend(is_vacant.then_some(entry.joined_as));
         roster.untold.extend(is_vacant.then(|| (*machine, entry.address.clone())));
         !is_vacant

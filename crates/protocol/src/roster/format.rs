@@ -30,6 +30,9 @@ impl Roster {
             return Err("a recovery is under way, and must be finished first".into());
         }
         self.ext.format = format;
+        if self.electorate().is_none() {
+            self.appoint_all();
+        }
         Ok(())
     }
 }

@@ -12,6 +12,7 @@
 //! | `repair` | when a missing machine is given up on |
 //! | `growth` | the groups of a new machine, and which member of each group should lead |
 //! | `drain` | when a machine is removed, and which groups retire with it |
+//! | `electorate` | whose quorums record a recovery and allow a restart |
 //! | `loss` | how groups that have lost their majority are given up |
 //! | `remains` | which replicas of those groups must be kept |
 //! | `findings` | what is remembered of the survivors, and of the keys that may have lost writes |
@@ -48,6 +49,8 @@ pub(crate) use self::change::{Change, Description, Draft};
 use self::encoding::EncodedGroupEntry;
 pub use self::encoding::GroupEntryExt;
 pub(crate) use self::identity::ancestry::Ancestry;
+pub(crate) use self::identity::electorate::ElectorateChange;
+pub use self::identity::electorate::{ElectorId, Electorate, Electors, Epoch, Quorum, Shortfall};
 use self::identity::endings::Endings;
 pub use self::identity::era::{SpentGroups, is_roster_group};
 pub use self::identity::findings::{Finding, Ranges, Survivors};
@@ -99,6 +102,7 @@ extension! {
     #[derive(Eq)]
     pub struct RosterExt for Roster {
         1 => format: Format,
+        20 => electorate: Option<Electorate>,
     }
 }
 

@@ -50,7 +50,18 @@ fn settle(roster: &mut Roster) -> usize {
             GroupEntry { stage: Stage::Retiring, .. } => Some(Change::Retired(group, Default::default())),
             _ => None,
         });
-        let Some(report) = report else { return most };
+        let step = match roster.electorate().is_some_and(Electorate::is_joint) {
+            true => Some(ElectorateChange::Complete(roster.epoch())),
+            false => roster.wanted_electors().map(|_| ElectorateChange::Begin),
+        };
+        let newcomer =
+            roster.machines.iter().find(|&(&machine, entry)| !entry.draining && !roster.is_elector(machine));
+        let enrolment = newcomer.map(|(&machine, entry)| ElectorateChange::Enrol {
+            machine,
+            id: ElectorId(entry.joined_as),
+            replaces: None,
+        });
+        let Some(report) = report.or(step.or(enrolment).map(Change::Electorate)) else { return most };
         roster.apply(report);
     }
     panic!("the moves never end");

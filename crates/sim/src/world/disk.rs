@@ -93,7 +93,7 @@ struct Link {
 #[derive(Clone)]
 pub struct Watermark {
     link: Link,
-    mark: Option<Mark>,
+    pub mark: Option<Mark>,
 }
 
 impl Image {

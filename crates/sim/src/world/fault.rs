@@ -211,7 +211,7 @@ impl World {
         self.hosts[&id].disk.keeps_watermark
     }
 
-    /// Whether the machine has every replica that it should, each proven on its disk, and no damaged page.
+    /// Whether the machine has every replica that it should, each proven on its disk, has no damaged page, and is an elector.
     pub fn has_recovered(&self, id: MachineId) -> bool {
         let host = &self.hosts[&id];
         let Some((machine, mark)) = host.machine().zip(host.disk.mark.as_ref()) else { return host.has_left };
@@ -220,6 +220,7 @@ impl World {
             self.roster().groups.iter().filter(|(_, entry)| entry.holders().any(|holder| holder == id));
         let held = machine.status().replicas.into_iter().map(|replica| replica.group);
         self.has_mark(id)
+            && self.is_enrolled(id)
             && !host.disk.image.has_damaged_pages()
             && listed.map(|(&group, _)| group).chain(held).all(|group| mark.proven.contains(&group))
     }

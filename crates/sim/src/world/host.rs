@@ -193,7 +193,8 @@ impl World {
         let mut marks = recovered.mark.iter().chain(&recovered.watermark);
         host.has_started_bare |=
             recovered.mark.is_none() && recovered.watermark.is_none() && application.is_none();
-        host.began_as_no_witness = marks.all(|mark| mark.recovery.is_none()) && application.is_none();
+        host.began_as_no_witness =
+            marks.all(|mark| mark.pledge == Default::default()) && application.is_none();
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         machine.declare_applications(application.as_slice());
         if trusts_watermark {

@@ -15,6 +15,7 @@ mod agenda;
 mod clients;
 mod coverage;
 mod disk;
+mod electorate;
 mod fault;
 mod host;
 mod network;

@@ -140,6 +140,7 @@ impl World {
             return Err(format!("an old roster is still on {id}"));
         }
         self.check_incarnations()?;
+        self.check_electorate()?;
         match self.running().find(|&(id, _)| !self.has_recovered(id)) {
             Some((id, _)) => Err(format!("the disk has not recovered on {id}")),
             None if self.is_joining() => Err("a machine is still asking to join".into()),

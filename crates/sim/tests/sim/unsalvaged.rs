@@ -227,8 +227,12 @@ fn a_recovery_on_a_forgotten_disk_leaves_the_machines_that_it_never_knew_their_c
     let (forgotten, drained, new) = (ids([3]), ids([1, 2]), ids([4, 5, 6]));
     order(&mut world, AdminRequest::Set(Setting::RepairAfter(SECOND)))?;
     world.run_for(3 * SECOND)?;
-    kill(&mut world, &forgotten)?;
+    // The electorate of three grows only with all three. So the disk that knows of no newcomer is an image.
+    world.inject(Fault::Backup(forgotten[0]))?;
     new.iter().try_for_each(|_| join(&mut world))?;
+    world.await_groups()?;
+    world.inject(Fault::Crash(forgotten[0], Crash::PowerCut))?;
+    world.inject(Fault::Injure(forgotten[0], rightlink_sim::world::Injury::RestoreWithWatermark))?;
     world.run_for(60 * SECOND)?;
     drained.iter().try_for_each(|&machine| drain(&mut world, machine))?;
     put(&mut world, "parcel", &new)?;

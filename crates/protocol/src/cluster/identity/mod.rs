@@ -1,5 +1,7 @@
 //! Whether this process may speak for its machine.
 
 pub(crate) mod alarms;
+pub(crate) mod elector;
 pub(crate) mod roster_check;
+pub(crate) mod rounds;
 pub(crate) mod twins;

@@ -32,6 +32,7 @@ use crate::message::Message;
 use crate::message::identity::Comparison;
 use crate::persist::LogRecord;
 use crate::roster::{RecoveryNumber, Roster};
+use crate::storage::Pledge;
 use crate::{MachineId, Start, Time};
 
 /// How long silent machines are waited for, if there is proof without them.
@@ -70,8 +71,12 @@ impl RosterCheck {
         (me, start): (MachineId, Start),
         roster: &Roster,
         has_replicas: bool,
-        owed_recovery: Option<RecoveryNumber>,
+        pledge: Pledge,
     ) -> RosterCheck {
+        let owed_recovery = match pledge {
+            Pledge::Recovery(number) => Some(number),
+            Pledge::Unknown | Pledge::Elector { .. } => None,
+        };
         let others = roster.machines.keys().copied().filter(|&machine| has_replicas && machine != me);
         let mut awaited: VecDeque<_> = others.collect();
         // Each machine begins with those after it, so that none is asked by all.
@@ -146,6 +151,9 @@ impl RosterCheck {
         check.awaits_callers &= !has_timed_out;
         if !check.is_pending {
             return;
+        }
+        if env.identity.elector.is_witness(&env.roster) {
+            check.witnesses.insert(env.me);
         }
         check.weigh_answers(env.me, &env.roster);
         check.awaited.retain(|&machine| !has_timed_out && !env.peers.is_closed(machine));

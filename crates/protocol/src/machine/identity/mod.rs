@@ -1,6 +1,7 @@
 //! Joining, leaving, and recoveries.
 
 pub(crate) mod admissions;
+mod electorate;
 mod farewell;
 mod recovery;
 pub(crate) mod rivals;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rightlink_tree::GroupId;
 
+use super::electorate::ElectorateUpkeep;
 use super::farewell::{Departure, Herald};
 use crate::base::condition::Condition;
 use crate::env::Env;
@@ -31,6 +32,7 @@ pub struct RosterSync {
     content_with: u64,
     unborn_since: BTreeMap<GroupId, Time>,
     herald: Herald,
+    electorate: ElectorateUpkeep,
     surplus: Surplus,
     pub departure: Departure,
     wants_confirmation: bool,
@@ -55,6 +57,7 @@ impl RosterSync {
             abandon_unfounded(replicas, env);
             report_incarnations(replicas, env);
             report_vouched_claims(replicas, env);
+            self.electorate.tick(replicas, env);
             self.herald.tick(replicas, env);
             self.departure.tick(replicas, env);
             let is_wanted = self.wants_confirmation || env.roster.settings.retention.is_some();
@@ -252,7 +255,8 @@ impl Machine {
         let env = &mut self.env;
         let known = env.peers.known().filter_map(|peer| Some((peer, env.roster.address_of(peer)?.clone())));
         let known: Vec<_> = known.collect();
-        let history = |roster: &Roster| (roster.lineage().head(), roster.home(), roster.recoveries());
+        let history =
+            |roster: &Roster| (roster.lineage().head(), roster.home(), roster.recoveries(), roster.epoch());
         let (before, revoked) = (history(&env.roster), env.roster.settings.revoked.clone());
         let last_departure = env.roster.last_departure();
         let newest_machine = env.roster.machines.keys().next_back().copied();

@@ -163,6 +163,7 @@ impl Roster {
         assert_eq!(home, self.home(), "only a claim of an era has no group");
         next.groups.entry(home).and_modify(|entry| entry.stage = Stage::Open);
         next.edition += FIRST_EDITION;
+        next.advance_epoch(self);
         next.recoveries.lineage.bind();
         next.history = History::beginning_at(next.edition);
         next

@@ -1,6 +1,7 @@
 //! What the roster remembers of recoveries and of removed groups.
 
 pub(crate) mod ancestry;
+pub(crate) mod electorate;
 pub(crate) mod endings;
 pub(crate) mod era;
 pub(crate) mod findings;

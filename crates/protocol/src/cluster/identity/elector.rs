@@ -1,0 +1,67 @@
+//! This computer as an [elector](crate::roster::Electorate): its id, and the epoch that it must not forget.
+//!
+//! Both are kept in the [`Pledge`] of its mark and watermark, and so outlive the loss of its data disk. The computer answers
+//! for a quorum only while its roster has the pledged epoch. One that finds no pledge has an id that no list names.
+
+use crate::Start;
+use crate::base::ids::MachineId;
+use crate::roster::{ElectorId, Epoch, Roster};
+use crate::storage::{LogSeq, Pledge};
+
+/// See the [module](self).
+pub struct Elector {
+    id: ElectorId,
+    /// The epoch of the latest pledge, which may not be synced yet.
+    pledged: Option<Epoch>,
+    /// The first batch of this start whose mark has that pledge.
+    pledged_in: Option<LogSeq>,
+    /// The latest epoch that this start has synced to its log and its watermark.
+    synced: Option<Epoch>,
+}
+
+impl Elector {
+    /// Goes on from the pledge that this start has found.
+    pub fn new(found: Pledge, (me, start): (MachineId, Start), roster: &Roster) -> Elector {
+        let (id, pledged) = match found {
+            Pledge::Elector { id, epoch } => (Some(id), Some(epoch)),
+            // The first electorate of an upgraded cluster gives this id to the computer that the machine has by then.
+            Pledge::Recovery(_) => (roster.first_elector_id(me), None),
+            Pledge::Unknown => (None, None),
+        };
+        Elector { id: id.unwrap_or(ElectorId(start)), pledged, pledged_in: None, synced: None }
+    }
+
+    /// Returns this computer's id and the epoch that it has synced, if it may answer for a quorum.
+    pub fn answer(&self, roster: &Roster) -> Option<(ElectorId, Epoch)> {
+        self.synced.filter(|&epoch| roster.has_epoch(epoch)).map(|epoch| (self.id, epoch))
+    }
+
+    /// Whether the roster has all that this computer has pledged, if it has pledged anything.
+    pub fn is_witness(&self, roster: &Roster) -> bool {
+        self.pledged.is_some_and(|epoch| roster.has_epoch(epoch))
+    }
+
+    /// Returns the pledge for the mark of `batch`. The disk has `roster`'s epoch once that batch is synced.
+    /// `in_format_7` is the pledge of a computer that has never seen an electorate.
+    pub fn pledge(&mut self, batch: LogSeq, me: MachineId, roster: &Roster, in_format_7: Pledge) -> Pledge {
+        let epoch = roster.epoch();
+        let is_newer = |pledged| pledged != epoch && roster.has_epoch(pledged) && !epoch.contests(pledged);
+        if roster.electorate().is_some() && self.pledged.map_or(in_format_7 != Pledge::Unknown, is_newer) {
+            (self.pledged, self.pledged_in) = (Some(epoch), None);
+        }
+        let Some(epoch) = self.pledged else {
+            self.id =
+                roster.first_elector_id(me).filter(|_| in_format_7 != Pledge::Unknown).unwrap_or(self.id);
+            return in_format_7;
+        };
+        self.pledged_in.get_or_insert(batch);
+        Pledge::Elector { id: self.id, epoch }
+    }
+
+    /// Notes that the log and the watermark have the batches up to this one.
+    pub fn handle_logged(&mut self, synced: LogSeq) {
+        if self.pledged_in.is_some_and(|batch| batch <= synced) {
+            self.synced = self.pledged;
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! A machine's part in keeping the [electorate](crate::roster::Electorate) up to date, and in waiting for a write quorum.
+
+use std::time::Duration;
+
+use rightlink_wire::{FailureKind, Outcome};
+
+use crate::admin::AdminReply;
+use crate::env::Env;
+use crate::machine::Machine;
+use crate::machine::operator::{Sequel, invalid};
+use crate::machine::replicas::Replicas;
+use crate::roster::{Change, ElectorateChange, Epoch, Quorum};
+use crate::storage::WatermarkPlace;
+use crate::{Moment, Time};
+
+/// A change waits this long for an elector that it removes, and for its quorum before it is given a newer list.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Enrols this computer, and on the roster's leader, takes each change through its two steps.
+#[derive(Default)]
+pub struct ElectorateUpkeep {
+    /// The epoch that this machine last saw as the leader, and when it first did.
+    leading_in: (Epoch, Time),
+}
+
+impl ElectorateUpkeep {
+    /// Asks the roster for whatever is due. It asks again at each call until the roster shows the change.
+    pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
+        let leads = replicas.current_state(env.roster.home(), env).is_ok();
+        let step = leads.then(|| self.next_step(env)).flatten();
+        enrolment(env).into_iter().chain(step).for_each(|change| env.hand_in(Change::Electorate(change)));
+    }
+
+    fn next_step(&mut self, env: &mut Env) -> Option<ElectorateChange> {
+        let (roster, electorate) = (&*env.roster, env.roster.electorate()?);
+        let epoch = roster.epoch();
+        if self.leading_in.0 != epoch {
+            self.leading_in = (epoch, env.now);
+        }
+        let has_waited = env.now - self.leading_in.1 >= PATIENCE + env.peers.lenience();
+        if electorate.is_joint() {
+            env.identity.rounds.await_syncs(env.now);
+            // A machine that leaves one list and is enrolled all the same has another computer by now.
+            let is_gone = |machine| has_waited || electorate.enrolled(machine).is_some();
+            if electorate.may_complete(env.identity.rounds.has_synced(epoch, roster), is_gone) {
+                env.moments |= Moment::ElectorateChanged;
+                return Some(ElectorateChange::Complete(epoch));
+            }
+        }
+        let begins = (!electorate.is_joint() || has_waited) && roster.wanted_electors().is_some();
+        if begins {
+            env.identity.rounds.await_syncs(env.now);
+        }
+        begins.then_some(ElectorateChange::Begin)
+    }
+}
+
+/// Returns the request to make this computer an elector, if it should be one and is not. It waits until the watermark has
+/// its id, since an id that a crash could lose would count against every quorum.
+fn enrolment(env: &Env) -> Option<ElectorateChange> {
+    let (id, _) = env.identity.elector.answer(&env.roster)?;
+    let replaces = env.roster.electorate()?.enrolled(env.me);
+    let is_due = replaces != Some(id)
+        && env.health.watermark != WatermarkPlace::Nowhere
+        && env.roster.machines.contains_key(&env.me)
+        && !env.roster.vacated_machines().contains(&env.me);
+    is_due.then_some(ElectorateChange::Enrol { machine: env.me, id, replaces })
+}
+
+impl Machine {
+    /// Answers [`AdminRequest::AwaitQuorum`](crate::admin::AdminRequest::AwaitQuorum).
+    pub(crate) fn await_quorum(&mut self, epoch: Epoch) -> Result<Sequel, Outcome> {
+        let (roster, rounds) = (&*self.env.roster, &mut self.env.identity.rounds);
+        let Some(electorate) = roster.electorate().filter(|_| roster.has_epoch(epoch)) else {
+            return Err(Outcome::failed(FailureKind::Busy, "the machine has not heard of the change yet"));
+        };
+        if !roster.epoch().continues(epoch) {
+            return Err(invalid("a recovery has replaced the roster that had the change"));
+        }
+        rounds.await_syncs(self.env.now);
+        let Some(shortfall) = electorate.shortfall(Quorum::Write, rounds.has_synced(epoch, roster)) else {
+            return Ok(Sequel::Reply(AdminReply::Done));
+        };
+        let reason = format!(
+            "{} of the {} machines must store the change, and {} did (waiting for: {})",
+            shortfall.needed,
+            shortfall.electors,
+            shortfall.found,
+            shortfall.name_missing(roster)
+        );
+        Err(Outcome::failed(FailureKind::Busy, reason))
+    }
+}
