@@ -25,6 +25,7 @@ that the work began from.
 | [client-retries](client-retries.md) | When a client asks a second machine |
 | [strangers](strangers.md) | What a caller with no certificate, or another site's page, can make a machine do |
 | [cluster-id](cluster-id.md) | Keeping every client and joining machine to one cluster |
+| [import-input](import-input.md) | Reading files as users save them, and refusing to guess |
 | [grpc](grpc.md) | Any language, and who holds a write's id |
 
 | A cluster that looks after itself | |

@@ -1,5 +1,6 @@
 //! Numbers and lists as a person would write them.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 
 /// "1 leaf", "12,000 leaves".
@@ -26,4 +27,17 @@ pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
         Some((last, rest)) if !rest.is_empty() => format!("{} and {last}", rest.join(", ")),
         _ => items.concat(),
     }
+}
+
+/// Returns a user's text in a form that can neither begin a line nor command a terminal.
+pub fn one_line(text: &str) -> Cow<'_, str> {
+    escape(text, char::is_control)
+}
+
+/// Writes the chosen control characters as JSON does, so text that was JSON still has the same meaning.
+pub fn escape(text: &str, is_chosen: impl Fn(char) -> bool) -> Cow<'_, str> {
+    if !text.contains(&is_chosen) {
+        return text.into();
+    }
+    text.chars().map(|c| if is_chosen(c) { format!("\\u{:04x}", c as u32) } else { c.into() }).collect()
 }

@@ -20,6 +20,7 @@ mod record;
 mod runtime;
 mod settings;
 mod target;
+mod time_unit;
 mod wait;
 
 use std::process::ExitCode;

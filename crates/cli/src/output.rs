@@ -1,11 +1,13 @@
 //! Results go to stdout and everything else to stderr. Unlike `println!`, nothing here panics when the reader
 //! has gone, as `head` does.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, ErrorKind, StdoutLock, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-pub use rightlink_census::words::{count, list};
+use rightlink_census::words::escape;
+pub use rightlink_census::words::{count, list, one_line};
 use rustix::io::{Errno, fcntl_getfd};
 
 use crate::failure::{Exit, Result};
@@ -63,12 +65,22 @@ pub fn write(bytes: &[u8]) -> Result<Reader> {
     }
 }
 
-pub fn line(text: impl Display) -> Result {
-    write(format!("{text}\n").as_bytes()).map(drop)
+/// Returns text with its lines and tabs, and with nothing else that a terminal would obey.
+fn printable(text: &str) -> Cow<'_, str> {
+    escape(text, |c| c.is_control() && c != '\n' && c != '\t')
+}
+
+/// Writes text that may quote what users have written.
+pub fn text(text: &str) -> Result<Reader> {
+    write(printable(text).as_bytes())
+}
+
+pub fn line(line: impl Display) -> Result {
+    text(&format!("{line}\n")).map(drop)
 }
 
 pub fn note(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    let _ = writeln!(io::stderr(), "{}", printable(&text.to_string()));
 }
 
 /// Lines of aligned columns.

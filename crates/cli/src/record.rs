@@ -5,11 +5,10 @@
 
 use std::borrow::Cow;
 
-use bytes::Bytes;
 use rightlink_client::ScanKey;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 pub struct JsonRecord<'a> {
     depot: Option<u32>,
     micros: Option<u64>,
@@ -39,33 +38,6 @@ impl<'a> JsonRecord<'a> {
             value_hex: (hex || str::from_utf8(value).is_err()).then(|| hex::encode(value)),
         }
     }
-
-    pub fn key_and_value(self) -> Result<(Bytes, Bytes), String> {
-        let missing = |field| format!("the field `{field}` is missing");
-        let unhex = |text: String| hex::decode(text).map(Bytes::from).map_err(|e| format!("bad hex: {e}"));
-        let key = match (self.key_hex, self.key) {
-            (Some(text), _) => unhex(text)?,
-            // Another program's `key` may mean anything, and must not take the place of the one that was meant.
-            (None, Some(_)) if self.depot.is_some() || self.micros.is_some() || self.parcel.is_some() => {
-                return Err("give either `key`, or `depot`, `micros` and `parcel`, but not both".into());
-            }
-            (None, Some(text)) => ScanKey::parse_key(&text).map_err(|error| error.to_string())?,
-            (None, None) => ScanKey::new(
-                self.depot.ok_or_else(|| missing("depot"))?,
-                self.micros.ok_or_else(|| missing("micros"))?,
-                self.parcel
-                    .filter(|parcel| !parcel.is_empty())
-                    .ok_or_else(|| missing("parcel"))?
-                    .into_owned(),
-            )
-            .encode(),
-        };
-        let value = match self.value_hex {
-            Some(text) => unhex(text)?,
-            None => self.value.ok_or_else(|| missing("value"))?.into_owned().into(),
-        };
-        Ok((key, value))
-    }
 }
 
 #[cfg(test)]
@@ -80,21 +52,5 @@ mod tests {
     fn an_ordinary_record_has_exactly_the_four_fields() {
         let key = ScanKey::new(17, 1_798_761_600_000_000, "1Z9").encode();
         assert_eq!(line(&key, b"v"), r#"{"depot":17,"micros":1798761600000000,"parcel":"1Z9","value":"v"}"#);
-    }
-
-    #[test]
-    fn any_bytes_survive_the_round_trip() {
-        for key in [&b""[..], b"short", &[0; 12], &[0xff; 20], &[b'a'; 20]] {
-            for value in [&b""[..], b"\"\n", b"\xff\x00"] {
-                let record: JsonRecord = serde_json::from_str(&line(key, value)).unwrap();
-                assert_eq!(record.key_and_value().unwrap(), (key.to_vec().into(), value.to_vec().into()));
-            }
-        }
-    }
-
-    #[test]
-    fn a_line_that_gives_its_key_in_two_ways_is_refused() {
-        let line = r#"{"depot":17,"micros":0,"parcel":"1Z9","value":"v","key":"scan"}"#;
-        assert!(serde_json::from_str::<JsonRecord>(line).unwrap().key_and_value().is_err());
     }
 }

@@ -80,8 +80,8 @@ fn crowded_zones(census: &Census) -> Vec<String> {
         let exposed: Vec<_> = exposed.map(|(&group, _)| group).collect();
         (!exposed.is_empty()).then(|| {
             format!(
-                "The loss of zone {zone} would stop {} ({}). Replicas are moved to prevent that whenever three zones have \
-                 machines that are up and have room.",
+                "The loss of zone {} would stop {} ({}). Replicas are moved to prevent that whenever three zones have \
+                 machines that are up and have room.", crate::words::one_line(zone),
                 count(exposed.len(), "group"),
                 list(exposed),
             )

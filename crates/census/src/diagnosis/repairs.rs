@@ -35,7 +35,9 @@ pub(super) fn span(duration: Duration) -> String {
 
 fn holding_back(census: &Census) -> Option<String> {
     let outage = census.roster.outage()?;
-    let zone = outage.zone.map_or(String::new(), |zone| format!(", all of zone {zone} among them"));
+    let zone = outage
+        .zone
+        .map_or(String::new(), |zone| format!(", all of zone {} among them", crate::words::one_line(&zone)));
     Some(format!(
         "{} are missing at once{zone}. That looks like a partition or an outage, so repair is held back: it begins \
          after {} of silence, with {} at a time. To give up on a machine now, run `rightlink drain` on it.",

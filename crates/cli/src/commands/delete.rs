@@ -14,6 +14,7 @@ use crate::failure::{Exit, Result};
 use crate::notation::Notation;
 use crate::output::note;
 use crate::target::{self, Target};
+use crate::time_unit::TimeUnit;
 
 #[derive(clap::Args)]
 #[command(arg_required_else_help = true)]
@@ -46,6 +47,8 @@ pub struct Args {
     consent: Consent,
     #[command(flatten)]
     notation: Notation,
+    #[command(flatten)]
+    unit: TimeUnit,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -57,13 +60,13 @@ enum Choice {
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
-    let Args { key, from, to, unreadable, without, doubtful, in_handoff, consent, notation } = args;
+    let Args { key, from, to, unreadable, without, doubtful, in_handoff, consent, notation, unit } = args;
     if let Some(key) = key {
         let key = notation.key(&key)?;
         return Ok(target.client().await?.delete(key).await?);
     }
-    let from = notation.bound(&from.unwrap_or_default())?;
-    let to = to.map(|to| notation.bound(&to)).transpose()?;
+    let from = notation.bound(&unit.settle(&from.unwrap_or_default())?)?;
+    let to = to.map(|to| notation.bound(&unit.settle(&to)?)).transpose()?;
     let range = Fences::new(&from, to.as_deref());
     if range.is_empty() {
         return Err(Exit::BadInput.because("--to must come after --from. Nothing was removed."));

@@ -7,9 +7,10 @@ use rightlink_tree::Fences;
 
 use crate::confirm::{self, Consent};
 use crate::erase::{self, erase};
-use crate::failure::Result;
+use crate::failure::{Exit, Result};
 use crate::output::note;
 use crate::target::Target;
+use crate::time_unit::TimeUnit;
 
 #[derive(clap::Args)]
 #[command(mut_arg("yes", |flag| flag.help("Do not ask at a terminal, and allow a time in the future")))]
@@ -19,13 +20,16 @@ pub struct Args {
     depot: u32,
     /// RFC 3339 or whole microseconds since 1970. Records from exactly this time stay. Without a
     /// terminal, a time in the future needs --yes
-    #[arg(long, value_name = "TIME", value_parser = ScanKey::parse_time)]
-    before: u64,
+    #[arg(long, value_name = "TIME")]
+    before: String,
+    #[command(flatten)]
+    unit: TimeUnit,
     #[command(flatten)]
     consent: Consent,
 }
 
-pub async fn run(target: &Target, Args { depot, before, consent }: Args) -> Result {
+pub async fn run(target: &Target, Args { depot, before, unit, consent }: Args) -> Result {
+    let before = unit.micros(&before).map_err(|problem| Exit::BadInput.because(problem))?;
     let (from, to) = (ScanKey::bound(depot, None), ScanKey::bound(depot, Some(before)));
     let (range, shown) = (Fences::new(&from, Some(&to)), ScanKey::show(&to));
     erase::require_right(target, &range)?;

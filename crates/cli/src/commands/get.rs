@@ -1,5 +1,7 @@
 //! `rightlink get`
 
+use std::io::{IsTerminal, stdout};
+
 use crate::failure::{Exit, Result};
 use crate::notation::Notation;
 use crate::output;
@@ -18,7 +20,8 @@ pub async fn run(target: &Target, Args { key, notation }: Args) -> Result {
     let value = target.client().await?.get(key.clone()).await?;
     let value =
         value.ok_or_else(|| Exit::Negative.because(format!("not found: {}", notation.show_key(&key))))?;
-    match notation.hex {
+    // A program gets the exact bytes. A terminal would obey the commands among them.
+    match notation.hex || stdout().is_terminal() {
         true => output::line(notation.show_value(&value)),
         false => output::write(&[&value[..], b"\n"].concat()).map(drop),
     }

@@ -7,6 +7,7 @@ use crate::notation::Notation;
 use crate::output::{self, Reader};
 use crate::record::JsonRecord;
 use crate::target::Target;
+use crate::time_unit::TimeUnit;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,15 +28,17 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     notation: Notation,
+    #[command(flatten)]
+    unit: TimeUnit,
 }
 
-pub async fn run(target: &Target, Args { from, to, limit, reverse, json, notation }: Args) -> Result {
-    let from = notation.bound(&from.unwrap_or_default())?;
-    let to = to.map(|to| notation.bound(&to)).transpose()?;
+pub async fn run(target: &Target, Args { from, to, limit, reverse, json, notation, unit }: Args) -> Result {
+    let from = notation.bound(&unit.settle(&from.unwrap_or_default())?)?;
+    let to = to.map(|to| notation.bound(&unit.settle(&to)?)).transpose()?;
     let mut pages = target.client().await?.scan(ScanRange { from, to, reverse, limit });
     while let Some(rows) = pages.next_page().await.map_err(|error| incomplete(error, notation))? {
         let text: String = rows.iter().map(|(key, value)| line(key, value, json, notation)).collect();
-        if output::write(text.as_bytes())? == Reader::Gone {
+        if output::text(&text)? == Reader::Gone {
             break;
         }
     }

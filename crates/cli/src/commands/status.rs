@@ -144,7 +144,7 @@ fn machine_table(census: &Census) -> String {
             number(|replica| replica.records),
             sum(|replica| replica.bytes).map_or("-".into(), |bytes| HumanBytes(bytes).to_string()),
             number(|replica| replica.load),
-            entry.zone.clone(),
+            output::one_line(&entry.zone).into(),
         ]);
     }
     output::table(&rows)

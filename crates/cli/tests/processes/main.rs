@@ -39,4 +39,5 @@ mod support;
 mod surprises;
 mod system_calls;
 mod twins;
+mod users_text;
 mod versions;

@@ -29,7 +29,7 @@ async fn a_range_delete_and_a_retention_show_what_they_would_remove_and_ask() {
     let times = ["1798761600000", "2001-01-01T00:00:00Z", "2002-01-01T00:00:00Z", "2901-01-01T00:00:00Z"];
     let rows =
         [1, 2, 3, 4_000_000_000_u32].map(|depot| times.map(|time| format!("{depot},{time},P,v\n")).concat());
-    run(&mut cluster.command("import"), &rows.concat()).succeeds();
+    run(&mut cluster.command("import --time-unit us"), &rows.concat()).succeeds();
     let (delete, retain) = ("delete --from 1 --to 2", "set retention 30d --depots 3-4294967295");
     let deleted = "removes 4 records now, from 1/1970-01-21T19:39:21.6Z/P to 1/2901-01-01T00:00:00Z/P.";
     let expired =

@@ -1,111 +1,33 @@
-//! Reads CSV, and makes sure that no stray quote swallows the lines after it.
-//!
-//! The `csv` crate accepts any input: to it, a quote that is never closed only makes a long field. So the text of
-//! each row is kept, and its quoting is checked here.
+//! Reads CSV: finds its separator and its header, and makes sure that no stray quote swallows the lines after it.
 
-use std::io::{self, BufRead, Read};
+use std::borrow::Cow;
+use std::iter;
 
 use bytes::Bytes;
-use csv::ByteRecord;
-use rightlink_client::{KeyError, ScanKey};
 
-use super::parse::{MAX_RECORD_TEXT, Parsed, checked};
+use super::csv_syntax::{BadQuote, Cell, cells, stays_open};
+use super::fields::{Field, Reading, Role};
+use super::parse::{Parsed, checked};
+use super::text::{MAX_RECORD_TEXT, Text};
 
-const COLUMN_NAMES: [&[&str]; 4] = [&["depot"], &["micros", "time", "timestamp"], &["parcel"], &["value"]];
+const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
+const USUAL_COLUMNS: [&str; 4] = ["depot", "time", "parcel", "value"];
+/// The header is looked for in this many lines.
+const MAX_TITLE_LINES: usize = 100;
 
 /// Turns each row into a record, numbered by the line on which it begins.
-pub fn rows(input: impl BufRead) -> impl Iterator<Item = Parsed> {
-    let mut reader = csv_reader(RowText { input, text: Vec::new(), lines_before: 0 });
-    let (mut row, mut layout, mut is_broken) = (ByteRecord::new(), None, false);
-    std::iter::from_fn(move || {
-        while !is_broken {
-            reader.get_mut().begin_row();
-            let outcome = reader.read_byte_record(&mut row);
-            let (number, text) = reader.get_ref().row();
-            match outcome {
-                Ok(true) => {}
-                Ok(false) => break,
-                Err(error) => {
-                    is_broken = true;
-                    return Some(checked(number, Err(format!("cannot be read: {error}"))));
-                }
-            }
-            let header = if layout.is_none() { Layout::of_header(&row) } else { None };
-            let layout = layout.get_or_insert(header.unwrap_or(Layout::USUAL));
-            match check_quotes(text).and_then(|()| layout.check_nothing_is_swallowed(text)) {
-                Ok(()) if header.is_some() => {}
-                quoting => return Some(checked(number, quoting.and_then(|()| layout.record(&row)))),
-            }
-        }
-        None
-    })
-}
-
-fn csv_reader<R: Read>(input: R) -> csv::Reader<R> {
-    csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(input)
-}
-
-fn is_line_end(byte: &u8) -> bool {
-    matches!(byte, b'\r' | b'\n')
-}
-
-/// Hands over one line at a time, so that what it has handed over is the text of the current row and no more.
-struct RowText<R> {
-    input: R,
-    text: Vec<u8>,
-    /// The lines that ended before `text`. The CSV reader's own count is off after a blank line or a CRLF.
-    lines_before: u64,
-}
-
-impl<R> RowText<R> {
-    fn begin_row(&mut self) {
-        self.lines_before += count_lines(&self.text);
-        self.text.clear();
-    }
-
-    /// The number of the row's first line, and its text without the blank lines before it.
-    fn row(&self) -> (u64, &[u8]) {
-        let (blank, text) = self.text.split_at(self.text.iter().take_while(|byte| is_line_end(byte)).count());
-        (self.lines_before + count_lines(blank) + 1, text)
-    }
-}
-
-fn count_lines(text: &[u8]) -> u64 {
-    text.iter().filter(|&&byte| byte == b'\n').count() as u64
-}
-
-impl<R: BufRead> Read for RowText<R> {
-    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        if self.text.len() as u64 > MAX_RECORD_TEXT {
-            return Err(io::Error::other("it is longer than any record. Is a quote left open?"));
-        }
-        let length =
-            self.input.fill_buf()?.split_inclusive(is_line_end).next().unwrap_or_default().read(out)?;
-        self.input.consume(length);
-        self.text.extend(&out[..length]);
-        Ok(length)
-    }
-}
-
-/// A field that begins with a quote must end with one. Elsewhere a quote is an ordinary character, as in `9" box`.
-fn check_quotes(row: &[u8]) -> Result<(), String> {
-    enum Place {
-        FieldStart,
-        Unquoted,
-        Quoted,
-        AfterQuote,
-    }
-    let mut place = Place::FieldStart;
-    for byte in row {
-        place = match (place, byte) {
-            (Place::Quoted, b'"') => Place::AfterQuote,
-            (Place::Quoted, _) | (Place::FieldStart | Place::AfterQuote, b'"') => Place::Quoted,
-            (_, b',' | b'\r' | b'\n') => Place::FieldStart,
-            (Place::AfterQuote, _) => return Err(stray_quote("does not end with one")),
-            _ => Place::Unquoted,
-        }
-    }
-    if matches!(place, Place::Quoted) { Err(stray_quote("does not end with one")) } else { Ok(()) }
+pub fn rows(mut text: Text, reading: &Reading) -> impl Iterator<Item = Parsed> {
+    let mut head: Vec<_> = text.by_ref().take(MAX_TITLE_LINES).collect();
+    let (title_lines, layout) =
+        Layout::find(head.iter().map(|(_, line)| line.as_deref().unwrap_or_default()));
+    let mut lines = head.split_off(title_lines).into_iter().chain(text);
+    let rows = iter::from_fn(move || {
+        let (number, first) = lines.next()?;
+        let record =
+            first.and_then(|first| layout.read(first, lines.by_ref().map(|(_, line)| line), reading));
+        Some(record.transpose().map(|record| checked(number, record)))
+    });
+    rows.flatten()
 }
 
 fn stray_quote(problem: &str) -> String {
@@ -114,53 +36,132 @@ fn stray_quote(problem: &str) -> String {
     )
 }
 
-/// Which fields hold the depot, the time, the parcel and the value, and how many a row has.
-#[derive(Clone, Copy)]
+fn is_blank(cell: &Cell) -> bool {
+    cell.text.trim().is_empty()
+}
+
+fn is_padded(text: &str) -> bool {
+    text.trim().len() < text.len()
+}
+
+/// How the rows of one input are written.
 struct Layout {
-    columns: [usize; 4],
-    width: usize,
+    separator: char,
+    columns: Vec<(String, Role)>,
+    /// The header has blanks around its names, so those around a value are not part of it either.
+    is_padded: bool,
 }
 
 impl Layout {
-    const USUAL: Layout = Layout { columns: [0, 1, 2, 3], width: 4 };
-
-    fn of_header(row: &ByteRecord) -> Option<Layout> {
-        let is_one_of = |field: &[u8], names: &[&str]| {
-            names.iter().any(|name| field.trim_ascii().eq_ignore_ascii_case(name.as_bytes()))
+    fn new<'a>(separator: char, names: impl Iterator<Item = &'a str> + Clone) -> Layout {
+        let column = |(index, name): (usize, &str)| match (name.trim(), Role::of(name)) {
+            ("", _) => (format!("column {}", index + 1), Role::Extra),
+            // An empty cell in such a column could not be told from an empty key or value.
+            (name, Role::Key | Role::KeyHex | Role::ValueHex) => (name.into(), Role::Extra),
+            (name, role) => (name.into(), role),
         };
-        let [depot, time, parcel, value] =
-            COLUMN_NAMES.map(|names| row.iter().position(|f| is_one_of(f, names)));
-        Some(Layout { columns: [depot?, time?, parcel?, value?], width: row.len() })
+        Layout {
+            separator,
+            is_padded: names.clone().any(is_padded),
+            columns: names.enumerate().map(column).collect(),
+        }
     }
 
-    fn record(&self, row: &ByteRecord) -> Result<(Bytes, Bytes), String> {
-        if row.len() != self.width {
-            let (width, found) = (self.width, row.len());
-            return Err(format!("expected {width} fields (depot, time, parcel, value), and found {found}"));
+    /// Goes by the first line that is a header or could be a record, and returns how many lines of title precede it.
+    /// Only a header can follow a title, since anything else may be a record with a mistake in it.
+    fn find<'a>(lines: impl Iterator<Item = &'a str>) -> (usize, Layout) {
+        let usual = |separator| (0, Layout::new(separator, USUAL_COLUMNS.into_iter()));
+        for (index, line) in lines.enumerate() {
+            let splits = || {
+                SEPARATORS.into_iter().filter_map(|separator| Some((separator, cells(line, separator).ok()?)))
+            };
+            let mut headers =
+                splits().map(|(separator, row)| Layout::new(separator, row.iter().map(|cell| &*cell.text)));
+            if let Some(layout) = headers.find(Layout::names_a_key) {
+                return (index, layout);
+            }
+            let wide = splits().filter(|(_, row)| row.iter().filter(|cell| !is_blank(cell)).count() >= 3);
+            let depot_in = |row: &[Cell]| row.iter().position(|cell| cell.text.trim().parse::<u32>().is_ok());
+            if let Some((_, separator)) =
+                wide.filter_map(|(separator, row)| Some((depot_in(&row)?, separator))).min()
+            {
+                return usual(separator);
+            }
         }
-        let [depot, time, parcel, value] = self.columns.map(|column| &row[column]);
-        let [depot, time] = [depot, time].map(|field| String::from_utf8_lossy(field.trim_ascii()));
-        let depot = depot.parse().map_err(|_| KeyError::Depot(depot.into()).to_string())?;
-        let micros = ScanKey::parse_time(&time).map_err(|error| error.to_string())?;
-        if parcel.is_empty() {
-            return Err("the parcel is empty".into());
+        usual(',')
+    }
+
+    fn names_a_key(&self) -> bool {
+        let has = |role| self.columns.iter().any(|column| column.1 == role);
+        has(Role::Depot) && has(Role::Parcel) && (has(Role::Time) || has(Role::Micros))
+    }
+
+    /// Reads the row that begins with the line `text`, and takes its further lines from `more`. An empty row has no
+    /// record, and nor has the header, wherever it is repeated.
+    fn read(
+        &self,
+        mut text: String,
+        more: impl Iterator<Item = Result<String, String>>,
+        reading: &Reading,
+    ) -> Result<Option<(Bytes, Bytes)>, String> {
+        let mut row = cells(&text, self.separator);
+        if matches!(row, Err(BadQuote::Open)) {
+            for line in more {
+                let line = line?;
+                text += &line;
+                if text.len() > MAX_RECORD_TEXT || !stays_open(&line, self.separator) {
+                    break;
+                }
+            }
+            self.check_nothing_is_swallowed(&text, reading)?;
+            row = cells(&text, self.separator);
         }
-        Ok((ScanKey::new(depot, micros, parcel.to_vec()).encode(), value.to_vec().into()))
+        let row = row.map_err(|_| stray_quote("does not end with one"))?;
+        let roles = row.iter().map(|cell| Role::of(&cell.text)).chain(iter::repeat(Role::Extra));
+        let is_header =
+            iter::zip(&self.columns, roles).all(|(column, role)| [Role::Extra, role].contains(&column.1));
+        if is_header || row.iter().all(is_blank) { Ok(None) } else { self.record(&row, reading).map(Some) }
+    }
+
+    fn record(&self, row: &[Cell], reading: &Reading) -> Result<(Bytes, Bytes), String> {
+        let (width, found) = (self.columns.len(), row.len());
+        if !row.get(width..).is_some_and(|surplus| surplus.iter().all(is_blank)) {
+            let names: Vec<_> = self.columns.iter().map(|(name, _)| name.as_str()).collect();
+            return Err(format!(
+                "expected {width} fields ({}), and found {found}. Quote a field that has `{}` in it, and name any \
+                 further columns in a header",
+                names.join(", "),
+                self.separator.escape_default()
+            ));
+        }
+        let cells = || iter::zip(&self.columns, row);
+        let pads_values = self.is_padded
+            || cells().any(|((_, role), cell)| {
+                matches!(role, Role::Depot | Role::Time | Role::Micros) && is_padded(&cell.text)
+            });
+        let fields: Vec<_> = cells()
+            .map(|((name, role), cell)| {
+                let is_trimmed = !cell.is_quoted && (pads_values || *role == Role::Parcel);
+                let text = if is_trimmed { cell.text.trim() } else { &cell.text };
+                Field { name, role: *role, text: text.into(), json: None }
+            })
+            .collect();
+        reading.record(&fields)
     }
 
     /// Two stray quotes can pair up into a field of many lines, which is valid CSV. Such a row is refused if several
     /// of its lines are records by themselves. A value that really looks like that can be imported as JSON.
-    fn check_nothing_is_swallowed(&self, row: &[u8]) -> Result<(), String> {
-        let is_record = |line: &[u8]| {
-            let as_written = csv_reader(line).into_byte_records().flatten();
-            let without_quoting = line.split(|&byte| byte == b',').collect();
-            as_written.chain([without_quoting]).any(|fields| self.record(&fields).is_ok())
+    fn check_nothing_is_swallowed(&self, row: &str, reading: &Reading) -> Result<(), String> {
+        let is_record = |line: &&str| {
+            let unquoted =
+                line.split(self.separator).map(|text| Cell { text: Cow::Borrowed(text), is_quoted: false });
+            let mut readings = cells(line, self.separator).into_iter().chain([unquoted.collect()]);
+            readings.any(|row| self.record(&row, reading).is_ok())
         };
-        let lines = || row.split(is_line_end).filter(|line| line.contains(&b','));
         // One line of an honest row has its key, and can read as a record by itself.
-        match lines().nth(1).is_some() && lines().filter(|line| is_record(line)).count() > 1 {
-            true => Err(stray_quote("takes in lines that are records themselves")),
-            false => Ok(()),
+        match row.split(['\r', '\n']).filter(is_record).nth(1) {
+            Some(_) => Err(stray_quote("takes in lines that are records themselves")),
+            None => Ok(()),
         }
     }
 }

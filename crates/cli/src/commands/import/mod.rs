@@ -4,10 +4,17 @@
 //! of its own.
 
 mod csv_rows;
+mod csv_syntax;
+mod fields;
 mod ids;
+mod json;
 mod parse;
 mod source;
 mod stretch;
+#[cfg(test)]
+mod tests;
+mod text;
+mod times;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,6 +27,7 @@ use rightlink_client::Client;
 use rightlink_wire::Write;
 use tokio::sync::mpsc;
 
+use self::fields::Reading;
 use self::ids::WriteIds;
 pub use self::parse::FORMATS;
 use self::parse::{BadLine, Line, Parsed};
@@ -40,17 +48,19 @@ const BAD_LINES_SHOWN: usize = 10;
 pub struct Args {
     /// JSON lines or CSV [default: stdin]
     file: Option<PathBuf>,
+    #[command(flatten)]
+    reading: Reading,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
     target.addresses()?;
     let mut source = Source::open(args.file.as_deref())?;
-    let total = source.preview(|input| validate(parse::lines(input)))?;
+    let total = source.preview(|input| validate(parse::lines(input, &args.reading)))?;
     let clients = try_join_all((0..LANES).map(|_| target.client())).await?;
 
     let (sender, input) = mpsc::channel(1);
     let reader = std::thread::spawn(move || {
-        stretches(parse::lines(source.read())).try_for_each(|s| sender.blocking_send(s))
+        stretches(parse::lines(source.read(), &args.reading)).try_for_each(|s| sender.blocking_send(s))
     });
     let (progress, patience) = (Progress::begin("Importing", total), Patience::new(target.timeout));
     let tally = store_all(&clients, input, progress.into(), patience.into()).await;

@@ -1,0 +1,168 @@
+//! Makes a record of named fields, whether they are the cells of a row or the members of a JSON object.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use encoding_rs::Encoding;
+use rightlink_client::{KeyError, ScanKey};
+
+use super::times::Times;
+
+/// The flags that settle what an input leaves open.
+#[derive(clap::Args)]
+pub struct Reading {
+    #[command(flatten)]
+    times: Times,
+    /// What to do with columns or fields besides the depot, the time, the parcel and the value [default: refuse them]
+    #[arg(long, value_name = "WHAT")]
+    extra_fields: Option<ExtraFields>,
+    /// The input's encoding, such as windows-1252 [default: UTF-8, or what a byte order mark says]
+    #[arg(long, value_name = "NAME")]
+    #[arg(value_parser = |name: &str| Encoding::for_label_no_replacement(name.as_bytes()).ok_or("no such encoding"))]
+    pub encoding: Option<&'static Encoding>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum ExtraFields {
+    /// Store a JSON object of every field that is not part of the key
+    Keep,
+    /// Store only the value
+    Drop,
+}
+
+/// What a field is to its record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Depot,
+    Micros,
+    Time,
+    Parcel,
+    Key,
+    KeyHex,
+    Value,
+    ValueHex,
+    Extra,
+}
+
+impl Role {
+    /// Goes by a name's letters and digits, in either case.
+    pub fn of(name: &str) -> Role {
+        const NAMES: [(&str, Role); 11] = [
+            ("depot", Role::Depot),
+            ("micros", Role::Micros),
+            ("parcel", Role::Parcel),
+            ("value", Role::Value),
+            ("time", Role::Time),
+            ("timestamp", Role::Time),
+            ("depotid", Role::Depot),
+            ("parcelid", Role::Parcel),
+            ("key", Role::Key),
+            ("keyhex", Role::KeyHex),
+            ("valuehex", Role::ValueHex),
+        ];
+        let letters = || name.chars().filter(|c| c.is_alphanumeric()).map(|c| c.to_ascii_lowercase());
+        let exact = NAMES.iter().find(|(known, _)| name == *known);
+        exact
+            .or_else(|| NAMES.iter().find(|(known, _)| letters().eq(known.chars())))
+            .map_or(Role::Extra, |&(_, role)| role)
+    }
+}
+
+pub struct Field<'a> {
+    pub name: &'a str,
+    pub role: Role,
+    pub text: Cow<'a, str>,
+    /// The field as it was written, if that was in JSON.
+    pub json: Option<&'a str>,
+}
+
+impl Reading {
+    /// Returns the key and the value. No field is left out unless a flag says so.
+    pub fn record(&self, fields: &[Field]) -> Result<(Bytes, Bytes), String> {
+        Ok((self.key(fields)?, self.value(fields)?))
+    }
+
+    fn key(&self, fields: &[Field]) -> Result<Bytes, String> {
+        let (depot, parcel) = (find(fields, Role::Depot)?, find(fields, Role::Parcel)?);
+        let (micros, time) = (find(fields, Role::Micros)?, find(fields, Role::Time)?);
+        if let Some(hex) = find(fields, Role::KeyHex)? {
+            return unhex(hex);
+        }
+        match find(fields, Role::Key)? {
+            Some(key) if depot.or(micros).or(time).or(parcel).is_none() => {
+                return ScanKey::parse_key(key).map_err(|error| error.to_string());
+            }
+            // Another program's `key` may mean anything, and must not take the place of the one that was meant.
+            Some(_) => {
+                return Err("give either `key`, or `depot`, `micros` and `parcel`, but not both".into());
+            }
+            None => {}
+        }
+        let depot = depot.ok_or_else(|| missing("depot"))?.trim();
+        let depot = depot.parse().map_err(|_| KeyError::Depot(depot.into()).to_string())?;
+        let micros = match (micros, time) {
+            (Some(micros), None) => self.times.unit.or_micros().micros(micros.trim())?,
+            (None, Some(time)) => self.times.micros(time.trim())?,
+            (Some(_), Some(_)) => return Err("give either `micros` or `time`, but not both".into()),
+            (None, None) => return Err(missing("micros` or `time")),
+        };
+        match parcel.ok_or_else(|| missing("parcel"))? {
+            "" => Err("the parcel is empty".into()),
+            parcel => Ok(ScanKey::new(depot, micros, parcel.to_owned()).encode()),
+        }
+    }
+
+    fn value(&self, fields: &[Field]) -> Result<Bytes, String> {
+        let extra = fields.iter().find(|field| field.role == Role::Extra && !field.text.trim().is_empty());
+        match (self.extra_fields, extra, find(fields, Role::ValueHex)?) {
+            (Some(ExtraFields::Keep), ..) => object_of(fields),
+            (None, Some(Field { name, .. }), _) => Err(format!(
+                "the extra field `{name}` would be lost. Give --extra-fields keep to store the fields beside the key as a \
+                 JSON object, or --extra-fields drop"
+            )),
+            (_, _, Some(hex)) => unhex(hex),
+            _ => Ok(find(fields, Role::Value)?.ok_or_else(|| missing("value"))?.to_owned().into()),
+        }
+    }
+}
+
+/// Returns the text of the one field that has this role.
+fn find<'a>(fields: &'a [Field], role: Role) -> Result<Option<&'a str>, String> {
+    let mut found = fields.iter().filter(|field| field.role == role);
+    match (found.next(), found.next()) {
+        (Some(first), Some(second)) => Err(twice(first, second)),
+        (first, _) => Ok(first.map(|field| &*field.text)),
+    }
+}
+
+/// Returns the fields that are not part of the key as a JSON object.
+fn object_of(fields: &[Field]) -> Result<Bytes, String> {
+    let kept: Vec<_> = fields
+        .iter()
+        .filter(|field| matches!(field.role, Role::Value | Role::ValueHex | Role::Extra))
+        .collect();
+    let quote = |text: &str| serde_json::Value::from(text).to_string();
+    let member = |(index, field): (usize, &&Field)| match kept[..index]
+        .iter()
+        .find(|other| other.name == field.name)
+    {
+        Some(other) => Err(twice(other, field)),
+        None => {
+            Ok(format!("{}:{}", quote(field.name), field.json.map_or_else(|| quote(&field.text), Into::into)))
+        }
+    };
+    let members: Vec<_> = kept.iter().enumerate().map(member).collect::<Result<_, _>>()?;
+    Ok(format!("{{{}}}", members.join(",")).into())
+}
+
+fn twice(first: &Field, second: &Field) -> String {
+    format!("`{}` and `{}` name the same field. Rename one of them", first.name, second.name)
+}
+
+fn missing(name: &str) -> String {
+    format!("the field `{name}` is missing")
+}
+
+fn unhex(text: &str) -> Result<Bytes, String> {
+    hex::decode(text).map(Bytes::from).map_err(|error| format!("bad hex: {error}"))
+}

@@ -1,0 +1,207 @@
+//! What `import` makes of each kind of input.
+
+use clap::{Args, Command, FromArgMatches};
+use rightlink_client::ScanKey;
+
+use super::fields::Reading;
+use super::parse::{Line, Parsed, lines};
+
+fn parsed(input: &str) -> Vec<String> {
+    let show = |line: Parsed| match line {
+        Ok(Line { number, key, value }) => {
+            format!("{number} {} {}", ScanKey::show(&key), value.escape_ascii())
+        }
+        Err(bad) => format!("{} bad", bad.number),
+    };
+    read(input.as_bytes(), "").into_iter().map(show).collect()
+}
+
+#[test]
+fn json_lines_are_numbered_counting_the_blank_ones() {
+    let good = r#"{"depot":1,"micros":0,"parcel":"p","value":"v"}"#;
+    let input = format!("\u{feff}\n{good}\r\n\n{{\"depot\":1}}\nnonsense\n{good}");
+    assert_eq!(
+        parsed(&input),
+        ["2 1/1970-01-01T00:00:00Z/p v", "4 bad", "5 bad", "6 1/1970-01-01T00:00:00Z/p v"]
+    );
+}
+
+#[test]
+fn csv_takes_quotes_either_kind_of_time_and_a_header_in_any_order() {
+    assert_eq!(
+        parsed("1,0,p,\"a,\nb\"\n2,2027-01-01T08:00:00Z,q,\n3,noon,r,v\n4,0,s\n5,0,,v\n"),
+        ["1 1/1970-01-01T00:00:00Z/p a,\\nb", "3 2/2027-01-01T08:00:00Z/q ", "4 bad", "5 bad", "6 bad"]
+    );
+    assert_eq!(parsed("value,Parcel,micros,depot\nv,p,0,7\n"), ["2 7/1970-01-01T00:00:00Z/p v"]);
+}
+
+#[test]
+fn csv_lines_are_numbered_as_an_editor_would() {
+    assert_eq!(parsed("depot,time,parcel,value\r\nx\r\n\r\n\r\ny\r\n"), ["2 bad", "5 bad"]);
+    assert_eq!(parsed("\nx\n\n\ny"), ["2 bad", "5 bad"]);
+}
+
+#[test]
+fn a_stray_quote_is_a_bad_line_whatever_follows_it() {
+    for later in ["belt", "9\" box", "box 9\"", "\"other", "\"sound\""] {
+        for (layout, between) in [("D,0,p,V", 0), ("D,0,p,V", 3), ("D,0,p,V", 200_000), ("V,D,0,p", 0)] {
+            let header = layout.replace('V', "value").replace("D,0,p", "depot,time,parcel");
+            let values = [&["belt", "\"fragile"][..], &vec!["belt"; between], &[later]].concat();
+            let rows = values.iter().map(|value| layout.replace('D', "7").replace('V', value) + "\r\n");
+            let outcomes = parsed(&format!("{header}\n{}", rows.collect::<String>()));
+            assert_eq!(outcomes[..2], ["2 7/1970-01-01T00:00:00Z/p belt", "3 bad"], "{later} {layout}");
+        }
+    }
+    assert_eq!(parsed("1,0,p,\"last"), ["1 bad"]);
+    assert_eq!(parsed("depot,time,parcel,value,\"note\n1,0,p,v,n\n"), ["1 bad"]);
+}
+
+#[test]
+fn honest_quotes_are_kept() {
+    let values = |input| {
+        read(str::as_bytes(input), "").into_iter().map(|line| line.unwrap().value).collect::<Vec<_>>()
+    };
+    assert_eq!(
+        values("1,0,p,9\" box\r1,1,p,\"\"\"a\"\"\"\r1,2,p,\"a,\nb,c\""),
+        ["9\" box", "\"a\"", "a,\nb,c"]
+    );
+    assert_eq!(values("value,depot,time,parcel\n\"a,\nb\",1,0,p\n"), ["a,\nb"]);
+}
+
+#[test]
+fn records_beyond_the_limits_are_bad_lines() {
+    assert_eq!(parsed(&format!("1,0,p,{}", "v".repeat(65_537))), ["1 bad"]);
+    assert_eq!(parsed(&format!("1,0,{},v", "p".repeat(1024))), ["1 bad"]);
+}
+
+fn read(input: &[u8], flags: &str) -> Vec<Parsed> {
+    let command = Reading::augment_args(Command::new("import").no_binary_name(true));
+    let flags = command.get_matches_from(flags.split_whitespace().map(|flag| flag.replace('_', " ")));
+    lines(input, &Reading::from_arg_matches(&flags).unwrap()).collect()
+}
+
+/// Returns the value of the input's one record, whose key must be the usual one, or else the first fault.
+fn value_of(input: impl AsRef<[u8]>, flags: &str) -> Result<String, String> {
+    let lines = read(input.as_ref(), flags)
+        .into_iter()
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(|bad| bad.to_string())?;
+    let keys: Vec<_> = lines.iter().map(|line| ScanKey::show(&line.key)).collect();
+    assert_eq!(keys, ["17/2027-01-02T08:00:00Z/1Z9"], "{}", input.as_ref().escape_ascii());
+    Ok(String::from_utf8(lines[0].value.to_vec()).unwrap())
+}
+
+/// Writes the usual time for each `@`.
+fn dated(input: &str) -> String {
+    input.replace('@', "2027-01-02T08:00:00Z")
+}
+
+#[test]
+fn an_ordinary_file_gives_the_records_of_a_clean_one() {
+    let inputs = [
+        "17,@,1Z9,Köln",
+        "17;@;1Z9;Köln\r",
+        "depot\ttime\tparcel\tvalue\n17\t@\t1Z9\tKöln\n\t\t\t\n",
+        "DEPOT|Time|Parcel ID|Value\n17|@|1Z9|Köln",
+        "\u{feff}sep=;\r\n[Scans], \"January\"\r\n;;;\r\nDepot;Time;Parcel;Value\r\n17;@;1Z9;Köln\r\n;;;\r\n  \r\n",
+        "depot, time, parcel, value\n17, @, 1Z9, Köln \n",
+        "17, @, \"1Z9\" , \"Köln\" ",
+        "17,@,\u{a0}1Z9 ,Köln,,",
+        ",depot,time,parcel,value,note\n,17,@,1Z9,Köln,\n\u{feff},depot,time,parcel,value,note\n",
+        r#"{"Depot":"17","time":"@","parcel":"1Z9","value":"K\u00f6ln","note":null}"#,
+        "\n[\n {\"depot\":17,\"time\":\"@\",\n\"parcel\":\"1Z9\",\"value\":\"Köln\"}\n]\n",
+        "{\n\"depot\":17,\"time\":\"@\",\n\"parcel\":\"1Z9\",\"value\":\"Köln\"\n}\n",
+    ];
+    for input in inputs.map(dated) {
+        assert_eq!(value_of(&input, "").as_deref(), Ok("Köln"), "{input}");
+        let marked = format!("\u{feff}{}", input.trim_start_matches('\u{feff}'));
+        let utf_16: Vec<u8> = marked.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(value_of(utf_16, "").as_deref(), Ok("Köln"), "{input}");
+    }
+}
+
+#[test]
+fn a_value_keeps_its_blanks_and_the_separators_that_the_file_does_not_use() {
+    assert_eq!(value_of(dated("17,@,1Z9, a;b;c;d|e\tf "), "").unwrap(), " a;b;c;d|e\tf ");
+    assert_eq!(value_of(dated("17;@;1Z9;1,2,3,4,5"), "").unwrap(), "1,2,3,4,5");
+    assert_eq!(value_of(dated("17, @, 1Z9, \" a \""), "").unwrap(), " a ");
+    let object = dated(r#"{"depot":17,"time":"@","parcel":"1Z9","value":{"g":1.50}}"#);
+    assert_eq!(value_of(object, "").unwrap(), r#"{"g":1.50}"#);
+}
+
+#[test]
+fn an_ambiguous_file_names_the_flag_that_settles_it() {
+    let extra_column = "depot,time,parcel,value,belt\n17,@,1Z9,v,4";
+    let extra_field = r#"{"depot":17,"time":"@","parcel":"1Z9","value":"v","belt":4}"#;
+    let cases = [
+        ("17,1798876800,1Z9,v", "--time-unit s", "v"),
+        (r#"{"depot":17,"time":1798876800000,"parcel":"1Z9","value":"v"}"#, "--time-unit ms", "v"),
+        ("17,2027-01-02 09:00:00,1Z9,v", "--time-zone Europe/Berlin", "v"),
+        ("17,2027-01-02,1Z9,v", "--time-zone -08:00", "v"),
+        ("17,20270102080000,1Z9,v", "--time-format %Y%m%d%H%M%S --time-zone UTC", "v"),
+        ("17,02/01/2027 09:00 +0100,1Z9,v", "--time-format %d/%m/%Y_%H:%M_%z", "v"),
+        (extra_column, "--extra-fields drop", "v"),
+        (extra_column, "--extra-fields keep", r#"{"value":"v","belt":"4"}"#),
+        (extra_field, "--extra-fields keep", r#"{"value":"v","belt":4}"#),
+        ("depot,time,parcel,belt\n17,@,1Z9,4", "--extra-fields keep", r#"{"belt":"4"}"#),
+    ];
+    for (input, flags, value) in cases {
+        let problem = value_of(dated(input), "").unwrap_err();
+        assert!(problem.contains(flags.split(' ').next().unwrap()), "{problem}");
+        assert_eq!(value_of(dated(input), flags).as_deref(), Ok(value), "{input}");
+    }
+    let legacy = b"17,2027-01-02T08:00:00Z,1Z9,K\xf6ln";
+    assert!(value_of(legacy, "").unwrap_err().contains("--encoding"));
+    assert!(value_of(legacy, "--encoding utf-8").unwrap_err().contains("--encoding"));
+    assert_eq!(value_of(legacy, "--encoding windows-1252").unwrap(), "Köln");
+}
+
+#[test]
+fn a_local_time_that_a_zone_skips_or_repeats_is_refused() {
+    for time in ["2027-03-28 02:30", "2027-10-31 02:30"] {
+        let problem = value_of(format!("17,{time},1Z9,v"), "--time-zone Europe/Berlin").unwrap_err();
+        assert!(problem.contains("skips or repeats"), "{problem}");
+    }
+}
+
+#[test]
+fn no_record_is_taken_for_a_title() {
+    assert_eq!(parsed("Scans\n1,0,p,v\n")[0], "1 bad");
+    assert_eq!(parsed("1,noon,p,v\ndepot,time,parcel,value\n1,0,p,v\n")[0], "1 bad");
+    assert_eq!(parsed("1,0,p,v\ndepot,time,parcel,value\n2,0,p,v\n").len(), 2);
+    assert_eq!(parsed("1,0,p,v\ntime,depot,parcel,value\n")[1], "2 bad");
+    assert_eq!(parsed("depot,time,timestamp,parcel,value\n1,0,5,p,v\n"), ["2 bad"]);
+}
+
+#[test]
+fn lines_may_end_with_a_carriage_return_alone() {
+    assert_eq!(parsed("1,0,p,v\r\r1,noon,p,v\r")[1], "3 bad");
+    assert_eq!(parsed("{\"depot\":1}\r{\"depot\":1}"), ["1 bad", "2 bad"]);
+}
+
+#[test]
+fn an_array_that_is_cut_short_is_refused() {
+    let good = r#"{"depot":1,"micros":0,"parcel":"p","value":"v"}"#;
+    assert_eq!(parsed(&format!("[{good},\n{good},\r\n{{}}]"))[2], "3 bad");
+    for ending in ["", ",", ",{\"depot\":", ",5]"] {
+        assert_eq!(parsed(&format!("[{good}{ending}"))[1..], ["1 bad"], "{ending}");
+    }
+    assert!(parsed("[]").is_empty());
+}
+
+#[test]
+fn whatever_scan_prints_is_read_back_exactly() {
+    let in_1970 = ScanKey::new(17, 1_798_876_800, " 1Z9 ").encode();
+    for key in [&b""[..], b"short", &[0; 12], &[0xff; 20], &[b'a'; 20], &in_1970] {
+        for value in [&b""[..], b"\"\r\n", b"\xff\x00", " \0\u{fffd}\u{9b} ".as_bytes(), b"null"] {
+            let line = serde_json::to_vec(&crate::record::JsonRecord::new(key, value, false)).unwrap();
+            let record = Line { number: 1, key: key.to_vec().into(), value: value.to_vec().into() };
+            assert_eq!(read(&line, ""), [Ok(record)]);
+        }
+    }
+}
+
+#[test]
+fn a_line_that_gives_its_key_in_two_ways_is_refused() {
+    assert_eq!(parsed(r#"{"depot":17,"micros":0,"parcel":"1Z9","value":"v","key":"scan"}"#), ["1 bad"]);
+}
