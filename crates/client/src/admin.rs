@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::{ClusterId, codec};
-use rightlink_wire::{Outcome, Request, parse_address};
+use rightlink_protocol::{ClusterId, Format, codec, compat};
+use rightlink_wire::{FailureKind, Outcome, Request, parse_address};
 use tokio::time::{Instant, timeout_at};
 
 use crate::binding::OtherCluster;
@@ -37,6 +37,7 @@ pub struct AdminConnection {
     connection: Option<Connection>,
     other_cluster: Option<ClusterId>,
     is_port_closed: bool,
+    format: Option<rightlink_wire::Format>,
 }
 
 impl AdminConnection {
@@ -58,6 +59,7 @@ impl AdminConnection {
             connection: None,
             other_cluster: None,
             is_port_closed: false,
+            format: None,
         }
     }
 
@@ -85,6 +87,16 @@ impl AdminConnection {
         self.is_port_closed
     }
 
+    /// Returns the formats that the machine said that it writes and reads, when it was last reached.
+    pub fn format(&self) -> Option<rightlink_wire::Format> {
+        self.format
+    }
+
+    /// Whether the machine reads only format 7. A request that it would misread is refused without being sent.
+    pub fn is_to_earlier_release(&self) -> bool {
+        self.format.is_some_and(|format| format.reads.newest <= Format::V7.number())
+    }
+
     pub async fn call(&mut self, request: AdminRequest) -> Result<AdminReply, Error> {
         let (deadline, address, writes) =
             (Instant::now() + self.timeout, &self.address, !request.only_reads());
@@ -100,9 +112,17 @@ impl AdminConnection {
                 self.other_cluster = refusal.map(|&OtherCluster { theirs, .. }| theirs);
                 self.is_port_closed =
                     opened.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
-                opened.map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
+                self.format = opened.as_ref().ok().and_then(|&(_, format)| format);
+                opened.map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?.0
             }
         };
+        if self.is_to_earlier_release() && compat::find_addition(&request).is_some() {
+            self.connection = Some(connection);
+            let reason = format!(
+                "{address} runs an earlier release, which does not know this request. Upgrade it first"
+            );
+            return Err(Error::Refused { reason, kind: Some(FailureKind::Invalid) });
+        }
         let request = Request {
             id: 1,
             group: None,

@@ -37,15 +37,15 @@ impl Connection {
         Ok(Connection::greet(address, None, binding, tls, true).await?.0)
     }
 
-    /// For operators' requests, which are in the machines' own format.
+    /// For operators' requests, which are in the machines' own format. Also returns what the machine writes and reads.
     pub async fn open_for_admin(
         address: &str,
         socket: Option<SocketAddr>,
         binding: &Binding,
         tls: Option<&Credentials>,
-    ) -> io::Result<Connection> {
+    ) -> io::Result<(Connection, Option<rightlink_wire::Format>)> {
         let (connection, hello) = Connection::greet(address, socket, binding, tls, false).await?;
-        hello.check_format().map(|()| connection).map_err(io::Error::other)
+        hello.check_format().map(|()| (connection, hello.format)).map_err(io::Error::other)
     }
 
     async fn greet(

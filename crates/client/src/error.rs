@@ -33,6 +33,7 @@ fn advice(kind: Option<FailureKind>) -> &'static str {
         Some(FailureKind::RolledBack) => {
             "Confirmed writes may be lost. See `rightlink status`. Only a new client will use that group again."
         }
+        Some(FailureKind::Invalid) => "See `rightlink upgrade status`.",
         Some(_) => "Try again, and see `rightlink status` if this lasts.",
         None => "Check the addresses, any certificate, and that the machines are running.",
     }

@@ -2,10 +2,11 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::thread::{self, JoinHandle};
 
+use rightlink_protocol::Format;
 use rightlink_protocol::storage::{DiskEvent, FileTrouble, LogSeq};
 
 use crate::error::{DiskError, Doing, Result, contain, is_out_of_room};
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     on_full: Box<dyn Fn() + Send + Sync>,
     running: AtomicBool,
     covered: AtomicU64,
+    format: AtomicU32,
 }
 
 impl Context {
@@ -51,7 +53,18 @@ impl Context {
             on_full,
             running: AtomicBool::new(false),
             covered: AtomicU64::new(0),
+            format: AtomicU32::new(Format::OLDEST.number()),
         })
+    }
+
+    /// Returns the directory's format, which is the newest that any of its notes has stated.
+    pub fn format(&self) -> Format {
+        Format::numbered(self.format.load(Ordering::Acquire)).expect("a note of a newer format is refused")
+    }
+
+    /// Has every later write of a note state at least the format with this number.
+    pub fn raise_format(&self, number: u32) {
+        self.format.fetch_max(number, Ordering::AcqRel);
     }
 
     pub fn set_running(&self, running: bool) {

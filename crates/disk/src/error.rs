@@ -13,8 +13,9 @@ pub enum DiskError {
     )]
     Locked { dir: PathBuf },
     #[error(
-        "{} has format {found}, and this release {FORMAT}. Nothing was changed. {}",
+        "{} has format {found}, and this release reads formats {}. Nothing was changed. {}",
         path.display(),
+        FORMAT.reads,
         FORMAT.remedy_for(*found)
     )]
     Format { path: PathBuf, found: u32 },

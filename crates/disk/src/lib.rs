@@ -40,6 +40,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread::JoinHandle;
 
+use rightlink_protocol::Format;
 use rightlink_protocol::storage::{DiskEvent, DiskRequest, FileTrouble, LogBatch, Recovered};
 
 use crate::context::Context;
@@ -48,6 +49,7 @@ use crate::fs::{FileSystem, OsFs};
 pub use crate::identity::mark::{mark_dir, mark_path};
 use crate::identity::watermark::Watermark;
 pub use crate::identity::watermark::watermark_path;
+use crate::note::Note;
 pub use crate::recovery::check_format;
 use crate::scrub::SmallFiles;
 use crate::store::{Job, Readers, Source};
@@ -89,6 +91,8 @@ pub struct Disk {
     log: Sender<Option<LogBatch>>,
     store: Sender<Job>,
     readers: Readers,
+    /// The stamp and the log's head.
+    sealed_notes: Vec<Arc<Note>>,
     writers: Vec<JoinHandle<()>>,
     _lock: fs::Lock,
 }
@@ -125,6 +129,7 @@ impl Disk {
         context.set_running(true);
         let mut disk = Disk {
             readers: store.readers(),
+            sealed_notes: store.stamp_notes().into_iter().chain([log.head_note()]).collect(),
             context: context.clone(),
             log: log_queue,
             store: store_queue,
@@ -140,6 +145,21 @@ impl Disk {
         disk.writers.push(context.spawn("log", move || log.run(&batches, to_watermark))?);
         disk.writers.push(context.spawn("store", move || store.run(&jobs, &small_files))?);
         Ok((disk, recovered))
+    }
+
+    /// Returns the format with which the directory is sealed. A new one has the oldest.
+    pub fn format(&self) -> Format {
+        self.context.format()
+    }
+
+    /// Seals the directory with at least `format`, so that releases which cannot read that refuse to open it. Blocks until
+    /// that is durable. Call it before anything of that format is submitted. After an error the process must stop.
+    pub fn raise_format(&self, format: Format) -> Result<(), DiskError> {
+        if format <= self.format() {
+            return Ok(());
+        }
+        self.context.raise_format(format.number());
+        self.sealed_notes.iter().try_for_each(|note| note.reseal())
     }
 
     /// What the file system had left when the disk last looked. Never blocks.

@@ -8,6 +8,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rightlink_protocol::Format;
 use rightlink_protocol::storage::Recovered;
 use rightlink_wire::FORMAT;
 
@@ -45,14 +46,14 @@ pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
 
 /// Fails if `dir` was last opened by a release whose format this one does not read. Unlike opening the disk, this changes nothing.
 ///
-/// Every start writes the stamp before it replays the log, so the stamp has that format. Returns whether a copy of it is intact.
+/// Every start writes the stamp before it replays the log, so the stamp has that format. Returns it, if a copy is intact.
 /// The mirror decides if the first file is lost or cannot be read, as it does when the disk is opened.
-pub fn check_format(fs: &dyn FileSystem, dir: &Path) -> Result<bool> {
-    let mut undecided = Ok(false);
+pub fn check_format(fs: &dyn FileSystem, dir: &Path) -> Result<Option<Format>> {
+    let mut undecided = Ok(None);
     for path in superblock::FILES.map(|name| dir.join(name)) {
         match read_whole(fs, &path).doing(READ, &path) {
             Ok(copies) => match copies.unwrap_or_default().chunks(SECTOR_BYTES).filter_map(format_of).max() {
-                Some(found) if FORMAT.reads.contains(found) => return Ok(true),
+                Some(found) if FORMAT.reads.contains(found) => return Ok(Format::numbered(found)),
                 Some(found) => return Err(DiskError::Format { path, found }),
                 None => {}
             },

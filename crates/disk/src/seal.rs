@@ -21,14 +21,20 @@ pub(crate) fn checksum(owner: u64, bytes: &[u8]) -> u64 {
     xxh3_64_with_seed(bytes, owner)
 }
 
+/// Seals a value with the oldest format. Only [notes](crate::note) state the directory's own.
 pub(crate) fn seal<T: Serialize>(value: &T) -> Vec<u8> {
-    seal_as(FORMAT.writes, value)
+    seal_as(FORMAT.reads.oldest, value)
 }
 
 pub(crate) fn seal_as<T: Serialize>(format: u32, value: &T) -> Vec<u8> {
     let mut out = Vec::with_capacity(128);
     out.resize(HEADER_BYTES, 0);
     codec::encode_into(value, &mut out);
+    reseal(format, out)
+}
+
+/// Writes the header of an envelope afresh.
+pub(crate) fn reseal(format: u32, mut out: Vec<u8>) -> Vec<u8> {
     let len = (out.len() - HEADER_BYTES) as u32;
     out[8..12].copy_from_slice(&format.to_le_bytes());
     out[12..16].copy_from_slice(&len.to_le_bytes());

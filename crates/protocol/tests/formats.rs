@@ -8,8 +8,10 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use quote::ToTokens;
+use rightlink_protocol::compat::FORMAT_7;
 use rightlink_wire::FORMAT;
-use syn::{Attribute, Fields, Item};
+use syn::parse::ParseStream;
+use syn::{Attribute, Fields, Ident, Item, LitInt, Token, Visibility};
 
 const SOURCES: [&str; 6] =
     ["tree/src", "wire/src", "protocol/src", "disk/src", "server/src", "cli/src/archive"];
@@ -39,9 +41,62 @@ fn no_encoded_type_changes_unnoticed() {
     }
 }
 
+#[test]
+fn every_type_of_format_7_keeps_its_encoding() {
+    let source: String = listings().into_values().collect();
+    let changed = changes_since_format_7(&source);
+    assert!(
+        changed.is_empty(),
+        "These types of format 7 are gone, or have changed by more than a variant at the end or a tagged field: {changed:?}.\n\
+         If their bytes are the same all the same, as after a change of name, edit src/base/compat/format-7.txt to match."
+    );
+}
+
+#[test]
+fn only_an_appended_variant_or_a_tagged_field_leaves_format_7_intact() {
+    let after = |old, new| changes_since_format_7(&FORMAT_7.replacen(old, new, 1));
+    assert!(after("| Reinstate(String)\n", "| Reinstate(String)\n    | New()\n").is_empty());
+    assert!(after("fanout: u32\n", "fanout: u32\n    #[serde(skip)]ext: SettingsExt\n").is_empty());
+    assert_eq!(after("| Reinstate(String)\n", "| New()\n    | Reinstate(String)\n"), ["protocol::Setting"]);
+    assert_eq!(after("| Reinstate(String)\n", "| Reinstate(String, u8)\n"), ["protocol::Setting"]);
+    assert_eq!(after("    | Reinstate(String)\n", ""), ["protocol::Setting"]);
+    assert_eq!(
+        after("revoked: BTreeSet<String>\n", "revoked: BTreeSet<String>\n    new: u8\n"),
+        ["protocol::Settings"]
+    );
+}
+
+/// Returns the names of the types of format 7 for which `listing` has none with the same encoding.
+fn changes_since_format_7(listing: &str) -> Vec<String> {
+    let present = encodings(listing);
+    let is_kept = |(name, was): &(String, Vec<&str>)| {
+        let only_adds_variants = |is: &[&str]| {
+            is.strip_prefix(&was[..]).is_some_and(|added| added.iter().all(|line| line.starts_with('|')))
+        };
+        present.iter().any(|(other, is)| other == name && only_adds_variants(is))
+    };
+    encodings(FORMAT_7).into_iter().filter(|old| !is_kept(old)).map(|(name, _)| name).collect()
+}
+
+/// Splits a listing into its types, each with those of its lines that have a part in the encoding of format 7.
+fn encodings(listing: &str) -> Vec<(String, Vec<&str>)> {
+    let mut types: Vec<(String, Vec<&str>)> = Vec::new();
+    for line in listing.lines().filter(|line| !line.starts_with('#')) {
+        match line.strip_prefix("    ") {
+            None => types.push((line.replace("#[serde(remote=\"Self\")]", ""), Vec::new())),
+            Some(member) if member.starts_with("#[serde(skip)]") || member.starts_with("ext: ") => {}
+            Some(member) => types.last_mut().unwrap().1.push(member),
+        }
+    }
+    types
+}
+
 /// Returns the text of each pinned file. There is one for each crate, and in the protocol for each top-level module.
 fn listings() -> BTreeMap<PathBuf, String> {
-    let mut shapes = BTreeMap::from([("release".to_owned(), vec![format!("This release {FORMAT}.\n")])]);
+    let mut shapes = BTreeMap::from([(
+        "release".to_owned(),
+        vec![format!("This release reads formats {}.\n", FORMAT.reads)],
+    )]);
     for source in SOURCES {
         let (root, owner) = (Path::new("..").join(source), source.split('/').next().unwrap());
         for file in files_in(&root) {
@@ -82,11 +137,35 @@ fn shape(item: &Item) -> Option<String> {
             };
             (&item.ident, &item.attrs, item.variants.iter().map(variant).collect())
         }
+        Item::Macro(item) if item.mac.path.is_ident("extension") => {
+            return item.mac.parse_body_with(tagged_fields).ok();
+        }
         _ => return None,
     };
     let is_encoded = attributes.iter().any(|a| a.path().is_ident("derive") && text(a).contains("Serialize"));
     let lines: String = lines.iter().map(|line| format!("    {line}\n")).collect();
     is_encoded.then(|| format!("{name}{}\n{lines}", options(attributes)))
+}
+
+/// Gives the same for the body of an `extension!` that declares a struct.
+fn tagged_fields(input: ParseStream) -> syn::Result<String> {
+    input.call(Attribute::parse_outer)?;
+    input.parse::<Visibility>()?;
+    input.parse::<Token![struct]>()?;
+    let mut listing = format!("{}\n", input.parse::<Ident>()?);
+    input.parse::<Token![for]>()?;
+    input.parse::<Ident>()?;
+    let body;
+    syn::braced!(body in input);
+    let line = |input: ParseStream| {
+        input.call(Attribute::parse_outer)?;
+        let tag: LitInt = input.parse()?;
+        input.parse::<Token![=>]>()?;
+        let field = input.call(syn::Field::parse_named)?;
+        Ok(format!("    {tag} => {}: {}\n", text(&field.ident), text(&field.ty)))
+    };
+    listing.extend(body.parse_terminated(line, Token![,])?);
+    Ok(listing)
 }
 
 fn fields(fields: &Fields) -> Vec<String> {

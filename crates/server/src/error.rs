@@ -97,7 +97,8 @@ pub enum ServerError {
     Replaced { address: String, witness: String },
 
     #[error(
-        "{path} has format {version}, and this release {FORMAT}. Nothing was changed. {}.",
+        "{path} has format {version}, and this release reads formats {}. Nothing was changed. {}.",
+        FORMAT.reads,
         FORMAT.remedy_for(*.version)
     )]
     UnknownFormat { path: PathBuf, version: u32 },

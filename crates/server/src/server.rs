@@ -18,6 +18,7 @@ use crate::meter::Readings;
 use crate::net::address;
 use crate::net::cert_reloader::Sentry;
 use crate::net::clients::{Clients, IoThreads};
+use crate::net::format::StatedFormat;
 use crate::net::listener::{Door, Rooms};
 use crate::runtime::driver::{Driver, Host, Phase};
 use crate::runtime::mailbox::{EventLoop, Mailbox, Worker};
@@ -182,7 +183,13 @@ fn start_threads(
     let notices = events.mailbox();
     let readings = Readings::default();
     let clients = Clients::new(io_threads, &events, &readings)?;
+    let format = StatedFormat::default();
+    if let Contents::Member(identity) = contents {
+        // Callers are greeted before the disk is open. A format that cannot be read ends the start later.
+        format.raise(directory.check_format(identity.owner()).unwrap_or_default());
+    }
     let rooms = Rooms {
+        format: format.clone(),
         clients: clients.entrances(),
         driver: notices.clone(),
         web: options.web,
@@ -201,6 +208,7 @@ fn start_threads(
             me,
             memory,
             cluster,
+            format,
             events,
             notices,
             clients,

@@ -28,6 +28,8 @@ pub enum Broken {
     Status,
     /// A request was refused for its receipt or its recovery number, although its group had lost nothing.
     FalseAlarm,
+    /// A machine sent or stored something that its directory's format does not have.
+    Format,
 }
 
 impl Broken {

@@ -50,14 +50,7 @@ impl Hello {
 
     /// Fails unless envelopes and operators' requests can pass between this release and the sender.
     pub fn check_format(&self) -> Result<(), String> {
-        let theirs = match self.format {
-            Some(theirs) if FORMAT.suits(theirs) => return Ok(()),
-            Some(theirs) => theirs.to_string(),
-            None => "states no format".to_owned(),
-        };
-        Err(format!(
-            "a release that {theirs} cannot work with one that {FORMAT}: upgrade one release at a time"
-        ))
+        FORMAT.check(self.format)
     }
 
     pub fn encode_frame(&self, out: &mut Vec<u8>) {

@@ -6,7 +6,9 @@ use std::fmt;
 pub const VERSIONS: Versions = Versions { oldest: 1, newest: 1 };
 
 /// All that machines encode for each other, for operators' tools and for their disks.
-pub const FORMAT: Format = Format { writes: 7, reads: Versions { oldest: 7, newest: 7 } };
+///
+/// `writes` is what a tool, a proxy or a machine without a cluster states. A member states the format of its directory.
+pub const FORMAT: Format = Format { writes: 7, reads: Versions { oldest: 7, newest: 8 } };
 
 /// The formats of the single files and records in a directory that this release accepts as a whole. Earlier builds of format 7
 /// upgraded directories of format 6, and rewrote only what changed. Every index also has a header of format 6.
@@ -19,7 +21,7 @@ pub struct Versions {
 }
 
 /// A format cannot be agreed for each connection, as the client protocol is. What a leader encodes once is
-/// passed on and stored as it is, so a release writes one format, and reads those of the releases beside it.
+/// passed on and stored as it is, so a whole cluster writes one format, which all its machines must read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Format {
     pub writes: u32,
@@ -44,12 +46,24 @@ impl Format {
         self.reads.contains(other.writes) && other.reads.contains(self.writes)
     }
 
+    /// Fails unless the other side of a connection suits this one. Both sides may read the error.
+    pub fn check(self, theirs: Option<Format>) -> Result<(), String> {
+        let theirs = match theirs {
+            Some(theirs) if self.suits(theirs) => return Ok(()),
+            Some(theirs) => theirs.to_string(),
+            None => "states no format".to_owned(),
+        };
+        Err(format!(
+            "a release that {theirs} cannot work with one that {self}: upgrade one release at a time"
+        ))
+    }
+
     /// Says what an operator can do with a directory of the format `found`, which this release cannot read.
     pub const fn remedy_for(self, found: u32) -> &'static str {
         if found < self.reads.oldest {
             "Run the release that wrote it. To bring its data over, take a backup with that release \
-             (`rightlink backup`), start this one on empty directories, and run `rightlink init` (with \
-             --take-from and the old cluster's id) and `rightlink restore`"
+             (`rightlink backup`), start this one on empty directories, and run `rightlink init` and \
+             `rightlink restore`"
         } else {
             "Run the release that wrote it"
         }
@@ -90,7 +104,7 @@ mod tests {
     }
 
     #[test]
-    fn a_new_format_takes_two_releases_and_neither_can_be_skipped() {
+    fn two_releases_work_together_until_the_newer_writes_its_own_format() {
         let before = Format { writes: 3, reads: versions(3, 3) };
         let learns = Format { writes: 3, reads: versions(3, 4) };
         let uses = Format { writes: 4, reads: versions(3, 4) };

@@ -24,6 +24,7 @@ mod restore;
 mod scan;
 mod set;
 mod status;
+mod upgrade;
 mod vouch;
 
 use crate::failure::Result;
@@ -112,6 +113,11 @@ pub enum Command {
     /// It first checks that enough machines, zones and room would be left. The cluster then does the work while
     /// it serves, and goes on if this command is interrupted. A removed node erases its data and exits.
     Drain(drain::Args),
+    /// Show each machine's release, or move the cluster to the newest format
+    ///
+    /// Replace the program on one machine at a time. The cluster keeps its format meanwhile, so any machine can go
+    /// back. When all run this release, `rightlink upgrade finalize` turns on what is new in it, for good.
+    Upgrade(upgrade::Args),
     /// Give your word that machines' disks have forgotten nothing
     ///
     /// After a reboot, a replica serves only once the rest of its group has confirmed that its disk is current.
@@ -160,6 +166,7 @@ impl Command {
             Command::Check(args) => check::run(target, args),
             Command::Set(args) => block_on(set::run(target, args)),
             Command::Drain(args) => block_on(drain::run(target, args)),
+            Command::Upgrade(args) => block_on(upgrade::run(target, args)),
             Command::Vouch(args) => block_on(vouch::run(target, args)),
             Command::Remains(args) => block_on(remains::run(target, args)),
             Command::Bench(args) => bench::run(target, *args),

@@ -42,7 +42,7 @@ pub(crate) struct Start {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StartId(pub u64);
 
-pub(crate) struct StampFiles([Note; 2]);
+pub(crate) struct StampFiles([Arc<Note>; 2]);
 
 impl StampFiles {
     /// Returns the stamps that are intact, the one to try first in front, and the error if a file could not be read.
@@ -55,7 +55,11 @@ impl StampFiles {
                 stamp => stamps.extend(stamp?),
             }
         }
-        Ok((StampFiles(notes), stamps, failed_read))
+        Ok((StampFiles(notes.map(Arc::new)), stamps, failed_read))
+    }
+
+    pub fn notes(&self) -> [Arc<Note>; 2] {
+        self.0.clone()
     }
 
     /// Makes `stamp` durable.

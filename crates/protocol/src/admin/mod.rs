@@ -9,6 +9,7 @@ mod receipts;
 pub(crate) mod recovery;
 mod status;
 pub mod traffic;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub use self::counters::{Counters, CountersExt};
 pub use self::nodes::{ContentsReport, CopyReport, NodeReport};
 pub use self::receipts::ReceiptAlarms;
 pub use self::status::*;
+pub use self::upgrade::{UpgradeRequest, UpgradeStatus};
 use crate::base::codec;
 pub use crate::base::coverage::Coverage;
 pub use crate::base::identity::history::Ending;
@@ -95,6 +97,8 @@ pub enum AdminRequest {
     /// Done once a write quorum of the electorate has synced this epoch of the roster, or a later one of its era. Until then
     /// it fails as busy, and must be repeated. Any machine will do.
     AwaitQuorum(Epoch),
+    /// One step of an upgrade.
+    Upgrade(UpgradeRequest),
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -167,6 +171,7 @@ pub enum AdminReply {
     Seeds(Vec<Address>),
     Callers(Vec<(Address, ClusterId)>),
     Drafts(Vec<ClusterId>),
+    Upgrade(UpgradeStatus),
 }
 
 impl AdminRequest {
@@ -178,6 +183,7 @@ impl AdminRequest {
         ) || matches!(
             self,
             AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
+                | AdminRequest::Upgrade(UpgradeRequest::Status)
         )
     }
 

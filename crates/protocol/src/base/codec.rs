@@ -14,6 +14,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Appends to `out`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
+    super::compat::note_encoded(value);
     postcard::to_io(value, out).expect("every type here can be encoded");
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use rightlink_wire::FORMAT;
 use serde::{Deserialize, Serialize};
 
 /// Says what machines may send, log and store. Each format allows all that the ones before it do.
@@ -27,6 +28,9 @@ impl Format {
         [Format::V7, Format::V8].into_iter().find(|format| format.number() == number)
     }
 }
+
+const _: () = assert!(Format::OLDEST.number() == FORMAT.reads.oldest);
+const _: () = assert!(Format::NEWEST.number() == FORMAT.reads.newest);
 
 impl fmt::Display for Format {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

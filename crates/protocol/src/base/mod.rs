@@ -2,6 +2,7 @@
 
 pub(crate) mod clock;
 pub mod codec;
+pub mod compat;
 pub(crate) mod condition;
 pub(crate) mod coverage;
 pub(crate) mod dated;

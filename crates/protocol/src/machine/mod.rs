@@ -16,6 +16,7 @@ mod replicas;
 mod requests;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -56,7 +57,7 @@ use crate::persist::Cache;
 use crate::roster::Roster;
 use crate::routing::{Copies, Inquirers, Owner, Relays, SearchContext, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, FileTrouble, LogSeq, Recovered, WatermarkPlace};
-use crate::{ClientId, Index, Limits, MachineId, Moment, Moments, PartyId, Start, Term, Time};
+use crate::{ClientId, Format, Index, Limits, MachineId, Moment, Moments, PartyId, Start, Term, Time};
 
 /// A search that stays on this machine takes a few rounds for each level. What is left after this many waits for
 /// the next poll, so that heartbeats and replies go out in between.
@@ -109,6 +110,8 @@ pub struct Machine {
     /// The disk keeps the files of an unusable store, and has not been told that it may give them up.
     guards_set_aside: bool,
     file_trouble: FileTrouble,
+    /// See [`Machine::directory_format`].
+    sealed: Format,
 }
 
 impl Machine {
@@ -192,6 +195,7 @@ impl Machine {
             beat: Ticker::new(now),
             guards_set_aside,
             file_trouble: FileTrouble { has_set_aside: guards_set_aside, is_index_unreadable: false },
+            sealed: Format::OLDEST,
             env,
         }
     }

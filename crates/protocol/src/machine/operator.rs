@@ -128,6 +128,7 @@ impl Machine {
                 done
             }
             AdminRequest::AwaitQuorum(epoch) => self.await_quorum(epoch)?,
+            AdminRequest::Upgrade(request) => self.upgrade(request)?,
             AdminRequest::Recover(request) => self.recover(request)?,
             AdminRequest::Revocations { known } => self.revocations(known),
         })

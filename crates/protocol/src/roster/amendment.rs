@@ -151,7 +151,10 @@ impl Roster {
             endings,
             mut ext,
         } = amendment;
-        if !(since..edition).contains(&self.edition) || self.has_forked_from(edition, &ancestry) {
+        if !(since..edition).contains(&self.edition)
+            || self.has_forked_from(edition, &ancestry)
+            || ext.format < self.format()
+        {
             return false;
         }
         self.ancestry.extend(ancestry);

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use rightlink_disk::DiskError;
 use rightlink_disk::fs::{FileSystem, OsFs, create_dir_durably, read_whole, replace_durably};
-use rightlink_protocol::Start;
+use rightlink_protocol::{Format, Start};
 use rightlink_wire::{Address, FORMAT};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -104,7 +104,8 @@ impl Directory {
         let file =
             read_whole(&OsFs, &path).map_err(ServerError::while_trying_to("read the identity file"))?;
         let is_upgraded = |owner: Owner| {
-            rightlink_disk::check_format(&OsFs, &self.path.join(owner.folder_name())).unwrap_or(false)
+            rightlink_disk::check_format(&OsFs, &self.path.join(owner.folder_name()))
+                .is_ok_and(|found| found.is_some())
         };
         match file.as_deref().map(Identity::decode_with_format) {
             Some(Ok((identity, format)))
@@ -154,12 +155,12 @@ impl Directory {
         Ok(found)
     }
 
-    /// Fails if the data is of a format that this release cannot read. Call it before anything is written for `owner`.
-    pub fn check_format(&self, owner: Owner) -> Result<(), ServerError> {
+    /// Returns the data's format, and fails if this release cannot read that. Call it before anything is written for `owner`.
+    pub fn check_format(&self, owner: Owner) -> Result<Format, ServerError> {
         match rightlink_disk::check_format(&OsFs, &self.path.join(owner.folder_name())) {
             Err(refusal @ DiskError::Format { .. }) => Err(refusal.into()),
             // The disk has a second copy of a stamp that cannot be read.
-            _ => Ok(()),
+            found => Ok(found.ok().flatten().unwrap_or(Format::OLDEST)),
         }
     }
 

@@ -24,6 +24,7 @@ pub fn write(identity: Identity, host: &Host) -> Result<(), ServerError> {
     let (_mark_lock, options) = locate_marks(identity.owner(), &folder, host.watermark_dir.as_deref())?;
     let (sender, events) = mpsc::channel();
     let (disk, recovered) = Disk::open(&folder, options, move |event| drop(sender.send(event)))?;
+    disk.raise_format(identity.roster.format())?;
     let config = Config {
         me: identity.machine,
         start: host.me.start,

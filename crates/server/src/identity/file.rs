@@ -4,7 +4,7 @@
 
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{ClusterId, MachineId, codec};
-use rightlink_wire::{Address, FILE_FORMATS, FORMAT};
+use rightlink_wire::{Address, FILE_FORMATS};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"rightlnk";
@@ -42,7 +42,7 @@ impl Identity {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut file = [&MAGIC[..], &FORMAT.writes.to_be_bytes()].concat();
+        let mut file = [&MAGIC[..], &self.roster.format().number().to_be_bytes()].concat();
         codec::encode_into(self, &mut file);
         file.extend(crc32fast::hash(&file).to_be_bytes());
         file
@@ -86,6 +86,7 @@ impl Owner {
 mod tests {
     use rightlink_protocol::Start;
     use rightlink_protocol::roster::{Applicant, Settings};
+    use rightlink_wire::FORMAT;
 
     use super::*;
 

@@ -4,6 +4,7 @@ pub(crate) mod address;
 pub(crate) mod call;
 pub(crate) mod cert_reloader;
 pub(crate) mod clients;
+pub(crate) mod format;
 pub(crate) mod listener;
 pub(crate) mod peers;
 pub(crate) mod stream;

@@ -111,6 +111,7 @@ impl ProxyServer {
         let sentry = tls.map(Sentry::start).transpose()?;
         let guard = sentry.as_ref().map(|sentry| &sentry.guard);
         let rooms = Rooms {
+            format: Default::default(),
             clients: clients.entrances(),
             driver: notices.clone(),
             web,

@@ -22,6 +22,7 @@ use crate::identity::waiting::{Answer, Waiting};
 use crate::meter::Readings;
 use crate::net::cert_reloader::Sentry;
 use crate::net::clients::Clients;
+use crate::net::format::StatedFormat;
 use crate::overload::saturation::SaturationMeter;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
 use crate::runtime::member::{Equipment, Member, Memory};
@@ -46,6 +47,7 @@ pub struct Host {
     pub memory: Memory,
     /// For the door, which names it in greetings.
     pub cluster: Arc<OnceLock<ClusterId>>,
+    pub format: StatedFormat,
     pub events: EventLoop,
     pub notices: Mailbox<Notice>,
     pub clients: Clients,
@@ -71,6 +73,7 @@ impl Host {
     }
 
     pub fn start_member(&self, identity: Identity) -> Result<Box<Member>, ServerError> {
+        self.format.raise(identity.roster.format());
         self.cluster.get_or_init(|| identity.roster.cluster);
         self.directory.check_format(identity.owner())?;
         self.directory
@@ -81,6 +84,7 @@ impl Host {
         let equipment = Equipment {
             start: self.me.start,
             memory: self.memory,
+            format: self.format.clone(),
             data_folder: data_folder.map_err(ServerError::while_trying_to("create the data folder"))?,
             watermark_dir: self.watermark_dir.clone(),
             trust_watermark: self.trust_watermark,
@@ -177,7 +181,7 @@ impl Driver {
         if let Phase::Member(member) = &mut self.phase {
             member.receive_from_peers(now);
             member.handle_requests(now, &mut self.requests, taken, &mut self.host.clients);
-            self.due = member.act(now, &mut self.host.clients);
+            self.due = member.act(now, &mut self.host.clients)?;
             member.check_not_evicted()?;
         }
         self.host.clients.flush();

@@ -28,6 +28,7 @@ use crate::identity::{seeds, waiting};
 use crate::meter::Readings;
 use crate::net::cert_reloader::Revocations;
 use crate::net::clients::{Clients, MAX_QUEUE, is_bound};
+use crate::net::format::StatedFormat;
 use crate::net::peers::{Dialler, Me, PeerEvent, Peers};
 use crate::net::stream::Stream;
 use crate::overload::busy::BusyMeter;
@@ -48,6 +49,7 @@ const LOOK_AHEAD: usize = 8;
 pub struct Equipment {
     pub start: Start,
     pub memory: Memory,
+    pub format: StatedFormat,
     pub data_folder: PathBuf,
     pub watermark_dir: Option<PathBuf>,
     pub trust_watermark: bool,
@@ -108,6 +110,7 @@ impl Member {
         let Equipment {
             start,
             memory,
+            format,
             data_folder,
             watermark_dir,
             trust_watermark,
@@ -147,6 +150,7 @@ impl Member {
             Config { me: id, start, roster, cache_bytes: memory.cache_bytes, limits: Default::default() };
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        machine.handle_format(disk.format());
         machine.handle_cores(cores);
         machine.declare_zone(zone);
         machine.declare_applications(&applications);
@@ -159,7 +163,8 @@ impl Member {
         let lonely_at = (machine.roster().machines.len() > 1).then_some(epoch + LONELY_AFTER);
         let dialler = guard.clone().map(|guard| Dialler::start(guard, driver.clone())).transpose();
         let dialler = dialler.map_err(ServerError::while_trying_to("start a thread"))?;
-        let peers = Peers::new(epoch, Me { cluster, machine: id, start, address }, registry, driver, dialler);
+        let peers =
+            Peers::new(epoch, Me { cluster, machine: id, start, address, format }, registry, driver, dialler);
         let revocations = guard.map(|guard| Revocations::new(epoch, guard, &mut machine));
         Ok(Member {
             owner: Owner { cluster, machine: id },
@@ -289,7 +294,7 @@ impl Member {
     /// Carries out what the machine wants done, and returns when to do so again at the latest.
     ///
     /// Syncs and round trips take longest, so they are set going before any reply is encoded or written.
-    pub fn act(&mut self, now: Instant, clients: &mut Clients) -> Option<Instant> {
+    pub fn act(&mut self, now: Instant, clients: &mut Clients) -> Result<Option<Instant>, ServerError> {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.machine.handle_time_of_day(TimeOfDay(since_1970.as_micros() as u64));
         if let Some(reading) = self.busy.read(now) {
@@ -307,6 +312,7 @@ impl Member {
         }
         self.machine.handle_congestion(self.peers.congested());
         let due = self.machine.poll(self.time(now), &mut self.effects);
+        self.follow_format(now)?;
         let mut effects = self.effects.drain(..);
         while !matches!(effects.as_slice(), [Effect::Reply(..), ..])
             && let Some(effect) = effects.next()
@@ -331,7 +337,19 @@ impl Member {
         }
         self.chronicle.look(now, &self.machine);
         let machine_due = (due != Time::NEVER).then(|| self.epoch + Duration::from_micros(due.as_micros()));
-        machine_due.into_iter().chain(peers_due).min()
+        Ok(machine_due.into_iter().chain(peers_due).min())
+    }
+
+    /// Seals the directory and greets peers anew if the format has risen. That blocks for a few syncs, once in an upgrade.
+    fn follow_format(&mut self, now: Instant) -> Result<(), ServerError> {
+        self.machine.handle_format(self.peers.newest_format_heard());
+        let format = self.machine.directory_format();
+        if self.disk.format() < format {
+            self.disk.raise_format(format)?;
+            tracing::info!(event = "sealed", %format, "only releases that read this format can open the directory now");
+        }
+        self.peers.raise_format(now, format);
+        Ok(())
     }
 
     pub fn handle_saturation(&mut self, share: f32) {

@@ -35,4 +35,5 @@ pub struct Caller {
     pub stream: Stream,
     pub cluster: ClusterId,
     pub hello: PeerHello,
+    pub format: Option<rightlink_wire::Format>,
 }

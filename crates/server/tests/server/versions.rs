@@ -26,7 +26,7 @@ fn a_peer_is_admitted_only_if_each_reads_what_the_other_writes() {
         let peer = Some(PeerHello { from: 2, to: 1, address: free_address().into(), start: 1 });
         Wire::open(node.address()).greet(Hello { format, peer, ..Hello::new(Some(cluster)) }).error
     };
-    let (ours, unknown) = (FORMAT.writes, FORMAT.reads.newest + 1);
+    let (ours, unknown) = (FORMAT.reads.newest, FORMAT.reads.newest + 1);
     let format = |writes, oldest, newest| Some(Format { writes, reads: Versions { oldest, newest } });
 
     assert_eq!(refusal_of(format(ours, ours, unknown)), None);
@@ -34,7 +34,8 @@ fn a_peer_is_admitted_only_if_each_reads_what_the_other_writes() {
     for theirs in [writes_the_unknown, cannot_read_ours, None] {
         let refusal = refusal_of(theirs).expect("it is refused");
         assert!(
-            refusal.contains(&FORMAT.to_string()) && refusal.contains("one release at a time"),
+            refusal.contains(&format!("writes format {ours} and reads {}", FORMAT.reads))
+                && refusal.contains("one release at a time"),
             "{refusal}"
         );
     }

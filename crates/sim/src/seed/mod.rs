@@ -16,6 +16,7 @@ mod rarity;
 mod reboots;
 mod sizes;
 mod turnover;
+mod upgrade;
 mod upkeep;
 mod workload;
 
@@ -31,6 +32,7 @@ use self::nemesis::Nemesis;
 pub use self::operator::Operator;
 pub use self::plan::{Plan, Theme};
 use self::plot::Plot;
+use self::upgrade::Upgrade;
 use self::upkeep::Upkeep;
 pub use self::workload::{Mix, Workload};
 use crate::world::{Coverage, Crash, Detail, Fault, Injury, World};
@@ -67,7 +69,8 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
     let (mut first_rng, mut flood_rng) = (Rng::with_seed(seed), Rng::with_seed(!seed));
     let first = (Plan::draw(&mut first_rng), first_rng);
     let flood = flood::draw(&mut flood_rng).map(|plan| (plan, flood_rng));
-    let further = [reboots::draw, loss::draw, loss::draw_with_upkeep, reboots::draw_with_mix_ups];
+    let further =
+        [reboots::draw, loss::draw, loss::draw_with_upkeep, reboots::draw_with_mix_ups, upgrade::draw];
     let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));
     let (coverage, simulated, trace) = Default::default();
     let mut run = Run { verdict: Ok(()), coverage, simulated, trace };
@@ -127,6 +130,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
     let mut upkeep = Upkeep::new(plan);
     let mut loader = (plan.theme == Theme::Flood).then(|| Loader::new(rng.fork()));
     let mut contests = plan.contests.then(|| Contests::new(rng.fork()));
+    let mut upgrade = Upgrade::new(plan, world);
     let end = world.now() + plan.length;
     while world.now() < end {
         match &mut loader {
@@ -134,6 +138,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
             None => workload.step(world)?,
         }
         contests.iter_mut().for_each(|contests| contests.step(world, &mut workload));
+        upgrade.iter_mut().for_each(|upgrade| upgrade.step(world));
         nemesis.step(world)?;
         upkeep.as_mut().map_or(Ok(()), |upkeep| upkeep.step(world))?;
     }
@@ -151,11 +156,15 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         }
     }
     // A wrong answer explains more than the lack of progress that may follow from it.
-    let progress = demand_progress(world, &mut workload, rng).and_then(|()| match (plan.theme, contests) {
-        (_, Some(contests)) => contests.judge(world),
-        (Theme::Faults, _) if world.machines().len() >= 3 => epilogue(plan, world, &mut workload, rng),
-        _ => Ok(()),
-    });
+    let progress =
+        demand_progress(world, &mut workload, rng).and_then(|()| match (plan.theme, contests, upgrade) {
+            (_, Some(contests), _) => contests.judge(world),
+            (_, _, Some(upgrade)) => {
+                upgrade.finish(world).and_then(|()| demand_progress(world, &mut workload, rng))
+            }
+            (Theme::Faults, ..) if world.machines().len() >= 3 => epilogue(plan, world, &mut workload, rng),
+            _ => Ok(()),
+        });
     world.check_history().and(progress)
 }
 

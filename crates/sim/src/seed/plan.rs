@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use enumset::{EnumSet, enum_set};
 use fastrand::Rng;
-use rightlink_protocol::Limits;
 use rightlink_protocol::roster::Settings;
+use rightlink_protocol::{Format, Limits};
 
 use super::nemesis::Mischief;
 use super::sizes::Sizes;
@@ -134,6 +134,7 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
         seed: rng.u64(..),
         machines,
         zones: pick(&[0, 0, 2, 3, 4], rng),
+        format: Format::NEWEST,
         settings,
         limits: draw_limits(rng),
         cache_bytes: pick(&[0, 600, 4000, 1 << 20], rng),

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_protocol::Start;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::{
     DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LogBatch, LogSeq, Mark, PageId, Recovered,
     STORE_RESERVE_BYTES, StoreWrite, WatermarkPlace,
 };
+use rightlink_protocol::{Format, Start};
 use rightlink_tree::Records;
 
 use super::around;
@@ -56,6 +56,8 @@ impl DiskHealth {
 pub struct Image {
     /// The roster with which the machine was admitted.
     pub roster: Roster,
+    /// The format with which the directory is sealed.
+    pub format: Format,
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
     /// `None` for a damaged page.
     pages: BTreeMap<PageId, Option<Bytes>>,
@@ -100,6 +102,7 @@ impl Image {
     pub fn blank(roster: Roster) -> Image {
         let (rows, pages, hung, covered, log, application) = Default::default();
         Image {
+            format: roster.format(),
             roster,
             rows,
             pages,

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_protocol::admin::ReplicaStatus;
+use rightlink_protocol::compat::Addition;
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest};
 use rightlink_protocol::{
-    ClientId, Config, Effect, Envelope, Machine, MachineId, Moment, RequestQueue, Start, Time, TimeOfDay,
-    codec,
+    ClientId, Config, Effect, Envelope, Format, Machine, MachineId, Moment, RequestQueue, Start, Time,
+    TimeOfDay, codec,
 };
 use rightlink_wire::{Address, Request};
 
@@ -67,6 +68,8 @@ pub struct Process {
     pub poll_at: Time,
     /// The timer that the machine last asked for. A poll for that time is on the agenda.
     alarm_at: Time,
+    /// The first thing beyond format 7 that it has encoded while its directory had that format.
+    pub addition: Option<Addition>,
 }
 
 struct Clock {
@@ -86,7 +89,8 @@ impl Clock {
 }
 
 pub enum Input {
-    Envelope(MachineId, Bytes),
+    /// With the format that the sender's greeting stated.
+    Envelope(MachineId, Bytes, Format),
     /// With the process that was at the other end. A connection that was refused had none.
     LinkClosed(MachineId, Option<Start>),
     Dial(ConnectionNo),
@@ -196,14 +200,24 @@ impl World {
         host.began_as_no_witness =
             marks.all(|mark| mark.pledge == Default::default()) && application.is_none();
         let mut machine = Machine::new(Time::ZERO, config, recovered);
+        machine.handle_format(host.disk.image.format);
         machine.declare_applications(application.as_slice());
         if trusts_watermark {
             machine.trust_watermark();
         }
         let (poll_at, alarm_at) = (Time::NEVER, Time::NEVER);
         let (owed, thread) = (Vec::new(), Thread::default());
-        host.process =
-            Some(Process { machine, start, clock, backlog: None, owed, thread, poll_at, alarm_at });
+        host.process = Some(Process {
+            machine,
+            start,
+            clock,
+            backlog: None,
+            owed,
+            thread,
+            poll_at,
+            alarm_at,
+            addition: None,
+        });
         let health = host.disk.health;
         self.deliver(me, Input::Disk(DiskEvent::Full(health.is_full())));
         self.report_log_room(me);
@@ -231,12 +245,20 @@ impl World {
 
     /// Has a running process deal with an input. Returns whether it reached the machine, which must then be polled.
     pub(super) fn hand_over(&mut self, id: MachineId, input: Input) -> bool {
+        if input.is_from_newer_tool() {
+            return self.pass_to_machine(id, input);
+        }
+        self.watch_format(id, |world| world.pass_to_machine(id, input))
+    }
+
+    fn pass_to_machine(&mut self, id: MachineId, input: Input) -> bool {
         let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()).expect("it is running");
         let (machine, now) = (&mut process.machine, process.clock.read(self.now));
         match input {
-            Input::Envelope(from, bytes) => {
+            Input::Envelope(from, bytes, format) => {
                 let envelope: Envelope = codec::decode(&bytes).expect("a machine encoded it");
                 trace!(self, Everything, "{id} from {from}: {envelope:?}");
+                machine.handle_format(format);
                 machine.handle_envelope(now, envelope);
             }
             Input::LinkClosed(peer, start) => {
@@ -268,7 +290,7 @@ impl World {
     fn bounce(&mut self, id: MachineId, input: Input) {
         match input {
             _ if !self.hosts[&id].refuses => {}
-            Input::Envelope(from, _) => self.close_link(id, None, from),
+            Input::Envelope(from, ..) => self.close_link(id, None, from),
             Input::Dial(connection) | Input::Request(connection, _) => self.hang_up(connection),
             Input::LinkClosed(..) | Input::FromOperator(_) | Input::Disk(_) => {}
         }
@@ -363,6 +385,12 @@ impl World {
 
     /// Polls a running machine, and sets its alarm.
     pub(super) fn collect_effects(&mut self, id: MachineId) -> Result<Vec<Effect>, Violation> {
+        let effects = self.watch_format(id, |world| world.poll_process(id))?;
+        self.follow_format(id, &effects)?;
+        Ok(effects)
+    }
+
+    fn poll_process(&mut self, id: MachineId) -> Result<Vec<Effect>, Violation> {
         let host = self.hosts.get_mut(&id).expect("the machine was admitted");
         let (now, error, process) =
             (self.now, host.wall_clock_error, host.process.as_mut().expect("it is running"));
@@ -425,7 +453,7 @@ impl World {
         let delay = self.network.carry(Party::Machine(from), Party::Machine(to), &mut self.rng);
         // The roster may list a machine that has not yet heard that it was admitted.
         let Some(delay) = delay.filter(|_| self.hosts.contains_key(&to)) else { return };
-        let delay = later + delay;
+        let (delay, format) = (later + delay, self.directory_format(from));
         let bytes = Bytes::from(codec::encode(envelope));
         assert!(
             bytes.len() <= self.setup.limits.frame_bytes,
@@ -433,9 +461,12 @@ impl World {
             bytes.len()
         );
         if let Some(later) = self.network.repeat(&mut self.rng).filter(|_| envelope.may_repeat()) {
-            self.agenda.add(self.now + delay + later, Event::Input(to, Input::Envelope(from, bytes.clone())));
+            self.agenda.add(
+                self.now + delay + later,
+                Event::Input(to, Input::Envelope(from, bytes.clone(), format)),
+            );
         }
-        self.agenda.add(self.now + delay, Event::Input(to, Input::Envelope(from, bytes)));
+        self.agenda.add(self.now + delay, Event::Input(to, Input::Envelope(from, bytes, format)));
     }
 
     pub(super) fn begin_disk_jobs(&mut self, id: MachineId) {

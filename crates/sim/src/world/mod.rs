@@ -29,6 +29,7 @@ mod status;
 mod stop;
 mod trace;
 mod twin;
+mod upgrade;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,7 +37,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_protocol::roster::{Applicant, Roster, Settings};
-use rightlink_protocol::{ClusterId, Limits, Machine, MachineId, Start, Time};
+use rightlink_protocol::{ClusterId, Format, Limits, Machine, MachineId, Start, Time};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
@@ -56,6 +57,7 @@ use self::processor::Scheduler;
 use self::trace::trace;
 pub use self::trace::{Detail, Trace};
 pub use self::twin::TwinDisk;
+pub use self::upgrade::Finalizer;
 use self::watch::Watch;
 use crate::{Broken, Violation};
 
@@ -68,6 +70,8 @@ pub struct Setup {
     pub machines: u32,
     /// Machines are dealt out to so many zones. With none, each stands alone.
     pub zones: u32,
+    /// The format in which the cluster is founded.
+    pub format: Format,
     pub settings: Settings,
     pub limits: Limits,
     pub cache_bytes: usize,
@@ -94,6 +98,7 @@ impl Default for Setup {
             seed: 0,
             machines: 3,
             zones: 0,
+            format: Format::NEWEST,
             settings: Settings::default(),
             limits: Limits::default(),
             cache_bytes: 1 << 20,
@@ -158,7 +163,8 @@ impl World {
             setup,
         };
         let founders: Vec<Applicant> = (1..=world.setup.machines).map(|n| world.applicant(n)).collect();
-        let roster = Roster::found(ClusterId(1), world.setup.settings.clone(), &founders);
+        let roster =
+            Roster::found_in(world.setup.format, ClusterId(1), world.setup.settings.clone(), &founders);
         for founder in founders {
             world.admit(&founder, roster.clone());
         }

@@ -164,7 +164,7 @@ impl World {
                     connections.insert(connection.0);
                     cost += self.queue_request(id, connection, request, costs);
                 }
-                Input::Envelope(from, ref bytes) => {
+                Input::Envelope(from, ref bytes, _) => {
                     let envelope: Envelope = codec::decode(bytes).expect("a machine encoded it");
                     peers.insert(from);
                     cost += costs.message * envelope.message_count() as u32;

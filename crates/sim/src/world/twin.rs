@@ -112,7 +112,7 @@ impl World {
     /// its newest connection, which may lead to either.
     fn is_for(&mut self, start: Start, input: &Input) -> bool {
         match input {
-            Input::Envelope(_, bytes) => {
+            Input::Envelope(_, bytes, _) => {
                 let envelope: Envelope = codec::decode(bytes).expect("a machine encoded it");
                 envelope.to_start.map_or_else(|| self.rng.bool(), |wanted| wanted == start)
             }

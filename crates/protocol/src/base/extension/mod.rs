@@ -20,6 +20,7 @@ use std::fmt;
 use std::marker::PhantomData;
 
 use serde::de::{Error as _, SeqAccess, Visitor};
+use serde::ser::SerializeTupleStruct;
 use serde::{Deserializer, Serialize, Serializer};
 use serde_bytes::ByteBuf;
 
@@ -27,6 +28,8 @@ use self::lookahead::{Lookahead, next};
 use super::codec;
 
 const MARKER: [u8; 2] = [0x80, 0x00];
+/// The name by which a serializer sees a struct together with its prefix.
+pub(super) const EXTENDED: &str = "Extended";
 
 /// The tags and encoded values of the fields that differ from their defaults.
 pub(crate) type Fields = Vec<(u32, ByteBuf)>;
@@ -143,15 +146,17 @@ pub(crate) fn serialize<T: Extensible, S: Serializer>(value: &T, serializer: S) 
         #[serde(flatten)]
         extension: E,
     }
-    #[derive(Serialize)]
-    struct Extended<B>([u8; 2], Fields, B);
 
     if serializer.is_human_readable() {
         return Flat { base: Base(value), extension: value.extension() }.serialize(serializer);
     }
     match value.extension().fields() {
         fields if fields.is_empty() => value.serialize_base(serializer),
-        fields => Extended(MARKER, fields, Base(value)).serialize(serializer),
+        fields => {
+            let mut extended = serializer.serialize_tuple_struct(EXTENDED, 1)?;
+            extended.serialize_field(&(MARKER, fields, Base(value)))?;
+            extended.end()
+        }
     }
 }
 

@@ -222,6 +222,7 @@ impl Machine {
     pub(crate) fn adopt_roster(&mut self, roster: Roster) {
         let own = &self.env.roster;
         if roster.edition <= own.edition
+            || roster.format() < own.format()
             || own.is_rival_of(roster.edition, roster.lineage())
             || own.has_forked_from(roster.edition, roster.ancestry())
         {
@@ -258,6 +259,7 @@ impl Machine {
         let history =
             |roster: &Roster| (roster.lineage().head(), roster.home(), roster.recoveries(), roster.epoch());
         let (before, revoked) = (history(&env.roster), env.roster.settings.revoked.clone());
+        let format = env.format();
         let last_departure = env.roster.last_departure();
         let newest_machine = env.roster.machines.keys().next_back().copied();
         if !edit(Arc::make_mut(&mut env.roster)) {
@@ -270,6 +272,7 @@ impl Machine {
         let admits_machine = env.roster.machines.keys().next_back().copied() > newest_machine
             && env.roster.members_of(env.roster.home()).contains(&env.me);
         if history(&env.roster) != before
+            || env.format() != format
             || halts_any
             || env.roster.settings.revoked != revoked
             || removes_machine

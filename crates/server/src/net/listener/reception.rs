@@ -13,6 +13,7 @@ use super::call_back::CallBacks;
 use super::quota::{Party, Quota, Share};
 use crate::meter::Readings;
 use crate::net::clients::Arrival;
+use crate::net::format::StatedFormat;
 use crate::net::stream::Stream;
 use crate::net::web::{Web, WebCaller};
 use crate::runtime::mailbox::Mailbox;
@@ -33,6 +34,7 @@ pub struct Rooms {
     pub driver: Mailbox<Notice>,
     pub web: Option<Web>,
     pub readings: Readings,
+    pub format: StatedFormat,
 }
 
 pub struct Reception {
@@ -65,18 +67,18 @@ impl Reception {
             let reason = format!("{client} may not speak as a machine");
             return refuse(stream, reason);
         }
-        let versions = match agree(&hello) {
+        let versions = match agree(&hello, &self.rooms.format) {
             Ok(versions) => versions,
             Err(reason) => return refuse(stream, reason),
         };
-        let ours = self.cluster.get().copied();
+        let (ours, format) = (self.cluster.get().copied(), hello.format);
         match (hello.peer, hello.cluster.map(ClusterId), ours) {
             (_, Some(theirs), Some(ours)) if theirs != ours => {
                 let reason = format!("this machine is in cluster {ours}, not {theirs}");
                 send_refusal(stream, &Hello { cluster: Some(ours.0), ..refusal(reason) });
             }
             (Some(hello), Some(cluster), _) => {
-                let caller = Caller { stream, cluster, hello };
+                let caller = Caller { stream, cluster, hello, format };
                 match &mut self.call_backs {
                     Some(call_backs) => call_backs.admit(caller),
                     None => self.rooms.driver.post(Notice::Caller(caller)),
@@ -101,8 +103,7 @@ impl Reception {
             return refuse(stream, reason.to_owned());
         };
         stream.charge_to(share);
-        Hello { versions, ..Hello::of_machine(cluster.map(|cluster| cluster.0)) }
-            .encode_frame(stream.output());
+        Hello { versions, ..self.rooms.format.hello(cluster) }.encode_frame(stream.output());
         if stream.flush().is_ok() {
             self.next_room = (self.next_room + 1) % self.rooms.clients.len();
             let future_cluster = cluster.is_none().then(|| self.cluster.clone());
@@ -141,9 +142,9 @@ impl Reception {
 }
 
 /// The one version of the client protocol that is to be spoken, if the caller can be understood at all.
-fn agree(hello: &Hello) -> Result<Versions, String> {
+fn agree(hello: &Hello, format: &StatedFormat) -> Result<Versions, String> {
     if hello.peer.is_some() {
-        hello.check_format()?;
+        format.on_wire().check(hello.format)?;
     }
     hello.version().map(|version| Versions { oldest: version, newest: version })
 }

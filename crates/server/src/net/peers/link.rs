@@ -10,7 +10,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rightlink_protocol::{MachineId, Start};
+use rightlink_protocol::{Format, MachineId, Start};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, WireError, frame};
 use rustix::io::fcntl_dupfd_cloexec;
 use socket2::SockRef;
@@ -62,6 +62,8 @@ pub struct Link {
     pub peer: MachineId,
     /// The process at the other end, once it has greeted.
     pub start: Option<Start>,
+    /// The format that it has stated.
+    format: Format,
     pub stream: Stream,
     pub stage: Stage,
     pub born: Instant,
@@ -97,6 +99,7 @@ impl Link {
         Ok(Link {
             peer,
             start: None,
+            format: Format::OLDEST,
             stream,
             stage,
             born: now,
@@ -123,13 +126,13 @@ impl Link {
         }
     }
 
-    /// Reads once, and delivers every envelope that is whole.
+    /// Reads once, and delivers every envelope that is whole, with its sender's format.
     pub fn read(
         &mut self,
         now: Instant,
         me: &Me,
         scratch: &mut [u8],
-        mut deliver: impl FnMut(Bytes),
+        mut deliver: impl FnMut(Bytes, Format),
     ) -> Result<(), LinkError> {
         // What came with the greeting may have waited since before this machine knew who is revoked.
         if self.stream.pass().is_some_and(|pass| pass.check().is_err()) {
@@ -145,7 +148,7 @@ impl Link {
                 self.heard_goodbye = true;
                 self.say_goodbye(now);
             } else {
-                deliver(frame);
+                deliver(frame, self.format);
             }
         }
         if input? == Input::Ended { Err(LinkError::Closed) } else { Ok(()) }
@@ -156,10 +159,18 @@ impl Link {
         if let Some(reason) = hello.error {
             return Err(LinkError::Refused(reason));
         }
+        me.format.on_wire().check(hello.format).map_err(LinkError::Refused)?;
+        self.note_format(hello.format);
         let peer = hello.peer.filter(|peer| peer.from == self.peer.0 && hello.cluster == Some(me.cluster.0));
         self.start = Some(Start(peer.ok_or(LinkError::Impostor)?.start));
         self.stage = Stage::Open;
         Ok(())
+    }
+
+    /// Takes the format from the peer's greeting, which has been checked.
+    pub fn note_format(&mut self, stated: Option<rightlink_wire::Format>) {
+        self.format =
+            stated.and_then(|stated| Format::numbered(stated.writes)).expect("this release reads it");
     }
 
     /// Whether the process at the other end may be `start`. It may if either is unknown.
@@ -207,8 +218,13 @@ mod tests {
         });
         let (guard, listener) = (Guard::new(own), TcpListener::bind("127.0.0.1:0").unwrap());
         let address = listener.local_addr().unwrap().to_string();
-        let me =
-            Me { cluster: ClusterId(1), machine: MachineId(1), start: Start(1), address: (*address).into() };
+        let me = Me {
+            cluster: ClusterId(1),
+            machine: MachineId(1),
+            start: Start(1),
+            address: (*address).into(),
+            format: Default::default(),
+        };
         let thief = thread::spawn(move || {
             let (mut socket, mut session) =
                 (TcpStream::connect(&address).unwrap(), stolen.dial(&address).unwrap());
@@ -229,6 +245,6 @@ mod tests {
 
         guard.set_revoked(&["stolen".to_owned()].into());
         let mut link = Link::answer(now, &me, MachineId(2), Start(2), stream).unwrap();
-        assert!(link.read(now, &me, &mut scratch, |frame| panic!("it delivered {frame:?}")).is_err());
+        assert!(link.read(now, &me, &mut scratch, |frame, _| panic!("it delivered {frame:?}")).is_err());
     }
 }

@@ -17,13 +17,14 @@ use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
-use rightlink_protocol::{ClusterId, MachineId, Start};
+use rightlink_protocol::{ClusterId, Format, MachineId, Start};
 use rightlink_wire::{Address, Hello, MAX_PEER_FRAME, PeerHello, frame};
 use slab::Slab;
 
 pub use self::dialler::Dialler;
 use self::link::{GIVE_UP_AFTER, Link, LinkError, Stage};
 use self::peer::Peer;
+use crate::net::format::StatedFormat;
 use crate::net::listener;
 use crate::net::stream::Stream;
 use crate::runtime::mailbox::Mailbox;
@@ -52,6 +53,7 @@ pub struct Me {
     pub machine: MachineId,
     pub start: Start,
     pub address: Address,
+    pub format: StatedFormat,
 }
 
 impl Me {
@@ -62,7 +64,7 @@ impl Me {
             address: self.address.clone(),
             start: self.start.0,
         };
-        Hello { peer: Some(peer), ..Hello::of_machine(Some(self.cluster.0)) }
+        Hello { peer: Some(peer), ..self.format.hello(Some(self.cluster)) }
     }
 }
 
@@ -87,6 +89,7 @@ pub struct Peers {
     to_read: BTreeSet<usize>,
     to_write: BTreeSet<usize>,
     events: VecDeque<PeerEvent>,
+    newest_format_heard: Format,
     next_sweep_at: Instant,
     scratch: Vec<u8>,
 }
@@ -110,6 +113,7 @@ impl Peers {
             to_read: BTreeSet::new(),
             to_write: BTreeSet::new(),
             events: VecDeque::new(),
+            newest_format_heard: Format::OLDEST,
             next_sweep_at: now,
             scratch: vec![0; READ_BYTES],
         }
@@ -126,8 +130,25 @@ impl Peers {
         }
     }
 
-    /// The door has checked the format and, if it knew ours by then, the cluster.
-    pub fn handle_caller(&mut self, now: Instant, Caller { stream, cluster, hello }: Caller) {
+    /// Returns the newest format that was stated on a link which has brought an envelope.
+    pub fn newest_format_heard(&self) -> Format {
+        self.newest_format_heard
+    }
+
+    /// States at least `format` from now on. Nothing more is sent on the links that were made under an older one, since their
+    /// peers may be unable to read it.
+    pub fn raise_format(&mut self, now: Instant, format: Format) {
+        if self.me.format.get() < format {
+            self.me.format.raise(format);
+            self.part_all(now);
+        }
+    }
+
+    /// The listener has checked the format, which may have risen since, and the cluster, if it knew ours by then.
+    pub fn handle_caller(&mut self, now: Instant, Caller { stream, cluster, hello, format }: Caller) {
+        if let Err(reason) = self.me.format.on_wire().check(format) {
+            return listener::refuse(stream, reason);
+        }
         let (id, wanted) = (MachineId(hello.from), MachineId(hello.to));
         let Me { cluster: ours, machine, .. } = self.me;
         if (cluster, wanted) != (ours, machine) {
@@ -139,6 +160,7 @@ impl Peers {
         else {
             return;
         };
+        self.links[slot].note_format(format);
         self.peers.entry(id).or_insert_with(|| Peer::new(now, hello.address)).note_success();
         self.to_read.insert(slot);
         self.take_into_use(slot);
@@ -228,8 +250,7 @@ impl Peers {
             self.close_idle_links(now);
             // Links that rest on the old certificate would be cut when it expires, and that starts elections.
             if self.dialler.as_mut().is_some_and(Dialler::has_new_credentials) {
-                let slots: Vec<_> = self.peers.values().flat_map(|peer| peer.links.clone()).collect();
-                slots.into_iter().for_each(|slot| self.part(now, slot));
+                self.part_all(now);
             }
         }
         while let Some(slot) = self.to_write.pop_first() {
@@ -286,7 +307,8 @@ impl Peers {
             }
             return Ok(());
         }
-        link.read(now, &self.me, &mut self.scratch, |frame| {
+        link.read(now, &self.me, &mut self.scratch, |frame, format| {
+            self.newest_format_heard = self.newest_format_heard.max(format);
             self.events.push_back(PeerEvent::Frame(id, frame))
         })?;
         if link.is_parting() {
@@ -371,6 +393,11 @@ impl Peers {
                 self.part(now, slot);
             }
         }
+    }
+
+    fn part_all(&mut self, now: Instant) {
+        let slots: Vec<_> = self.peers.values().flat_map(|peer| peer.links.clone()).collect();
+        slots.into_iter().for_each(|slot| self.part(now, slot));
     }
 
     fn part(&mut self, now: Instant, slot: usize) {

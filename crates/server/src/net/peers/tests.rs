@@ -23,10 +23,21 @@ impl End {
         let address = listener.local_addr().unwrap().to_string().into();
         let events = EventLoop::new().unwrap();
         let notices = events.mailbox();
-        let rooms =
-            Rooms { clients: Vec::new(), driver: notices.clone(), web: None, readings: Default::default() };
+        let rooms = Rooms {
+            clients: Vec::new(),
+            driver: notices.clone(),
+            web: None,
+            readings: Default::default(),
+            format: Default::default(),
+        };
         let _door = Door::open(listener, Arc::default(), None, rooms).unwrap();
-        let me = Me { cluster: ClusterId(1), machine: MachineId(id), start: Start(0), address };
+        let me = Me {
+            cluster: ClusterId(1),
+            machine: MachineId(id),
+            start: Start(0),
+            address,
+            format: Default::default(),
+        };
         let peers = Peers::new(Instant::now(), me, events.registry().unwrap(), notices.clone(), None);
         End {
             peers,

@@ -1,0 +1,135 @@
+//! A serializer that writes nothing, and stops with an error at the first addition to format 7.
+
+use serde::ser::{self, Serialize, Serializer};
+
+use super::{Addition, is_added_variant};
+use crate::base::extension::EXTENDED;
+
+type Name = &'static str;
+type Outcome<T = ()> = Result<T, Addition>;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Search {
+    /// The next struct has tagged fields, which have just been passed.
+    is_extended: bool,
+}
+
+impl ser::Error for Addition {
+    fn custom<T: std::fmt::Display>(problem: T) -> Addition {
+        panic!("every type here can be encoded, but {problem}")
+    }
+}
+
+impl Search {
+    fn enter_variant(self, name: Name, variant: Name) -> Outcome<Search> {
+        if is_added_variant(name, variant) { Err(Addition::Variant(name, variant)) } else { Ok(self) }
+    }
+}
+
+macro_rules! pass_over {
+    ($($method:ident($($argument:ty)?))*) => {
+        $(fn $method(self $(, _: $argument)?) -> Outcome {
+            Ok(())
+        })*
+    };
+}
+
+impl Serializer for Search {
+    type Ok = ();
+    type Error = Addition;
+    type SerializeSeq = Search;
+    type SerializeTuple = Search;
+    type SerializeTupleStruct = Search;
+    type SerializeTupleVariant = Search;
+    type SerializeMap = Search;
+    type SerializeStruct = Search;
+    type SerializeStructVariant = Search;
+
+    pass_over! {
+        serialize_bool(bool) serialize_char(char) serialize_f32(f32) serialize_f64(f64)
+        serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64) serialize_i128(i128)
+        serialize_u8(u8) serialize_u16(u16) serialize_u32(u32) serialize_u64(u64) serialize_u128(u128)
+        serialize_str(&str) serialize_bytes(&[u8]) serialize_none() serialize_unit() serialize_unit_struct(Name)
+    }
+
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+
+    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Outcome {
+        value.serialize(self)
+    }
+
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, value: &T) -> Outcome {
+        value.serialize(self)
+    }
+
+    fn serialize_seq(self, _: Option<usize>) -> Outcome<Search> {
+        Ok(self)
+    }
+
+    fn serialize_map(self, _: Option<usize>) -> Outcome<Search> {
+        Ok(self)
+    }
+
+    fn serialize_tuple(self, _: usize) -> Outcome<Search> {
+        Ok(self)
+    }
+
+    fn serialize_tuple_struct(self, name: Name, _: usize) -> Outcome<Search> {
+        Ok(Search { is_extended: name == EXTENDED })
+    }
+
+    fn serialize_struct(self, name: Name, _: usize) -> Outcome<Search> {
+        if self.is_extended { Err(Addition::TaggedField(name)) } else { Ok(self) }
+    }
+
+    fn serialize_unit_variant(self, name: Name, _: u32, variant: Name) -> Outcome {
+        self.enter_variant(name, variant).map(drop)
+    }
+
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(
+        self,
+        name: Name,
+        _: u32,
+        variant: Name,
+        value: &T,
+    ) -> Outcome {
+        value.serialize(self.enter_variant(name, variant)?)
+    }
+
+    fn serialize_tuple_variant(self, name: Name, _: u32, variant: Name, _: usize) -> Outcome<Search> {
+        self.enter_variant(name, variant)
+    }
+
+    fn serialize_struct_variant(self, name: Name, _: u32, variant: Name, _: usize) -> Outcome<Search> {
+        self.enter_variant(name, variant)
+    }
+}
+
+macro_rules! search_each_member {
+    ($($compound:ident: $($method:ident($($key:ty)?)),+;)*) => {
+        $(impl ser::$compound for Search {
+            type Ok = ();
+            type Error = Addition;
+
+            $(fn $method<T: Serialize + ?Sized>(&mut self, $(_: $key,)? value: &T) -> Outcome {
+                value.serialize(*self)
+            })+
+
+            fn end(self) -> Outcome {
+                Ok(())
+            }
+        })*
+    };
+}
+
+search_each_member! {
+    SerializeSeq: serialize_element();
+    SerializeTuple: serialize_element();
+    SerializeTupleStruct: serialize_field();
+    SerializeTupleVariant: serialize_field();
+    SerializeMap: serialize_key(), serialize_value();
+    SerializeStruct: serialize_field(Name);
+    SerializeStructVariant: serialize_field(Name);
+}

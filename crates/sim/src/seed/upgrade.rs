@@ -1,0 +1,50 @@
+//! A cluster that begins in format 7, and is moved to the newest format among the faults or after them.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use rightlink_protocol::{Format, Time};
+
+use super::{Plan, millis, roughly};
+use crate::Violation;
+use crate::world::{Finalizer, World};
+
+const ONE_SEED_IN: u8 = 4;
+
+/// Draws the plan of a further cluster for some seeds.
+pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
+    let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 78);
+    let mut plan = Plan::draw_further(ONE_SEED_IN, &mut rng, |_| true)?;
+    plan.setup.format = Format::V7;
+    Some((plan, rng))
+}
+
+pub struct Upgrade {
+    finalizer: Finalizer,
+    rng: Rng,
+    gap: Duration,
+    act_at: Time,
+}
+
+impl Upgrade {
+    /// Returns `None` for a cluster that has the newest format already.
+    pub fn new(plan: &Plan, world: &World) -> Option<Upgrade> {
+        let mut rng = Rng::with_seed(plan.setup.seed ^ 78);
+        let act_at = world.now() + roughly(plan.length * 2 / 3, &mut rng);
+        let upgrade =
+            Upgrade { finalizer: Finalizer::default(), gap: millis(&[2, 30, 200], &mut rng), rng, act_at };
+        (plan.setup.format < Format::NEWEST).then_some(upgrade)
+    }
+
+    pub fn step(&mut self, world: &mut World) {
+        if world.now() >= self.act_at {
+            self.act_at = world.now() + roughly(self.gap, &mut self.rng);
+            self.finalizer.step(world);
+        }
+    }
+
+    /// Demands that the upgrade finishes in the healed cluster, however far it had come.
+    pub fn finish(self, world: &mut World) -> Result<(), Violation> {
+        self.finalizer.finish(world)
+    }
+}
