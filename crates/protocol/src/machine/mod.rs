@@ -119,6 +119,7 @@ impl Machine {
         let Config { me, start, roster, cache_bytes, limits } = config;
         let address = roster.address_of(me).cloned();
         let (watermark, guards_set_aside) = (recovered.watermark_place, recovered.has_set_aside);
+        let sealed = upgrade::format_of_marks(&recovered);
         let Recovery { replicas, lineage, roster, clock, log, pages } =
             Recovery::new(recovered, roster, start);
         let pledge = log.found_pledge();
@@ -195,7 +196,7 @@ impl Machine {
             beat: Ticker::new(now),
             guards_set_aside,
             file_trouble: FileTrouble { has_set_aside: guards_set_aside, is_index_unreadable: false },
-            sealed: Format::OLDEST,
+            sealed,
             env,
         }
     }

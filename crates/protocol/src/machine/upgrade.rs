@@ -8,11 +8,17 @@ use rightlink_wire::{FailureKind, Outcome};
 
 use super::Machine;
 use super::operator::{Sequel, invalid};
-use crate::Format;
 use crate::admin::{AdminReply, UpgradeRequest, UpgradeStatus};
 use crate::message::query::Ask;
 use crate::roster::Change;
-use crate::storage::WatermarkPlace;
+use crate::storage::{Recovered, WatermarkPlace};
+use crate::{Format, compat};
+
+/// Returns the format of the mark and the watermark. It is newer than the directory's if that is a copy from before an
+/// upgrade, and new marks repeat what these say.
+pub(super) fn format_of_marks(recovered: &Recovered) -> Format {
+    compat::find_addition(&(&recovered.mark, &recovered.watermark)).map_or(Format::V7, |_| Format::V8)
+}
 
 impl Machine {
     /// Returns the format that the machine's directory and greetings must state. If a poll finds it higher than they do,
