@@ -21,7 +21,7 @@ A first fix had marks record what was committed, so that a lost disk's watermark
 It also missed the last write, and a watermark that was lost too. The present rule needs no such record, which was taken out. So was the rule by which a start on an empty directory spoiled the real disk's proof when it witnessed
 a replacement: no replacement can now succeed on its word. The models have neither the new rule, nor the pause, nor the nonce.
 
-No fix is possible for two images, or for an image beside a replaced holder that noticed no pause. [The arguments](../docs/design/identity.md#what-no-proof-covers) set B17 against D24 and B7.
+No fix is possible for two images, or for an image beside a replaced holder that noticed no pause. [The arguments](../docs/fault-model.md#what-no-protocol-can-cover) set B17 against D24 and B7.
 `tests/known-issues/05-two-images-are-believed.py` and the two scripts `known-05-*` show them.
 
 ## Test

@@ -21,7 +21,7 @@ An independent reader found the need for that: the seeds were asked only once, s
 A sole voter for which only a watermark speaks now also waits until every seed has answered (`RosterCheck::may_have_missed_growth`). A seed that is in another cluster has answered, and so has one that is in none, unless something shows that it was in this one:
 a spare could otherwise never be admitted. A group that is just being added has no keys, and does not wait.
 
-No fix is possible for an image that includes the watermark, while it hears nobody and has no seed that joined later. It has the same bits as a cluster of one after a power cut, so B17 conflicts with D24 ([the argument](../docs/design/identity.md#what-no-proof-covers)).
+No fix is possible for an image that includes the watermark, while it hears nobody and has no seed that joined later. It has the same bits as a cluster of one after a power cut, so B17 conflicts with D24 ([the argument](../docs/fault-model.md#what-no-protocol-can-cover)).
 That is usual if the image includes the machine's configuration, since a cluster of one is founded without other seeds.
 `tests/known-issues/07-*` shows it after a drain. A last reader checked the argument, and it holds: the image's disk names no other machine, and no message reaches it.
 

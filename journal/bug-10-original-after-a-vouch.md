@@ -22,7 +22,7 @@ If both restarted, they wait for that member unless they are given `vouch --rost
 before it was recorded. The copy does not wait for the record, since the roster's group may need the same word, and waiting would not make the two hear of it.
 
 The original and that member cannot tell that anything has happened. To them the run is the same as a restart with one member down. So B17 (an old disk catches up before it votes or answers) conflicts with B7 (two sound members that reach each other serve with no operator)
-([the argument](../docs/design/identity.md#what-no-proof-covers)), as an independent reader confirmed. `vouch` could refuse every copy, but a moved disk beside a dead member would then have no way out but `--accept-loss`, of which the original
+([the argument](../docs/fault-model.md#what-no-protocol-can-cover)), as an independent reader confirmed. `vouch` could refuse every copy, but a moved disk beside a dead member would then have no way out but `--accept-loss`, of which the original
 would not hear either. So everything rests on the operator's word that no other copy will be started. That reader found that `vouch --help` and one piece of advice did not ask for it, and both now do.
 `tests/known-issues/10-stale-mark-after-a-vouch.py` shows what is left.
 

@@ -52,7 +52,7 @@ Each of these ended its refusal, and let an old disk be believed in a run that l
 | `vouch` also covers a disk that a later claim has fenced | `known-63-abandoned-claim`, with a `vouch` added | `rule12-vouch-does-not-cover-a-replaced-disk` had two leaders in one term |
 
 In the first, the holder is replaced and a write is acknowledged within a pause of three seconds, and then the owner is restored from an image. No design can serve the one run and refuse the other.
-A holder that already has the token is [open to that](../docs/design/identity.md#what-no-proof-covers), and the attempt would have added the holders that have not read it yet.
+A holder that already has the token is [open to that](../docs/fault-model.md#what-no-protocol-can-cover), and the attempt would have added the holders that have not read it yet.
 
 In the third, the operator's word is false in the harmful run. But the later claim is the only sign of that, and `vouch` is given for a whole machine, often for the sake of another group.
 We did not try a separate command that overrides a claim. Nor did we try to let a voter revoke a claim to which it has not yet reported, which would cover only a claimant that dies within a round trip or two.

@@ -8,6 +8,7 @@
 //! | [`rejoin`] | a replica that cannot trust its disk | nothing committed is lost |
 //! | [`recovery`] | giving up groups that have lost their majority | afterwards each key has exactly one owner |
 //! | [`incarnation`] | two processes that run as one machine | only one of them counts |
+//! | [`proofs`] | marks, watermarks, claims and `vouch` together | one rollback loses nothing |
 //!
 //! A check that cannot fail shows nothing. So each model has `Flaw`s, which take out one safeguard each and
 //! must be [`refute`]d, and `sometimes` properties, which name the dangerous moments and must be reached.
@@ -16,6 +17,7 @@
 pub mod handoff;
 pub mod incarnation;
 pub mod lazy;
+pub mod proofs;
 pub mod recovery;
 pub mod rejoin;
 

@@ -45,8 +45,7 @@ pub struct Mark {
     pub synced: LogSeq,
     /// The groups for which the disk is proven to have forgotten nothing.
     pub proven: Vec<GroupId>,
-    /// The groups for which it has forgotten nothing either, but whose replicas must hear a majority before they take
-    /// part, as after leaving a token.
+    /// Only older releases list groups here, as they did on leaving a token. They count as `watermarked`.
     pub provisional: Vec<GroupId>,
     /// The groups for which only a watermark says so. That may have been restored together with the disk, so their
     /// replicas must hear every voter.
@@ -122,21 +121,12 @@ impl Mark {
         self
     }
 
-    /// The same mark, with each group that it proves listed only as provisional.
-    pub fn into_provisional(mut self) -> Mark {
-        self.provisional.append(&mut self.proven);
-        for earlier in self.untouched.iter_mut().filter_map(|(_, earlier)| earlier.as_mut()) {
-            earlier.provisional |= std::mem::take(&mut earlier.proven);
-        }
-        self
-    }
-
     /// The same mark, with each group that it speaks for listed only as watermarked.
     pub fn into_watermarked(mut self) -> Mark {
-        self = self.into_provisional();
+        self.watermarked.append(&mut self.proven);
         self.watermarked.append(&mut self.provisional);
         for earlier in self.untouched.iter_mut().filter_map(|(_, earlier)| earlier.as_mut()) {
-            earlier.watermarked |= std::mem::take(&mut earlier.provisional);
+            *earlier = GroupMark { watermarked: earlier.has_proof(), ..earlier.without_proof() };
         }
         self
     }

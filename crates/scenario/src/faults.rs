@@ -61,7 +61,6 @@ fn of_one_machine(verb: &str) -> Result<fn(MachineId) -> Fault> {
         "restore" => |id| Fault::Injure(id, Injury::Restore),
         "restore-with-watermark" => |id| Fault::Injure(id, Injury::RestoreWithWatermark),
         "lose-watermark" => |id| Fault::Injure(id, Injury::LoseWatermark),
-        "keep-no-watermark" => |id| Fault::KeepWatermark(id, false),
         "swap-watermark" => |id| Fault::Injure(id, Injury::SwapWatermark),
         "move-disk" => |id| Fault::Injure(id, Injury::Move),
         "wipe" => |id| Fault::Injure(id, Injury::Wipe),

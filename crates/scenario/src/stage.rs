@@ -60,13 +60,11 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
     let repair_after =
         Duration::from_secs(line.option_or("repair-s", Settings::default().repair_after.as_secs())?);
     let settings = Settings { leaf_records, fanout, repair_after, ..Settings::default() };
-    let watermarks = line.option_or("watermarks", usual.watermarks)?;
     let trusts_watermarks = line.option_or("trust-watermarks", usual.trusts_watermarks)?;
     let recovery_grace = Duration::from_millis(line.option_or("recovery-grace-ms", 0)?);
     line.finish().map(|()| Setup {
         seed,
         machines,
-        watermarks,
         trusts_watermarks,
         recovery_grace,
         settings,

@@ -44,6 +44,12 @@ pub enum ServerError {
     BadWatermarkDir { path: PathBuf, cause: io::Error },
 
     #[error(
+        "the watermark cannot be kept ({0}), and a node does not run without one. If the error does not pass, name a \
+         directory that outlives a reboot, outside the data directory, with --watermark-dir."
+    )]
+    NoWatermark(io::Error),
+
+    #[error(
         "{0} is locked: it is in use by another running node. Nothing was changed. Stop that node, or \
          choose another --dir."
     )]
@@ -131,6 +137,7 @@ impl ServerError {
             ServerError::BadDirectory { cause, .. } | ServerError::BadWatermarkDir { cause, .. } => {
                 is_wrong_path(cause)
             }
+            ServerError::NoWatermark(cause) => rightlink_disk::shows_unfit_place(cause),
             _ => true,
         }
     }

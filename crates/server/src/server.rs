@@ -97,6 +97,9 @@ impl Server {
         }
         let directory = Directory::lock(&options.dir)?;
         let contents = directory.inspect(&address)?;
+        if options.watermark_dir.is_none() && cluster_of(&contents).is_none() {
+            crate::identity::default_watermark::check(&options.dir).map_err(ServerError::NoWatermark)?;
+        }
 
         if let (Some(ours), Some(given)) = (cluster_of(&contents), options.cluster)
             && ours != given

@@ -20,7 +20,7 @@ const MACHINES_NAMED: usize = 3;
 /// One thing for an operator to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Advice {
-    /// Attest that the disks of these machines were neither wiped nor restored. No data is given up.
+    /// Attest that these computers only restarted, and were neither restored nor cloned. No data is given up.
     Vouch { machines: Vec<MachineId> },
     /// Retire these groups and give up whatever they have lost, so that their keys are served again. The machines are
     /// the survivors, without which the command refuses to go on. It is the last resort: a machine that can be restarted
@@ -44,8 +44,7 @@ pub enum Advice {
 /// It depends only on the present state of the cluster. So after a command that was run only in part, it asks for the rest.
 pub fn advice(census: &Census) -> Vec<Advice> {
     let stopped = stopped_groups(census);
-    let mut withheld = partition::suspects(census);
-    withheld.extend(partition::owners_and_cut_off_holders(census).into_iter().map(|(owner, _)| owner));
+    let withheld = partition::suspects(census);
     let (mut vouchable, mut all_unsure, mut lost) = (BTreeSet::new(), Vec::new(), Vec::new());
     for group in &stopped {
         match Remedy::of(group, census) {
@@ -81,15 +80,6 @@ pub fn advice(census: &Census) -> Vec<Advice> {
         return [Advice::NameCluster { founders }].into_iter().chain(restart).collect();
     }
     [vouch, loss, spare, delete, restart].into_iter().flatten().collect()
-}
-
-/// Whether a word for this machine's disk would help a stopped group, if only those for the `barred` disks were withheld.
-pub(super) fn needs_word(census: &Census, machine: MachineId, barred: &BTreeSet<MachineId>) -> bool {
-    stopped_groups(census).into_iter().any(|group| {
-        let Remedy::Vouch { mut disks, disks_needed, .. } = Remedy::of(&group, census) else { return false };
-        disks.retain(|disk| !barred.contains(disk));
-        disks.contains(&machine) && disks.len() >= disks_needed
-    })
 }
 
 /// The groups that take no writes: those with no leader, and those whose leader could commit only with a hung disk.
@@ -153,8 +143,9 @@ impl Remedy {
 
 /// What a replica knows of its own disk.
 enum Disk {
-    /// As far as it can tell.
+    /// Its watermark fits.
     Intact,
+    /// It has lost data, or no watermark says that it has not.
     LostData,
 }
 
@@ -241,22 +232,6 @@ fn awaited_machines(unsure: Option<&MachineStatus>, census: &Census) -> Option<S
     ))
 }
 
-/// Says which processes must be stopped before the word for these machines. One that holds the token of a machine and does
-/// not hear of the word would later confirm that token to an image of the machine.
-fn silent_holders(owners: &[MachineId], census: &Census) -> Option<String> {
-    let replicas =
-        owners.iter().filter_map(|&owner| census.status(owner)).flat_map(|status| &status.replicas);
-    let mut holders: BTreeSet<_> = replicas.filter_map(|replica| replica.token_holder).collect();
-    holders.retain(|&holder| !census.is_up(holder) && census.roster.machines.contains_key(&holder));
-    (!holders.is_empty()).then(|| {
-        format!(
-            "Before you vouch, stop `rightlink node` on {}, or make sure that it is not running. It does not answer, but may \
-             still hold the token of a clean stop, and would then believe an old image of the machine that left it. ",
-            addresses(census, holders.into_iter())
-        )
-    })
-}
-
 impl Advice {
     /// The advice in words. A command comes last, and runs as it stands.
     pub fn describe(&self, census: &Census) -> String {
@@ -274,12 +249,11 @@ impl Advice {
             Advice::Vouch { machines } => {
                 let awaited = awaited_machines(census.best_informed(machines.iter().copied()), census);
                 format!(
-                    "{}{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
-                     have started without their data, or because their watermarks are missing. If that cannot be put right, {}these disks were not wiped or restored, and no \
-                     other copy of them will ever be started, give your word: `rightlink vouch {} --cluster-id {}`",
-                    silent_holders(machines, census).unwrap_or_default(),
+                    "{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
+                     have started without their data. If that cannot be put right, and {}these computers only restarted and were neither \
+                     restored nor cloned, give your word: `rightlink vouch {} --cluster-id {}`",
                     awaited.as_deref().unwrap_or_default(),
-                    if awaited.is_some() { "no loss was accepted elsewhere, " } else { "" },
+                    if awaited.is_some() { "no loss was accepted elsewhere, and " } else { "" },
                     arguments(machines),
                     census.roster.cluster
                 )

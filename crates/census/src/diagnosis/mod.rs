@@ -7,6 +7,7 @@ mod health;
 mod lost_leaves;
 mod notes;
 mod partition;
+mod proofs;
 mod receipts;
 mod remains;
 mod repairs;
@@ -50,10 +51,9 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(anomalies::describe(census));
     problems.extend(missing_volumes(census));
     problems.extend(remains::set_aside_problem(census));
+    problems.extend(proofs::missing_marks(census));
+    problems.extend(proofs::missing_watermarks(census));
     problems.extend(partition::old_disks(census));
-    problems.extend(partition::cut_off_holders(census, |owner, barred| {
-        advice::needs_word(census, owner, barred)
-    }));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(remains::problems(census));
     problems.extend(displaced_machines(census));
@@ -206,8 +206,9 @@ fn missing_volumes(census: &Census) -> Option<String> {
     // Every replica of a new group is empty until its founder has begun it.
     for group in census.groups().into_iter().filter(|group| group.entry.stage != Stage::Unborn) {
         let has_lost = |&&(machine, replica): &&(MachineId, &ReplicaStatus)| {
-            replica.proof == ProofStatus::MajorityForgot { forgetful: true }
-                || (replica.is_forgetful && group.is_unavailable() && group.voters().contains(&machine))
+            replica.is_forgetful
+                && (matches!(replica.proof, ProofStatus::MajorityForgot { .. })
+                    || (group.is_unavailable() && group.voters().contains(&machine)))
         };
         machines.extend(group.replicas.iter().filter(has_lost).map(|&(machine, _)| machine));
     }

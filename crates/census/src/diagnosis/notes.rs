@@ -33,6 +33,7 @@ pub fn notes(census: &Census) -> Vec<String> {
     lacking
         .into_iter()
         .chain(shared)
+        .chain(super::proofs::reboots_to_avoid(census))
         .chain(too_few_machines(census))
         .chain(past_losses(census.roster.ranges_at_risk()))
         .chain(twins(census))

@@ -75,50 +75,6 @@ fn lacks_election(replica: &ReplicaStatus, witness: &ReplicaStatus) -> bool {
     replica.term < if witness.leader.is_some() { witness.term } else { witness.last_logged.term }
 }
 
-/// Each unproven machine whose token is with a holder that it is not known to be in touch with, and that holder.
-///
-/// If the owner went on by an operator's word, the holder would not learn of it. It would still confirm the token and give out
-/// the owner's last report, either of which could prove an old disk. It is not enough that the holder hears the owner, since
-/// it accepts a new process only once that has answered its challenge.
-pub fn owners_and_cut_off_holders(census: &Census) -> BTreeSet<(MachineId, MachineId)> {
-    let hears = |replica: &ReplicaStatus, voter| {
-        replica.silent_voters.as_ref().is_some_and(|silent| !silent.contains(&voter))
-    };
-    let mut pairs = BTreeSet::new();
-    for group in census.groups() {
-        for &(owner, own) in group.replicas.iter().filter(|(_, own)| own.proof != ProofStatus::Proven) {
-            let holders = group.replicas.iter().filter(|&&(holder, replica)| {
-                replica.holds_tokens_of.contains(&owner) && !(hears(replica, owner) && hears(own, holder))
-            });
-            pairs.extend(holders.map(|&(holder, _)| (owner, holder)));
-        }
-    }
-    pairs
-}
-
-/// Says why no word is asked for those owners yet. It leaves out any whose own word would be false or of no use,
-/// and offers the holder's restart only if a majority could then be made without the [`suspects`].
-pub fn cut_off_holders(
-    census: &Census,
-    needs_word: impl Fn(MachineId, &BTreeSet<MachineId>) -> bool,
-) -> impl Iterator<Item = String> {
-    let (mut pairs, suspects) = (owners_and_cut_off_holders(census), suspects(census));
-    pairs.retain(|&(owner, _)| needs_word(owner, &BTreeSet::new()) && !suspects.contains(&owner));
-    pairs.into_iter().map(move |(owner, holder)| {
-        let would_word_follow = needs_word(owner, &suspects);
-        let (owner, holder) = (census.address(owner), census.address(holder));
-        let restart = if would_word_follow {
-            format!("or restart `rightlink node` on {holder}, so that it forgets the token, ")
-        } else {
-            String::new()
-        };
-        format!(
-            "Do not vouch for {owner} yet. {holder} holds the token of its clean stop, and is out of touch with it. Mend the \
-             network, {restart}and run `status` again."
-        )
-    })
-}
-
 /// Says why no word is asked for the [`suspects`].
 pub fn old_disks(census: &Census) -> Option<String> {
     let suspects = suspects(census);

@@ -123,10 +123,11 @@ pub enum Command {
     /// After a reboot, a replica serves only once the rest of its group has confirmed that its disk is current.
     /// If one of them will never return, your word can stand in. It also stands in for the machines that could show
     /// that no loss was accepted while these were down, all of which a cluster waits for when it restarts as a whole.
-    /// With --roster-only it says no more than that. Vouching for a disk that was wiped or restored, or of which
-    /// another copy is ever started, can lose acknowledged writes. So erase the original of a disk that you have
-    /// moved, stop any process that `rightlink status` tells you to stop, and vouch only when it gives you the
-    /// command. It exits with 3 if the disks need no word, and with 1 if groups need the word for other machines too.
+    /// With --roster-only it says no more than that.
+    ///
+    /// You attest that these computers only restarted, and were neither restored nor cloned. If that is false,
+    /// acknowledged writes can be lost. A disk whose watermark does not fit it, as after a move, cannot be vouched for.
+    /// It exits with 3 if no disk needs or can take the word, and with 1 if groups need the word for other machines too.
     Vouch(vouch::Args),
     /// Save or discard what a machine keeps of groups that were given up
     ///

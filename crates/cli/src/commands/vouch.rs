@@ -1,4 +1,4 @@
-//! `rightlink vouch`: the operator's word that some disks have forgotten nothing, and that no other copy of them will start.
+//! `rightlink vouch`: the operator's word that some computers only restarted, and were neither restored nor cloned.
 //! It is also the word that no loss was accepted while they were down, and with `--roster-only` it is only that.
 //!
 //! It exits with 0 only if the word was needed, and every group that a word can help then serves.
@@ -91,7 +91,7 @@ async fn unproven_machines(
     let (census, mut unproven) = (Census::take(fleet).await?, Vec::new());
     for (status, connection) in answers {
         let name = identify(connection.address(), status.machine, &census)?;
-        match reason_not_to_vouch(&status) {
+        match reason_not_to_vouch(&status).filter(|_| !is_roster_only) {
             _ if is_roster_only && !status.lacks_roster_proof => {
                 note(format!("{name} is not waiting for proof of its roster."))
             }
@@ -120,12 +120,12 @@ pub(super) fn identify(address: &str, machine: MachineId, census: &Census) -> Re
 
 fn reason_not_to_vouch(status: &MachineStatus) -> Option<&'static str> {
     let unproven = || status.replicas.iter().filter(|replica| replica.proof != ProofStatus::Proven);
-    if status.lacks_roster_proof {
-        None
-    } else if unproven().next().is_none() {
-        Some("is proven already, and needs nobody's word")
+    if unproven().next().is_none() {
+        (!status.lacks_roster_proof).then_some("is proven already, and needs nobody's word")
     } else if unproven().all(|replica| replica.is_forgetful) {
         Some("is known to have lost data, which no word can cover")
+    } else if unproven().all(|replica| replica.is_beyond_vouch()) {
+        Some("has no watermark that fits it, and so may be a copy, which no word can cover")
     } else {
         None
     }

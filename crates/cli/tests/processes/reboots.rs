@@ -1,4 +1,4 @@
-//! Two sound disks of three serve after a reboot, with no operator, and an old copy of a disk does not.
+//! Two sound disks of three serve after a reboot, by an operator's word, and an old copy of a disk does not.
 
 use std::fs;
 use std::path::Path;
@@ -42,7 +42,7 @@ async fn until_serving(cluster: &Cluster) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn with_one_machine_down_the_others_are_stopped_cleanly_and_rebooted() {
+async fn with_one_machine_down_each_reboot_of_another_takes_one_word() {
     let cluster = Cluster::up(3, SMALL_NODES);
     let status = cluster.run("status").succeeds();
     assert!(!status.contains("No watermark") && status.contains("All is well."), "{status}");
@@ -59,12 +59,21 @@ async fn with_one_machine_down_the_others_are_stopped_cleanly_and_rebooted() {
         cluster.local.stop(&[node]).unwrap();
         replace_with_copy(&cluster.local.data_dir(node), &copy);
         replace_with_copy(&cluster.local.watermark_dir(node), &old_watermark);
+        let log = cluster.local.end_of_log(node, 50);
+        let vouch = log.split('`').rfind(|text| text.starts_with("rightlink vouch")).expect(&log);
         reboot(node);
+        let says_both =
+            |status: String| status.contains(&format!("`{vouch}`")) && status.contains("/rightlink-");
+        until("status gives that command, and the mark's place", || says_both(cluster.run("status").stdout))
+            .await;
+        assert!(cluster.local.end_of_log(node, 50).contains(".mark is missing"));
+        cluster.run("scan --timeout 1s").fails(3, "refused");
+        cluster.run(&vouch["rightlink ".len()..]).succeeds();
         until_serving(&cluster).await;
         assert_holds_exactly(&cluster, &acknowledged).await;
     }
 
-    // The copy holds the token that has just been used, and the watermark goes back with it.
+    // The copy is from before the word, and the watermark goes back with it.
     cluster.run("put 1/1/later x").succeeds();
     cluster.local.kill(&[0]).unwrap();
     replace_with_copy(&copy, &cluster.local.data_dir(0));
@@ -260,18 +269,24 @@ async fn a_node_keeps_a_watermark_in_the_users_state_directory_unless_it_is_told
         rightlink_disk::mark_path(id, MachineId(1)).into_iter().try_for_each(fs::remove_file).unwrap();
     };
     stop(node);
+
+    // For one start, every call that names the watermark's directory fails.
+    let (state, aside) = (home.path().join(".local/state/rightlink"), home.path().join("aside"));
+    fs::rename(&state, &aside).and_then(|()| std::os::unix::fs::symlink(&state, &state)).unwrap();
+    node = start();
+    let exit = eventually("the start fails", async || node.0.try_wait().unwrap()).await;
+    assert!(!exit.success());
+    fs::remove_file(&state).and_then(|()| fs::rename(&aside, &state)).unwrap();
     node = start();
     until("it serves", || ask("get parcel").stdout.trim() == "scanned").await;
 
     stop(node);
-    let state = home.path().join(".local/state/rightlink");
     fs::remove_file(rightlink_disk::watermark_path(&state, id, MachineId(1))).unwrap();
     node = start();
     let vouch = format!("vouch {address} --cluster-id {id}");
-    until("status asks for a word", || ask("status").stdout.contains(&format!("`rightlink {vouch}`"))).await;
+    until("status says why it waits", || ask("status").stdout.contains("No watermark fits the disk")).await;
+    rightlink(&vouch).fails(3, "has no watermark that fits it");
     ask("get parcel --timeout 2s").fails(3, "refused");
-    rightlink(&vouch).succeeds();
-    assert_eq!(ask("get parcel").succeeds().trim(), "scanned");
     stop(node);
 }
 

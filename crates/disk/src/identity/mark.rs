@@ -1,7 +1,7 @@
 //! The mark, kept in memory-backed storage, where saving it costs one system call and no sync.
 
 use std::fs::{self, DirBuilder};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,24 +17,39 @@ use crate::seal::{seal, unseal};
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// No more of the mark's file is read than this.
 const MAX_BYTES: u64 = 1 << 20;
+/// The mark is given up only if so many writes in a row fail.
+const WRITE_ATTEMPTS: usize = 3;
 
-/// Where this user keeps that machine's mark, if the system has a place that a reboot clears.
+/// Returns where this user keeps that machine's mark, if such a place can be found. A node uses [`mark_dir`], which
+/// reports errors.
 pub fn mark_path(cluster: ClusterId, machine: MachineId) -> Option<PathBuf> {
-    Some(mark_dir()?.join(format!("{cluster}-{machine}.mark")))
+    Some(mark_path_in(&mark_dir().ok()??, cluster, machine))
 }
 
-/// The directory of this user's marks.
-pub fn mark_dir() -> Option<PathBuf> {
+/// Returns where in `dir` that machine keeps its mark.
+pub fn mark_path_in(dir: &Path, cluster: ClusterId, machine: MachineId) -> PathBuf {
+    dir.join(format!("{cluster}-{machine}.mark"))
+}
+
+/// Returns the directory of this user's marks, if the system has a place that a reboot clears.
+pub fn mark_dir() -> io::Result<Option<PathBuf>> {
     let user = rustix::process::geteuid().as_raw();
-    let mut dirs = ["/dev/shm".to_owned(), format!("/run/user/{user}"), "/run".to_owned()]
-        .into_iter()
-        .map(|base| Path::new(&base).join(format!("rightlink-{user}")));
-    dirs.find(|dir| {
-        let _ = DirBuilder::new().mode(0o700).create(dir);
-        // Anyone can take this name first, and could then forge marks.
-        fs::symlink_metadata(dir)
-            .is_ok_and(|dir| dir.is_dir() && dir.uid() == user && dir.mode() & 0o022 == 0)
-    })
+    for base in ["/dev/shm", &format!("/run/user/{user}"), "/run"] {
+        let dir = Path::new(base).join(format!("rightlink-{user}"));
+        let found = match DirBuilder::new().mode(0o700).create(&dir) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => fs::symlink_metadata(&dir),
+        };
+        match found {
+            // Anyone can take this name first, and could then forge marks.
+            Ok(about) if about.is_dir() && about.uid() == user && about.mode() & 0o022 == 0 => {
+                return Ok(Some(dir));
+            }
+            Err(error) if !super::shows_unfit_place(&error) => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(None)
 }
 
 pub(crate) struct MarkFile {
@@ -79,10 +94,9 @@ impl MarkFile {
     }
 
     pub fn save(&mut self, mark: &Mark) -> Result<()> {
-        match &self.place {
-            Some((file, _)) if file.write(0, &seal(&(&self.boot, mark))).is_err() => self.abandon(),
-            _ => Ok(()),
-        }
+        let Some((file, _)) = &self.place else { return Ok(()) };
+        let sealed = seal(&(&self.boot, mark));
+        if (0..WRITE_ATTEMPTS).any(|_| file.write(0, &sealed).is_ok()) { Ok(()) } else { self.abandon() }
     }
 
     /// A mark that has fallen behind would vouch for an old copy of the disk. So it is safe to go on

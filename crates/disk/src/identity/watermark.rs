@@ -18,7 +18,7 @@
 //! file, so each slot also says when its file was created. An image of the whole device keeps that time.
 
 use std::ffi::OsStr;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -47,6 +47,13 @@ const KEEP_TIMES_OF_CREATION: [u32; 3] = [0xef53, 0x5846_5342, 0x0102_1994];
 /// Where in `dir` that machine keeps its watermark.
 pub fn watermark_path(dir: &Path, cluster: ClusterId, machine: MachineId) -> PathBuf {
     dir.join(format!("{cluster}-{machine}.watermark"))
+}
+
+/// Returns the watermark that the last start on this data folder kept.
+pub fn linked_watermark(data_folder: &Path) -> io::Result<Option<PathBuf>> {
+    let bytes = unless_absent(std::fs::read(data_folder.join(LINK_FILE)))?;
+    let path = bytes.and_then(|bytes| Note::peek::<Link>(&bytes)?.path);
+    Ok(path.map(|bytes| OsStr::from_bytes(&bytes).into()))
 }
 
 /// What the data directory knows of its watermark.
@@ -161,10 +168,14 @@ impl Watermark {
         });
         let blank = || (Slot { id: WatermarkId(fastrand::u64(..)), epoch: 0, number: 0, mark: None }, None);
         let (slot, recorded) = slots.max_by_key(|(slot, _)| slot.number).unwrap_or_else(blank);
-        let created = path.metadata().and_then(|about| about.created()).ok();
+        // If an error passed for an unknown time, a copy would be taken for the original.
+        let created =
+            unless_absent(path.metadata().and_then(|about| about.created())).doing("examine", path)?;
         let created = created.and_then(|time| time.duration_since(UNIX_EPOCH).ok()).map(|age| age.as_secs());
-        let keeps_time = rustix::fs::statfs(path)
-            .is_ok_and(|about| KEEP_TIMES_OF_CREATION.contains(&(about.f_type as u32)));
+        let file_system =
+            unless_absent(rustix::fs::statfs(path).map_err(io::Error::from)).doing("examine", path)?;
+        let keeps_time =
+            file_system.is_some_and(|about| KEEP_TIMES_OF_CREATION.contains(&(about.f_type as u32)));
         Ok(Watermark {
             created: created.filter(|_| keeps_time),
             is_copy: recorded.zip(created).is_some_and(|(recorded, created)| recorded != created),
@@ -236,6 +247,14 @@ fn remove_unless_in_use(fs: &dyn FileSystem, path: &Path) {
     if !lock.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
         // Its disk may have failed, which must not prevent a start without it. The new link disowns it anyway.
         let _ = fs.remove(path).and_then(|()| fs.sync_dir(parent(path)));
+    }
+}
+
+/// Returns `None` if what was asked for does not exist, or the system keeps no such thing.
+fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Unsupported) => Ok(None),
+        result => result.map(Some),
     }
 }
 

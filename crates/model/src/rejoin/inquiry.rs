@@ -47,8 +47,7 @@ impl Replica {
     }
 
     pub fn prove(&mut self) {
-        (self.inquiry, self.trust) = Default::default();
-        (self.disk.forgetful, self.disk.has_token) = (false, false);
+        (self.inquiry, self.fits_watermark, self.disk.forgetful) = Default::default();
     }
 
     /// `peer` has started again, so nothing that it said before may be counted.
@@ -70,7 +69,6 @@ impl Rejoin {
         if is_first && !self.has(Flaw::NoFence) {
             world.replicas[witness].fence(to);
         }
-        self.meet(world, witness, to);
         let witnessing = &world.replicas[witness];
         let report = Disk { forgetful: self.may_have_forgotten(witnessing), ..witnessing.disk };
         self.hear(world, witness, to, report)

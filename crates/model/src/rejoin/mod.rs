@@ -5,7 +5,7 @@
 //! long after the replica that gave it has forgotten it, which is the danger that rejoin exists for.
 //!
 //! `raft` has the ordinary steps, `inquiry` those of a replica that has to prove its disk, `trust` the
-//! tokens and watermarks by which it does so while a witness is silent, and this file the faults and the properties.
+//! watermark by which it does so while a witness is silent, and this file the faults and the properties.
 
 mod inquiry;
 mod raft;
@@ -15,7 +15,6 @@ use stateright::{Model, Property};
 
 use self::inquiry::Inquiry;
 use self::raft::{Disk, Log, Replica, Role};
-use self::trust::Trust;
 
 const MAX_REPLICAS: usize = 5;
 const MAX_TERM: usize = 3;
@@ -54,19 +53,6 @@ pub enum Flaw {
     /// A witness that restarts is not asked again.
     KeepsStaleReport,
 
-    /// A token is confirmed to every incarnation that shows it.
-    TokenUsedTwice,
-    /// Both peers hold the token, so that it would not matter which of them dies.
-    TwoHolders,
-    /// The holder has the token on its disk, and spends it only in memory.
-    HolderSavesToken,
-    /// A replica that was not rebooted goes on by its mark, and leaves its token unspent.
-    MarkIgnoresToken,
-    /// A replica goes on voting and acknowledging after it has logged its token.
-    PromisesAfterToken,
-    /// The holder goes on giving the last report of a member that has returned.
-    RelaysAfterReturn,
-
     /// The log and the watermark sync at the same time, so a log that lacks its last write has to be accepted.
     SyncsSideBySide,
     /// A watermark excuses a silent witness, although it may have been restored with the disk.
@@ -76,6 +62,7 @@ pub enum Flaw {
 /// What the machines keep through a reboot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Watermarks {
+    /// They are lost at each reboot, as when disks move to other computers.
     None,
     /// The default. A backup may be an image that includes the watermark.
     Restorable,
@@ -97,17 +84,8 @@ pub struct Rejoin {
     pub amid_elections: bool,
     /// Of one process or one machine, or of all machines at once.
     pub restarts: u8,
-    /// It may happen at any time. The return from it is not counted among the restarts.
-    pub clean_stop: Option<CleanStop>,
     pub watermarks: Watermarks,
     pub flaw: Option<Flaw>,
-}
-
-/// A replica stops cleanly, and leaves a token with another.
-#[derive(Clone, Copy, Debug)]
-pub struct CleanStop {
-    pub owner: Id,
-    pub holder: Id,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -116,8 +94,6 @@ pub struct World {
     backup: Option<(Id, Disk)>,
     lost_disks: Set,
     restarts: u8,
-    /// The disk of the replica that stopped cleanly, as it was then.
-    last_report: Option<Disk>,
     history: History,
 }
 
@@ -175,15 +151,6 @@ pub enum Step {
         to: Id,
     },
 
-    Stop,
-    /// A replica that was stopped cleanly starts again.
-    Return {
-        id: Id,
-        reboots: bool,
-    },
-    Relay {
-        to: Id,
-    },
     Trust(Id),
 
     BackUp(Id),
@@ -211,17 +178,13 @@ impl Rejoin {
 
     /// Starts the process again, with what its disk has synced.
     fn restart(&self, world: &mut World, id: Id, has_mark: bool) {
-        self.forget_token(world, id);
         let replica = &mut world.replicas[id];
         let was_proven = replica.inquiry.is_none() || self.has(Flaw::SecondRestartProves);
-        let inquiry = (!(has_mark && was_proven) || replica.disk.has_token).then(Inquiry::default);
-        let is_listed = was_proven || replica.trust.provisional;
-        let is_sound =
-            (is_listed || replica.trust.watermarked) && (has_mark || self.watermarks != Watermarks::None);
-        let trust = self.trust_of(is_listed && has_mark, is_sound);
-        let trust = if inquiry.is_some() { trust } else { Trust::default() };
-        let (disk, deposit) = (replica.synced(), replica.deposit);
-        *replica = Replica { disk, inquiry, trust, deposit, ..Replica::default() };
+        let inquiry = (!(has_mark && was_proven)).then(Inquiry::default);
+        let fits_watermark = inquiry.is_some()
+            && (was_proven || replica.fits_watermark)
+            && (has_mark || self.watermarks != Watermarks::None);
+        *replica = Replica { disk: replica.synced(), inquiry, fits_watermark, ..Replica::default() };
         world.history.committed_since_fault = false;
         if !self.has(Flaw::KeepsStaleReport) {
             let inquiries = world.replicas.iter_mut().filter_map(|other| other.inquiry.as_mut());
@@ -237,7 +200,7 @@ impl Rejoin {
         (replica.disk, replica.unsynced) = (disk, false);
         self.restart(world, id, false);
         if disk.forgetful {
-            world.replicas[id].trust = Trust::default();
+            world.replicas[id].fits_watermark = false;
         }
     }
 
@@ -251,7 +214,6 @@ impl Rejoin {
                 world.history.restarted_twice |= world.replicas[id].disk.forgetful;
                 self.restart(world, id, step == Step::Crash(id));
             }
-            Step::Return { id, reboots } => self.restart(world, id, !reboots),
             Step::PowerCut => self.ids().for_each(|id| self.restart(world, id, false)),
             _ => return None,
         }
@@ -306,13 +268,13 @@ impl Model for Rejoin {
                     steps.extend([Step::Sync(id), Step::Commit(id)]);
                 }
             }
-            if world.replicas[id].inquiry.is_some() && !world.replicas[id].trust.stopped {
+            if world.replicas[id].inquiry.is_some() {
                 steps.extend(others().map(|witness| Step::Report { witness, to: id }));
                 let ancient = others().map(|witness| Step::AncientReport { witness, to: id });
                 steps.extend(ancient.filter(|_| self.has(Flaw::NoEcho)));
             }
         }
-        self.trust_steps(world, steps);
+        steps.extend(self.ids().filter(|&id| self.is_trusted(&world.replicas[id])).map(Step::Trust));
         self.faults(world, steps);
     }
 
@@ -327,9 +289,10 @@ impl Model for Rejoin {
             Step::Commit(id) => self.commit(&mut world, id),
             Step::Report { witness, to } => self.report(&mut world, witness, to),
             Step::AncientReport { witness, to } => self.hear(&mut world, witness, to, Disk::default()),
-            Step::Stop => self.stop(&mut world),
-            Step::Relay { to } => self.relay(&mut world, to),
-            Step::Trust(id) => self.trust(&mut world, id),
+            Step::Trust(id) => {
+                world.replicas[id].prove();
+                Some(())
+            }
             fault => self.fault(&mut world, fault),
         }?;
         Some(world)
@@ -356,9 +319,8 @@ impl Model for Rejoin {
                 unproven.any(|id| world.replicas[id].disk.vote.is_some_and(|vote| usize::from(vote) != id))
             }),
             Claim::sometimes(RESTARTED_TWICE, |_, world| world.history.restarted_twice),
-            Claim::sometimes(MAY_TRUST, |_, world| {
-                world.replicas.iter().any(|replica| replica.trust.provisional && !replica.trust.stopped)
-                    && world.lost_disks.len() > 0
+            Claim::sometimes(MAY_TRUST, |model, world| {
+                world.replicas.iter().any(|replica| model.is_trusted(replica)) && world.lost_disks.len() > 0
             }),
             Claim::sometimes(RECOVERS, |model, world| {
                 (world.lost_disks.len(), world.restarts) == (model.victims.len(), model.restarts)

@@ -1,6 +1,5 @@
 //! Raft, with one entry a term. A step that is not possible returns `None`.
 
-use super::trust::{Deposit, Trust};
 use super::{Flaw, Id, Inquiry, MAX_TERM, Rejoin, Set, Term, World};
 
 /// The terms whose entries it holds. So the newer of two logs is the one with the higher last term.
@@ -36,7 +35,6 @@ pub struct Disk {
     pub log: Log,
     /// It is known to have lost data.
     pub forgetful: bool,
-    pub has_token: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -59,8 +57,8 @@ pub struct Replica {
     pub role: Role,
     /// `None` once the disk is proven.
     pub inquiry: Option<Inquiry>,
-    pub trust: Trust,
-    pub deposit: Option<Deposit>,
+    /// It is unproven, and a watermark says that it has forgotten nothing.
+    pub fits_watermark: bool,
 }
 
 impl Replica {

@@ -3,5 +3,6 @@
 mod handoff;
 mod incarnation;
 mod lazy;
+mod proofs;
 mod recovery;
 mod rejoin;

@@ -9,7 +9,6 @@ const ONE_WIPE: Rejoin = Rejoin {
     backups: false,
     amid_elections: true,
     restarts: 1,
-    clean_stop: None,
     watermarks: Watermarks::Restorable,
     flaw: None,
 };
@@ -20,13 +19,6 @@ const TWO_WIPES: Rejoin = Rejoin { victims: &[0, 1], restarts: 0, ..ONE_WIPE };
 const TWO_UNMARKED: Rejoin =
     Rejoin { backups: true, watermarks: Watermarks::None, candidates: &[1, 2], ..TWO_WIPES };
 const FIVE: Rejoin = Rejoin { replicas: 5, candidates: &[1, 2], restarts: 0, ..ONE_WIPE };
-/// The machine that is restored is the one that left a token.
-const OWN_TOKEN: Rejoin =
-    Rejoin { clean_stop: Some(CleanStop { owner: 0, holder: 1 }), restarts: 0, ..OLD_DISK };
-/// Another machine left one, so its holder can report for it.
-const PEERS_TOKEN: Rejoin =
-    Rejoin { clean_stop: Some(CleanStop { owner: 1, holder: 2 }), candidates: &[1, 2], ..OWN_TOKEN };
-const TOKEN_AND_RESTART: Rejoin = Rejoin { restarts: 1, terms: 1, candidates: &[1, 2], ..OWN_TOKEN };
 const WATERMARKS: Rejoin = Rejoin { watermarks: Watermarks::Trusted, restarts: 0, ..OLD_DISK };
 const WATERMARKS_AND_RESTART: Rejoin = Rejoin { restarts: 1, terms: 1, ..WATERMARKS };
 
@@ -55,7 +47,7 @@ fn two_disks_of_three_that_nothing_speaks_for() {
     refute(with(Flaw::UnmarkedDiskIsSound, TWO_UNMARKED), NOTHING_LOST);
 }
 
-/// This is the documented limit: it cannot be told from a power cut with one lost disk.
+/// This is why a watermark does not excuse a lost disk, which the model of the proofs covers.
 #[test]
 fn an_image_beside_a_lost_disk_loses_an_entry() {
     refute(Rejoin { watermarks: Watermarks::Restorable, ..TWO_UNMARKED }, NOTHING_LOST);
@@ -93,21 +85,6 @@ fn every_other_flaw_is_caught() {
 }
 
 #[test]
-fn a_copy_made_before_during_or_after_a_clean_stop() {
-    verify(OWN_TOKEN, &[ONLY_COPY, MAY_TRUST, RECOVERS]);
-}
-
-#[test]
-fn an_old_disk_that_hears_a_stopped_members_last_report() {
-    verify(PEERS_TOKEN, &[ONLY_COPY, MAY_TRUST, RECOVERS]);
-}
-
-#[test]
-fn a_token_and_a_crash_a_reboot_or_a_power_cut() {
-    verify(TOKEN_AND_RESTART, &[ONLY_COPY, MAY_TRUST, RECOVERS]);
-}
-
-#[test]
 fn watermarks_an_old_or_empty_disk_and_a_power_cut() {
     verify(WATERMARKS, &[ONLY_COPY, MAY_TRUST, RECOVERS]);
     verify(WATERMARKS_AND_RESTART, &[ONLY_COPY, MAY_TRUST, RESTARTED_TWICE, RECOVERS]);
@@ -115,21 +92,16 @@ fn watermarks_an_old_or_empty_disk_and_a_power_cut() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn tokens_and_watermarks_with_a_restart_over_two_terms() {
-    for model in [TOKEN_AND_RESTART, WATERMARKS_AND_RESTART] {
-        verify(Rejoin { terms: 2, candidates: &[1, 2], ..model }, &[ONLY_COPY, MAY_TRUST, RECOVERS]);
-    }
+fn watermarks_with_a_restart_over_two_terms() {
+    verify(
+        Rejoin { terms: 2, candidates: &[1, 2], ..WATERMARKS_AND_RESTART },
+        &[ONLY_COPY, MAY_TRUST, RECOVERS],
+    );
 }
 
 #[test]
-fn every_flaw_of_a_token_or_a_watermark_is_caught() {
-    refute(with(Flaw::HolderSavesToken, TOKEN_AND_RESTART), ONE_LEADER);
+fn every_flaw_of_a_watermark_is_caught() {
     for (flaw, model) in [
-        (Flaw::TokenUsedTwice, OWN_TOKEN),
-        (Flaw::TwoHolders, OWN_TOKEN),
-        (Flaw::MarkIgnoresToken, OWN_TOKEN),
-        (Flaw::PromisesAfterToken, OWN_TOKEN),
-        (Flaw::RelaysAfterReturn, PEERS_TOKEN),
         (Flaw::SyncsSideBySide, WATERMARKS),
         (Flaw::WatermarkExcusesSilence, Rejoin { restarts: 0, ..OLD_DISK }),
     ] {

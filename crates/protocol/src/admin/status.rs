@@ -73,6 +73,8 @@ extension! {
         50 => pub alarms: super::ReceiptAlarms,
         /// Its id as an elector, while its roster has all that its watermark names.
         20 => pub elector: Option<ElectorId>,
+        /// Where this start looked for its mark, if it found none.
+        30 => pub missing_mark: Option<String>,
     }
 }
 
@@ -128,9 +130,8 @@ pub struct ReplicaStatus {
     pub has_forked_mate: bool,
     /// The other voters that its machine does not hear. `None` if that has only just started, and cannot tell yet.
     pub silent_voters: Option<Vec<MachineId>>,
-    /// The members that left their tokens with it as they stopped, and have not come back to it with them.
+    /// Only older releases fill in this field and the next.
     pub holds_tokens_of: Vec<MachineId>,
-    /// The member with which it left the token that is on its own disk.
     pub token_holder: Option<MachineId>,
     pub voters: Vec<MachineId>,
     pub learners: Vec<MachineId>,
@@ -186,6 +187,16 @@ impl ReplicaStatus {
         }
     }
 
+    /// Says whether it is unproven and `vouch` cannot cover it, because it has lost data or no watermark fits its disk.
+    pub fn is_beyond_vouch(&self) -> bool {
+        match self.proof {
+            ProofStatus::AwaitingWord { forgetful, .. } | ProofStatus::MajorityForgot { forgetful } => {
+                forgetful
+            }
+            _ => self.is_forgetful,
+        }
+    }
+
     /// False for a replica of the roster's group, and for one that began empty and has been sent nothing yet.
     pub fn may_hold_nodes(&self) -> bool {
         !is_roster_group(self.group) && !self.voters.is_empty()
@@ -229,6 +240,7 @@ pub struct RepairStatus {
     pub stranded: Vec<Fences>,
 }
 
+/// How far a replica is from taking part. It is `forgetful` if it has lost data, or if no watermark says that it has not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ProofStatus {
     Proven,

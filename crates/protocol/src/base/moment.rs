@@ -116,12 +116,7 @@ pub enum Moment {
     ProvenByWord,
     ProvenAfterLoss,
     Vouched,
-    /// A replica that is stopping cleanly has ceased to take part.
-    TokenLogged,
-    TrustedByToken,
     TrustedByWatermark,
-    /// A token's holder has reported on behalf of the stopped member.
-    ReportRelayed,
     /// A replica has logged its claim to a new incarnation, and another has logged what it heard of one.
     IncarnationClaimed,
     IncarnationRecorded,

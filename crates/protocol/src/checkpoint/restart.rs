@@ -11,7 +11,6 @@ use crate::base::codec;
 use crate::base::identity::incarnation::IncarnationMap;
 use crate::base::planted::planted;
 use crate::base::raft::{Membership, Position, Saved};
-use crate::persist::identity::{Evidence, Token};
 use crate::persist::wal::Witnessed;
 use crate::persist::{Lineage, Log, LogRecord, Page, Pages};
 use crate::roster::{Roster, Settings};
@@ -34,10 +33,10 @@ pub struct RecoveredReplica {
     pub forgetful: bool,
     /// The mark proves that it has lost none.
     pub proven: bool,
-    /// What speaks for it if it must first ask the other voters.
-    pub evidence: Evidence,
-    /// What its last clean stop left, if it has not taken part since.
-    pub token: Option<Token>,
+    /// The watermark says so, which makes it a sound witness while it asks the other voters.
+    pub fits_watermark: bool,
+    /// An older release left a token as it stopped, by which a copy of this disk may have gone on since.
+    has_token: bool,
     pub incarnations: IncarnationMap,
     /// The mark shows that this process follows the one that held the machine's incarnation (Rule 12).
     pub inherits: bool,
@@ -55,8 +54,8 @@ impl RecoveredReplica {
             state,
             forgetful: true,
             proven: false,
-            evidence: Evidence::Nothing,
-            token: None,
+            fits_watermark: false,
+            has_token: false,
             incarnations: IncarnationMap::default(),
             inherits: false,
             kept_at: None,
@@ -73,7 +72,7 @@ impl RecoveredReplica {
     /// Empties a replica that was dropped, in such a way that the next checkpoint removes its rows.
     fn reset(&mut self) {
         self.state.nodes.retain(|_| false);
-        (self.token, self.kept_at, self.witnessed) = Default::default();
+        (self.has_token, self.kept_at, self.witnessed) = Default::default();
         (self.saved, self.forgetful, self.state.ledger) = (Saved::default(), true, Default::default());
     }
 }
@@ -126,7 +125,8 @@ impl Recovery {
                 Row::Roster(_) => {}
                 Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at } => {
                     let replica = self.replica(group);
-                    (replica.token, replica.incarnations, replica.kept_at) = (token, incarnations, kept_at);
+                    (replica.has_token, replica.incarnations, replica.kept_at) =
+                        (token.is_some(), incarnations, kept_at);
                     (replica.saved, replica.forgetful, replica.state.ledger) =
                         (saved, forgetful, ledger.into_owned());
                 }
@@ -160,7 +160,7 @@ impl Recovery {
                 }
                 LogRecord::Ballot { group, ballot } => self.replica(group).saved.ballot = ballot,
                 LogRecord::Forgetful { group, forgetful } => self.replica(group).forgetful = forgetful,
-                LogRecord::Token { group, token } => self.replica(group).token = token,
+                LogRecord::Token { group, token } => self.replica(group).has_token = token.is_some(),
                 // These speak of a log that the store does not have, so they add no entry and commit none.
                 LogRecord::Entries { group, .. } | LogRecord::Committed { group, .. }
                     if misfits.contains(&group) => {}
@@ -201,20 +201,20 @@ impl Recovery {
                     .starts_after(mark.reached.0)
                     .is_some_and(|starts| !replica.incarnations.has_claim_by(&starts))
             };
-            let current = || marks().filter(has_not_claimed_since);
-            let best = if planted!(StaleMarkCounts) {
-                marks().map(Evidence::of).max()
-            } else {
-                current().map(Evidence::of).max()
-            };
-            replica.inherits = !replica.forgetful && current().any(|mark| mark.proven);
+            let current = || marks().filter(|mark| has_not_claimed_since(mark) || planted!(StaleMarkCounts));
+            let fits = current().any(|mark| mark.has_proof());
+            replica.inherits = !replica.forgetful && !replica.has_token && current().any(|mark| mark.proven);
+            if replica.has_token {
+                // The mark counts only as a watermark, and the marks that follow say so.
+                self.log.append(&LogRecord::Token { group, token: None });
+            }
             if went_back || !whole {
                 // The next sync moves the mark, so this must be on disk by then to survive another restart.
                 replica.forgetful = true;
                 self.log.append(&LogRecord::Forgetful { group, forgetful: true });
             }
-            replica.evidence = best.filter(|_| !replica.forgetful).unwrap_or(Evidence::Nothing);
-            replica.proven = !replica.forgetful && replica.token.is_none() && replica.inherits;
+            replica.fits_watermark = !replica.forgetful && fits;
+            replica.proven = !replica.forgetful && replica.inherits;
         }
         self.log.succeed(marks);
     }
@@ -226,6 +226,7 @@ mod tests {
 
     use super::*;
     use crate::base::raft::{Entry, Payload};
+    use crate::persist::identity::Token;
     use crate::roster::{Applicant, FIRST_GROUP};
     use crate::state::GroupMeta;
     use crate::{ClusterId, Index, Term};

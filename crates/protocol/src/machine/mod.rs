@@ -19,6 +19,7 @@ mod tests;
 mod upgrade;
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rightlink_tree::GroupId;
@@ -38,7 +39,6 @@ use crate::admin::{Chore, NodeReport, ReceiptAlarms};
 use crate::base::clock::Clock;
 use crate::base::dated::TimeOfDay;
 use crate::base::identity::incarnation::IncarnationDigest;
-use crate::base::planted::planted;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::Recovery;
 use crate::cluster::gossip::Gossiper;
@@ -56,7 +56,7 @@ use crate::message::{Envelope, Message};
 use crate::persist::Cache;
 use crate::roster::Roster;
 use crate::routing::{Copies, Inquirers, Owner, Relays, SearchContext, Searches, Survey};
-use crate::storage::{DiskEvent, DiskRequest, FileTrouble, LogSeq, Recovered, WatermarkPlace};
+use crate::storage::{DiskEvent, DiskRequest, FileTrouble, LogSeq, Recovered};
 use crate::{ClientId, Format, Index, Limits, MachineId, Moment, Moments, PartyId, Start, Term, Time};
 
 /// A search that stays on this machine takes a few rounds for each level. What is left after this many waits for
@@ -289,6 +289,11 @@ impl Machine {
         self.env.storage.cache.handle_memory(bytes);
     }
 
+    /// Says where the driver looked for the mark in vain, so that `status` can name the place.
+    pub fn declare_missing_mark(&mut self, place: String) {
+        self.env.health.missing_mark = Some(place);
+    }
+
     /// The operator's word that the watermark is never restored together with the data. It then stands in for the
     /// report of a voter that is silent after a reboot.
     pub fn trust_watermark(&mut self) {
@@ -455,20 +460,10 @@ impl Machine {
         self.beat = Ticker::new(now);
     }
 
-    /// Ends a planned stop. Each replica that could not prove its disk after a reboot, because one of its peers is
-    /// down, ceases to take part and leaves a token with another. A machine whose watermark is trusted needs no
-    /// tokens, and with none it can return to any majority.
-    pub fn leave_tokens(&mut self, now: Time) {
-        self.env.set_time(now);
-        let is_trusted = self.env.health.trusts_watermark || planted!(WatermarkNeedsNoToken);
-        if self.env.health.watermark == WatermarkPlace::Nowhere || !is_trusted {
-            self.replicas.iter_mut().for_each(|replica| replica.leave_token(self.env.now));
-        }
-    }
-
-    /// Whether some token has yet to reach its holder. It is safe to exit all the same.
-    pub fn is_leaving_tokens(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.is_leaving_token())
+    /// Returns the machines that are away, and whose reports this one would need if its computer rebooted now.
+    pub fn absent_witnesses(&self) -> BTreeSet<MachineId> {
+        let replicas = self.replicas.active().filter(|_| !self.env.health.trusts_watermark);
+        replicas.flat_map(|replica| replica.absent_witnesses(&self.env)).collect()
     }
 
     /// Why the process must stop at once, if it has learned that another one speaks for its machine (Rule 12).

@@ -223,6 +223,7 @@ impl Machine {
             traffic: self.traffic.clone(),
             ext: MachineStatusExt {
                 alarms: self.receipt_alarms(),
+                missing_mark: self.env.health.missing_mark.clone(),
                 elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),
             },
         }

@@ -8,7 +8,6 @@ use rightlink_wire::Op;
 
 use super::identity::roll_call::RollCall;
 use crate::Format;
-use crate::base::planted::planted;
 use crate::base::raft::Membership;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::RecoveredReplica;
@@ -18,7 +17,6 @@ use crate::message::heartbeat::ReplicaHeartbeat;
 use crate::message::identity::Seniority;
 use crate::message::query::LeaderStatus;
 use crate::persist::LogRecord;
-use crate::persist::identity::Evidence;
 use crate::replica::{Replica, TIME_TO_COMPARE};
 use crate::roster::{Roster, Stage, is_roster_group};
 use crate::state::GroupState;
@@ -183,7 +181,7 @@ impl Replicas {
             if entry.members.contains(&env.me) {
                 self.ensure(group, env);
             }
-            if let Some(replica) = self.active_mut(group).filter(|_| !planted!(RosterHidesVouch)) {
+            if let Some(replica) = self.active_mut(group) {
                 replica.handle_vouched_claims(&entry.vouched, env);
             }
         }
@@ -233,7 +231,9 @@ impl Replicas {
         self.by_group.insert(group, replica);
     }
 
-    /// The operator speaks for the disk. A replica that was dropped and made again has forgotten its promises
+    /// Takes an operator's word that the computer has only restarted.
+    ///
+    /// A replica that was dropped and made again has forgotten its promises
     /// on a perfect disk, and a member that missed its removal may still count it as a voter. It cannot be told
     /// from one that was wiped, so neither is covered.
     pub fn vouch(&mut self, now: Time) {
@@ -352,15 +352,14 @@ impl Replicas {
             self.by_group.iter().filter(|(_, replica)| is_listed(replica)).map(|(&group, _)| group).collect()
         };
         if let Some(mut batch) = env.storage.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
-            batch.mark.provisional = groups(|replica| replica.evidence() == Evidence::Mark);
-            batch.mark.watermarked = groups(|replica| replica.evidence() == Evidence::Watermark);
+            batch.mark.watermarked = groups(Replica::has_only_watermark);
             let recovery = env.identity.roster_check.recovery_to_mark(&env.roster);
             let in_format_7 = recovery.map_or(Pledge::Unknown, Pledge::Recovery);
             batch.mark.pledge = env.identity.elector.pledge(batch.seq, env.me, &env.roster, in_format_7);
             if env.identity.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would
                 // be fenced and exit again, whereas one that asks first catches up.
-                batch.mark = batch.mark.into_provisional();
+                batch.mark = batch.mark.into_watermarked();
             }
             request(DiskRequest::Append(batch));
         }

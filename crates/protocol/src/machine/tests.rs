@@ -229,10 +229,6 @@ fn a_disk_that_fell_behind_a_mark_never_fits_it_again() {
         let recovery = Recovery::new(disk, roster.clone(), Start(3));
         let replica = &recovery.replicas[&FIRST_GROUP];
         assert_eq!(replica.forgetful, is_behind, "case {case}");
-        assert_eq!(
-            replica.proven || replica.evidence > crate::persist::identity::Evidence::Nothing,
-            !is_behind,
-            "case {case}"
-        );
+        assert_eq!(replica.proven || replica.fits_watermark, !is_behind, "case {case}");
     }
 }

@@ -50,7 +50,7 @@ pub struct ReplicaHeartbeat {
     pub(crate) leads_in_vain: bool,
     /// It has no memory for more leaves.
     pub(crate) memory_full: bool,
-    /// Its disk has synced a record since it heard that the receiver is stopping.
+    /// This is always set. An older release that is stopping would otherwise try to leave a token.
     pub(crate) has_tried_disk: bool,
     /// Its store has room only for checkpoints that free pages.
     pub(crate) store_full: bool,

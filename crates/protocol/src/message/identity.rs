@@ -20,17 +20,16 @@ pub enum RejoinMessage {
     /// The number is drawn afresh, so that a report from before the disk was lost cannot pass for an answer.
     Ask {
         number: u64,
+        /// This is always set, so that an older release gives up any [`Token`] that it holds for the sender.
         has_token: bool,
     },
     Report(u64, Box<Report>),
     /// Tells the leader of this term how far an unproven replica's log goes. See [`receipt_for`].
     Receipt(Term, Index),
-    /// A replica that is stopping leaves its token and its last report with the holder, and repeats the holder's nonce.
+    /// Only older releases send this and the next three, which concern a [`Token`]. They are ignored.
     Deposit(Token, Box<Report>, Option<u64>),
     Deposited(Token),
-    /// The holder answers an `Ask` on behalf of this stopped member.
     ReportFor(u64, MachineId, Box<Report>),
-    /// The holder takes this token only from a `Deposit` that repeats this nonce.
     Challenge(Token, u64),
 }
 
@@ -50,9 +49,8 @@ pub struct Report {
     pub(crate) successors: Vec<MachineId>,
     /// The reporter's own disk is proven.
     pub(crate) proven: bool,
-    /// The token that the reporter holds for the incarnation that asked.
+    /// Only older releases set this field and the next.
     pub(crate) confirms: Option<Token>,
-    /// The reporter left this report with the holder of its token, and then stopped.
     pub(crate) is_last: bool,
     /// Only a watermark speaks for the reporter's disk, so the two may have been restored together.
     pub(crate) may_be_image: bool,

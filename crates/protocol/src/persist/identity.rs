@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Start;
 use crate::base::ids::MachineId;
-use crate::storage::{GroupMark, LogSeq};
+use crate::storage::LogSeq;
 
 /// How many of the latest starts are remembered, besides those that the mark and the watermark name.
 const STARTS_KEPT: usize = 64;
@@ -63,39 +63,14 @@ impl Lineage {
     }
 }
 
-/// What a clean stop writes to the disk, for one group.
+/// What an older release logged when it stopped while a voter was away, and left with another voter, so that it could
+/// return on that one's word alone. It is only decoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
     pub(crate) secret: u64,
-    pub holder: MachineId,
-    /// The membership under which the token is valid.
+    pub(crate) holder: MachineId,
     pub(crate) generation: u64,
-    /// The machine kept a watermark. A disk that shows the token without that is a copy, or has been moved.
-    pub needs_watermark: bool,
-}
-
-/// What says that the disk of an unproven replica has forgotten nothing, from the weakest to the strongest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Evidence {
-    /// The disk may be an old copy, so it counts among those that may have forgotten.
-    Nothing,
-    /// The disk is not behind its watermark, which makes it a sound witness.
-    Watermark,
-    /// The disk is not behind a mark from since the last boot, or its token has been confirmed.
-    Mark,
-}
-
-impl Evidence {
-    /// What a mark that is up to date says of a disk that is not behind it.
-    pub fn of(mark: GroupMark) -> Evidence {
-        if mark.proven || mark.provisional {
-            Evidence::Mark
-        } else if mark.watermarked {
-            Evidence::Watermark
-        } else {
-            Evidence::Nothing
-        }
-    }
+    pub(crate) needs_watermark: bool,
 }
 
 #[cfg(test)]

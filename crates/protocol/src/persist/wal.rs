@@ -41,7 +41,7 @@ pub enum LogRecord<'a> {
         group: GroupId,
         forgetful: bool,
     },
-    /// The replica has stopped cleanly and left this token, or with `None` takes part again.
+    /// An older release has stopped and left this token. `None` withdraws it.
     Token {
         group: GroupId,
         token: Option<Token>,
@@ -166,16 +166,6 @@ impl Log {
     /// Makes new marks repeat what those found at the start said of `group`.
     pub fn leave_untouched(&mut self, group: GroupId) {
         self.untouched.push((group, self.found_mark(group)));
-    }
-
-    /// Whether new marks repeat what was found of `group`, even if that was nothing.
-    pub fn is_untouched(&self, group: GroupId) -> bool {
-        self.untouched.iter().any(|(untouched, _)| *untouched == group)
-    }
-
-    /// Whether new marks speak of another disk for `group`.
-    pub fn is_standing_in(&self, group: GroupId) -> bool {
-        self.untouched.iter().any(|(untouched, earlier)| *untouched == group && earlier.is_some())
     }
 
     /// Makes the mark of the open batch, and all later ones, speak of this disk for `group`.

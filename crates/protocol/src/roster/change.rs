@@ -175,7 +175,7 @@ impl Roster {
     fn note_vouched(&mut self, group: GroupId, claim: &IncarnationMap) {
         if let Some(entry) = self.groups.get_mut(&group) {
             let holders: Vec<_> = entry.holders().collect();
-            entry.vouched.merge(claim);
+            entry.vouched.merge_by(claim, Ord::max);
             entry.vouched.retain(|machine| holders.contains(&machine));
         }
     }

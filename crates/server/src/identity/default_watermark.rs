@@ -2,6 +2,9 @@
 //!
 //! The place should belong to the computer and not to the data's volume, so that a copy or a snapshot of the volume leaves
 //! it behind. The user's state directory usually does, and needs no privilege.
+//!
+//! A start that takes another place than the last gives up its watermark and its mark. So a watermark that exists is always
+//! used, and an error that may pass fails the start.
 
 use std::ffi::OsString;
 use std::fs::File;
@@ -10,6 +13,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use rightlink_disk::fs::{OsFs, create_dir_durably};
+use rightlink_disk::shows_unfit_place;
 use rustix::fs::{Access, FlockOperation, access, flock, statfs};
 use rustix::io::Errno;
 
@@ -21,9 +25,15 @@ const SYSTEM_DIR: &str = "/var/lib/rightlink-watermark";
 /// The types that `statfs` gives for tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
-/// Returns the watermark's file, or says in the log why the machine keeps none.
-pub fn file(owner: Owner, data_folder: &Path) -> Option<PathBuf> {
-    choose(&dirs(), owner, data_folder)
+/// Returns the watermark's file. A machine that can keep none must not start.
+pub fn file(owner: Owner, data_folder: &Path) -> io::Result<PathBuf> {
+    let linked = rightlink_disk::linked_watermark(data_folder).map_err(at(data_folder))?;
+    choose(linked.as_deref().and_then(Path::parent), &dirs(), owner, data_folder)
+}
+
+/// Fails unless a machine that has no watermark yet could begin one.
+pub fn check(data_dir: &Path) -> io::Result<()> {
+    first_fit(&dirs(), data_dir).map(drop)
 }
 
 /// Returns the directories to try, in order.
@@ -37,44 +47,71 @@ fn dirs_by(variable: impl Fn(&str) -> Option<OsString>) -> Vec<PathBuf> {
     state.map(|state| state.join("rightlink")).into_iter().chain([SYSTEM_DIR.into()]).collect()
 }
 
-fn choose(dirs: &[PathBuf], owner: Owner, data_folder: &Path) -> Option<PathBuf> {
-    let mut reasons = String::new();
-    for dir in dirs {
-        match file_in(dir, owner, data_folder) {
-            Ok(file) => return Some(file),
-            Err(error) => reasons += &format!(" {}: {error}.", dir.display()),
+/// `linked` is the directory that the last start on this disk used.
+fn choose(linked: Option<&Path>, dirs: &[PathBuf], owner: Owner, data_folder: &Path) -> io::Result<PathBuf> {
+    for dir in linked.into_iter().chain(dirs.iter().map(PathBuf::as_path)) {
+        match existing_in(dir, owner, data_folder) {
+            Ok(file) => return Ok(file),
+            // The watermark may well be there, and the node was started as the wrong user.
+            Err(error) if Some(dir) == linked && error.kind() == io::ErrorKind::PermissionDenied => {
+                return Err(at(dir)(error));
+            }
+            Err(error) if shows_unfit_place(&error) => {}
+            Err(error) => return Err(at(dir)(error)),
         }
     }
-    tracing::warn!(
-        event = "no_watermark",
-        "this machine keeps no watermark, so after a reboot nothing will show that its disk is not an old copy, and its \
-         groups may need an operator. Start it with --watermark-dir.{reasons}"
-    );
-    None
+    let dir = first_fit(dirs, data_dir_of(data_folder))?;
+    Ok(rightlink_disk::watermark_path(&dir, owner.cluster, owner.machine))
 }
 
+/// Returns the file to use in `dir`, or `NotFound` if the machine has no watermark there.
+///
 /// A second process that runs as the same machine on this computer takes a file named after its `data_folder`, and keeps
 /// to that at later starts, as it does for its [mark](crate::identity::mark_lock).
-fn file_in(dir: &Path, owner: Owner, data_folder: &Path) -> io::Result<PathBuf> {
-    let data_dir = data_folder.parent().expect("the folder is in the data directory");
-    let dir = resolve_watermark_dir(dir, data_dir)?;
+fn existing_in(dir: &Path, owner: Owner, data_folder: &Path) -> io::Result<PathBuf> {
+    let dir = resolve_watermark_dir(dir, data_dir_of(data_folder))?;
     let usual = rightlink_disk::watermark_path(&dir, owner.cluster, owner.machine);
     let folder = crc32fast::hash(data_folder.canonicalize()?.as_os_str().as_bytes());
     let own = usual.with_extension(format!("{folder:08x}.watermark"));
-    // One that exists is not passed over. If it cannot be written, the start fails, and the next finds it as it was.
-    if own.exists() {
+    if own.try_exists()? {
         return Ok(own);
     }
-    if let Ok(file) = File::open(&usual) {
-        let is_in_use = flock(&file, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK);
-        return Ok(if is_in_use { own } else { usual });
+    match flock(File::open(&usual)?, FlockOperation::NonBlockingLockExclusive) {
+        Ok(()) => Ok(usual),
+        Err(Errno::WOULDBLOCK) => Ok(own),
+        Err(error) => Err(error.into()),
     }
+}
+
+/// Returns the first of `dirs` in which a new watermark can be kept.
+fn first_fit(dirs: &[PathBuf], data_dir: &Path) -> io::Result<PathBuf> {
+    let mut reasons = Vec::new();
+    for dir in dirs {
+        match prepare(dir, data_dir).map_err(at(dir)) {
+            Err(error) if shows_unfit_place(&error) => reasons.push(error.to_string()),
+            result => return result,
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::InvalidInput, reasons.join("; ")))
+}
+
+fn prepare(dir: &Path, data_dir: &Path) -> io::Result<PathBuf> {
+    let dir = resolve_watermark_dir(dir, data_dir)?;
     create_dir_durably(&OsFs, &dir)?;
     access(&dir, Access::WRITE_OK)?;
-    if is_in_memory(&dir)? && !is_in_memory(data_folder)? {
-        return Err(io::Error::other("a reboot would empty it"));
+    if is_in_memory(&dir)? && !is_in_memory(data_dir)? {
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, "a reboot would empty it"));
     }
-    Ok(usual)
+    Ok(dir)
+}
+
+/// Returns a function that adds the path to an error.
+fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+fn data_dir_of(data_folder: &Path) -> &Path {
+    data_folder.parent().expect("the folder is in the data directory")
 }
 
 fn is_in_memory(path: &Path) -> io::Result<bool> {
@@ -111,16 +148,31 @@ mod tests {
         let folder = folder_in(&root, "data");
         File::create(root.join("file")).unwrap();
         let dirs = ["data/.local", "file/state", "state"].map(|dir| root.join(dir));
-        assert_eq!(choose(&dirs[..2], OWNER, &folder), None);
-        assert_eq!(choose(&dirs, OWNER, &folder).unwrap().parent(), Some(&*dirs[2]));
+        assert!(choose(None, &dirs[..2], OWNER, &folder).is_err());
+        assert_eq!(choose(None, &dirs, OWNER, &folder).unwrap().parent(), Some(&*dirs[2]));
         assert!(!dirs[0].exists());
+    }
+
+    #[test]
+    fn a_watermark_that_exists_is_used_and_an_error_in_its_place_is_not_passed_over() {
+        let temporary = tempfile::tempdir().unwrap();
+        let root = temporary.path().canonicalize().unwrap();
+        let (folder, dirs) = (folder_in(&root, "data"), ["first", "second"].map(|dir| root.join(dir)));
+        let kept = choose(None, &dirs[1..], OWNER, &folder).unwrap();
+        File::create(&kept).unwrap();
+        assert_eq!(choose(None, &dirs, OWNER, &folder).unwrap(), kept);
+        assert_eq!(choose(Some(&dirs[1]), &dirs[..1], OWNER, &folder).unwrap(), kept);
+
+        // A link to itself gives an error that says nothing of the place.
+        std::os::unix::fs::symlink(&dirs[0], &dirs[0]).unwrap();
+        assert!(choose(None, &dirs, OWNER, &folder).is_err());
     }
 
     #[test]
     fn a_second_process_gets_a_file_of_its_own_and_keeps_to_it() {
         let root = tempfile::tempdir().unwrap();
         let file_of =
-            |name| choose(&[root.path().join("state")], OWNER, &folder_in(root.path(), name)).unwrap();
+            |name| choose(None, &[root.path().join("state")], OWNER, &folder_in(root.path(), name)).unwrap();
         let usual = file_of("first");
         let held = File::create(&usual).unwrap();
         flock(&held, FlockOperation::LockExclusive).unwrap();

@@ -27,7 +27,8 @@ impl MarkLock {
     /// It is an error if a file exists and cannot be locked for any other reason. To go on without that file would
     /// leave a mark that falls behind, and that vouches for an old copy of the disk at a later start.
     pub fn take(owner: Owner, data_folder: &Path) -> io::Result<Option<MarkLock>> {
-        let Some(usual) = rightlink_disk::mark_path(owner.cluster, owner.machine) else { return Ok(None) };
+        let Some(dir) = rightlink_disk::mark_dir()? else { return Ok(None) };
+        let usual = rightlink_disk::mark_path_in(&dir, owner.cluster, owner.machine);
         let folder = crc32fast::hash(data_folder.canonicalize()?.as_os_str().as_bytes());
         let own = usual.with_extension(format!("{folder:08x}.mark"));
         if own.try_exists()? {
@@ -42,7 +43,9 @@ impl MarkLock {
     /// Returns `None` if there is no such file, and none can be created.
     fn lock(path: PathBuf) -> io::Result<Option<MarkLock>> {
         let file = match File::options().append(true).create(true).mode(0o600).open(&path) {
-            Err(_) if !path.try_exists()? => return Ok(None),
+            Err(error) if rightlink_disk::shows_unfit_place(&error) && !path.try_exists()? => {
+                return Ok(None);
+            }
             opened => opened?,
         };
         flock(&file, FlockOperation::NonBlockingLockExclusive)?;

@@ -6,5 +6,6 @@ pub(crate) mod draft;
 pub(crate) mod file;
 pub(crate) mod join;
 pub(crate) mod mark_lock;
+pub(crate) mod proof_log;
 pub(crate) mod seeds;
 pub(crate) mod waiting;

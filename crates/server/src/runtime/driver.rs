@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rightlink_protocol::admin::AdminReply;
 use rightlink_protocol::roster::Applicant;
 use rightlink_protocol::storage::DiskEvent;
-use rightlink_protocol::{ClientId, ClusterId, TOKEN_TIMEOUT};
+use rightlink_protocol::{ClientId, ClusterId};
 use rightlink_wire::{Request, Response};
 
 use crate::ServerError;
@@ -137,12 +137,7 @@ impl Driver {
         member.prepare_to_stop(Instant::now());
         self.due = Some(Instant::now());
         self.run_for(HANDOVER_PATIENCE, |phase| matches!(phase, Phase::Member(m) if m.leads_any_group()))?;
-        self.run_for(DRAIN, |_| true)?;
-        if let Phase::Member(member) = &mut self.phase {
-            member.leave_tokens(Instant::now());
-        }
-        self.due = Some(Instant::now());
-        self.run_for(TOKEN_TIMEOUT, |phase| matches!(phase, Phase::Member(m) if m.is_leaving_tokens()))
+        self.run_for(DRAIN, |_| true)
     }
 
     pub fn is_removed(&self) -> bool {

@@ -76,9 +76,12 @@ pub fn locate_marks(
     let mark_lock =
         MarkLock::take(owner, data_folder).map_err(ServerError::while_trying_to("lock the mark's file"))?;
     let mark_path = mark_lock.as_ref().map(|lock| lock.path().to_owned());
-    let watermark_path = watermark_dir
-        .map(|dir| rightlink_disk::watermark_path(dir, owner.cluster, owner.machine))
-        .or_else(|| crate::identity::default_watermark::file(owner, data_folder));
+    let watermark_path = Some(match watermark_dir {
+        Some(dir) => rightlink_disk::watermark_path(dir, owner.cluster, owner.machine),
+        None => {
+            crate::identity::default_watermark::file(owner, data_folder).map_err(ServerError::NoWatermark)?
+        }
+    });
     Ok((mark_lock, rightlink_disk::Options { mark_path, watermark_path, ..Default::default() }))
 }
 
@@ -144,6 +147,7 @@ impl Member {
             );
         }
 
+        let lacks_mark = recovered.mark.is_none() && (recovered.watermark.is_some() || mark_lock.is_none());
         let Identity { machine: id, address, roster } = identity;
         let cluster = roster.cluster;
         let config =
@@ -154,6 +158,12 @@ impl Member {
         machine.handle_cores(cores);
         machine.declare_zone(zone);
         machine.declare_applications(&applications);
+        if lacks_mark {
+            crate::identity::proof_log::report_missing_mark(
+                &mut machine,
+                mark_lock.as_ref().map(MarkLock::path),
+            );
+        }
         if trust_watermark {
             machine.trust_watermark();
         }
@@ -361,15 +371,8 @@ impl Member {
     }
 
     pub fn prepare_to_stop(&mut self, now: Instant) {
+        crate::identity::proof_log::warn_of_stop(&self.machine, self.owner.machine);
         self.machine.prepare_to_stop(self.time(now));
-    }
-
-    pub fn leave_tokens(&mut self, now: Instant) {
-        self.machine.leave_tokens(self.time(now));
-    }
-
-    pub fn is_leaving_tokens(&self) -> bool {
-        self.machine.is_leaving_tokens()
     }
 
     /// Fails if another process turns out to speak for this machine.

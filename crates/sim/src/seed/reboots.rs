@@ -1,13 +1,14 @@
 //! A further cluster for some seeds, whose machines are stopped, copied, rebooted and restored in any order.
 //!
-//! It tests the proofs that stand in for a silent member's report: the token of a clean stop, and the watermark. It is
-//! drawn from a generator of its own, so a seed's other clusters do the same with it as without.
+//! It tests the mark, the watermark, and the operator's word that lets a watermark stand in for a silent member's report.
+//! It is drawn from a generator of its own, so a seed's other clusters do the same with it as without.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use enumset::EnumSet;
 use fastrand::Rng;
+use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::{MachineId, Moment, Time};
 
 use super::mix_up::MixUp;
@@ -22,7 +23,7 @@ const LEAD_IN: Duration = Duration::from_millis(100);
 /// The time within which two sound disks of three are promised to serve.
 const PROMISED: Duration = Duration::from_secs(10);
 const MOMENTS: [Moment; 4] =
-    [Moment::TokenLogged, Moment::TrustedByToken, Moment::TrustedByWatermark, Moment::ReportRelayed];
+    [Moment::IncarnationClaimed, Moment::IncarnationRecorded, Moment::TrustedByWatermark, Moment::Vouched];
 
 pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 9);
@@ -47,7 +48,7 @@ pub fn stage(
     workload: &mut Workload,
     rng: &mut Rng,
 ) -> Result<(), Violation> {
-    // A repair would change the membership, which voids a token.
+    // A repair would give the rebooted machine new replicas, which have to be filled first.
     if !plan.upkeep {
         demand_two_of_three(world, workload, rng)?;
     }
@@ -68,19 +69,24 @@ pub fn stage(
     Ok(())
 }
 
-/// One machine goes down and another reboots. The second must prove all of its replicas with no operator.
+/// One machine goes down and another reboots. The second must prove all of its replicas by one word, which may
+/// have been given in advance.
 fn demand_two_of_three(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {
     let mut machines = world.machines();
     rng.shuffle(&mut machines);
     let (absent, rebooted) = (machines[0], machines[1]);
     world.inject(Fault::Crash(absent, pick(&CRASHES, rng)))?;
     workload.run_for(Duration::from_millis(700), world)?;
-    if !world.setup().trusts_watermarks {
+    if rng.bool() {
         world.stop(&[rebooted])?;
     }
     world.inject(Fault::Crash(rebooted, Crash::PowerCut))?;
     world.run_for(millis(&[0, 50, 1000], rng))?;
     world.inject(Fault::Restart(rebooted))?;
+    if !world.setup().trusts_watermarks {
+        world.run_for(millis(&[0, 50, 1000], rng))?;
+        world.tell(rebooted, &AdminRequest::Vouch);
+    }
     for _ in 0..PROMISED.as_millis() / 100 {
         world.run_for(Duration::from_millis(100))?;
         if world.has_recovered(rebooted) {
@@ -106,7 +112,6 @@ impl Mixer {
         if self.mix_up.is_none() && rng.u8(..3) == 0 {
             let victim = *self.injured.get_or_insert_with(|| pick(&world.machines(), rng));
             if rng.bool() {
-                // If another member is away, this leaves a token, which a copy then has too.
                 world.stop(&[victim])?;
             }
             self.mix_up = Some(match rng.u8(..3) {
@@ -127,8 +132,7 @@ impl Mixer {
 
     fn step(&mut self, world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
         if self.mix_up.is_none() && !self.is_outdated {
-            self.injured
-                .take_if(|&mut machine| world.has_recovered(machine) && world.keeps_watermark(machine));
+            self.injured.take_if(|&mut machine| world.has_recovered(machine));
         }
         let machine = pick(&world.machines(), rng);
         if world.machine(machine).is_none() {
@@ -139,7 +143,7 @@ impl Mixer {
                 let mut machines = vec![machine];
                 machines.extend((rng.u8(..5) == 0).then(|| pick(&world.machines(), rng)));
                 world.stop(&machines)?;
-                // A stopped machine is the one that operators copy, and its copy has the token.
+                // A stopped machine is the one that operators copy.
                 if rng.bool() { self.copy(machine, world) } else { Ok(()) }
             }
             4 | 5 => world.inject(Fault::Crash(machine, pick(&CRASHES, rng))),
@@ -148,6 +152,11 @@ impl Mixer {
             8 => {
                 let strike = Strike::Crash(pick(&CRASHES, rng));
                 world.inject(Fault::Ambush { moment: pick(&MOMENTS, rng), strike, cuts_short: rng.bool() })
+            }
+            // The operator's word must be true.
+            9 if self.injured != Some(machine) => {
+                world.tell(machine, &AdminRequest::Vouch);
+                Ok(())
             }
             _ => world.inject(Fault::Reconnect),
         }
@@ -178,9 +187,7 @@ impl Mixer {
             faults = injure(machine, injury, !world.setup().trusts_watermarks, rng);
         }
         match rng.u8(..if self.is_outdated { 6 } else { 12 }) {
-            _ if !world.keeps_watermark(machine) => faults.push(Fault::KeepWatermark(machine, rng.bool())),
-            0 => faults.push(Fault::Injure(machine, Injury::LoseWatermark)),
-            1 => faults.push(Fault::KeepWatermark(machine, false)),
+            0 | 1 => faults.push(Fault::Injure(machine, Injury::LoseWatermark)),
             2 | 3 => {
                 self.is_outdated = true;
                 faults.push(Fault::Injure(machine, pick(&[Injury::Move, Injury::SwapWatermark], rng)));

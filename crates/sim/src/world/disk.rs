@@ -222,8 +222,6 @@ pub enum Job {
 pub struct Disk {
     pub image: Image,
     pub mark: Option<Mark>,
-    /// Whether the machine is started with a watermark.
-    pub keeps_watermark: bool,
     pub watermark: Option<Watermark>,
     /// The watermark as it was when the last backup of the image was made.
     pub old_watermark: Option<Watermark>,
@@ -248,11 +246,10 @@ pub struct Disk {
 impl Disk {
     pub fn new(image: Image, sync_time: Duration) -> Disk {
         let (mark, health, appends, stores, reads, syncing, storing) = Default::default();
-        let (keeps_watermark, watermark, old_watermark) = Default::default();
+        let (watermark, old_watermark) = Default::default();
         Disk {
             image,
             mark,
-            keeps_watermark,
             watermark,
             old_watermark,
             elsewhere: (None, None),
@@ -274,21 +271,14 @@ impl Disk {
     fn open_watermark(&mut self, start: Start) {
         let link = self.image.link;
         let blank = Watermark { link: Link { id: Some(start), epoch: 0 }, mark: None };
-        self.watermark = Some(self.watermark.take().unwrap_or(blank)).filter(|_| self.keeps_watermark);
+        let kept = self.watermark.get_or_insert(blank);
         let Link { id, epoch } = link.unwrap_or_default();
-        let is_continued =
-            self.watermark.as_ref().is_some_and(|kept| kept.link.id == id && kept.link.epoch >= epoch);
-        if id.is_some() && !is_continued {
+        if link.is_some() && !(kept.link.id == id && kept.link.epoch >= epoch) {
             self.mark = self.mark.take().map(Mark::without_proofs);
+            kept.mark = kept.mark.take().filter(|_| kept.link.epoch > epoch).map(Mark::without_proofs);
         }
-        self.image.link = link.map(|link| Link { id: None, ..link });
-        if let Some(kept) = &mut self.watermark {
-            if link.is_some() && !is_continued {
-                kept.mark = kept.mark.take().filter(|_| kept.link.epoch > epoch).map(Mark::without_proofs);
-            }
-            kept.link.epoch = kept.link.epoch.max(epoch) + 1;
-            self.image.link = Some(kept.link);
-        }
+        kept.link.epoch = kept.link.epoch.max(epoch) + 1;
+        self.image.link = Some(kept.link);
     }
 
     pub fn recover(&mut self, start: Start) -> Recovered {
@@ -301,11 +291,7 @@ impl Disk {
             log: image.log.iter().cloned().collect(),
             mark: self.mark.clone(),
             watermark: self.watermark.as_ref().and_then(|kept| kept.mark.clone()),
-            watermark_place: if self.keeps_watermark {
-                WatermarkPlace::OtherFileSystem
-            } else {
-                WatermarkPlace::Nowhere
-            },
+            watermark_place: WatermarkPlace::OtherFileSystem,
             damaged: image.damaged,
             has_set_aside: false,
         }

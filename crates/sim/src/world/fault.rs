@@ -42,8 +42,6 @@ pub enum Fault {
     WallClock(MachineId, i64),
 
     Disk(MachineId, DiskHealth),
-    /// Turns the watermark on or off. The machine must be down.
-    KeepWatermark(MachineId, bool),
     /// Copies the disk as it is, for [`Injury::Restore`].
     Backup(MachineId),
     /// Damaged pages aside, the machine must be down.
@@ -127,9 +125,7 @@ impl World {
     pub fn inject(&mut self, fault: Fault) -> Result<(), Violation> {
         trace!(self, Story, "fault: {fault:?}");
         self.coverage.faults += 1;
-        if let Fault::Injure(machine, _) | Fault::Twin(machine, _) | Fault::KeepWatermark(machine, false) =
-            fault
-        {
+        if let Fault::Injure(machine, _) | Fault::Twin(machine, _) = fault {
             self.ever_injured.insert(machine);
         }
         match fault {
@@ -149,11 +145,6 @@ impl World {
             Fault::CloseLink(machine, peer) => self.close_link(peer, self.hosts[&peer].start(), machine),
             Fault::WallClock(machine, error) => self.host(machine).wall_clock_error = error,
             Fault::Disk(machine, health) => self.set_disk_health(machine, health),
-            Fault::KeepWatermark(machine, keeps) => {
-                if self.machine(machine).is_none() {
-                    self.host(machine).disk.keeps_watermark = keeps;
-                }
-            }
             Fault::Backup(machine) => {
                 let host = self.host(machine);
                 host.disk.old_watermark = host.disk.watermark.clone();
@@ -204,11 +195,6 @@ impl World {
     pub fn has_mark(&self, id: MachineId) -> bool {
         let host = &self.hosts[&id];
         host.disk.mark.as_ref().is_some_and(|mark| host.start() == Some(mark.start))
-    }
-
-    /// Whether the machine is started with a watermark.
-    pub fn keeps_watermark(&self, id: MachineId) -> bool {
-        self.hosts[&id].disk.keeps_watermark
     }
 
     /// Whether the machine has every replica that it should, each proven on its disk, has no damaged page, and is an elector.

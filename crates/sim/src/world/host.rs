@@ -178,8 +178,7 @@ impl World {
     /// Sets up the computer of a machine that `roster` lists.
     pub(super) fn admit(&mut self, applicant: &Applicant, roster: Roster) -> MachineId {
         let id = roster.machine_at(&applicant.address).expect("the roster lists the applicant");
-        let mut disk = Disk::new(Image::blank(roster), self.setup.sync_time);
-        disk.keeps_watermark = self.setup.watermarks;
+        let disk = Disk::new(Image::blank(roster), self.setup.sync_time);
         self.hosts.insert(id, Host::new(applicant.address.clone(), disk));
         self.boot(id, applicant.start);
         self.host(id).has_started_bare = false;
@@ -353,14 +352,6 @@ impl World {
         let now = self.now;
         if let Some(process) = &mut self.host(id).process {
             process.machine.prepare_to_stop(process.clock.read(now));
-        }
-        self.poll_soon(id);
-    }
-
-    pub(super) fn leave_tokens(&mut self, id: MachineId) {
-        let now = self.now;
-        if let Some(process) = self.host(id).process.as_mut().filter(|process| process.backlog.is_none()) {
-            process.machine.leave_tokens(process.clock.read(now));
         }
         self.poll_soon(id);
     }

@@ -82,8 +82,6 @@ pub struct Setup {
     pub clock_error: f64,
     /// Without a cost model, work takes no time.
     pub costs: Option<Costs>,
-    /// Whether machines keep a watermark, until [`Fault::KeepWatermark`] says otherwise.
-    pub watermarks: bool,
     /// Whether the operator has said that they are never restored from images.
     pub trusts_watermarks: bool,
     /// How long a recovery waits for silent members of the lost groups. With none, faults that are timed from its
@@ -106,7 +104,6 @@ impl Default for Setup {
             sync_time: Duration::from_millis(1),
             clock_error: 1.0,
             costs: None,
-            watermarks: true,
             trusts_watermarks: false,
             recovery_grace: Duration::ZERO,
             detail: Detail::Nothing,

@@ -48,7 +48,6 @@ impl World {
         };
         self.host(id).has_claimed = false;
         let mut twin = Host::new(self.hosts[&id].address.clone(), Disk::new(image, self.setup.sync_time));
-        twin.disk.keeps_watermark = self.setup.watermarks;
         if disk == TwinDisk::Image && !self.setup.trusts_watermarks {
             twin.disk.watermark = self.hosts[&id].disk.watermark.clone();
             // The image has what such a start wrote in the watermark.

@@ -118,44 +118,30 @@ fn a_long_log_of_an_old_term_does_not_hide_an_image() -> Result {
     Ok(())
 }
 
-/// The word would be true of the disk. But the holder would go on giving out the owner's last report, which must not prove
-/// an image of the third machine, and would confirm the token to an image of the owner.
+/// One machine is stopped and rebooted while another is down, and is vouched for while the third is cut off, both ways or one
+/// way. That one misses the word and the next write, and must not then serve with an image of either of the others.
 #[test]
-fn no_word_is_asked_for_while_a_cut_off_holder_speaks_for_the_machine() -> Result {
-    follow_advice_and_restore_an_image(|[_, holder, _]| Fault::Isolate(holder))
-}
-
-/// The holder hears the owner's new process. But its challenge is lost, so it takes the stopped one for the present start.
-#[test]
-fn no_word_is_asked_for_while_a_holder_that_is_cut_off_one_way_speaks_for_the_machine() -> Result {
-    follow_advice_and_restore_an_image(|[owner, holder, third]| {
-        Fault::CutOneWay(vec![Party::Machine(holder)], vec![Party::Machine(owner), Party::Machine(third)])
-    })
-}
-
-fn follow_advice_and_restore_an_image(cut_off_holder: fn([MachineId; 3]) -> Fault) -> Result {
-    let runs = |cast @ [owner, _, third]: [MachineId; 3]| [(cast, third, owner), (cast, owner, third)];
-    for (cast @ [owner, holder, third], restored, witness) in CASTS.into_iter().flat_map(runs) {
+fn a_member_that_missed_the_word_does_not_serve_with_an_image() -> Result {
+    let cuts: [fn([MachineId; 3]) -> Fault; 2] = [
+        |[_, cut_off, _]| Fault::Isolate(cut_off),
+        |[a, cut_off, b]| Fault::CutOneWay(vec![Party::Machine(cut_off)], [a, b].map(Party::Machine).into()),
+    ];
+    let runs = |cast @ [a, _, b]: [MachineId; 3]| cuts.map(|cut| [(cast, cut, a, b), (cast, cut, b, a)]);
+    for (cast @ [rebooted, cut_off, third], cut, restored, witness) in
+        CASTS.into_iter().flat_map(runs).flatten()
+    {
         let mut world = cluster()?;
         world.inject(Fault::Crash(third, Crash::Kill))?;
         world.run_for(2 * SECOND)?;
-        world.stop(&[owner])?;
-        world.inject(Fault::Crash(owner, Crash::PowerCut))?;
-        world.inject(cut_off_holder(cast))?;
+        world.stop(&[rebooted])?;
+        world.inject(Fault::Crash(rebooted, Crash::PowerCut))?;
+        world.inject(cut(cast))?;
         world.inject(Fault::Backup(restored))?;
         world.inject(Fault::Restart(third))?;
-        world.inject(Fault::Restart(owner))?;
+        world.inject(Fault::Restart(rebooted))?;
         world.run_for(5 * SECOND)?;
-
-        let said = problems(&world.status(World::run_for)?).join("\n");
-        if !follow_advice(&mut world)? {
-            assert!(said.contains(&format!("restart `rightlink node` on {holder}")), "{said}");
-            world.inject(Fault::Crash(holder, Crash::Kill))?;
-            world.inject(Fault::Restart(holder))?;
-            world.run_for(5 * SECOND)?;
-            assert!(follow_advice(&mut world)?);
-        }
-        assert!(is_written(&mut world, &[owner, third])?);
+        assert!(follow_advice(&mut world)?);
+        assert!(is_written(&mut world, &[rebooted, third])?);
 
         world.inject(Fault::Crash(restored, Crash::PowerCut))?;
         world.inject(Fault::Injure(restored, Injury::RestoreWithWatermark))?;
@@ -163,124 +149,38 @@ fn follow_advice_and_restore_an_image(cut_off_holder: fn([MachineId; 3]) -> Faul
         world.inject(Fault::Isolate(witness))?;
         world.inject(Fault::Restart(restored))?;
         world.run_for(5 * SECOND)?;
-        read(&mut world, &[holder, restored])?;
+        read(&mut world, &[cut_off, restored])?;
         world.check_history()?;
     }
     Ok(())
 }
 
-/// Only both words together would make a majority, so the one that is not withheld would change nothing.
+/// One rebooted disk is sound. But a majority also needs the other, which the answer of the first shows to be old.
 #[test]
 fn no_word_is_asked_for_that_is_useless_without_a_withheld_one() -> Result {
-    for crash in [Crash::Kill, Crash::PowerCut] {
-        for cast @ [owner, holder, third] in CASTS {
-            let mut world = reboot_beside_partition(cast, crash, None, holder)?;
-            assert_eq!(advice(&world.status(World::run_for)?), []);
-
-            world.inject(Fault::Crash(holder, Crash::Kill))?;
-            world.inject(Fault::Restart(holder))?;
-            world.run_for(5 * SECOND)?;
-            assert!(follow_advice(&mut world)?);
-            assert!(is_written(&mut world, &[owner, third])?);
-            world.check_history()?;
-        }
-    }
-    Ok(())
-}
-
-/// `status` cannot tell a holder that has stopped from one that it does not reach, which would miss the word.
-#[test]
-fn the_word_for_an_owner_comes_with_the_demand_to_stop_its_silent_holder() -> Result {
-    for cast @ [owner, holder, _] in CASTS {
-        let mut world = reboot_beside_partition(cast, Crash::Kill, None, holder)?;
-        world.inject(Fault::Crash(holder, Crash::Kill))?;
-        world.run_for(5 * SECOND)?;
-        let census = world.status(World::run_for)?;
-        let word = advice(&census).remove(0);
-        assert_eq!(word, Advice::Vouch { machines: vec![owner] });
-        let said = word.describe(&census);
-        let demand = format!("Before you vouch, stop `rightlink node` on {},", census.address(holder));
-        assert!(said.starts_with(&demand), "{said}");
-    }
-    Ok(())
-}
-
-/// No word can follow for an old or an empty disk. If the owner is the one cut off, the restart would stop a group that serves.
-#[test]
-fn no_restart_of_the_holder_is_asked_for_unless_a_word_would_follow() -> Result {
-    let mut needless = Vec::new();
-    for cast @ [owner, holder, _] in CASTS {
-        for (injury, cut_off) in
-            [(Some(Injury::RestoreWithWatermark), holder), (Some(Injury::Wipe), holder), (None, owner)]
-        {
-            let mut world = reboot_beside_partition(cast, Crash::Kill, injury, cut_off)?;
-            let said = problems(&world.status(World::run_for)?).join("\n");
-            if said.contains("restart `rightlink node`") {
-                needless.push((owner, injury));
-            }
-            world.heal();
-            world.run_for(5 * SECOND)?;
-            assert!(is_written(&mut world, &cast)?);
-            world.check_history()?;
-        }
-    }
-    assert!(needless.is_empty(), "{needless:?}");
-    Ok(())
-}
-
-/// The owner's disk is sound. But a majority also needs the third machine's, which the owner's answer shows to be old.
-#[test]
-fn no_restart_of_the_holder_is_asked_for_if_the_other_disk_is_old() -> Result {
     let mut world = cluster()?;
-    let third = world.leader_of(FIRST_GROUP).expect("it has just written");
-    let [owner, holder] = CASTS.into_iter().find_map(|[a, b, c]| (c == third).then_some([a, b])).unwrap();
-    world.inject(Fault::Isolate(holder))?;
+    let restored = world.leader_of(FIRST_GROUP).expect("it has just written");
+    let [sound, cut_off] = CASTS.into_iter().find_map(|[a, b, c]| (c == restored).then_some([a, b])).unwrap();
+    world.inject(Fault::Isolate(cut_off))?;
     world.run_for(2 * SECOND)?;
-    world.inject(Fault::Backup(third))?;
-    // The owner's log then says that the first of these was committed.
-    assert!(is_written(&mut world, &[owner, third])? && is_written(&mut world, &[owner, third])?);
-    world.inject(Fault::Crash(third, Crash::PowerCut))?;
-    world.inject(Fault::Injure(third, Injury::RestoreWithWatermark))?;
-    world.inject(Fault::Reconnect)?;
-    world.stop(&[owner])?;
-    world.inject(Fault::Crash(owner, Crash::PowerCut))?;
-    world.inject(Fault::Isolate(holder))?;
-    world.inject(Fault::Restart(third))?;
-    world.inject(Fault::Restart(owner))?;
+    world.inject(Fault::Backup(restored))?;
+    // The sound log then says that the first of these was committed.
+    assert!(is_written(&mut world, &[sound, restored])? && is_written(&mut world, &[sound, restored])?);
+    world.inject(Fault::Crash(restored, Crash::PowerCut))?;
+    world.inject(Fault::Injure(restored, Injury::RestoreWithWatermark))?;
+    world.inject(Fault::Crash(sound, Crash::PowerCut))?;
+    world.inject(Fault::Restart(restored))?;
+    world.inject(Fault::Restart(sound))?;
     world.run_for(5 * SECOND)?;
 
-    let said = problems(&world.status(World::run_for)?).join("\n");
-    assert!(said.contains(&format!("Do not vouch for {third}.")), "{said}");
-    assert!(said.contains(&format!("Do not vouch for {owner} yet.")), "{said}");
-    assert!(!said.contains("restart `rightlink node`"), "{said}");
+    let census = world.status(World::run_for)?;
+    let said = problems(&census).join("\n");
+    assert!(said.contains(&format!("Do not vouch for {restored}.")), "{said}");
+    assert_eq!(advice(&census), [], "{said}");
     world.heal();
     world.run_for(5 * SECOND)?;
-    assert!(is_written(&mut world, &[owner, holder, third])?);
+    assert!(is_written(&mut world, &[sound, cut_off, restored])?);
     world.check_history()
-}
-
-/// The owner stops cleanly while the third machine is down. Both return after one machine has been cut off.
-fn reboot_beside_partition(
-    [owner, holder, third]: [MachineId; 3],
-    crash_of_third: Crash,
-    injury_of_owner: Option<Injury>,
-    cut_off: MachineId,
-) -> Result<World> {
-    let mut world = cluster()?;
-    world.inject(Fault::Crash(third, crash_of_third))?;
-    world.run_for(2 * SECOND)?;
-    world.inject(Fault::Backup(owner))?;
-    assert!(is_written(&mut world, &[owner, holder])?);
-    world.stop(&[owner])?;
-    world.inject(Fault::Crash(owner, Crash::PowerCut))?;
-    if let Some(injury) = injury_of_owner {
-        world.inject(Fault::Injure(owner, injury))?;
-    }
-    world.inject(Fault::Isolate(cut_off))?;
-    world.inject(Fault::Restart(third))?;
-    world.inject(Fault::Restart(owner))?;
-    world.run_for(5 * SECOND)?;
-    Ok(world)
 }
 
 /// Has a leader that was just cut off log writes of another key, each in an entry of its own.

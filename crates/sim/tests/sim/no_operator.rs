@@ -124,14 +124,13 @@ fn machines_reboot_one_after_another() {
 }
 
 #[test]
-fn machines_reboot_cleanly_while_another_is_down() {
+fn processes_are_stopped_and_started_while_another_is_down() {
     play(|world, rng| {
         let machines = shuffled(world, rng);
         world.inject(Fault::Crash(machines[0], rng.choice([Crash::Kill, Crash::PowerCut]).unwrap()))?;
         linger(world, rng)?;
         for &machine in &machines[1..3] {
             world.stop(&[machine])?;
-            world.inject(Fault::Crash(machine, Crash::PowerCut))?;
             world.run_for(rng.choice([0, 1, 20]).unwrap() * SECOND)?;
             world.inject(Fault::Restart(machine))?;
             demand_service(world, rng)?;

@@ -73,7 +73,6 @@ fn a_start_that_fails_does_not_hide_that_a_disk_was_restored() -> Result<(), Vio
         let (absent, restored) = (machines[0], &machines[1..]);
         for &machine in restored {
             world.inject(Fault::Crash(machine, Crash::Kill))?;
-            world.inject(Fault::KeepWatermark(machine, crash == Crash::PowerCut))?;
             world.inject(Fault::Restart(machine))?;
             world.await_groups()?;
             world.inject(Fault::Backup(machine))?;
@@ -87,6 +86,10 @@ fn a_start_that_fails_does_not_hide_that_a_disk_was_restored() -> Result<(), Vio
         restored.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, crash)))?;
         for &machine in restored {
             world.inject(Fault::Injure(machine, Injury::Restore))?;
+            if crash == Crash::Kill {
+                // Only the mark is left to show it.
+                world.inject(Fault::Injure(machine, Injury::LoseWatermark))?;
+            }
             world.inject(Fault::Disk(machine, DiskHealth::Hung))?;
             world.inject(Fault::Restart(machine))?;
             world.inject(Fault::Crash(machine, crash))?;

@@ -232,13 +232,16 @@ fn a_replica_is_not_ready_while_it_is_far_behind() -> Result {
 }
 
 #[test]
-fn machines_that_keep_no_watermark_are_noted() -> Result {
-    for watermarks in [true, false] {
-        let mut world = World::new(Setup { watermarks, ..Setup::default() });
-        world.await_groups()?;
+fn a_reboot_that_would_need_a_word_is_announced() -> Result {
+    let (mut world, [staying, dead]) = (World::new(Setup::default()), [1, 3].map(MachineId));
+    world.await_groups()?;
+    for absent in [vec![], vec![dead]] {
+        absent.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))?;
+        world.run_for(Duration::from_secs(3))?;
         let notes = notes(&world.status(World::run_for)?);
-        let is_noted = notes.iter().any(|note| note.starts_with("No watermark is kept by m1, m2 and m3."));
-        assert_eq!(is_noted, !watermarks, "{notes:?}");
+        let is_noted = notes.iter().any(|note| note.starts_with("Avoid rebooting m1 and m2 "));
+        assert_eq!(is_noted, !absent.is_empty(), "{notes:?}");
+        assert_eq!(Vec::from_iter(world.machine(staying).unwrap().absent_witnesses()), absent);
     }
     Ok(())
 }

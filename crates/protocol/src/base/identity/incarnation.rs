@@ -5,25 +5,46 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::base::ids::{MachineId, Start};
+use crate::base::planted::planted;
+
+/// Stands for the claimant of a number that two processes have claimed. It outranks both, so both are fenced.
+const NOBODY: Start = Start(u64::MAX);
 
 /// One process's claim to act as its machine in a group. A later claim compares higher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub(crate) number: u64,
-    /// The process that made the claim. It breaks a tie between two that chose the same number.
+    /// The process that made the claim, or [`NOBODY`].
     pub(crate) start: Start,
 }
 
 /// The right to act as a machine in a group. The default is a founder's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation {
-    /// The last replacement. It is compared first.
+    /// The last claim that needed every voter. It is compared first.
     pub(crate) replacement: Option<Claim>,
-    /// The last renewal since then.
+    /// A later claim that did not. Only older releases make these.
     pub(crate) renewal: Option<Claim>,
 }
 
+impl From<Claim> for Incarnation {
+    fn from(claim: Claim) -> Incarnation {
+        Incarnation { replacement: Some(claim), renewal: None }
+    }
+}
+
 impl Incarnation {
+    /// Returns the higher of the two, or one that nobody holds if they are rival claims of one number.
+    fn merged(self, other: Incarnation) -> Incarnation {
+        let higher = self.max(other);
+        match self.replacement.zip(other.replacement) {
+            Some((a, b)) if a.number == b.number && a.start != b.start && !planted!(EqualClaimWins) => {
+                higher.max(Claim { start: NOBODY, ..a }.into())
+            }
+            _ => higher,
+        }
+    }
+
     pub(crate) fn latest_claim(&self) -> Option<Claim> {
         self.renewal.or(self.replacement)
     }
@@ -34,12 +55,21 @@ impl Incarnation {
 pub struct IncarnationMap(pub(crate) BTreeMap<MachineId, Incarnation>);
 
 impl IncarnationMap {
-    /// Takes the higher incarnation of each machine, and returns the machines for which that was the other map's.
+    /// Merges the incarnations of each machine, and returns the machines whose incarnation has risen.
     pub fn merge(&mut self, other: &IncarnationMap) -> Vec<MachineId> {
+        self.merge_by(other, Incarnation::merged)
+    }
+
+    /// Does the same by another rule. The roster's log takes the higher of two claims, as it did in format 7.
+    pub(crate) fn merge_by(
+        &mut self,
+        other: &IncarnationMap,
+        rule: fn(Incarnation, Incarnation) -> Incarnation,
+    ) -> Vec<MachineId> {
         let mut raised = Vec::new();
-        for (&machine, &incarnation) in &other.0 {
-            if self.0.get(&machine).is_none_or(|known| *known < incarnation) {
-                self.0.insert(machine, incarnation);
+        for (&machine, &theirs) in &other.0 {
+            let merged = rule(self.of(machine), theirs);
+            if self.0.insert(machine, merged) != Some(merged) {
                 raised.push(machine);
             }
         }
@@ -74,3 +104,39 @@ impl IncarnationMap {
 /// Stands for an [`IncarnationMap`] in messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IncarnationDigest(pub(crate) u64);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn claim(number: u64, start: u64) -> Incarnation {
+        Claim { number, start: Start(start) }.into()
+    }
+
+    fn renewed(incarnation: Incarnation) -> Incarnation {
+        Incarnation { renewal: Some(Claim { number: 900, start: Start(5) }), ..incarnation }
+    }
+
+    #[test]
+    fn two_claims_of_one_number_fence_each_other_and_yield_to_the_next() {
+        let tie = claim(1, 7).merged(claim(1, 8));
+        assert!(tie > claim(1, 7) && tie > claim(1, 8));
+        assert_eq!(tie.merged(claim(2, 3)), claim(2, 3));
+    }
+
+    #[test]
+    fn a_renewal_of_an_older_release_ranks_between_its_claim_and_the_next() {
+        assert_eq!(claim(1, 7).merged(renewed(claim(1, 7))), renewed(claim(1, 7)));
+        assert_eq!(claim(2, 3).merged(renewed(claim(1, 7))), claim(2, 3));
+    }
+
+    #[test]
+    fn the_order_of_merges_does_not_matter() {
+        let claims = [Incarnation::default(), claim(1, 7), claim(1, 8), claim(1, NOBODY.0), claim(2, 3)];
+        let all = || claims.into_iter().chain(claims.map(renewed));
+        for (a, b) in all().flat_map(|a| all().map(move |b| (a, b))) {
+            assert_eq!((a.merged(a), a.merged(b)), (a, b.merged(a)));
+            assert!(all().all(|c| a.merged(b).merged(c) == a.merged(b.merged(c))));
+        }
+    }
+}

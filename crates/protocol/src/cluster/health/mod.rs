@@ -42,6 +42,8 @@ pub struct Health {
     pub watermark: WatermarkPlace,
     /// The operator has said that the watermark is never restored together with the data.
     pub trusts_watermark: bool,
+    /// Where this start looked for its mark, if it found none.
+    pub missing_mark: Option<String>,
     /// The machine is about to be stopped.
     pub stopping: bool,
     disk: DiskMonitor,

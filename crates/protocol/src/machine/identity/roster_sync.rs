@@ -56,7 +56,6 @@ impl RosterSync {
             self.abandon_stillborn(replicas, env);
             abandon_unfounded(replicas, env);
             report_incarnations(replicas, env);
-            report_vouched_claims(replicas, env);
             self.electorate.tick(replicas, env);
             self.herald.tick(replicas, env);
             self.departure.tick(replicas, env);
@@ -166,15 +165,6 @@ fn report_incarnations(replicas: &Replicas, env: &mut Env) {
     if let Some(digest) = home.map(Replica::incarnation_digest).filter(|&now| now != env.roster.incarnations)
     {
         env.hand_in(Change::Incarnations(digest));
-    }
-}
-
-/// Has the roster record the claims that an operator's word has let count, for the voters that were silent.
-fn report_vouched_claims(replicas: &Replicas, env: &mut Env) {
-    for replica in replicas.active() {
-        if let Some(claim) = replica.unrecorded_claim(env) {
-            env.petition(Change::Vouched(replica.core().state.group(), claim));
-        }
     }
 }
 

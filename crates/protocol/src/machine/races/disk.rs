@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rightlink_tree::Records;
 
+use crate::base::codec;
+use crate::persist::LogRecord;
 use crate::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, PageId, Recovered};
 
 #[derive(Clone, Default)]
@@ -82,6 +84,13 @@ impl Disk {
         (self.watermark, self.has_rebooted) = (Some(batch.mark.clone()), false);
         self.synced.push(batch);
         Some(event)
+    }
+
+    /// Adds a record to what is synced, as an older release may have written it.
+    pub fn extend_last_batch(&mut self, record: &LogRecord<'_>) {
+        let batch = self.synced.last_mut().expect("every start logs a batch");
+        assert!(batch.seq > self.covered, "no start would read the record");
+        batch.bytes = [&batch.bytes[..], &codec::encode(record)].concat().into();
     }
 
     /// Puts an older copy in this disk's place. The watermark is kept elsewhere, so it stays.

@@ -1,15 +1,49 @@
 //! Rule 12: once a machine has a new incarnation, nothing that an earlier one promised is counted.
 
-use rightlink_wire::{Op, Outcome};
+use rightlink_wire::Outcome;
 
 use super::disk::Disk;
-use super::trio::{Packet, Trio, put};
-use crate::admin::{AdminRequest, ProofStatus};
+use super::trio::{GROUP, Packet, Trio, put};
+use crate::admin::ProofStatus;
+use crate::base::identity::incarnation::{Claim, Incarnation};
 use crate::base::raft::Kind;
 use crate::message::replica::ReplicaMessage;
+use crate::persist::LogRecord;
+use crate::persist::identity::Token;
+use crate::{MachineId, Start};
 
 fn is_incarnation_map(packet: &Packet) -> bool {
     matches!(packet.replica(), Some(ReplicaMessage::Incarnations(_)))
+}
+
+/// Gives `witness` a roster in which an older release has recorded that a copy of `replaced` was vouched for.
+fn tell_of_renewal(trio: &mut Trio, witness: MachineId, replaced: MachineId) {
+    let machine = trio.machine_mut(witness);
+    let mut roster = machine.roster().clone();
+    let renewed = Incarnation { replacement: None, renewal: Some(Claim { number: 900, start: Start(77) }) };
+    roster.groups.get_mut(&GROUP).unwrap().vouched.0.insert(replaced, renewed);
+    machine.env.roster = roster.into();
+    machine.replicas.follow_roster(&mut machine.env);
+}
+
+/// An image may have gone on by the token, with the holder as its only witness.
+#[test]
+fn a_token_of_an_older_release_makes_the_mark_count_only_as_a_watermark() {
+    let mut trio = Trio::new();
+    let [_, owner, holder] = trio.roles();
+    let token = Some(Token { secret: 7, holder, generation: 1, needs_watermark: true });
+    trio.disk(owner).extend_last_batch(&LogRecord::Token { group: GROUP, token });
+    trio.suspend(holder);
+    for _ in 0..2 {
+        trio.restart(owner);
+        trio.run_ms(4000);
+        assert_eq!(trio.proof(owner), ProofStatus::AwaitingWord { from: vec![holder], forgetful: false });
+    }
+    trio.resume(holder);
+    trio.run_until(|trio| trio.proof(owner) == ProofStatus::Proven);
+    trio.run_ms(10);
+    trio.restart(owner);
+    assert_eq!(trio.proof(owner), ProofStatus::Proven);
 }
 
 #[test]
@@ -44,12 +78,28 @@ fn a_witness_syncs_a_claim_before_it_reports_to_the_claimant() {
     trio.run_until(|trio| trio.proof(claimant) == ProofStatus::Proven);
 }
 
+/// A witness that has rebooted may lose power again, and then be vouched for.
+#[test]
+fn a_witness_without_its_mark_syncs_a_claim_too() {
+    let mut trio = Trio::new();
+    let [_, claimant, witness] = trio.roles();
+    trio.disk(witness).is_stalled = true;
+    for machine in [claimant, witness] {
+        trio.disk(machine).reboot();
+        trio.restart(machine);
+    }
+    trio.run_ms(4000);
+    assert_eq!(trio.proof(claimant), ProofStatus::AwaitingWord { from: vec![witness], forgetful: false });
+
+    trio.disk(witness).is_stalled = false;
+    trio.run_until(|trio| trio.proof(claimant) == ProofStatus::Proven);
+}
+
 /// The leader never hears from the new process. It learns of the claim from the third machine.
 #[test]
 fn a_leader_stops_counting_an_acknowledgment_when_it_is_told_of_a_later_incarnation() {
     let mut trio = Trio::new();
     let [leader, replaced, third] = trio.roles();
-    let backup = trio.disk(replaced).clone();
     let keeps_entry_from_third = move |packet: &Packet| packet.to == third && packet.is(Kind::Append);
     trio.hold(keeps_entry_from_third);
     trio.disk(leader).is_stalled = true;
@@ -59,10 +109,8 @@ fn a_leader_stops_counting_an_acknowledgment_when_it_is_told_of_a_later_incarnat
     trio.hold(move |packet| {
         keeps_entry_from_third(packet) || (packet.involves(leader) && packet.involves(replaced))
     });
-    trio.disk(replaced).restore(backup);
-    trio.disk(replaced).lose_mark();
-    trio.restart(replaced);
-    trio.submit(replaced, Op::from(&AdminRequest::Vouch));
+    // The new process would claim only with the leader's report. An older release did so on an operator's word.
+    tell_of_renewal(&mut trio, third, replaced);
     trio.run_until_sent(|packet| (packet.from, packet.to) == (third, leader) && is_incarnation_map(packet));
     assert!(trio.led_term(leader).is_some(), "the race was not reached");
     trio.disk(leader).is_stalled = false;
@@ -103,5 +151,6 @@ fn a_mark_does_not_pass_on_an_incarnation_that_was_claimed_on_another_computer()
     first_computer.restore(trio.disk(copied).clone());
     *trio.disk(copied) = first_computer;
     trio.restart(copied);
-    assert!(matches!(trio.proof(copied), ProofStatus::AwaitingWord { forgetful: false, .. }));
+    assert!(matches!(trio.proof(copied), ProofStatus::AwaitingWord { .. }));
+    assert!(!trio.machine(copied).replicas.get(GROUP).unwrap().is_forgetful());
 }

@@ -18,7 +18,6 @@ mod reads;
 mod recovery;
 mod set_aside;
 mod thrifty;
-mod tokens;
 mod trio;
 mod votes;
 mod writes;

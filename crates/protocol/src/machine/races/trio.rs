@@ -89,6 +89,11 @@ pub struct Trio {
     outcomes: BTreeMap<u64, Outcome>,
 }
 
+/// Returns starts that ascend, and are otherwise random, as the digest of incarnations needs them to be.
+fn nth_start(n: u64) -> Start {
+    Start(n << 32 | u64::from(fastrand::Rng::with_seed(n).u32(..)))
+}
+
 impl Trio {
     /// Founds a cluster with small leaves, and runs it until its groups are whole and quiet.
     pub fn new() -> Trio {
@@ -96,7 +101,8 @@ impl Trio {
     }
 
     pub fn with(settings: Settings) -> Trio {
-        let founder = |n| Applicant { address: format!("m{n}").into(), zone: String::new(), start: Start(n) };
+        let founder =
+            |n| Applicant { address: format!("m{n}").into(), zone: String::new(), start: nth_start(n) };
         let roster = Roster::found(ClusterId(1), settings, &[1, 2, 3].map(founder));
         let machines = [1, 2, 3].map(MachineId);
         let mut trio = Trio {
@@ -118,7 +124,7 @@ impl Trio {
 
     fn boot(&mut self, me: MachineId, mut disk: Disk) {
         self.serial += 1;
-        let (start, roster) = (Start(self.serial), self.admissions[&me].clone());
+        let (start, roster) = (nth_start(self.serial), self.admissions[&me].clone());
         let config = Config { me, start, roster, cache_bytes: 1 << 20, limits: Limits::default() };
         let machine = Machine::new(Time::ZERO, config, disk.recover());
         self.hosts.insert(me, Host { machine, disk, now: Time::ZERO, is_suspended: false });
@@ -127,7 +133,7 @@ impl Trio {
     /// Admits a fourth machine through `member`, for a test that needs somewhere to move a replica to.
     pub fn add_spare(&mut self, member: MachineId) {
         let applicant =
-            Applicant { address: "m4".into(), zone: String::new(), start: Start(self.serial + 2) };
+            Applicant { address: "m4".into(), zone: String::new(), start: nth_start(self.serial + 2) };
         let Ok(AdminReply::Roster(roster)) = self.ask(member, &AdminRequest::Join(applicant)) else {
             panic!("the machine was not admitted")
         };
@@ -141,12 +147,6 @@ impl Trio {
         self.boot(id, disk);
     }
 
-    /// Takes the last step of a clean stop, and leaves the process running.
-    pub fn leave_tokens(&mut self, id: MachineId) {
-        let host = self.host(id);
-        host.machine.leave_tokens(host.now);
-    }
-
     /// Stops a machine and its clock, so that it will not know that time has passed. Its messages are lost.
     pub fn suspend(&mut self, id: MachineId) {
         self.host(id).is_suspended = true;
@@ -154,20 +154,6 @@ impl Trio {
 
     pub fn resume(&mut self, id: MachineId) {
         self.host(id).is_suspended = false;
-    }
-
-    /// Pauses a machine's process, and starts an image of its computer in its place. Returns the paused one.
-    pub fn replace_by_image(&mut self, id: MachineId) -> Host {
-        let paused = self.hosts.remove(&id).expect("it is one of the three");
-        let mut image = paused.disk.clone();
-        image.reboot();
-        self.boot(id, image);
-        paused
-    }
-
-    /// Lets a process that was replaced take its place again. Its clock shows that it was paused for so long.
-    pub fn wake(&mut self, id: MachineId, paused: Host, pause: Duration) {
-        self.hosts.insert(id, Host { now: paused.now + pause, ..paused });
     }
 
     /// The time on the machine's own clock.

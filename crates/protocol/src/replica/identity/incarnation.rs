@@ -4,8 +4,9 @@
 //! process that it replaced, or a disk and a copy of it. Were both to count, one could acknowledge a write and the
 //! other elect a leader without it.
 //!
-//! An *incarnation* is the right to act as a machine in one group. A restart inherits it if the mark shows that
-//! it follows the process which held it. Any other process claims a higher one, which fences all before it:
+//! An *incarnation* is the right to act as a machine in one group. A restart inherits it if the mark, or a
+//! [trusted](super::trust) watermark, shows that it follows the process which held it. Any other process claims a higher
+//! one, which fences all before it:
 //!
 //! 1. Each replica keeps a durable map of the highest incarnation that it knows of each member.
 //! 2. Every message between replicas carries a digest of the sender's map. If the receiver's differs, it drops the
@@ -14,13 +15,8 @@
 //! 3. The claim is a step of [`super::rejoin`], whose witnesses report only once they cannot forget it. So
 //!    every other voter has recorded a claim before the claimant counts.
 //!
-//! A claim is a *renewal* if the disk may be [trusted](super::trust) without some voter, and otherwise a *replacement*.
-//! A renewal need not reach every voter, and may rest on reports from before a long pause. So it ranks below every
-//! replacement that its disk has not heard of, and cannot hide that from it.
-//!
-//! An operator's word lets a claimant count although some voter is silent. That voter and the disk that was replaced would be a
-//! majority which knows nothing of the claim. So the claim is also put in the roster, which both compare when they restart. The
-//! claimant does not wait for that, since the roster's group may need the same word.
+//! A claim's number is one more than the highest that every voter has recorded, and two claims of one number fence each
+//! other. So a process that hangs just before its claim, is replaced, and is then vouched for cannot outrank its replacement.
 //!
 //! A process claims only when nothing else stands between it and its proof. One that starts on an empty disk while
 //! the group has no sound majority therefore changes nothing, and the real disk can still return. Nor does its
@@ -39,17 +35,9 @@ use crate::message::Message;
 use crate::message::heartbeat::RejoinPhase;
 use crate::message::replica::ReplicaMessage;
 use crate::persist::LogRecord;
-use crate::persist::identity::Evidence;
 use crate::replica::Replica;
 use crate::storage::LogSeq;
 use crate::{MachineId, Moment};
-
-/// Whether something other than the reports of all the voters speaks for a claimant's disk.
-#[derive(Clone, Copy)]
-pub enum ClaimKind {
-    Renewal,
-    Replacement,
-}
 
 /// Whether this process holds the incarnation that the map shows for its own machine.
 enum Tenure {
@@ -65,29 +53,17 @@ pub struct Incarnations {
     map: IncarnationMap,
     digest: IncarnationDigest,
     tenure: Tenure,
-    /// The number of this process's latest claim. Even one that it gave up is in the log, and must not be the highest.
-    last_claimed: u64,
     /// The batch that holds the latest change to the map, until it is synced.
     unsynced: Option<LogSeq>,
     /// The machines that are to be sent the map at the next poll.
     owed_to: Vec<MachineId>,
-    /// An operator's word has let this process go on without some voter.
-    is_owed_to_roster: bool,
 }
 
 impl Incarnations {
     /// `is_inherited` says that this process follows the one that last held the machine's incarnation.
     pub fn new(map: IncarnationMap, is_inherited: bool) -> Incarnations {
         let tenure = if is_inherited { Tenure::Held } else { Tenure::Unclaimed };
-        Incarnations {
-            digest: map.digest(),
-            map,
-            tenure,
-            last_claimed: 0,
-            unsynced: None,
-            owed_to: Vec::new(),
-            is_owed_to_roster: false,
-        }
+        Incarnations { digest: map.digest(), map, tenure, unsynced: None, owed_to: Vec::new() }
     }
 
     pub fn digest(&self) -> IncarnationDigest {
@@ -104,9 +80,11 @@ impl Incarnations {
         self.unsynced.is_none()
     }
 
-    /// Notes that some voter may not have recorded this process's claim, so that the roster should.
-    pub fn owe_to_roster(&mut self) {
-        self.is_owed_to_roster = true;
+    /// Takes over the incarnation that the disk shows, unless this process is claiming the next.
+    pub fn inherit(&mut self) {
+        if matches!(self.tenure, Tenure::Unclaimed) {
+            self.tenure = Tenure::Held;
+        }
     }
 
     /// What a checkpoint must save. It may cover the batch of a claim that is not in the map yet.
@@ -128,24 +106,17 @@ impl Incarnations {
     }
 
     /// Begins to claim an incarnation above all that are known, unless this process has one or is being evicted.
-    pub fn claim(&mut self, kind: ClaimKind, group: GroupId, env: &mut Env) {
+    pub fn claim(&mut self, group: GroupId, env: &mut Env) {
         if !matches!(self.tenure, Tenure::Unclaimed) || env.identity.twins.is_evicted() {
             return;
         }
-        // Safety needs no clock. But a dead process may have told its claim to a machine that this one has not heard
-        // from, and with the time of day as a floor, that claim will not later evict this one.
-        let known = self.map.of(env.me);
-        let highest = known.latest_claim().map_or(0, |claim| claim.number).max(self.last_claimed);
-        let number = (highest + 1).max(env.time_of_day.0);
-        let claim = Some(Claim { number, start: env.start });
-        let incarnation = match kind {
-            ClaimKind::Renewal => Incarnation { renewal: claim, ..known },
-            ClaimKind::Replacement => Incarnation { replacement: claim, renewal: None },
-        };
+        let next = self.map.of(env.me).latest_claim().map_or(0, |claim| claim.number) + 1;
+        let number = if planted!(ClaimsGoByTheClock) { next.max(env.time_of_day.0) } else { next };
+        let incarnation = Incarnation::from(Claim { number, start: env.start });
         let map = IncarnationMap([(env.me, incarnation)].into());
         env.storage.log.touch(group);
         let batch = env.storage.log.append(&LogRecord::Incarnations { group, map: map.clone() });
-        (self.tenure, self.last_claimed) = (Tenure::Claiming(map, batch), number);
+        self.tenure = Tenure::Claiming(map, batch);
         env.moments |= Moment::IncarnationClaimed;
     }
 
@@ -179,20 +150,12 @@ impl Replica {
         }
     }
 
-    /// Takes the claims that the roster has recorded for this group.
+    /// Takes the claims that an older release put in the roster when it let a copy count without some voter. They fence the
+    /// original of that copy.
     pub fn handle_vouched_claims(&mut self, claims: &IncarnationMap, env: &mut Env) {
         let mut keepers = env.roster.members_of(env.roster.home()).iter().copied();
         let witness = keepers.find(|&keeper| keeper != env.me).unwrap_or(env.me);
         self.merge_incarnations(witness, claims, env);
-    }
-
-    /// Returns this process's claim, if the roster should record it and has not.
-    pub fn unrecorded_claim(&self, env: &Env) -> Option<IncarnationMap> {
-        let incarnations = &self.core.incarnations;
-        let entry = env.roster.groups.get(&self.core.state.group())?;
-        let own = incarnations.map.of(env.me);
-        let is_owed = incarnations.is_owed_to_roster && entry.holders().any(|holder| holder == env.me);
-        (is_owed && entry.vouched.of(env.me) < own).then(|| IncarnationMap([(env.me, own)].into()))
     }
 
     /// Merges a map that `from` has recorded into this one's, and drops whatever was promised by a process that it fences.
@@ -215,10 +178,6 @@ impl Replica {
     fn give_up_incarnation(&mut self, witness: MachineId, env: &mut Env) {
         let (group, took_part) = (self.core.state.group(), self.proof.ability() > RejoinPhase::Asking);
         self.core.incarnations.tenure = Tenure::Unclaimed;
-        // A token that was used twice would be caught here too, so that planted bug takes out both safeguards.
-        if planted!(TokenUsedTwice) {
-            return;
-        }
         let batch = self.admit_loss(env);
         if took_part {
             env.identity.twins.evict(Eviction::Replaced { group, witness }, batch);
@@ -229,7 +188,7 @@ impl Replica {
 
     /// Makes this a replica that is known to have lost data, and returns the batch that records it.
     pub(crate) fn admit_loss(&mut self, env: &mut Env) -> LogSeq {
-        self.proof = Rejoin::new(false, true, Trust::new(Evidence::Nothing, self.proof.token()), env);
+        self.proof = Rejoin::new(false, true, Trust::new(false), env);
         let (group, consensus) = (self.core.state.group(), &mut self.core.consensus);
         consensus.follow(consensus.term(), None);
         consensus.record(&LogRecord::Forgetful { group, forgetful: true }, &mut env.storage.log)

@@ -5,5 +5,4 @@ mod halt;
 pub(crate) mod incarnation;
 pub(crate) mod receipts;
 pub(crate) mod rejoin;
-pub(crate) mod token;
 pub(crate) mod trust;

@@ -11,7 +11,7 @@
 //! 3. It is proven once its log is as new as the newest reported, and has what they had applied. Until then it does not
 //!    campaign or confirm reads, its acknowledgments commit nothing, and it votes only for a log that is that new.
 //!
-//! That is sound only while few enough voters have forgotten. A disk that nothing speaks for counts as one that has.
+//! That is sound only while few enough voters have forgotten. A disk without a watermark that fits counts as one that has.
 //! Such a voter no longer knows what it acknowledged, so a watermark excuses it no more than it excuses a silent one.
 //!
 //! While a voter is silent, [`super::trust`] may let the replica go on with the reports that it has.
@@ -20,8 +20,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_tree::GroupId;
 
-use super::incarnation::ClaimKind;
-use super::token::{Departure, Deposits, RollCall};
 use super::trust::Trust;
 use crate::admin::ProofStatus;
 use crate::base::identity::incarnation::IncarnationDigest;
@@ -33,7 +31,6 @@ use crate::message::heartbeat::RejoinPhase;
 use crate::message::identity::{RejoinMessage, Report};
 use crate::message::replica::ReplicaMessage;
 use crate::persist::LogRecord;
-use crate::persist::identity::{Evidence, Token};
 use crate::replica::Core;
 use crate::roster::GroupEntry;
 use crate::storage::LogSeq;
@@ -43,9 +40,6 @@ use crate::{MachineId, Moment, Time};
 pub struct Rejoin {
     /// `None` once the disk is proven.
     inquiry: Option<Inquiry>,
-    /// Set once the replica has logged a token, and so takes part no more.
-    departure: Option<Departure>,
-    deposits: Deposits,
 }
 
 struct Inquiry {
@@ -90,16 +84,6 @@ impl Report {
         Report { goal, ..Report::blank(core.state.group(), env) }
     }
 
-    /// The report that a stopping replica leaves with its token.
-    pub(crate) fn last(core: &Core, env: &Env) -> Report {
-        Report { is_last: true, ..Report::of(core, false, env) }
-    }
-
-    /// The generation of the newest membership in the reporter's log, whether applied or not.
-    pub(crate) fn newest_generation(&self) -> u64 {
-        self.coming.last().unwrap_or(&self.membership).generation
-    }
-
     fn has_as_voter(&self, machine: MachineId) -> bool {
         self.coming.iter().chain([&self.membership]).any(|membership| membership.voters.contains(&machine))
     }
@@ -116,6 +100,7 @@ fn holders(group: GroupId, env: &Env) -> Vec<MachineId> {
 
 impl Rejoin {
     pub fn new(proven: bool, forgetful: bool, trust: Trust, env: &mut Env) -> Rejoin {
+        assert!(!(forgetful && trust.fits_watermark), "no watermark speaks for a disk that has lost data");
         let number = env.rng.u64(..);
         let inquiry = (!proven && !planted!(VoteWithoutProof)).then(|| Inquiry {
             number,
@@ -126,12 +111,11 @@ impl Rejoin {
             trust,
             recovered_in: None,
         });
-        Rejoin { inquiry, departure: None, deposits: Deposits::default() }
+        Rejoin { inquiry }
     }
 
     pub fn ability(&self) -> RejoinPhase {
         match &self.inquiry {
-            None if self.departure.is_some() => RejoinPhase::Asking,
             None => RejoinPhase::Proven,
             Some(Inquiry { newest: Some(_), .. }) => RejoinPhase::CatchingUp,
             Some(_) => RejoinPhase::Asking,
@@ -142,42 +126,13 @@ impl Rejoin {
         self.inquiry.as_ref().is_some_and(|inquiry| inquiry.forgetful)
     }
 
-    /// What says that the disk has forgotten nothing, while the replica does not take part.
-    pub fn evidence(&self) -> Evidence {
-        match &self.inquiry {
-            Some(inquiry) => inquiry.trust.evidence,
-            None if self.departure.is_some() => Evidence::Mark,
-            None => Evidence::Nothing,
-        }
-    }
-
-    /// The token that belongs on the disk.
-    pub fn token(&self) -> Option<Token> {
-        let found = self.inquiry.as_ref().and_then(|inquiry| inquiry.trust.token);
-        found.or(self.departure.as_ref().map(|departure| departure.token))
-    }
-
-    /// The members for which this replica holds a token that they have not come back with.
-    pub fn holds_tokens_of(&self) -> Vec<MachineId> {
-        self.deposits.awaited_owners()
-    }
-
-    /// Ends a proven replica's part in its group with a token, if it will need one to return.
-    pub fn leave_token(&mut self, roll_call: RollCall, core: &mut Core, env: &mut Env) {
-        if self.ability() == RejoinPhase::Proven {
-            self.departure = Departure::begin(roll_call, core, env);
-            // Its last report says for good that it confirms nobody's token.
-            self.deposits = Deposits::default();
-        }
-    }
-
-    /// Whether it has a token that the holder has not acknowledged yet.
-    pub fn is_leaving_token(&self) -> bool {
-        self.departure.as_ref().is_some_and(|departure| !departure.is_delivered())
+    /// Says whether the replica is unproven, and its watermark speaks for its disk.
+    pub fn has_only_watermark(&self) -> bool {
+        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.trust.fits_watermark)
     }
 
     pub fn admits(&self, message: &RaftMessage) -> bool {
-        let Some(inquiry) = &self.inquiry else { return self.departure.is_none() };
+        let Some(inquiry) = &self.inquiry else { return true };
         inquiry.newest.is_some_and(|newest| match message.kind {
             Kind::Append | Kind::Heartbeat => true,
             // After a power cut there is no leader to catch up from, so one has to be elected first.
@@ -190,79 +145,33 @@ impl Rejoin {
 
     pub fn handle(&mut self, from: MachineId, message: RejoinMessage, core: &mut Core, env: &mut Env) {
         let proven = self.ability() == RejoinPhase::Proven;
-        let group = core.state.group();
-        self.deposits.note_time(env.now);
-        if let RejoinMessage::Ask { has_token, .. } = message {
-            self.deposits.handle_question(from, has_token);
-        }
-        let may_return_alone = core.incarnations.is_held()
-            || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.trust.may_excuse_silence(env))
-            || self.token().is_some()
-            || (self.is_forgetful() && env.storage.log.is_untouched(group))
-            || env.storage.log.is_standing_in(group);
         match (message, &mut self.inquiry) {
-            // Rule 12: a report also promises that this replica will never count on an older incarnation. One that would
-            // need everyone's word after a crash keeps that promise anyway, so its hung disk need delay nobody.
-            (RejoinMessage::Ask { .. }, _) if may_return_alone && !core.incarnations.is_synced() => {}
+            // Rule 12: a report also promises that this replica will never count on an older incarnation, even if it
+            // loses power and is then vouched for.
+            (RejoinMessage::Ask { .. }, _) if !core.incarnations.is_synced() => {}
             (RejoinMessage::Ask { number, .. }, _) => {
-                let confirms = self.deposits.reserved_for(from);
                 let own = self.inquiry.as_ref().map(|inquiry| inquiry.own_report(core, env));
                 let own = own.unwrap_or_else(|| Report::of(core, false, env));
-                let report = Report { proven, confirms, ..own };
+                let report = Report { proven, ..own };
                 let report = Box::new(if core.is_kept() { report.of_kept(core, env) } else { report });
                 core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Report(number, report)), env);
-                for (owner, report) in self.deposits.last_reports() {
-                    core.send(
-                        from,
-                        ReplicaMessage::Rejoin(RejoinMessage::ReportFor(number, owner, report)),
-                        env,
-                    );
-                }
             }
-            (RejoinMessage::Report(number, report), Some(inquiry)) if number == inquiry.number => {
-                // Under load, a goal that moved with every report would never be reached.
-                if inquiry.wants_report_of(from) {
-                    inquiry.reports.insert(from, *report);
-                    inquiry.conclude(core, env);
-                }
+            // Under load, a goal that moved with every report would never be reached.
+            (RejoinMessage::Report(number, report), Some(inquiry))
+                if number == inquiry.number && inquiry.wants_report_of(from) =>
+            {
+                inquiry.reports.insert(from, *report);
+                inquiry.conclude(core, env);
             }
-            (RejoinMessage::ReportFor(number, owner, report), Some(inquiry)) if number == inquiry.number => {
-                // The stopped member records no claim. So a disk that may be replacing another must wait for it, or the
-                // holder would be the only one to know of that. An image may be replacing its original.
-                // A disk with its mark replaces none, so this may be how it hears from the holder of its own token.
-                let may_be_other_disk = inquiry.may_have_forgotten() || inquiry.trust.has_only_watermark(env);
-                let may_use = !may_be_other_disk || planted!(RelayedReportServesAnyDisk);
-                if may_use
-                    && inquiry.newest.is_none()
-                    && owner != env.me
-                    && !inquiry.reports.contains_key(&owner)
-                {
-                    env.moments |= Moment::ReportRelayed;
-                    inquiry.reports.insert(owner, *report);
-                    inquiry.conclude(core, env);
-                }
-            }
-            (RejoinMessage::Deposit(token, report, nonce), _) if proven => {
-                let answer = self.deposits.handle_deposit(from, token, report, nonce, env);
-                core.send(from, ReplicaMessage::Rejoin(answer), env);
-            }
-            (RejoinMessage::Challenge(token, nonce), _) => {
-                if let Some(departure) = &mut self.departure {
-                    departure.handle_challenge(token, nonce, core, env);
-                }
-            }
-            (RejoinMessage::Deposited(token), _) => {
-                self.departure.iter_mut().for_each(|departure| departure.handle_acknowledgment(token));
-            }
-            (RejoinMessage::Report(..) | RejoinMessage::ReportFor(..) | RejoinMessage::Deposit(..), _) => {}
             (RejoinMessage::Receipt(term, index), _) => core.consensus.handle_receipt(from, term, index),
+            // The rest are late reports, and an older release's messages about tokens.
+            _ => {}
         }
     }
 
     /// A witness that starts again may have lost the unsynced end of the log that it reported. Ask it anew,
     /// or no log might ever be new enough.
     pub fn handle_restart(&mut self, peer: MachineId) {
-        self.deposits.handle_restart(peer);
         if let Some(inquiry) = &mut self.inquiry {
             inquiry.reports.remove(&peer);
         }
@@ -285,10 +194,6 @@ impl Rejoin {
     }
 
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
-        self.deposits.note_time(env.now);
-        if let Some(departure) = &self.departure {
-            departure.tick(core, env);
-        }
         let Some(inquiry) = &mut self.inquiry else { return };
         inquiry.ask(core, env);
         if inquiry.newest.is_none() {
@@ -311,13 +216,10 @@ impl Rejoin {
         // come back as a voter that has lost data. For the same reason, that batch's mark speaks for the disk.
         if std::mem::take(&mut inquiry.forgetful) {
             inquiry.recovered_in = Some(env.storage.log.append(&record));
-            inquiry.trust.evidence = Evidence::Watermark;
+            inquiry.trust.fits_watermark = true;
         }
         if inquiry.recovered_in.is_none_or(|batch| batch <= env.storage.log.synced()) {
             env.moments |= inquiry.recovered_in.map_or(Moment::ProvenByWord, |_| Moment::ProvenAfterLoss);
-            if inquiry.trust.token.is_some() {
-                env.storage.log.append(&LogRecord::Token { group: core.state.group(), token: None });
-            }
             self.inquiry = None;
             // The batch that holds this record also enters the group in the mark.
             core.consensus.record(&record, &mut env.storage.log);
@@ -332,7 +234,7 @@ impl Rejoin {
             Some(inquiry) => inquiry.obstacle(core, env).unwrap_or_else(|| {
                 // It is claiming an incarnation, and will then ask them all again.
                 let from = inquiry.reports.keys().copied().collect();
-                ProofStatus::AwaitingWord { from, forgetful: inquiry.forgetful }
+                ProofStatus::AwaitingWord { from, forgetful: inquiry.may_have_forgotten() }
             }),
         }
     }
@@ -373,13 +275,12 @@ impl Witnesses {
 
 impl Inquiry {
     fn may_have_forgotten(&self) -> bool {
-        self.forgetful || self.trust.is_lacking(&self.reports)
+        self.forgetful || !(self.trust.fits_watermark || planted!(UnmarkedDiskIsSound))
     }
 
     fn own_report(&self, core: &Core, env: &Env) -> Report {
-        let may_have_forgotten = self.may_have_forgotten();
-        let may_be_image = !may_have_forgotten && self.trust.may_be_image(&self.reports, env);
-        Report { may_be_image, goal: self.newest, ..Report::of(core, may_have_forgotten, env) }
+        let may_be_image = self.trust.may_be_image(env);
+        Report { may_be_image, goal: self.newest, ..Report::of(core, self.may_have_forgotten(), env) }
     }
 
     /// The voters of the newest membership that anyone has applied, and of any that may have followed it.
@@ -417,7 +318,7 @@ impl Inquiry {
     /// Why the reports do not suffice yet.
     fn obstacle(&self, core: &Core, env: &Env) -> Option<ProofStatus> {
         let witnesses = self.witnesses(core, env);
-        let (silent, forgetful) = (self.silent(&witnesses, core, env), self.forgetful);
+        let (silent, forgetful) = (self.silent(&witnesses, core, env), self.may_have_forgotten());
         let Witnesses { voters, is_voter, tolerated, .. } = witnesses;
         let heard = || voters.iter().filter_map(|voter| self.reports.get(voter));
         let lossy = heard().filter(|report| report.may_have_forgotten).count();
@@ -476,9 +377,8 @@ impl Inquiry {
         silent
     }
 
-    /// A relayed report gives way to the member's own, for that member may have returned with less than it left.
     fn wants_report_of(&self, witness: MachineId) -> bool {
-        self.newest.is_none() || self.reports.get(&witness).is_none_or(|report| report.is_last)
+        self.newest.is_none() || !self.reports.contains_key(&witness)
     }
 
     fn ask(&self, core: &Core, env: &mut Env) {
@@ -489,35 +389,33 @@ impl Inquiry {
         witnesses.extend(successors(core, env));
         witnesses.remove(&env.me);
         witnesses.retain(|&witness| self.wants_report_of(witness));
-        let (number, has_token) = (self.number, self.trust.token.is_some());
         for witness in witnesses {
-            core.send(witness, ReplicaMessage::Rejoin(RejoinMessage::Ask { number, has_token }), env);
+            core.send(
+                witness,
+                ReplicaMessage::Rejoin(RejoinMessage::Ask { number: self.number, has_token: true }),
+                env,
+            );
         }
     }
 
     fn conclude(&mut self, core: &mut Core, env: &mut Env) {
-        // A stopped member may have returned without its holder's knowledge if the membership has changed.
-        let generation = self.reports.values().map(Report::newest_generation).max().unwrap_or_default();
-        self.reports.retain(|_, report| !report.is_last || report.newest_generation() == generation);
         // A sole voter's only witnesses are the members in its roster, so that must not be an old one.
         if env.identity.roster_check.awaits_callers() && self.witnesses(core, env).voters.is_empty() {
             return;
         }
         let trusted = self.review_trust(core, env);
-        let is_spoken_for = trusted.is_some()
-            || (!self.forgetful && self.trust.has_confirmed_token(&self.reports, core, env));
-        if !is_spoken_for && self.obstacle(core, env).is_some() {
+        if trusted.is_some() {
+            core.incarnations.inherit();
+        } else if self.obstacle(core, env).is_some() {
             return;
         }
         if !core.incarnations.is_held() {
             // After a crash, a claim by a start that the mark does not name would look like one made on another computer.
             let is_marked = env.storage.log.is_start_marked() || planted!(ClaimBeforeMark);
-            if self.trust.evidence > Evidence::Nothing && !is_marked {
-                return;
+            if is_marked || !self.trust.fits_watermark {
+                core.incarnations.claim(core.state.group(), env);
             }
-            let renews = is_spoken_for || self.trust.may_excuse_silence(env);
-            let kind = if renews { ClaimKind::Renewal } else { ClaimKind::Replacement };
-            return core.incarnations.claim(kind, core.state.group(), env);
+            return;
         }
         let is_fenced = self.reports.keys().all(|witness| self.fenced.contains(witness));
         if trusted.is_none() && self.newest.is_none() && !is_fenced {
@@ -526,9 +424,6 @@ impl Inquiry {
             self.fenced.extend(std::mem::take(&mut self.reports).into_keys());
             self.number = env.rng.u64(..);
             return self.ask(core, env);
-        }
-        if self.trust.is_vouched() && !self.silent(&self.witnesses(core, env), core, env).is_empty() {
-            core.incarnations.owe_to_roster();
         }
         env.moments |= trusted.unwrap_or(Moment::WordGiven);
         env.storage.log.touch(core.state.group());
@@ -540,10 +435,8 @@ impl Inquiry {
 
     /// Returns the ground on which the disk is trusted, if there is one by now.
     fn review_trust(&mut self, core: &Core, env: &Env) -> Option<Moment> {
-        if !self.forgetful {
-            let hears_majority = self.witnesses(core, env).has_majority_in(&self.reports);
-            self.trust.review(&self.reports, hears_majority, core, env);
-        }
+        let hears_majority = self.witnesses(core, env).has_majority_in(&self.reports);
+        self.trust.review(hears_majority, env);
         self.trust.granted()
     }
 
@@ -565,7 +458,7 @@ impl Inquiry {
         let unmatched = self.unmatched_witnesses(core, env);
         if Some(core.consensus.last()) >= self.newest && unmatched.iter().any(|&witness| !env.hears(witness))
         {
-            return ProofStatus::AwaitingWord { from: unmatched, forgetful: self.forgetful };
+            return ProofStatus::AwaitingWord { from: unmatched, forgetful: self.may_have_forgotten() };
         }
         let holders = self.reports.iter().filter(|(_, report)| Some(report.last) >= self.newest);
         let holders: Vec<MachineId> = holders.map(|(&witness, _)| witness).collect();
@@ -582,7 +475,7 @@ impl Inquiry {
         if holders.is_empty() || sources.any(|source| env.hears(source)) {
             return ProofStatus::CatchingUp;
         }
-        ProofStatus::AwaitingWord { from: holders, forgetful: self.forgetful }
+        ProofStatus::AwaitingWord { from: holders, forgetful: self.may_have_forgotten() }
     }
 }
 

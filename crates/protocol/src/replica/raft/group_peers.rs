@@ -3,16 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::GroupId;
-
 use crate::admin::is_far_behind;
 use crate::base::condition::Condition;
 use crate::base::dated::TimeOfDay;
 use crate::env::Env;
 use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat};
-use crate::persist::{LogRecord, SWAMPED};
+use crate::persist::SWAMPED;
 use crate::replica::Core;
-use crate::storage::LogSeq;
 use crate::{ClockReading, Index, MachineId, Retention, Time};
 
 /// A machine that is heard from but no longer mentions the group has dropped its replica.
@@ -55,11 +52,7 @@ impl ReplicaHeartbeat {
             has_hung_log: env.health.has_hung_log(),
             leads_in_vain,
             memory_full: env.storage.cache.metadata(&env.limits).is_at_limit(),
-            has_tried_disk: core
-                .mates
-                .trials
-                .get(&mate)
-                .is_some_and(|&batch| batch <= env.storage.log.synced()),
+            has_tried_disk: true,
             store_full: !env.storage.log.room.store_takes(0),
             ext: Default::default(),
         }
@@ -91,8 +84,6 @@ pub enum NoHorizon {
 #[derive(Default)]
 pub struct GroupPeers {
     standings: BTreeMap<MachineId, (ReplicaHeartbeat, Time)>,
-    /// For each mate that is stopping, the batch by which this machine's disk shows that it has not hung.
-    trials: BTreeMap<MachineId, LogSeq>,
 }
 
 impl GroupPeers {
@@ -102,14 +93,6 @@ impl GroupPeers {
 
     pub fn forget(&mut self, machine: MachineId) {
         self.standings.remove(&machine);
-        self.trials.remove(&machine);
-    }
-
-    /// Writes a record that changes nothing, once for each mate that is stopping. That mate may need this replica's report
-    /// after a reboot, and an idle disk would not show that it has hung.
-    pub fn try_disk_for(&mut self, mate: MachineId, group: GroupId, env: &mut Env) {
-        let record = LogRecord::Incarnations { group, map: Default::default() };
-        self.trials.entry(mate).or_insert_with(|| env.storage.log.append(&record));
     }
 
     pub fn expire(&mut self, env: &Env) {
@@ -140,11 +123,6 @@ impl GroupPeers {
     /// Whether this replica would be smaller if it had the state of `mate`.
     pub fn is_smaller(&self, mate: MachineId, core: &Core, env: &Env) -> bool {
         self.live(mate, env).is_some_and(|mate| mate.bytes < core.state.nodes.total().bytes as u64)
-    }
-
-    /// Whether a pulse of this mate has arrived since `time`.
-    pub fn was_heard_after(&self, machine: MachineId, time: Time) -> bool {
-        self.standings.get(&machine).is_some_and(|(_, heard_at)| *heard_at > time)
     }
 
     /// Whether some mate that is in touch has a full disk.
