@@ -1,6 +1,6 @@
 # Bug 105: a range in the middle of a handoff needs both groups
 
-Status: open
+Status: part of [the fault model](../docs/fault-model.md#what-is-refused), and the time in which it can strike is shorter
 
 ## How it showed
 
@@ -11,11 +11,21 @@ They were evidently being handed to a frozen group, although the logs do not pro
 
 A group that has let go of a range serves it no more, and the other serves it only once it has the records. If either loses its majority in between, the keys are refused until it is back.
 
-## What is left
+## Why it stays
 
-All of it. We tried no fix. The giver cannot tell a taker that is frozen from one that is cut off and has begun to take writes, so serving the range again would put B3 at risk for the sake of B7. Nobody else has checked that argument.
-A group that has committed nothing since an offer is given no keys ([bug 54](bug-54-stalled-group-takes-keys.md)), so only the handoffs that are under way at the failure are affected.
+The giver cannot tell a receiver that is frozen from one that is cut off and has begun to take writes, so serving the range again would put B3 at risk for the sake of B7.
+But if the receiver stops, the outcome is that of a handoff which had finished, and if the giver stops, that of one which never began. Either way a group that owns the range has lost its majority.
+So [D21 now says](two-proofs.md#rewritten-promises) that a moving range belongs to both, and the refusal names the one that has stopped.
 
-## Test
+## What changed
 
-The script `known-105-handoff-to-a-group-that-stops` is expected to fail.
+A giver read the run after the receiver's `Ready`, and could let go up to two seconds later, so a range could set out for a group that had been dead for that long.
+It now reads the run first, and lets go only within 250 ms of the offer. A fixed limit would stop all moves to a receiver whose syncs are slower than that, so a late `Ready` makes the giver ask again, and allow twice the time.
+
+## Tests
+
+`moving_ranges.rs` has an old answer, a slow receiver, a run that cannot be read yet, and the refusal for each of the two groups.
+
+## Replaced tests
+
+The script `known-105-handoff-to-a-group-that-stops` demanded service, and was expected to fail. `rule10-moving-range-belongs-to-both-groups` is the same run, and demands a refusal that ends when the group returns.

@@ -16,6 +16,7 @@ mod goodput;
 mod host_failure;
 mod hung_witness;
 mod merges;
+mod moving_ranges;
 mod no_operator;
 mod offload;
 mod old_copies;

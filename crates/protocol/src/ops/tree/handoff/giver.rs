@@ -6,29 +6,25 @@ use std::time::Duration;
 use rightlink_tree::{Fences, GroupId, Point};
 use rightlink_wire::{FailureKind, Outcome};
 
+use super::offer::Offer;
 use super::payload::{PayloadCursor, PayloadItem};
 use super::send;
-use crate::admin::{AdminReply, Chore, Move};
+use crate::admin::{AdminReply, Move};
 use crate::base::ids::HandoffNumber;
 use crate::env::Env;
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::message::load::MoveProposal;
 use crate::ops::{Command, Proposals};
-use crate::persist::Unread;
 use crate::state::{GroupState, Nodes, Outgoing};
 use crate::transfer::{Pull, Sender, StreamId};
 use crate::{Moment, Time};
 
-pub(super) const OFFER_LIFE: Duration = Duration::from_secs(2);
 /// With neither a pull nor a receipt for this long, a piece was lost or the receiver has a new leader.
 const PROBE_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Giver {
-    /// To whom, and until when.
-    offered: Vec<(Run, GroupId, Time)>,
-    /// The offers that their receivers are ready for, while their leaves are being read.
-    accepted: Vec<(Run, GroupId, Time)>,
+    offers: Vec<Offer>,
     /// One for each handoff that the replicated state shows as open.
     shipments: BTreeMap<(GroupId, HandoffNumber), Shipment>,
 }
@@ -50,7 +46,7 @@ struct PayloadStream {
 }
 
 impl Giver {
-    /// Returns whether the offer went out.
+    /// Returns whether the offer has gone out, or will once the run has been read.
     pub fn offer(
         &mut self,
         run: Run,
@@ -59,10 +55,14 @@ impl Giver {
         nodes: &Nodes,
         env: &mut Env,
     ) -> bool {
-        let sent = run.fits(env.limits.run_bytes, nodes)
-            && send(nodes.group(), receiver, HandoffMessage::Offer(run.clone(), bid), env);
-        self.offered.extend(sent.then_some((run, receiver, env.now + OFFER_LIFE)));
-        sent
+        if !run.fits(env.limits.run_bytes, nodes) || !env.leader_of(receiver).is_known() {
+            return false;
+        }
+        let mut offer = Offer::new(run, receiver, bid, env.now);
+        // The next poll meets the same error.
+        let _ = offer.read_and_send(nodes, env);
+        self.offers.push(offer);
+        true
     }
 
     /// The group must serve the wish's key.
@@ -83,24 +83,8 @@ impl Giver {
     }
 
     pub fn handle_ready(&mut self, run: Run, receiver: GroupId) {
-        let offers = self.offered.extract_if(.., |(offered, to, _)| *offered == run && *to == receiver);
-        self.accepted.extend(offers.last());
-    }
-
-    /// Lets go of each accepted run once it has been read. If no replica could read one of its pages, the run would
-    /// never arrive, nor would any later one, and no group could even delete its keys.
-    fn let_go_when_read(&mut self, nodes: &Nodes, proposals: &mut Proposals, env: &mut Env) {
-        self.accepted.retain(|(run, receiver, until)| {
-            if env.now >= *until || env.is_held(Chore::Moves) || !run.fits(2 * env.limits.run_bytes, nodes) {
-                return false;
-            }
-            let read = run.request_pages(nodes, &mut env.storage.pages);
-            if read.is_ok() {
-                env.moments |= Moment::LetGoProposed;
-                proposals.push(&Command::LetGo(run.clone(), *receiver));
-            }
-            matches!(read, Err(Unread::Reading(_)))
-        });
+        let latest = self.offers.extract_if(.., |offer| offer.awaits(&run, receiver)).last();
+        self.offers.extend(latest.map(Offer::into_accepted));
     }
 
     pub fn handle_pull(&mut self, receiver: GroupId, number: HandoffNumber, pull: Pull, env: &Env) {
@@ -128,8 +112,7 @@ impl Giver {
     }
 
     pub fn poll(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
-        self.offered.retain(|(.., until)| env.now < *until);
-        self.let_go_when_read(&state.nodes, proposals, env);
+        self.offers.retain_mut(|offer| offer.poll(&state.nodes, proposals, env));
         let open = state.ledger.handoffs.outgoing();
         let key = |outgoing: &Outgoing| (outgoing.forwarding.group, outgoing.number);
         self.shipments.retain(|shipped, _| open.iter().any(|outgoing| key(outgoing) == *shipped));

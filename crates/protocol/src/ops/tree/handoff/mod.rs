@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! giver                          receiver
+//!   reads the run
 //!   ── Offer ───────────────────►  logs a Probe, which shows that it can commit
 //!   ◄──────────────────── Ready ──
 //!   logs LetGo
@@ -19,6 +20,7 @@
 
 mod damage;
 mod giver;
+mod offer;
 mod payload;
 mod receiver;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rightlink_tree::{GroupId, Level, Point};
 
-use super::giver::OFFER_LIFE;
+use super::offer::{OFFER_LIFE, READY_LIFE};
 use crate::base::ids::HandoffNumber;
 use crate::base::planted::planted;
 use crate::env::Env;
@@ -18,7 +18,7 @@ use crate::transfer::Piece;
 use crate::{MachineId, Moment, Time, transfer};
 
 /// How long a receiver tells searches to wait for what it has said it is ready for. The giver may keep it after all.
-const EXPECTATION: Duration = Duration::from_millis(250);
+const EXPECTATION: Duration = READY_LIFE;
 const MAX_EARLY: usize = 32;
 const EARLY_LIFE: Duration = Duration::from_secs(2);
 /// No more is pulled while this many full pieces of a payload are proposed and not yet applied.
