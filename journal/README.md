@@ -34,6 +34,7 @@ that the work began from.
 | [slow-machines](slow-machines.md) | Peers judge a machine by its latency, and a faulty disk counts as lost |
 | [recovery](recovery.md) | Giving up groups that have lost their majority |
 | [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
+| [two-proofs](two-proofs.md) | Deleting tokens, a `vouch` that covers only a reboot, and claims that tie |
 | [incarnations](incarnations.md) | One process for a machine, whatever wakes, is copied or starts without its volume |
 | [balance](balance.md), [moving-an-edge](moving-an-edge.md) | Spreading load and data with no master |
 | [gathering-edges](gathering-edges.md) | Few, busy leaders in place of an even spread |
@@ -89,7 +90,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [7](bug-07-lone-copy.md) | A copy from a cluster of one served and took writes | partly fixed |
 | [8](bug-08-watermark-missed-a-start.md) | A watermark that missed one start vouched for an old disk | fixed |
 | [9](bug-09-replacement-with-one-witness.md) | A replacement that was made on a relayed report had one witness | fixed |
-| [10](bug-10-original-after-a-vouch.md) | After `vouch` for a copy, the original's mark still counted | partly fixed |
+| [10](bug-10-original-after-a-vouch.md) | After `vouch` for a copy, the original's mark still counted | fixed |
 | [11](bug-11-interrupted-erasure.md) | An interrupted erasure revived a drained founder as a cluster of one | fixed |
 | [12](bug-12-recovery-erases-machines-it-never-named.md) | A recovery on one forgotten disk made a healthy cluster erase itself | fixed |
 | [13](bug-13-group-of-one.md) | A recovery left a group of one member, which took records | fixed |
@@ -142,8 +143,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [60](bug-60-window-and-slow-disks.md) | The Rust client refused requests that the cluster could take | fixed |
 | [61](bug-61-stamp-from-the-future.md) | A proxy or client kept a stamp from the future, and passed no write | fixed |
 | [62](bug-62-full-disks.md) | Full disks needed an operator | partly fixed |
-| [63](bug-63-refusal-after-a-clean-stop.md) | Two sound disks refused after a clean stop | partly fixed |
-| [64](bug-64-refusal-after-a-power-loss.md) | Two sound disks refuse after one loses power while the third is down | no fix is possible |
+| [63](bug-63-refusal-after-a-clean-stop.md) | Two sound disks refused after a clean stop | fixed, but for what the fault model refuses |
+| [64](bug-64-refusal-after-a-power-loss.md) | Two sound disks refuse after one loses power while the third is down | part of the fault model |
 | [65](bug-65-memory-passes-its-bound.md) | Memory passed its bound | partly fixed |
 | [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | partly fixed |
 | [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
@@ -184,5 +185,5 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [102](bug-102-upgrade-leaves-different-rosters.md) | An upgrade from format 6 could leave the machines with different rosters | fixed |
 | [103](bug-103-groups-that-were-never-born.md) | The simulated operator did not wait for groups that were never born | fixed |
 | [104](bug-104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |
-| [105](bug-105-handoff-needs-both-groups.md) | A range in the middle of a handoff needs both groups | open |
+| [105](bug-105-handoff-needs-both-groups.md) | A range in the middle of a handoff needs both groups | part of the fault model |
 | [106](bug-106-unborn-groups-outlast-elections.md) | Groups that were never born can stay for long | open |

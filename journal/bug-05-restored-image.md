@@ -1,6 +1,6 @@
 # Bug 5: a machine that was restored with its watermark was believed
 
-Status: partly fixed
+Status: partly fixed. The cases below that involve a token [ended when tokens were deleted](two-proofs.md).
 
 ## How it showed
 

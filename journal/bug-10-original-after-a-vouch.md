@@ -1,6 +1,6 @@
 # Bug 10: after `vouch` for a copy, the original's mark still counted
 
-Status: partly fixed
+Status: fixed, since [`vouch` no longer covers a copy](two-proofs.md). What follows is from before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 63: two sound disks refused after a clean stop
 
-Status: partly fixed
+Status: fixed by [deleting tokens](two-proofs.md). A reboot or an abandoned replacement beside an absent member is still refused, as the fault model says. What follows is from before that.
 
 ## How it showed
 

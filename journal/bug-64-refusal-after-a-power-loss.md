@@ -1,6 +1,6 @@
 # Bug 64: two sound disks refuse after one loses power while the third is down
 
-Status: no fix is possible
+Status: no fix is possible. It is part of the fault model, and [now includes a clean reboot](two-proofs.md).
 
 ## How it showed
 
