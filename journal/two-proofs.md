@@ -71,3 +71,4 @@ Each of these demanded service by a token or by a word for a copy. The harmful r
 | A clean reboot with no operator, in `reboots.rs`, `no_operator.rs`, the seeds' `demand_two_of_three` and the audit's `reboots` and `tokens` | They vouch once, or restart the process with no reboot. The audit's `power` and `chaos` vouch as `status` advises, and `relay-watermark-alone` is gone with the old D22 |
 | `vouch` for a lone machine whose watermark was deleted, in `reboots.rs` | It must be refused |
 | `machines_that_keep_no_watermark_are_noted` | No such machine starts. `a_reboot_that_would_need_a_word_is_announced` is new |
+| `reboots.rs` expected a file with the last cluster beside the watermark | It expects only the watermark, since no node writes that file any more |

@@ -96,7 +96,7 @@ async fn with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless
     let files = fs::read_dir(other_disk.path().join("node-2")).unwrap().map(|file| file.unwrap().path());
     let mut kinds: Vec<_> = files.map(|file| file.extension().unwrap().to_owned()).collect();
     kinds.sort();
-    assert_eq!(kinds, ["cluster", "watermark"]);
+    assert_eq!(kinds, ["watermark"]);
     let reboot = rebooter(&cluster).await;
     let load = Load::start(&cluster, 16, 4).await;
     load.advance(1_000).await;
