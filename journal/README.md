@@ -40,6 +40,7 @@ that the work began from.
 | [gathering-edges](gathering-edges.md) | Few, busy leaders in place of an even spread |
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |
+| [rolling-upgrade](rolling-upgrade.md) | The written format as cluster state, and checks against the last release itself |
 | [watching](watching.md) | Metrics and a console that cost next to nothing |
 | [status](status.md) | When `status` may say that all is well, and advice that a simulator can follow |
 | [clock-jumps](clock-jumps.md), [no-false-success](no-false-success.md) | Expiry when every clock is wrong, and commands that claim only what they did |

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use quote::ToTokens;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, RevocationsVersion};
+use rightlink_protocol::codec;
 use rightlink_protocol::compat::FORMAT_7;
 use rightlink_wire::FORMAT;
 use syn::parse::ParseStream;
@@ -32,7 +34,7 @@ fn no_encoded_type_changes_unnoticed() {
         let (was, is) = pinned.lines().zip(listing.lines()).find(|(was, is)| was != is).unwrap_or_default();
         assert!(
             pinned == listing,
-            "An encoded type of {} has changed, first at `{}`, which is now `{}`.\nIf docs/formats.md allows that, run \
+            "An encoded type of {} has changed, first at `{}`, which is now `{}`.\nIf docs/design/formats.md allows that, run \
              this, and commit {PINNED}:\n\n    REWRITE=1 cargo test --workspace no_encoded_type\n",
             file.display(),
             was.trim(),
@@ -64,6 +66,15 @@ fn only_an_appended_variant_or_a_tagged_field_leaves_format_7_intact() {
         after("revoked: BTreeSet<String>\n", "revoked: BTreeSet<String>\n    new: u8\n"),
         ["protocol::Settings"]
     );
+}
+
+/// A proxy checks no format before it polls, so one of any release may be at the other end.
+#[test]
+fn the_exchange_of_revocations_keeps_its_bytes() {
+    let version = RevocationsVersion { recoveries: codec::decode(&[2]).unwrap(), edition: 300 };
+    assert_eq!(codec::encode(&AdminRequest::Revocations { known: Some(version) }), [16, 1, 2, 0xac, 2]);
+    let reply = AdminReply::Revocations { version, names: Some(["ab".to_owned()].into()) };
+    assert_eq!(codec::encode(&reply), [9, 2, 0xac, 2, 1, 1, 2, b'a', b'b']);
 }
 
 /// Returns the names of the types of format 7 for which `listing` has none with the same encoding.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_protocol::roster::Settings;
-use rightlink_protocol::{Limits, MachineId};
+use rightlink_protocol::{Format, Limits, MachineId};
 use rightlink_sim::world::{Crash, Detail, Fault, Setup, Ticket, World};
 use rightlink_tree::GroupId;
 
@@ -62,8 +62,11 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
     let settings = Settings { leaf_records, fanout, repair_after, ..Settings::default() };
     let trusts_watermarks = line.option_or("trust-watermarks", usual.trusts_watermarks)?;
     let recovery_grace = Duration::from_millis(line.option_or("recovery-grace-ms", 0)?);
+    let format = Format::numbered(line.option_or("format", usual.format.number())?)
+        .ok_or_else(|| malformed("this release knows no such format"))?;
     line.finish().map(|()| Setup {
         seed,
+        format,
         machines,
         trusts_watermarks,
         recovery_grace,

@@ -73,6 +73,7 @@ mod hunt {
             Bug::WatermarkExcusesSilence => "rule9-image-waits-for-every-voter",
             Bug::ClaimBeforeMark => "rule9-power-fails-again-and-again",
             Bug::HeedReplacedProcess => "rule12-replaced-machine-wakes",
+            Bug::ActivateEarly => "upgrade-not-yet-finalized",
             Bug::FreePageEarly => "disk-crash-after-mending",
             Bug::ServeDamagedPage => "disk-flipped-bit-met-by-read",
             Bug::SickLeaderStays => "disk-hung-under-reads",

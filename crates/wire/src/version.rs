@@ -1,4 +1,4 @@
-//! What a release can speak and read. `docs/formats.md` has the rule by which these numbers change.
+//! What a release can speak and read. `docs/design/formats.md` has the rule by which these numbers change.
 
 use std::fmt;
 

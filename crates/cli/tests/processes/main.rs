@@ -39,5 +39,6 @@ mod support;
 mod surprises;
 mod system_calls;
 mod twins;
+mod upgrade;
 mod users_text;
 mod versions;

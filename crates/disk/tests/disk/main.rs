@@ -5,6 +5,7 @@ mod damaged_log;
 mod damaged_store;
 mod decoders;
 mod failures;
+mod formats;
 mod full;
 mod healthy;
 mod killed;

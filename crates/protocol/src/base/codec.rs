@@ -1,6 +1,6 @@
 //! The encoding that machines use among themselves and on their disks.
 //!
-//! It carries no version of its own: greetings and files state theirs. `docs/formats.md` says how it may change.
+//! It carries no version of its own: greetings and files state theirs. `docs/design/formats.md` says how it may change.
 
 pub use postcard::Error;
 use serde::Serialize;

@@ -1,4 +1,4 @@
-//! The formats in which a cluster can be. `docs/formats.md` has the rules.
+//! The formats in which a cluster can be. `docs/design/formats.md` has the rules.
 
 use std::fmt;
 

@@ -67,6 +67,7 @@ mod switch {
         WatermarkExcusesSilence,
         ClaimBeforeMark,
         HeedReplacedProcess,
+        ActivateEarly,
         FreePageEarly,
         ServeDamagedPage,
         SickLeaderStays,

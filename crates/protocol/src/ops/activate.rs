@@ -5,6 +5,7 @@
 
 use super::{Applied, Command, Probe, Proposals};
 use crate::Format;
+use crate::base::planted::planted;
 use crate::env::Env;
 use crate::state::GroupState;
 
@@ -16,10 +17,9 @@ pub struct Activator {
 
 impl Activator {
     pub fn poll(&mut self, state: &GroupState, proposals: &mut Proposals, env: &Env) {
-        if state.ledger.format() < env.format()
-            && self.proposed.is_none_or(|probe| proposals.has_applied(probe))
-        {
-            proposals.push(&Command::Activate(env.format()));
+        let format = if planted!(ActivateEarly) { Format::NEWEST } else { env.format() };
+        if state.ledger.format() < format && self.proposed.is_none_or(|probe| proposals.has_applied(probe)) {
+            proposals.push(&Command::Activate(format));
             self.proposed = Some(proposals.probe());
         }
     }

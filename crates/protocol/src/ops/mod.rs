@@ -5,6 +5,8 @@
 //! that it finds, so it is harmless for a leader to propose one that has gone stale.
 
 pub(crate) mod activate;
+#[cfg(test)]
+mod effects;
 pub(crate) mod identity;
 mod proposals;
 pub(crate) mod records;

@@ -47,7 +47,7 @@ fn no_entry_changes_its_effect_while_an_older_log_is_read() {
     let (since, oldest) = (since.parse::<u32>().unwrap(), FORMAT.reads.oldest);
     assert!(
         since <= oldest,
-        "This release reads format {oldest}, whose entries had other effects. See docs/formats.md."
+        "This release reads format {oldest}, whose entries had other effects. See docs/design/formats.md."
     );
     if env::var_os("REWRITE").is_some() && (since < oldest || found.starts_with(digests)) {
         let since = if found.starts_with(digests) { since } else { oldest };
@@ -57,7 +57,7 @@ fn no_entry_changes_its_effect_while_an_older_log_is_read() {
         found == digests,
         "The roster's entries no longer do what they did in format {since}, as after a change to the planner. Machines that \
          apply one entry with different builds would silently have different rosters.\nKeep the old effect, and let a new kind \
-         of entry turn the new one on (rule 3 of docs/formats.md). If no release has written format {since}, you may instead \
+         of entry turn the new one on (rule 3 of docs/design/formats.md). If no release has written format {since}, you may instead \
          raise all of FORMAT's numbers, so that its directories and machines are refused. Only then, or to add a history, does \
          this rewrite {PINNED}:\n\n    REWRITE=1 cargo test -p rightlink-protocol --lib effects\n\nPinned:\n{digests}\nFound:\n{found}"
     );

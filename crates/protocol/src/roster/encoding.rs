@@ -1,6 +1,6 @@
 //! How a group's entry is encoded, so that the rosters of format 6 can be read.
 //!
-//! Those have no vouched claims, and a struct cannot gain a field (see `docs/formats.md`). So the claims are carried by a
+//! Those have no vouched claims, and format 7 has no tagged fields. So the claims are carried by a
 //! new variant in the place of the stage, and an entry without any has the bytes that it had in format 6.
 
 use serde::{Deserialize, Serialize};

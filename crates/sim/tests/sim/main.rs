@@ -44,3 +44,4 @@ mod status;
 mod unborn_groups;
 mod undated_keys;
 mod unsalvaged;
+mod upgrade;

@@ -7,14 +7,14 @@ use std::sync::{Condvar, Mutex, PoisonError};
 
 use bytes::Bytes;
 use rightlink_client::{Client, ClusterId, Credentials, Options};
-use rightlink_local::{LocalCluster, LocalProxy, PortLease, Settings, lease_ports};
+use rightlink_local::{LocalCluster, LocalProxy, Settings, lease_ports};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Move};
 use rightlink_tree::{GroupId, Level};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{BINARY, PATIENCE, Ran, eventually, rightlink, run, until};
+use super::{BINARY, PATIENCE, Ran, eventually, release, rightlink, run, until};
 
 /// Room for the nodes that a test adds.
 const SPARE_PORTS: u16 = 9;
@@ -24,7 +24,8 @@ pub struct Cluster {
     pub local: LocalCluster,
     id: Option<ClusterId>,
     dir: TempDir,
-    _ports: PortLease,
+    /// Keeps other tests off the ports.
+    _ports: Box<dyn Send + Sync>,
     _turn: Turn,
 }
 
@@ -36,6 +37,19 @@ impl Cluster {
         let export =
             rightlink(&format!("local up --dir {path} --nodes {nodes} --base-port {port} {options}"))
                 .succeeds();
+        Cluster::running(&export, dir, Box::new(ports), turn)
+    }
+
+    /// Starts four nodes on the directories that the last release left.
+    pub fn of_last_release() -> Cluster {
+        let (turn, dir) = (Turn::take(), release::unpack());
+        let lock = release::pose_as_their_computer(dir.path());
+        let export = rightlink(&format!("local up --dir {}", dir.path().display())).succeeds();
+        Cluster::running(&export, dir, Box::new(lock), turn)
+    }
+
+    /// Takes charge of a cluster for which `local up` has printed `export`.
+    fn running(export: &str, dir: TempDir, ports: Box<dyn Send + Sync>, turn: Turn) -> Cluster {
         let local = LocalCluster::open(dir.path(), Path::new(BINARY)).unwrap();
         let id = Some(export.split(['=', '@']).nth(1).unwrap().parse().unwrap());
         Cluster { local, id, dir, _ports: ports, _turn: turn }
@@ -57,7 +71,7 @@ impl Cluster {
             trust_watermarks: false,
         };
         let local = LocalCluster::create(dir.path(), Path::new(BINARY), settings).unwrap();
-        let cluster = Cluster { local, id: None, dir, _ports: ports, _turn: turn };
+        let cluster = Cluster { local, id: None, dir, _ports: Box::new(ports), _turn: turn };
         for node in 0..nodes {
             cluster.local_command(&format!("start --node {node}")).succeeds();
         }

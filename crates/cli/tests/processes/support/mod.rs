@@ -5,6 +5,7 @@ mod http;
 mod load;
 mod program;
 mod raw;
+pub mod release;
 
 use std::time::{Duration, Instant};
 

@@ -1,0 +1,94 @@
+//! `rightlink upgrade`, and the files of the last release. `tools/rolling-upgrade` runs that release itself.
+
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::time::Duration;
+
+use rightlink_disk::fs::OsFs;
+use rightlink_protocol::admin::{AdminRequest, UpgradeRequest};
+use rightlink_protocol::roster::{Applicant, Roster};
+use rightlink_protocol::{ClusterId, Format, Start};
+use rightlink_wire::{Hello, Versions};
+use serde_json::json;
+
+use crate::support::*;
+
+/// Returns the format in the superblock of each node.
+fn formats_on_disk(cluster: &Cluster) -> [u32; 4] {
+    [0, 1, 2, 3].map(|node| {
+        let data = cluster.local.data_dir(node).join(format!("data-{}-m{}", cluster.id(), node + 1));
+        rightlink_disk::check_format(&OsFs, &data).unwrap().unwrap().number()
+    })
+}
+
+/// Kills every node, and checks the records and the progress of the upgrade once they are back.
+fn assert_outlasts_a_crash(cluster: &Cluster, format: u32, can_go_back: bool) {
+    cluster.local.kill(&[0, 1, 2, 3]).unwrap();
+    cluster.local_command("up").succeeds();
+    release::assert_same_records(&cluster.run("scan --json").succeeds(), cluster.dir());
+    let status = cluster.run("upgrade status --json").json();
+    assert_eq!(json!([status["format"], status["can_go_back"]]), json!([format, can_go_back]), "{status:#}");
+}
+
+#[tokio::test]
+async fn the_directories_of_the_last_release_keep_every_record_through_each_step_of_an_upgrade() {
+    let cluster = Cluster::of_last_release();
+    release::assert_same_records(&cluster.run("scan --json").succeeds(), cluster.dir());
+    cluster.check();
+    let status = cluster.status();
+    assert_eq!(json!([status["repair_after_ms"], status["retention_depots"]]), json!([420_000, "9"]));
+
+    cluster.run("upgrade finalize").fails(2, "add --yes");
+    cluster.local.kill(&[2]).unwrap();
+    cluster.run("upgrade finalize --yes").fails(3, &format!("{} gives no report", cluster.local.address(2)));
+    assert_outlasts_a_crash(&cluster, 7, true);
+    assert_eq!(formats_on_disk(&cluster), [7; 4]);
+
+    let (client, first) = (cluster.client().await, cluster.local.address(0));
+    let ask = async |request| client.admin(&first, AdminRequest::Upgrade(request)).await;
+    let refusal = ask(UpgradeRequest::Activate(Format::V8)).await.unwrap_err();
+    assert!(refusal.reason().contains("has not sealed"), "{refusal}");
+    ask(UpgradeRequest::Seal(Format::V8)).await.unwrap();
+    assert_eq!(formats_on_disk(&cluster)[0], 8);
+    until("its peers have sealed their directories too", || formats_on_disk(&cluster) == [8; 4]).await;
+    assert_outlasts_a_crash(&cluster, 7, false);
+    assert!(cluster.run("upgrade status").succeeds().contains("Run it again"));
+
+    cluster.run("upgrade finalize --yes").succeeds();
+    assert_eq!(cluster.run("upgrade status --json").json()["finalized"], true);
+    assert!(cluster.run("upgrade finalize").stderr.contains("in format 8 already"));
+    assert_outlasts_a_crash(&cluster, 8, false);
+    cluster.run("put key value").succeeds();
+    assert_eq!(cluster.run("get key").succeeds().trim(), "value");
+    cluster.check();
+}
+
+#[test]
+fn a_backup_of_the_last_release_is_restored_into_a_cluster_of_the_newest_format() {
+    let (cluster, files) = (Cluster::up(1, ""), release::unpack());
+    let status = cluster.run("upgrade status --json").json();
+    assert_eq!(json!([status["finalized"], status["nodes"][0]["format"]]), json!([true, 8]));
+    cluster.run(&format!("restore {}/backup", files.path().display())).succeeds();
+    release::assert_same_records(&cluster.run("scan --json").succeeds(), files.path());
+}
+
+/// The last release would take the prefix of the roster's tagged fields for the cluster's id.
+#[tokio::test]
+async fn a_roster_of_format_8_is_not_sent_to_a_machine_of_the_last_release() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let machine = std::thread::spawn(move || {
+        let format = Some(rightlink_wire::Format { writes: 7, reads: Versions { oldest: 7, newest: 7 } });
+        let (mut stream, mut greeting, mut received) = (listener.accept().unwrap().0, Vec::new(), Vec::new());
+        Hello { format, ..Hello::new(None) }.encode_frame(&mut greeting);
+        stream.write_all(&greeting).and_then(|()| stream.read_to_end(&mut received)).unwrap();
+        received
+    });
+    let founder = Applicant { address: (*address).into(), zone: String::new(), start: Start(1) };
+    let found = AdminRequest::Found(Box::new(Roster::found(ClusterId(1), Default::default(), &[founder])));
+    let refusal = rightlink_client::admin(&address, found, Duration::from_secs(60), None).await.unwrap_err();
+    assert!(refusal.reason().contains("runs an earlier release"), "{refusal}");
+    let mut only_the_greeting = Vec::new();
+    Hello::new(None).encode_frame(&mut only_the_greeting);
+    assert_eq!(machine.join().unwrap(), only_the_greeting);
+}
