@@ -1,5 +1,7 @@
 # Two releases in one cluster
 
+The format has since become [the cluster's state](rolling-upgrade.md), which is the option that this entry rejects.
+
 **The problem.** A greeting carried one number, which had to match. It covered the client protocol only, so two builds whose messages to each other differed would have
 connected and misread them. Each kind of file had a number of its own, and a change to a log entry or a row changed none of them.
 
