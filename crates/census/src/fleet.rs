@@ -1,9 +1,10 @@
 //! Asking many machines at once. Operators' tools go to each machine themselves, and depend on no one.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use rightlink_client::{AdminConnection, Binding, Credentials, Error};
+use rightlink_client::{AdminConnection, Binding, Credentials, Error, FailureKind};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_wire::Address;
@@ -11,6 +12,7 @@ use rightlink_wire::Address;
 /// Each takes a socket.
 const AT_ONCE: usize = 512;
 const SEEDS_AT_ONCE: usize = 16;
+const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 
 pub type Reply = Result<AdminReply, Error>;
 
@@ -36,12 +38,26 @@ pub struct Fleet {
     binding: Binding,
     timeout: Duration,
     tls: Option<Credentials>,
+    /// See [`Fleet::waiting_at_first`].
+    may_wait: AtomicBool,
 }
 
 impl Fleet {
     /// Binds to the cluster that the seeds are in.
     pub fn new(seeds: Vec<Address>, timeout: Duration, tls: Option<Credentials>) -> Fleet {
-        Fleet { compared: seeds.clone(), seeds, binding: Binding::default(), timeout, tls }
+        Fleet {
+            compared: seeds.clone(),
+            seeds,
+            binding: Binding::default(),
+            timeout,
+            tls,
+            may_wait: false.into(),
+        }
+    }
+
+    /// Makes the first [`Fleet::any_roster`] wait, up to the timeout, while no seed is up. A command begins with that request.
+    pub fn waiting_at_first(self) -> Fleet {
+        Fleet { may_wait: true.into(), ..self }
     }
 
     /// Shares the cluster of other clients, or one that the user named.
@@ -130,17 +146,40 @@ impl Fleet {
 
     /// The first roster to arrive, which may not be the newest.
     pub async fn any_roster(&self) -> Result<Roster, NoRoster> {
-        let ask = |seed: Address| async move { (seed.clone(), self.ask(&seed, AdminRequest::Roster).await) };
-        let mut replies = stream::iter(self.seeds.clone()).map(ask).buffer_unordered(SEEDS_AT_ONCE);
-        let mut failure = NoRoster::NoAddress;
-        while let Some((seed, reply)) = replies.next().await {
-            failure = match reply {
-                Ok(AdminReply::Roster(roster)) => return Ok(*roster),
-                Ok(_) => NoRoster::NoCluster(seed),
-                Err(error) => error.into(),
-            };
+        let patience = if self.may_wait.swap(false, Relaxed) { self.timeout } else { Duration::ZERO };
+        self.roster_from(&self.seeds, Instant::now() + patience).await
+    }
+
+    /// Waits until one of these machines is up, or else for the timeout.
+    pub async fn await_any(&self, addresses: &[Address]) {
+        let _ = self.roster_from(addresses, Instant::now() + self.timeout).await;
+    }
+
+    /// Returns the first roster that one of these machines gives. While all are down or starting, it asks until the deadline.
+    async fn roster_from(&self, addresses: &[Address], deadline: Instant) -> Result<Roster, NoRoster> {
+        self.bind().await?;
+        let ask = |address: Address| async move {
+            let mut connection = self.connect(&address);
+            let reply = connection.call(AdminRequest::Roster).await;
+            (address, connection.is_down(), reply)
+        };
+        loop {
+            let mut replies = stream::iter(addresses.to_vec()).map(ask).buffer_unordered(SEEDS_AT_ONCE);
+            let (mut failure, mut is_any_up) = (NoRoster::NoAddress, addresses.is_empty());
+            while let Some((address, is_down, reply)) = replies.next().await {
+                is_any_up |=
+                    !is_down && !matches!(reply, Err(Error::Refused { kind: Some(FailureKind::Busy), .. }));
+                failure = match reply {
+                    Ok(AdminReply::Roster(roster)) => return Ok(*roster),
+                    Ok(_) => NoRoster::NoCluster(address),
+                    Err(error) => error.into(),
+                };
+            }
+            if is_any_up || Instant::now() + REDIAL_PAUSE >= deadline {
+                return Err(failure);
+            }
+            tokio::time::sleep(REDIAL_PAUSE).await;
         }
-        Err(failure)
     }
 }
 

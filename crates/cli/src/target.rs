@@ -109,7 +109,7 @@ impl Target {
     /// Through other machines than those of `--cluster`. If that is given too, they must be in its cluster.
     pub fn fleet_of(&self, seeds: Vec<Address>) -> Result<Fleet> {
         let fleet = Fleet::new(self.addresses().unwrap_or_default(), self.timeout, self.credentials()?);
-        Ok(fleet.bound_by(self.binding()?).through(seeds))
+        Ok(fleet.bound_by(self.binding()?).through(seeds).waiting_at_first())
     }
 }
 

@@ -36,8 +36,9 @@ pub struct AdminConnection {
     tls: Option<Credentials>,
     connection: Option<Connection>,
     other_cluster: Option<ClusterId>,
-    is_port_closed: bool,
     format: Option<rightlink_wire::Format>,
+    /// Why the last attempt to connect failed, if it did.
+    connect_error: Option<ErrorKind>,
 }
 
 impl AdminConnection {
@@ -58,8 +59,8 @@ impl AdminConnection {
             tls,
             connection: None,
             other_cluster: None,
-            is_port_closed: false,
             format: None,
+            connect_error: None,
         }
     }
 
@@ -84,7 +85,13 @@ impl AdminConnection {
 
     /// Whether the last attempt to connect found that nothing listens at the address.
     pub fn is_port_closed(&self) -> bool {
-        self.is_port_closed
+        self.connect_error == Some(ErrorKind::ConnectionRefused)
+    }
+
+    /// Whether the last attempt to connect found no process at the address, or no way to its computer.
+    pub fn is_down(&self) -> bool {
+        self.is_port_closed()
+            || matches!(self.connect_error, Some(ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable))
     }
 
     /// Returns the formats that the machine said that it writes and reads, when it was last reached.
@@ -110,8 +117,7 @@ impl AdminConnection {
                 let opened = within(deadline, opening).await;
                 let refusal = opened.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
                 self.other_cluster = refusal.map(|&OtherCluster { theirs, .. }| theirs);
-                self.is_port_closed =
-                    opened.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
+                self.connect_error = opened.as_ref().err().map(std::io::Error::kind);
                 self.format = opened.as_ref().ok().and_then(|&(_, format)| format);
                 opened.map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?.0
             }

@@ -48,6 +48,7 @@ pub struct Args {
 pub async fn run(target: &Target, args: Args) -> Result {
     let fleet = target.fleet_of(args.machines)?;
     if !args.accept_loss.is_empty() {
+        fleet.await_any(fleet.seeds()).await;
         let waivers = Waivers { without: args.without, unreadable: args.unreadable };
         return super::accept_loss::run(&fleet, args.accept_loss.into_iter().map(GroupId).collect(), waivers)
             .await;

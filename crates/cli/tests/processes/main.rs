@@ -16,6 +16,7 @@ mod damaged_files;
 mod dead_neighbours;
 mod demo;
 mod drain;
+mod early_commands;
 mod expiry;
 mod failed_disk;
 mod failures;
