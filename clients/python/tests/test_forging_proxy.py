@@ -1,18 +1,17 @@
-"""A stolen proxy uses up the next ids of every write that it sees. The client's later writes must still be stored."""
+"""A stolen proxy uses up the next ids of every write that it sees. Once it is revoked, no write may be lost."""
 
 import hashlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
-from unittest.mock import Mock
 
 import grpc
 import pytest
-from cluster import PATIENCE_S, Cluster, rightlink, until
+from cluster import PATIENCE_S, Cluster, rightlink
 from grpc_health.v1.health_pb2 import HealthCheckResponse
 from plain import REFUSED, plain
 
-from rightlink import Client, Key
+from rightlink import Client, Key, OutcomeUnknown
 from rightlink import store_pb2 as pb
 from rightlink._binding import HEADER
 from rightlink._machines import read_credentials
@@ -81,6 +80,11 @@ def scanner_of(cluster: Cluster, *addresses: str) -> Client:
 
 def assert_stores(cluster: Cluster, client: Client, parcel: str) -> None:
     keys = [Key(17, time, parcel) for time in range(1, PUTS + 1)]
+    # The first write has the stamp that the thief has seen, so nobody can tell whether the thief passed it on.
+    client._timeout = 1
+    with pytest.raises(OutcomeUnknown):
+        client.put(Key(17, PUTS + 1, parcel), b"scanned")
+    client._timeout = PATIENCE_S
     for key in keys:
         client.put(key, b"scanned")
     with cluster.client() as other:
@@ -114,7 +118,6 @@ def test_nor_does_one_that_was_idle_while_the_proxy_was_replaced(secured: Cluste
         thief.server.stop(None).wait()
         secured.run("cert", "revoke", "replaced")
         successor = Proxy(secured, "successor", forges=False, address=thief.address)
-        until("gRPC has seen the connection end", lambda: not client._machines._all[0].is_connected())
         assert_stores(secured, client, "replaced")
         assert len(successor.ids) >= PUTS
 
@@ -133,33 +136,4 @@ def test_refusals_cost_no_sessions(secured: Cluster) -> None:
         for time in range(PUTS):
             proxies[time % 2].refusals_to_make = 1
             client.put(Key(17, time, "refused"), b"")
-    # It is two, unless the host is so busy that a connection is given up.
-    assert len({session for proxy in proxies for session, _ in proxy.ids}) <= PUTS // 4
-
-
-class Tracer(grpc.UnaryUnaryClientInterceptor):
-    def intercept_unary_unary(self, continuation: Any, details: Any, request: Any) -> Any:
-        return continuation(details, request)
-
-
-def test_a_reconnect_is_noticed_on_a_channel_that_is_traced(secured: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
-    """Libraries for tracing replace `grpc.secure_channel` with a function that wraps the channel."""
-    dial = grpc.secure_channel
-    monkeypatch.setattr(grpc, "secure_channel", lambda *words: grpc.intercept_channel(dial(*words), Tracer()))
-    thief = Proxy(secured, "traced", forges=True)
-    with scanner_of(secured, thief.address) as client:
-        client.put(Key(17, 0, "traced"), b"seen")
-        thief.server.stop(None).wait()
-        successor = Proxy(secured, "traced-successor", forges=False, address=thief.address)
-        until("gRPC has seen the connection end", lambda: not client._machines._all[0].is_connected())
-        assert_stores(secured, client, "traced")
-    assert len({session for session, _ in successor.ids}) <= PUTS // 4
-
-
-def test_a_channel_that_hides_its_state_serves_with_a_warning(secured: Cluster) -> None:
-    proxy = Proxy(secured, "hidden", forges=False)
-    with scanner_of(secured, proxy.address) as client, pytest.warns(RuntimeWarning, match="restart this client"):
-        machine = client._machines._all[0]
-        machine.channel = Mock(spec=["close"], close=machine.channel.close)
-        assert_stores(secured, client, "hidden")
-    assert len({session for session, _ in proxy.ids}) <= PUTS // 4
+    assert len({session for proxy in proxies for session, _ in proxy.ids}) == 1

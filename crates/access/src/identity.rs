@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use rightlink_wire::{Op, SessionId};
+use rightlink_protocol::proxy_id;
+use rightlink_wire::{Caller, Op, SessionId};
 use ring::digest;
 
 use crate::Role;
@@ -39,6 +40,14 @@ impl Identity {
             id.session = self.own_session(id.session);
         }
         Ok(())
+    }
+
+    /// Returns the origin of a write that this caller has sent, with the origin that it has `claimed`. A proxy is added to the
+    /// write's way. A client's claim is dropped, or it could pose as many callers, and use up the share of the proxy that it calls.
+    pub fn origin_of_write(&self, claimed: Option<Caller>) -> Option<Caller> {
+        let Role::Proxy(grant) = &self.role else { return claimed.filter(|_| self.role.serves_clients()) };
+        let Caller { number, via } = claimed.unwrap_or_default();
+        Some(Caller { number, via: via.through(proxy_id(&self.name), grant.depots.is_some()) })
     }
 
     /// Returns the name to which this caller's write ids belong. A retry is recognised only under the same one.

@@ -103,7 +103,11 @@ fn stays_within(depots: &Depots, op: &Op) -> Result<(), &'static str> {
         Op::Locate { key } => (depots.run_around_bound(key).is_some(), OUTSIDE),
         Op::Get { key }
         | Op::Write {
-            write: Write::Put { key, .. } | Write::PutIfAbsent { key, .. } | Write::Delete { key },
+            write:
+                Write::Put { key, .. }
+                | Write::PutIfAbsent { key, .. }
+                | Write::Delete { key }
+                | Write::Reserve { key },
             ..
         } => (depots.run_around(key).is_some(), OUTSIDE),
         Op::Admin(_) | Op::Ping => (false, OUTSIDE),

@@ -6,8 +6,6 @@ use std::io::{self, BufRead, ErrorKind, Read, Write};
 use bytes::BytesMut;
 use rustls::{Connection, InvalidMessage, ServerConnection};
 
-use crate::{Certificate, Role};
-
 /// As it is named in the handshake.
 pub(crate) const NATIVE_PROTOCOL: &[u8] = b"rightlink";
 /// The most that the other side may send before it has proved who it is. This bounds the memory and the time that
@@ -93,12 +91,6 @@ impl Session {
     /// Whether the caller asked for the native protocol, rather than HTTP or gRPC.
     pub fn is_native(&self) -> bool {
         self.connection.alpn_protocol() == Some(NATIVE_PROTOCOL)
-    }
-
-    /// Whether the other side has shown a machine's certificate. Ask once the handshake is over.
-    pub fn is_with_machine(&self) -> bool {
-        let own = self.connection.peer_certificates().and_then(<[_]>::first);
-        own.is_some_and(|own| Certificate::parse(own).is_ok_and(|own| own.identity.role == Role::Machine))
     }
 
     /// Whether the other side is the one that dialled.

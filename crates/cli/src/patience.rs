@@ -4,6 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use rightlink_client::{Error, FailureKind};
+use rightlink_protocol::{Limits, NO_ROOM_FOR_SESSIONS};
 use tokio::time::Instant;
 
 use crate::output::note;
@@ -56,7 +57,7 @@ impl Patience {
                     if is_back_pressure(*kind) {
                         waiting_since = waiting_since.max(*self.served.lock().expect(UNPOISONED));
                     }
-                    if waiting_since.elapsed() >= self.span {
+                    if waiting_since.elapsed() >= self.span_after(reason) {
                         return answer;
                     }
                     self.complain(reason);
@@ -65,6 +66,12 @@ impl Patience {
             }
             tokio::time::sleep(PAUSE).await;
         }
+    }
+
+    /// Returns how long a refusal for this reason is waited out. Room for sessions returns only when old ones are forgotten.
+    fn span_after(&self, reason: &str) -> Duration {
+        let until_forgotten = 2 * Limits::default().shortest_session_life();
+        if reason.contains(NO_ROOM_FOR_SESSIONS) { self.span.max(until_forgotten) } else { self.span }
     }
 
     fn complain(&self, reason: &str) {
@@ -111,5 +118,12 @@ mod tests {
         assert_eq!(seconds_of_repeating(refusal(FailureKind::Busy)).await, 112);
         assert_eq!(seconds_of_repeating(refusal(FailureKind::Unavailable)).await, 12);
         assert_eq!(seconds_of_repeating(Error::Unknown { reason: "lost".into() }).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_want_of_room_for_sessions_is_waited_out_until_they_are_forgotten() {
+        let refusal =
+            Error::Refused { reason: NO_ROOM_FOR_SESSIONS.into(), kind: Some(FailureKind::Overloaded) };
+        assert_eq!(seconds_of_repeating(refusal).await, 400);
     }
 }

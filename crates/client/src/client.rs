@@ -84,8 +84,8 @@ impl Client {
         }
         let addresses = address.hosts;
         binding.compare(&addresses, timeout, tls.as_ref()).await?;
-        let random = || getrandom::u64().expect("the operating system has a source of randomness");
-        let router = Router::new(random(), &addresses).drawing_sessions_with(random);
+        let seed = getrandom::u64().expect("the operating system has a source of randomness");
+        let router = Router::new(seed, &addresses);
         let (calls, inbox) = mpsc::unbounded_channel();
         tokio::spawn(Driver::new(router, inbox, binding.clone(), tls.clone()).run());
         let lane = Lane::new(max_in_flight);
@@ -265,6 +265,12 @@ impl Client {
             Outcome::Written if writes => Ok((None, receipt)),
             _ => Err(mismatch(writes)),
         }
+    }
+
+    /// Uses up `id` in the group of `key`, and changes no record. It exists for `rightlink import`.
+    #[doc(hidden)]
+    pub async fn reserve(&self, id: WriteId, key: Bytes) -> Result<(), Error> {
+        self.call(Op::Write { id: Some(id), write: Write::Reserve { key } }).await.map(drop)
     }
 
     /// A recent stamp for a write's id. Only the group of `key` need be up.

@@ -81,11 +81,6 @@ impl Connection {
         Ok((connection, hello))
     }
 
-    /// Whether the other side has less than a machine's certificate. Without TLS anyone can use any write id, so it is no matter.
-    pub fn is_to_proxy(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| !tls.0.is_with_machine())
-    }
-
     /// Only buffers the request, so that all of a batch leave in one write.
     pub fn queue(&mut self, request: &Request) {
         request.encode_frame(&mut self.outbox);

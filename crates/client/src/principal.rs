@@ -1,6 +1,6 @@
 //! Calls that a program makes on somebody else's behalf.
 
-use rightlink_wire::CallerNumber;
+use rightlink_wire::{CallerNumber, Via};
 
 /// Whoever a call is really for. See [`Client::on_behalf_of`](crate::Client::on_behalf_of).
 pub trait Principal: Send + Sync {
@@ -10,6 +10,11 @@ pub trait Principal: Send + Sync {
     /// Tells it from the program's other principals, so that a leader keeps room for the sessions of each.
     fn number(&self) -> Option<CallerNumber> {
         None
+    }
+
+    /// Returns the way by which its writes have come, which matters if it is a proxy.
+    fn via(&self) -> Via {
+        Via::DIRECT
     }
 }
 

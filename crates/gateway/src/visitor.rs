@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rightlink_access::{Denied, Pass};
 use rightlink_client::{Client, Principal};
 use rightlink_server::Readings;
-use rightlink_wire::{CallerNumber, FailureKind};
+use rightlink_wire::{CallerNumber, FailureKind, Via};
 
 use crate::tab::Bill;
 
@@ -41,5 +41,9 @@ impl Principal for Visitor {
 
     fn number(&self) -> Option<CallerNumber> {
         self.number
+    }
+
+    fn via(&self) -> Via {
+        self.pass.as_ref().and_then(|pass| pass.identity().origin_of_write(None)).unwrap_or_default().via
     }
 }

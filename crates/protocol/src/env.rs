@@ -21,6 +21,7 @@ use crate::cluster::identity::twins::Twins;
 use crate::cluster::leader_cache::{LeaderCache, Target};
 use crate::cluster::liveness_reports::LivenessReports;
 use crate::cluster::load::offload::Offload;
+use crate::cluster::load::session_memory::SessionMemory;
 use crate::cluster::load::{LoadMeter, Loads};
 use crate::cluster::overlay::Overlay;
 use crate::cluster::peers::Peers;
@@ -96,6 +97,7 @@ pub struct Load {
     pub throttle: Throttle,
     /// The values of the writes that this machine's leaders have taken on and not answered.
     pub held_by_leaders: HeldBytes,
+    pub session_memory: SessionMemory,
 }
 
 /// This machine's write-ahead log, pages and cache, which all its replicas share.

@@ -5,6 +5,7 @@
 //! instead of copying from it, so whoever keeps a key or a value for long should copy it out.
 
 mod address;
+mod caller;
 mod convert;
 mod error;
 pub mod frame;
@@ -15,11 +16,12 @@ mod response;
 mod version;
 
 pub use address::{is_host, parse_address, split_list};
+pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
 pub use error::WireError;
 pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};
 pub use hello::{Hello, PeerHello};
 pub use receipt::{Receipt, Seen};
-pub use request::{Address, CallerNumber, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
+pub use request::{Address, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
 pub use response::{Failure, FailureKind, Outcome, Page, Response, Route};
 pub use version::{FILE_FORMATS, FORMAT, Format, VERSIONS, Versions};
 

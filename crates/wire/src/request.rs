@@ -1,6 +1,5 @@
 //! What a client asks.
 
-use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,13 +7,10 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::Seen;
+use crate::{Caller, Seen};
 
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
-
-/// The number by which a proxy or a gateway tells one of its callers from the others.
-pub type CallerNumber = NonZeroU16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
@@ -25,9 +21,8 @@ pub struct Request {
     pub group: Option<GroupId>,
     /// A follower of that group may serve this lookup or scan. It is as current as the leader's answer.
     pub any_replica: bool,
-    /// Whose write this is, if a proxy or a gateway passes it on. It only divides the sender's own share of what a leader
-    /// reserves for sessions, and is no part of the write's id.
-    pub caller: Option<CallerNumber>,
+    /// Whose write this is, if a proxy or a gateway passes it on.
+    pub caller: Option<Caller>,
     /// How much longer the client will wait. A machine that cannot begin the request in that time refuses it.
     /// It travels in whole milliseconds, and as at least one.
     pub time_left: Option<Duration>,
@@ -111,6 +106,10 @@ pub enum Write {
         key: Bytes,
         value: Bytes,
     },
+    /// Uses up its id in the key's group, and changes no record. An import reserves its ids with it. It needs format 8.
+    Reserve {
+        key: Bytes,
+    },
 }
 
 impl Write {
@@ -118,7 +117,7 @@ impl Write {
     pub fn key(&self) -> &Bytes {
         match self {
             Write::Put { key, .. } | Write::PutIfAbsent { key, .. } => key,
-            Write::Delete { key } | Write::Clear { from: key, .. } => key,
+            Write::Delete { key } | Write::Reserve { key } | Write::Clear { from: key, .. } => key,
         }
     }
 
@@ -126,7 +125,7 @@ impl Write {
     pub fn value(&self) -> Option<&Bytes> {
         match self {
             Write::Put { value, .. } | Write::PutIfAbsent { value, .. } => Some(value),
-            Write::Delete { .. } | Write::Clear { .. } => None,
+            Write::Delete { .. } | Write::Clear { .. } | Write::Reserve { .. } => None,
         }
     }
 }
@@ -192,7 +191,7 @@ impl Op {
             to.iter().chain([from]).try_for_each(|bound| fits("bound", bound, MAX_KEY_BYTES + 1))
         };
         match self {
-            Op::Get { key } | Op::Write { write: Write::Delete { key }, .. } => {
+            Op::Get { key } | Op::Write { write: Write::Delete { key } | Write::Reserve { key }, .. } => {
                 fits("key", key, MAX_KEY_BYTES)
             }
             Op::Locate { key } => fits("key", key, MAX_KEY_BYTES + 1),

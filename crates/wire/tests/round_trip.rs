@@ -47,7 +47,10 @@ fn request() -> impl Strategy<Value = Request> {
     ];
     (number(), option::of(number()), op).prop_map(|(id, group, op)| Request {
         any_replica: id % 2 == 1,
-        caller: CallerNumber::new(id as u16),
+        caller: CallerNumber::new(id as u16).map(|number| Caller {
+            number: Some(number),
+            via: (1..id % 6).fold(Via::DIRECT, |via, n| via.through(ProxyId([n as u8; 4]), n == 2)),
+        }),
         time_left: (id % 3 > 0).then(|| std::time::Duration::from_millis(1 + id % 5000)),
         seen: Seen::new(id as u16 % 3, (0..id % 4).map(|n| receipt(id ^ n)).collect()),
         id,

@@ -31,42 +31,16 @@ def split(operations: Iterable[pb.Operation]) -> Iterator[list[pb.Operation]]:
         yield batch
 
 
-class RoutedId:
-    """Keeps a write's id to the session of the connection that it is sent on, for as long as it may change.
-
-    A proxy can use up the next ids of any session that it has seen. The writes under them would be acknowledged and not
-    stored, even after its revocation. So each connection has a session of its own, which is the client's under a random
-    mask. A forked child's differ from its parent's as the client's do. All share one series of numbers.
-    """
-
-    def __init__(self, operation: pb.Operation) -> None:
-        self._id = operation.put.id if operation.HasField("put") else operation.delete.id
-        self._unmasked = self._id.session
-        self._origin: tuple[Machine, int] | None = None
-
-    def ready_for(self, machine: Machine, *, in_doubt: bool) -> None:
-        if not (in_doubt and self._origin):
-            self._origin = (machine, machine.mask)
-        origin, mask = self._origin
-        self._id.session = self._unmasked ^ mask
-        # A write in doubt must keep its id, and so shows its session to another machine.
-        if origin is not machine and origin.mask == mask:
-            origin.end_session()
-
-
 def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) -> list[Outcome]:
     """Writes must have their ids, since those that fail are sent again, to other machines."""
     outcomes: list[Outcome] = [None] * len(batch)
     pending = {place: Setbacks(writes=not operation.HasField("get")) for place, operation in enumerate(batch)}
-    ids = {place: RoutedId(operation) for place, operation in enumerate(batch) if not operation.HasField("get")}
     trouble, owner = Trouble(), b""
     for retries, (machine, patience) in enumerate(machines.attempts(deadline, trouble)):
         # Under a certificate with other write ids, a write that has been applied would be applied again.
         if machine.owner_of_ids != owner and any(setbacks.in_doubt for setbacks in pending.values()):
             break
         owner = machine.owner_of_ids
-        for place in pending.keys() & ids.keys():
-            ids[place].ready_for(machine, in_doubt=pending[place].in_doubt)
         results = ask_with_receipts(machine, [batch[place] for place in pending], machines.receipts, patience)
         if retries and not any(result.HasField("failure") for result in results):
             machines.budget.refund()

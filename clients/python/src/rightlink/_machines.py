@@ -3,10 +3,8 @@
 from __future__ import annotations
 
 import random
-import secrets
 import sys
 import time
-import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
@@ -46,11 +44,6 @@ CHANNEL_OPTIONS = [
     ("grpc.http2.lookahead_bytes", 1 << 20),
 ]
 
-UNSEEN_RECONNECTS = (
-    "this grpcio does not show when a channel reconnects, so a proxy's successor at its address gets the same write ids. "
-    "If you revoke a proxy, restart this client, or its writes may be acknowledged and not stored."
-)
-
 
 def read_credentials(tls: Path | None) -> list[bytes]:
     return [(tls / name).read_bytes() for name in ["ca.pem", "key.pem", "cert.pem"]] if tls else []
@@ -74,9 +67,6 @@ class Machine:
         self.address, self.credentials = address, credentials
         self.owner_of_ids = owner_of_ids(credentials[-1]) if credentials else b""
         self.is_trusted = False
-        # Makes a client's session into that of the present connection. See `_batch.RoutedId`.
-        self.mask = 0
-        self.end_session()
         # A channel dials only when it is first used.
         if credentials:
             self.channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(*credentials), CHANNEL_OPTIONS)
@@ -97,31 +87,6 @@ class Machine:
         self.health = unary(
             "/grpc.health.v1.Health/Check", HealthCheckRequest.SerializeToString, HealthCheckResponse.FromString
         )
-
-    def end_session(self) -> None:
-        """Gives the new writes that are sent here a new session. Without TLS anyone can use any id, so one does for all."""
-        if self.credentials:
-            self.mask = secrets.randbits(64)
-
-    def end_session_if_disconnected(self) -> None:
-        """Goes before every call, since gRPC reconnects without a word, and perhaps to another proxy."""
-        if self.credentials and not shielded(self.is_connected):
-            self.end_session()
-
-    def is_connected(self) -> bool:
-        # The public way to ask needs a thread of its own, and its answers lag. Each interceptor adds a layer to unwrap.
-        channel: Any = self.channel
-        try:
-            while not hasattr(channel, "check_connectivity_state"):
-                channel = channel._channel
-            state = channel.check_connectivity_state(False)
-        except (AttributeError, TypeError):
-            # A new session for every call would soon use up the groups' room for them.
-            warnings.warn(UNSEEN_RECONNECTS, RuntimeWarning)
-            return True
-        except ValueError:  # Another thread has just closed the channel.
-            return False
-        return bool(state == grpc.ChannelConnectivity.READY.value[0])
 
 
 class Machines:
@@ -155,7 +120,6 @@ class Machines:
                 if is_retry and not self.budget.spend(deadline):
                     return
                 is_retry = True
-                machine.end_session_if_disconnected()
                 yield machine, min(patience, deadline - time.monotonic())
             # Another thread may have moved on already.
             machine.is_trusted = False
@@ -210,7 +174,6 @@ class Machines:
             health, call = machine.health.with_call(HealthCheckRequest(), patience)
             return cluster_of(call) if health.status == HealthCheckResponse.SERVING else None
 
-        machine.end_session_if_disconnected()
         try:
             if (theirs := shielded(ask)) is None:
                 trouble.note(f"{machine.address} is not serving.", was_said=True)

@@ -31,11 +31,7 @@ async fn an_import_is_served_beside_a_dead_range_of_longer_keys() {
     import_beside_a_dead_range(b"").await.succeeds();
 }
 
-/// Expected to fail (bug 32). The key on which the import reserves its ids lies in the dead range.
 #[tokio::test]
-#[should_panic(expected = "the import is refused")]
-async fn known_32_an_import_is_served_beside_a_dead_range_of_keys_that_go_on_with_zeros() {
-    let ran = import_beside_a_dead_range(b"\0\0").await;
-    assert_ne!(ran.code, Some(3), "the import is refused: {}", ran.stderr);
-    ran.succeeds();
+async fn an_import_is_served_beside_a_dead_range_of_keys_that_go_on_with_zeros() {
+    import_beside_a_dead_range(b"\0\0").await.succeeds();
 }

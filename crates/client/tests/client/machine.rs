@@ -116,7 +116,7 @@ impl State {
         match write {
             _ if !self.applied.insert((id.session, id.number)) => self.repeats += 1,
             Write::Put { key, value } => drop(self.records.insert(key, value)),
-            Write::PutIfAbsent { .. } => unreachable!("no test sends one"),
+            Write::PutIfAbsent { .. } | Write::Reserve { .. } => unreachable!("no test sends one"),
             Write::Delete { key } => drop(self.records.remove(&key)),
             Write::Clear { from, to } => {
                 let page = self.page(&Scan { from, to, reverse: false, max_rows: 0, max_bytes: 0 });

@@ -80,7 +80,11 @@ fn apply(map: &mut Map, op: &Op) -> Outcome {
             map.retain(|key, _| !within(key, from, &cursor.clone().or(to.clone())));
             Outcome::Cleared { cursor }
         }
-        Op::Write { write: Write::PutIfAbsent { .. }, .. } | Op::Locate { .. } | Op::Admin(_) | Op::Ping => {
+        Op::Write { write: Write::PutIfAbsent { .. }, .. }
+        | Op::Locate { .. }
+        | Op::Write { write: Write::Reserve { .. }, .. }
+        | Op::Admin(_)
+        | Op::Ping => {
             unreachable!("never drawn")
         }
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use rightlink_wire::CallerNumber;
+use rightlink_wire::{CallerNumber, ProxyId};
 use serde::{Deserialize, Serialize};
 
 /// Drawn at random when a cluster is founded. Every connection checks it.
@@ -77,6 +77,13 @@ impl PartyId {
         let client = ClientId(self.0);
         (client.party(), client.party_number().and(CallerNumber::new(self.0 as u16)))
     }
+}
+
+/// Returns the id under which sessions remember the proxy that has this name in its certificate.
+///
+/// If it is a revoked name's too, by a chance of one in four billion, the proxy's retries end as unknown.
+pub fn proxy_id(name: &str) -> ProxyId {
+    ProxyId((xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32).to_le_bytes())
 }
 
 /// A Raft term.

@@ -42,7 +42,8 @@ pub struct Limits {
     pub small_leaf_divisor: usize,
     /// How long a group remembers a client that has stopped writing to it.
     pub session_life: Duration,
-    /// With this much of sessions, when encoded, a leader takes few new ones. It is room for about 280,000.
+    /// Once all the groups of one machine have this much of sessions, when encoded, their leaders take few new ones. It is room
+    /// for about 280,000, which take twice as much of memory.
     pub session_bytes: usize,
     pub shortest_scrub_rest: Duration,
     /// How often a leader looks at its load. All the patience of balancing is counted in these.
@@ -63,6 +64,16 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Returns how much of sessions a group may have, whatever the other groups of its machines have.
+    pub fn few_session_bytes(&self) -> usize {
+        self.session_bytes / 16
+    }
+
+    /// Returns how long a group remembers a client that has stopped writing, while its machines are short of room for sessions.
+    pub fn shortest_session_life(&self) -> Duration {
+        self.session_life / 4
+    }
+
     /// Returns the strain above which a leader has more load than it should bear.
     pub fn most_strain(&self) -> f32 {
         crate::base::limits::SPREAD_ABOVE * self.batch_rate
@@ -115,3 +126,7 @@ pub const SPREAD_ABOVE: f32 = 1.7;
 /// A sender with no more than this many requests at once is not the cause of an overload, and is served even when
 /// the queue is full. Scanners and operators' tools are among them.
 pub const MODEST_REQUESTS: usize = 4;
+
+/// Why a leader refuses a write for which [`Limits::session_bytes`] leaves no room. Bulk commands wait longer after this.
+pub const NO_ROOM_FOR_SESSIONS: &str =
+    "this depot's writers have more sessions than the key's group can remember";

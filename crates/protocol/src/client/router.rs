@@ -7,8 +7,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_tree::GroupId;
 use rightlink_wire::{
-    Address, CallerNumber, Failure, FailureKind, Op, Outcome, Receipt, Request, Response, Route, Seen,
-    SessionId, Stamp,
+    Address, Caller, Failure, FailureKind, Op, Outcome, Receipt, Request, Response, Route, Seen, SessionId,
+    Stamp,
 };
 use slab::Slab;
 
@@ -62,7 +62,7 @@ pub struct Router<T> {
     /// See [`Router::on_setting_aside`].
     give_up_place: fn(&mut T),
     /// See [`Router::naming_callers`].
-    caller_of: fn(&T) -> Option<CallerNumber>,
+    caller_of: fn(&T) -> Option<Caller>,
     /// See [`Router::presenting`].
     seen_by: fn(&T) -> Option<&Seen>,
 }
@@ -113,20 +113,13 @@ impl<T> Router<T> {
     }
 
     /// Asks this of a write's tag, and names that caller in each attempt. See [`Request::caller`].
-    pub fn naming_callers(self, caller_of: fn(&T) -> Option<CallerNumber>) -> Router<T> {
+    pub fn naming_callers(self, caller_of: fn(&T) -> Option<Caller>) -> Router<T> {
         Router { caller_of, ..self }
     }
 
     /// Asks this of an operation's tag, and presents what its caller has seen in each attempt, beside the router's own.
     pub fn presenting(self, seen_by: fn(&T) -> Option<&Seen>) -> Router<T> {
         Router { seen_by, ..self }
-    }
-
-    /// Draws all sessions but the first from this source, and not from the seed. Outside a simulation it must be one that a
-    /// proxy cannot predict from the sessions that it has seen.
-    pub fn drawing_sessions_with(mut self, draw: fn() -> u64) -> Router<T> {
-        self.session.draw = Some(draw);
-        self
     }
 
     /// Adds a machine that may be asked if those that the router knows fail it.
@@ -222,14 +215,6 @@ impl<T> Router<T> {
         }
     }
 
-    /// Does the same for a connection to a proxy, whose writes then get a session of their own.
-    pub fn handle_connected_to_proxy(&mut self, now: Time, connection: ConnectionId) {
-        if self.connections.is_current(connection) {
-            self.session.handle_proxy(connection);
-            self.handle_connected(now, connection);
-        }
-    }
-
     /// Makes no further attempt of any write that may have been applied. Call this when later attempts would not be recognised
     /// as repeats, because the client has got a certificate of another name.
     pub fn stop_repeating_writes(&mut self) {
@@ -241,7 +226,6 @@ impl<T> Router<T> {
         if !self.connections.is_current(connection) {
             return;
         }
-        self.session.handle_closed(connection);
         let lost = self.connections.closed(now, connection.peer);
         for (&request, slot) in &lost {
             self.operations[slot.0].lose(request);
@@ -673,17 +657,10 @@ impl<T> Router<T> {
             return self.finish(now, slot, Err(Error::Refused(Cause::Failed(Box::new(failure)))), None);
         }
         let connection = self.connections.id(peer);
-        // A write that has only been refused begins anew on another route. With its id, each refusal would cost a session.
-        if matches!(operation.op, Op::Write { id: Some(id), .. } if id.session != self.session.on(connection))
-            && !operation.may_have_written()
-            && let Some(unused) = operation.take_own_id()
-        {
-            self.session.settle(unused);
-        }
         if let Op::Write { id, .. } = &mut operation.op
             && !operation.has_foreign_id
         {
-            self.session.identify(now, connection, id);
+            self.session.identify(now, id);
         }
         let op = match &operation.op {
             Op::Write { id: None, write } => {

@@ -99,7 +99,10 @@ impl Machine {
             Message::Descent(_) | Message::StandAside => {}
             Message::Evicted => env.identity.twins.note(from, env.now),
             Message::Heartbeat(standings) => self.replicas.handle_pulse(from, standings, env),
-            Message::MachineHeartbeat(vitals) => env.health.handle_vitals(from, vitals, env.now),
+            Message::MachineHeartbeat(vitals) => {
+                env.load.session_memory.handle_report(from, vitals.ext.session_bytes, env.now);
+                env.health.handle_vitals(from, vitals, env.now)
+            }
             Message::Replica(group, digest, message) => match self.replicas.active_mut(group) {
                 Some(replica) => replica.handle_message(from, digest, message, env),
                 None => message.answer_without_replica(from, group, digest, env),

@@ -160,6 +160,7 @@ impl Machine {
                 offload: Default::default(),
                 throttle: Default::default(),
                 held_by_leaders: Default::default(),
+                session_memory: Default::default(),
             },
             storage: env::Storage { log, pages, cache: Cache::new(cache_bytes) },
             answered: Vec::new(),

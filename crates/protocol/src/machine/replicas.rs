@@ -260,6 +260,7 @@ impl Replicas {
         }
         for (mate, mut standings) in pulses {
             let mut vitals = env.health.vitals_for(mate, env.now);
+            vitals.ext.session_bytes = env.load.session_memory.report(&env.limits);
             if env.format() == Format::V7 {
                 standings.iter_mut().for_each(|standing| standing.ext = Default::default());
                 vitals.ext = Default::default();
@@ -331,6 +332,8 @@ impl Replicas {
         env.storage
             .cache
             .handle_metadata(nodes().map(|nodes| nodes.metadata_bytes()).sum::<usize>() + of_pages);
+        let session_bytes = self.iter().map(|replica| replica.core().state.ledger.sessions.total_bytes());
+        env.load.session_memory.tick(session_bytes.sum(), env.now);
         env.load.gauge.tick(env.now, bytes, env.me, &env.load.loads, &env.limits);
         env.load.gauge.burden.rate = env.load.loads.rate_of(env.me);
         self.iter_mut().filter(|replica| !replica.is_halted()).for_each(|replica| replica.tick(env));

@@ -10,7 +10,7 @@ use crate::env::Env;
 use crate::message::Message;
 use crate::message::query::{Answer, Ask, Found, Origin, Query};
 use crate::routing::{Finished, Owner};
-use crate::{ClientId, MachineId, Time};
+use crate::{ClientId, Format, MachineId, Time};
 
 impl Machine {
     /// Every request gets exactly one reply.
@@ -33,6 +33,11 @@ impl Machine {
         }
         if self.stands_aside() {
             return self.env.reply(client, id, refusal_while_aside());
+        }
+        if let Op::Write { write: Write::Reserve { .. }, .. } = op
+            && let Err(problem) = self.env.roster.require(Format::V8, "reserving a write id")
+        {
+            return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
         if let Some(outcome) = answer_if_empty(&op) {
             return self.env.reply(client, id, outcome);

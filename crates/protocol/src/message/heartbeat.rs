@@ -90,6 +90,8 @@ pub struct MachineHeartbeat {
 extension! {
     #[derive(Copy)]
     pub struct MachineHeartbeatExt for MachineHeartbeat {
+        /// The size of the sessions of all the sender's groups, or zero if that is small.
+        60 => pub session_bytes: usize,
     }
 }
 

@@ -19,13 +19,13 @@ use crate::message::heartbeat::{MachineHeartbeat, ReplicaHeartbeat};
 use crate::message::identity::{Comparison, Descent, Seniority};
 use crate::message::leaves::HandoffMessage;
 use crate::message::load::Gossip;
-use crate::message::query::{Answer, Ask, LeaderStatus, Ticket};
+use crate::message::query::{Answer, Ask, Author, LeaderStatus, Ticket};
 use crate::message::quorum::QuorumMessage;
 use crate::message::replica::ReplicaMessage;
 use crate::message::routing::{RelayMessage, SurveyMessage};
 use crate::roster::{Change, Roster, RosterDelta, RunId};
 use crate::transfer::{Piece, Pull};
-use crate::{MachineId, PartyId, Start};
+use crate::{MachineId, Start};
 
 /// What one machine sends another at one time. It may be lost or overtaken, and see [`Envelope::may_repeat`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,7 +72,7 @@ pub(crate) enum Message {
         /// How much longer the client will wait, if the search is for one that has said so.
         time_left: Option<std::time::Duration>,
         /// Whose write this is, among the sender's callers. For a proxy's write it also holds the number of the proxy's caller.
-        party: Option<PartyId>,
+        party: Author,
     },
     Answer {
         ticket: Ticket,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
-use rightlink_wire::{CallerNumber, FailureKind, Op, Outcome, Receipt, Seen};
+use rightlink_wire::{Caller, FailureKind, Op, Outcome, Receipt, Seen, Via, WriteId};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Move;
@@ -26,9 +26,31 @@ pub struct Query {
 #[derive(Debug)]
 pub enum Origin {
     /// A client that came straight to the leader. `knows_route` if it named the right group.
-    Client { client: ClientId, id: u64, caller: Option<CallerNumber>, knows_route: bool },
-    /// A search on some machine, the fact that led it here, and for a write the party that it serves there.
-    Search { machine: MachineId, ticket: Ticket, followed: Option<Box<Fact>>, party: Option<PartyId> },
+    Client { client: ClientId, id: u64, caller: Option<Caller>, knows_route: bool },
+    /// A search on some machine, the fact that led it here, and for a write whom it serves there.
+    Search { machine: MachineId, ticket: Ticket, followed: Option<Box<Fact>>, party: Author },
+}
+
+/// Whose write a search carries, among the callers of the search's machine.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Author {
+    /// It carries no write.
+    Nobody,
+    /// Format 7 does not say by which way the write came.
+    Party(PartyId),
+    PartyVia(PartyId, Via),
+}
+
+impl Origin {
+    /// Returns the way by which the asker's write has come.
+    #[inline]
+    pub fn via(&self) -> Via {
+        match *self {
+            Origin::Client { caller, .. } => caller.unwrap_or_default().via,
+            Origin::Search { party: Author::PartyVia(_, via), .. } => via,
+            Origin::Search { .. } => Via::UNKNOWN,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -206,6 +228,12 @@ impl From<Point<'_>> for OwnedPoint {
 }
 
 impl Query {
+    /// Returns the id of the write that it carries, if it carries one.
+    #[inline]
+    pub fn write_id(&self) -> Option<WriteId> {
+        if let Ask::Op(Op::Write { id, .. }) = self.ask { id } else { None }
+    }
+
     pub fn followed(&self) -> Option<&Fact> {
         match &self.asker {
             Origin::Search { followed, .. } => followed.as_deref(),

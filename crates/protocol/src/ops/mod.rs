@@ -14,24 +14,27 @@ pub(crate) mod tree;
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Fact, Fences, GroupId, Key, Record, Visit};
+use rightlink_tree::{Fact, Fences, GroupId, Key, Visit};
 use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
 use self::identity::recover;
 pub use self::proposals::{Probe, Proposals};
-use self::records::{clear, clear_in_place, expire, put_if_absent, write};
+pub use self::records::logged::{LoggedWrite, Target, WriteEffect};
+use self::records::{clear_in_place, expire, logged};
 use self::tree::{handoff, merge, post, retire, split};
 use crate::admin::Counters;
 use crate::base::codec;
 use crate::base::ids::HandoffNumber;
 use crate::recovery::{Adoption, Fence, Reversion};
 use crate::roster::{Change, RecoveryNumber};
-use crate::state::GroupState;
+use crate::state::{GroupState, Revoked};
 use crate::transfer::Piece;
 use crate::{Format, Index, Limits, Moment};
 
 /// What a group's log holds.
+///
+/// `Write`, `Clear`, `PutIfAbsent` and `ClearInPlace` are the writes of format 7. [`commands`] reads each as [`Command::Logged`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command<'a> {
     Write {
@@ -88,22 +91,29 @@ pub enum Command<'a> {
         #[serde(with = "serde_bytes", borrow)]
         value: Option<&'a [u8]>,
     },
-    ClearInPlace(clear_in_place::ClearInPlace),
+    ClearInPlace(WriteId, clear_in_place::ClearInPlace),
     /// Raises the group's format. The commands that follow this variant need format 8.
     Activate(Format),
+    #[serde(borrow)]
+    Logged(LoggedWrite<'a>),
+    Revoked(Revoked),
 }
 
 /// Decodes the commands of one entry.
 pub fn commands(mut encoded: &[u8]) -> impl Iterator<Item = Command<'_>> {
     std::iter::from_fn(move || {
-        (!encoded.is_empty()).then(|| codec::decode_next(&mut encoded).expect("a leader encoded it"))
+        (!encoded.is_empty())
+            .then(|| logged::from_format_7(codec::decode_next(&mut encoded).expect("a leader encoded it")))
     })
 }
 
 /// Readies the processor's cache for a few dozen commands.
 pub fn prefetch(commands: &[Command<'_>], state: &mut GroupState) {
     let writes = commands.iter().filter_map(|command| match command {
-        Command::Write { id, key, .. } => Some((id.session, *key)),
+        Command::Logged(LoggedWrite {
+            attempt,
+            effect: WriteEffect::Put { key, .. } | WriteEffect::Delete { key },
+        }) => Some((attempt, *key)),
         _ => None,
     });
     state.ledger.sessions.prefetch(writes.clone());
@@ -125,10 +135,15 @@ pub enum Applied {
 
 pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
     match command {
-        Command::Write { id, key, value } => write::apply(&id, Record { key, value }, at, state),
-        Command::PutIfAbsent { id, key, value } => put_if_absent::apply(&id, key, value, at, state),
-        Command::Clear { id, fences } => clear::apply(&id, &fences, at, state, limits),
-        Command::ClearInPlace(step) => step.apply(at, state),
+        Command::Logged(write) => write.apply(at, state, limits),
+        Command::Write { .. }
+        | Command::PutIfAbsent { .. }
+        | Command::Clear { .. }
+        | Command::ClearInPlace(..) => apply(logged::from_format_7(command), at, state, limits),
+        Command::Revoked(list) => {
+            state.ledger.sessions.revoke(list);
+            Applied::Nothing
+        }
         Command::ForgetSessions { before } => {
             state.ledger.sessions.forget_before(before);
             state.nodes.note(Moment::SessionsForgotten);

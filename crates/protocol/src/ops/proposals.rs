@@ -120,15 +120,16 @@ impl Proposals {
         }
     }
 
-    /// Who waits for the entry that is about to be applied.
-    pub fn take_waiters(&mut self, index: Index) -> Waiters {
-        if self.sent.front().is_none_or(|(sent, ..)| *sent != index) {
-            return Vec::new();
+    /// Returns who waits for the entry of this size that is about to be applied, or `None` if an earlier leader proposed it.
+    pub fn take_waiters(&mut self, index: Index, bytes: usize) -> Option<Waiters> {
+        if self.sent.front().is_none_or(|&(sent, ..)| index < sent) {
+            return None;
         }
-        let (_, bytes, waiters) = self.sent.pop_front().expect("just seen");
+        let (sent, sent_bytes, waiters) = self.sent.pop_front().expect("just seen");
+        assert_eq!((sent, sent_bytes), (index, bytes), "the entry to apply is not the one that was proposed");
         self.bytes -= bytes;
         self.applied += waiters.len() as u64;
-        waiters
+        Some(waiters)
     }
 
     /// The queries that never reached the log, and those that did and may yet be committed.

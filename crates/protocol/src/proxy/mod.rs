@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use indexmap::IndexMap;
 use rightlink_tree::MAX_KEY_BYTES;
-use rightlink_wire::{Address, CallerNumber, Failure, FailureKind, Op, Outcome, Request, Response, Seen};
+use rightlink_wire::{Address, Caller, Failure, FailureKind, Op, Outcome, Request, Response, Seen};
 use rustc_hash::FxBuildHasher;
 
 use self::revocations::{Poll, Revocations};
@@ -73,7 +73,7 @@ enum Origin {
     Client {
         client: ClientId,
         id: u64,
-        caller: Option<CallerNumber>,
+        caller: Option<Caller>,
         bytes: usize,
         came: Time,
         seen: Seen,
@@ -147,7 +147,9 @@ impl Proxy {
         let Request { id, op, caller, time_left, seen, .. } = request;
         // The proxy's own gateway has named its caller already, by the number that the same door gave it.
         // A range delete names none, which tells the machine that its caller's right to erase was checked.
-        let caller = caller.or(client.party_number()).filter(|_| !op.deletes_range());
+        let Caller { number, via } = caller.unwrap_or_default();
+        let number = number.or(client.party_number()).filter(|_| !op.deletes_range());
+        let caller = Some(Caller { number, via });
         let bytes = client::value_bytes(&op);
         if let Some(answer) = self.own_answer(now, client, &op, bytes) {
             return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));

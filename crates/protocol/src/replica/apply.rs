@@ -4,10 +4,10 @@ use rightlink_tree::VISITS;
 
 use super::Core;
 use super::leader::Leader;
-use crate::base::codec;
 use crate::base::raft::Payload;
 use crate::env::Env;
-use crate::ops::Command;
+use crate::message::query::Query;
+use crate::ops::{Command, LoggedWrite, WriteEffect};
 use crate::{Index, ops};
 
 /// A start applies a long log in one poll. It lets go of the entries at this interval, or it would hold all of it twice.
@@ -35,35 +35,38 @@ pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, env: &mut
 }
 
 /// The leader that proposed the entry has a waiter for each command, and answers it with the state just after that one.
-fn entry(index: Index, mut encoded: &[u8], core: &mut Core, mut leader: Option<&mut Leader>, env: &mut Env) {
-    let mut waiters = leader.as_mut().map_or_else(Vec::new, |leader| leader.take_waiters(index)).into_iter();
+/// Only their order pairs them, so a mistake would give some client the answer to another's write.
+fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut Leader>, env: &mut Env) {
+    let mut waiters =
+        leader.as_mut().and_then(|leader| leader.take_waiters(index, encoded.len())).map(Vec::into_iter);
     core.state.draft.signature = core.consensus.applied_prefix().signature();
-    let mut commands = Vec::with_capacity(VISITS);
-    while !encoded.is_empty() {
-        decode_some(&mut encoded, &mut commands);
+    let (mut undecoded, mut commands) = (ops::commands(encoded), Vec::with_capacity(VISITS));
+    loop {
+        // So many can have their leaves fetched side by side.
+        commands.extend(undecoded.by_ref().take(VISITS));
+        if commands.is_empty() {
+            break;
+        }
         ops::prefetch(&commands, &mut core.state);
         for command in commands.drain(..) {
             if env.health.disk_full
-                && let Command::Clear { fences, .. } = &command
+                && let Command::Logged(LoggedWrite { effect: WriteEffect::Clear(fences), .. }) = &command
             {
                 crate::ops::records::clear::uncache_cut_leaves(fences, &mut core.state.nodes);
             }
+            let id = if let Command::Logged(write) = &command { Some(write.attempt.id) } else { None };
             let applied = ops::apply(command, index, &mut core.state, &env.limits);
-            if let (Some(leader), Some(waiter)) = (&mut leader, waiters.next()) {
+            if let (Some(leader), Some(waiters)) = (&mut leader, &mut waiters) {
+                let waiter = waiters.next().expect("an entry has more commands than waiters");
+                assert_eq!(waiter.as_ref().and_then(Query::write_id), id, "a write has met another's waiter");
                 leader.handle_applied(waiter, applied, core, env);
             }
         }
     }
+    assert!(waiters.is_none_or(|waiters| waiters.len() == 0), "an entry has more waiters than commands");
     core.state.end_entry();
     let moments = core.state.nodes.take_moments();
     if leader.is_some() {
         env.moments |= moments;
-    }
-}
-
-/// As many as can have their leaves fetched side by side.
-fn decode_some<'a>(encoded: &mut &'a [u8], commands: &mut Vec<Command<'a>>) {
-    while !encoded.is_empty() && commands.len() < VISITS {
-        commands.push(codec::decode_next(encoded).expect("a leader encoded it"));
     }
 }

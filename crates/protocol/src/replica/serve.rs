@@ -4,27 +4,30 @@ use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit};
 use rightlink_wire::{Op, Outcome, Receipt, Write};
 
 use super::Core;
+use crate::Format;
 use crate::admin::Chore;
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Found, Origin, Query};
-use crate::ops::Command;
 use crate::ops::identity::recover;
+use crate::ops::records::logged;
 use crate::ops::records::read::{Miss, Reader};
+use crate::ops::{Command, WriteEffect};
 use crate::recovery::GroupRequest;
 use crate::state::GroupState;
 
 /// The log's form of a query that changes something.
-pub fn command(query: &Query) -> Command<'_> {
+pub fn command(query: &Query, format: Format) -> Command<'_> {
     match &query.ask {
-        Ask::Op(Op::Write { id, write }) => {
-            let id = id.expect("the machine that took the write gave it an id");
-            match write {
-                Write::Put { key, value } => Command::Write { id, key, value: Some(value) },
-                Write::Delete { key } => Command::Write { id, key, value: None },
+        Ask::Op(Op::Write { write, .. }) => {
+            let effect = match write {
+                Write::Put { key, value } => WriteEffect::Put { key, value },
+                Write::Delete { key } => WriteEffect::Delete { key },
+                Write::Reserve { key } => WriteEffect::Keep { key },
                 Write::Clear { .. } | Write::PutIfAbsent { .. } => {
                     unreachable!("its command depends on the key's leaf")
                 }
-            }
+            };
+            logged::command(query, effect, format)
         }
         Ask::Post(facts) => Command::Post(facts.clone()),
         Ask::Relink(fact) => Command::Relink(fact.clone()),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{CallerNumber, FailureKind, Op, Outcome, Receipt, Seen, SessionId, WriteId};
+use rightlink_wire::{Caller, FailureKind, Op, Outcome, Receipt, Seen, SessionId, WriteId};
 
 use super::SearchContext;
 use super::crowds::Crowds;
@@ -38,7 +38,7 @@ const STALL_CHECK: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, Debug)]
 pub enum Owner {
     /// A connection, the id of its request, and the caller that the request names.
-    Client(ClientId, u64, Option<CallerNumber>),
+    Client(ClientId, u64, Option<Caller>),
     InternalQuery(GroupId, InternalQueryId),
 }
 

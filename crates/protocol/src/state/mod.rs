@@ -17,7 +17,7 @@ pub use self::leaves::leaf::{Leaf, LeafRow, Size};
 pub use self::leaves::node::{Body, Duties, Node, NodeImage, read_ahead};
 pub use self::leaves::nodes::{NodeKey, Nodes};
 pub use self::leaves::view::{Source, View};
-pub use self::sessions::{Growth, Scope, Sessions, Verdict};
+pub use self::sessions::{Attempt, Ending, Growth, Revoked, Scope, Sessions, Verdict};
 use crate::base::extension::extension;
 use crate::recovery::Reversion;
 use crate::roster::{Draft, FIRST_GROUP, Roster, Settings};

@@ -34,6 +34,7 @@ mod rivals;
 mod roster_proof;
 mod salvage;
 mod seeds;
+mod sessions;
 mod settling;
 mod slow_handoffs;
 mod slow_machines;

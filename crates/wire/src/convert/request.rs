@@ -7,7 +7,10 @@ use rightlink_tree::GroupId;
 
 use super::receipt;
 use crate::proto::request::Op as ProtoOp;
-use crate::{CallerNumber, Op, Request, Scan, SessionId, Stamp, WireError, Write, WriteId, frame, proto};
+use crate::{
+    Caller, CallerNumber, Op, ProxyId, Request, Scan, SessionId, Stamp, Via, WireError, Write, WriteId,
+    frame, proto,
+};
 
 impl Request {
     pub fn encode_frame(&self, out: &mut Vec<u8>) {
@@ -17,7 +20,7 @@ impl Request {
         };
         let group = self.group.map(|group| group.0);
         let time_left_ms = self.time_left.map_or(0, |left| left.as_millis().clamp(1, u32::MAX.into()) as u32);
-        let caller = self.caller.map_or(0, |caller| caller.get().into());
+        let Caller { number, via } = self.caller.unwrap_or_default();
         let op = Some(op_to_proto(self.op.clone()));
         frame::write_message(
             out,
@@ -25,7 +28,9 @@ impl Request {
                 id: self.id,
                 group,
                 any_replica: self.any_replica,
-                caller,
+                caller: number.map_or(0, |number| number.get().into()),
+                proxies: via.proxies.iter().map(|proxy| u32::from_le_bytes(proxy.0)).collect(),
+                is_confined: via.is_confined,
                 time_left_ms,
                 write_id,
                 receipts: self.seen.receipts().iter().copied().map(receipt::to_proto).collect(),
@@ -37,11 +42,25 @@ impl Request {
 
     /// Checks the form only. [`Op::validate`] checks the sizes, whose excess deserves an answer.
     pub fn decode(payload: Bytes) -> Result<Request, WireError> {
-        let proto::Request { id, group, any_replica, caller, time_left_ms, write_id, receipts, recovery, op } =
-            frame::read_message(payload)?;
+        let proto::Request {
+            id,
+            group,
+            any_replica,
+            caller,
+            proxies,
+            is_confined,
+            time_left_ms,
+            write_id,
+            receipts,
+            recovery,
+            op,
+        } = frame::read_message(payload)?;
         let op = op_from_proto(op.ok_or(WireError::UnknownOp { id })?, write_id.map(write_id_from_proto));
         let time_left = (time_left_ms > 0).then(|| Duration::from_millis(time_left_ms.into()));
-        let caller = u16::try_from(caller).ok().and_then(CallerNumber::new);
+        let number = u16::try_from(caller).ok().and_then(CallerNumber::new);
+        let proxies = proxies.into_iter().map(|proxy| ProxyId(proxy.to_le_bytes())).collect();
+        let caller = Some(Caller { number, via: Via { proxies, is_confined } })
+            .filter(|caller| *caller != Caller::default());
         let seen = receipt::seen_from_proto(recovery, &receipts);
         Ok(Request { id, group: group.map(GroupId), any_replica, caller, time_left, seen, op })
     }
@@ -59,6 +78,7 @@ fn op_to_proto(op: Op) -> ProtoOp {
         Op::Write { write: Write::PutIfAbsent { key, value }, .. } => {
             ProtoOp::PutIfAbsent(proto::Put { key, value })
         }
+        Op::Write { write: Write::Reserve { key }, .. } => ProtoOp::Reserve(key),
         Op::Locate { key } => ProtoOp::Locate(key),
         Op::Admin(request) => ProtoOp::Admin(request),
         Op::Ping => ProtoOp::Ping(proto::Ping {}),
@@ -77,6 +97,7 @@ fn op_from_proto(op: ProtoOp, id: Option<WriteId>) -> Op {
         ProtoOp::PutIfAbsent(proto::Put { key, value }) => {
             Op::Write { id, write: Write::PutIfAbsent { key, value } }
         }
+        ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
         ProtoOp::Locate(key) => Op::Locate { key },
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,

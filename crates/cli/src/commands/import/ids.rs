@@ -53,8 +53,8 @@ pub struct WriteIds {
 impl WriteIds {
     /// Returns ids for these records, of which there must be one at least. No put has been applied under them before this call.
     ///
-    /// It spends the first two numbers on deletes of a key that has no record, and the second declares the first settled. Every
-    /// import does so before it sends a put. So if an earlier one has sent any under these numbers, our first delete is refused.
+    /// It spends the first two numbers on writes that change nothing, and the second declares the first settled. Every
+    /// import does so before it sends a put. So if an earlier one has sent any under these numbers, our first write is refused.
     /// Two that both get through began before either sent a put. They have the same records, so one put may stand for both.
     pub async fn reserve(client: &Client, records: &[Record<'_>], patience: &Patience) -> Result<WriteIds> {
         let (first_key, _) = records[0];
@@ -67,16 +67,21 @@ impl WriteIds {
             digest.update(bytes);
         }
         let ids = WriteIds { session: SessionId(digest.digest()), stamp, stamped_at };
-        // It lies beside the first key, so the same certificate may write it and the same group nearly always has it.
-        // The zero puts it before the longer keys of text, with one of which the next range may begin.
-        let suffix = [&[0][..], &digest.digest128().to_be_bytes()].concat();
-        let unused_key =
-            Bytes::from([&first_key[..first_key.len().min(MAX_KEY_BYTES - suffix.len())], &suffix].concat());
+        let (key, unused_key) =
+            (Bytes::copy_from_slice(first_key), unused_key_beside(first_key, digest.digest128()));
         for count in 0..RESERVING_WRITES {
-            // With the stamp as it was issued, a group that has forgotten the earlier import refuses the delete too.
+            // With the stamp as it was issued, a group that has forgotten the earlier import refuses the write too.
             let id = WriteId { stamp, ..ids.id(count, count) };
-            let delete = || client.write(Some(id), Write::Delete { key: unused_key.clone() });
-            match patience.retry(is_back_pressure, delete).await {
+            let reserve = || async {
+                match client.reserve(id, key.clone()).await {
+                    // Format 7 has no such write.
+                    Err(Error::Invalid { .. }) => {
+                        client.write(Some(id), Write::Delete { key: unused_key.clone() }).await
+                    }
+                    outcome => outcome,
+                }
+            };
+            match patience.retry(is_back_pressure, reserve).await {
                 Err(Error::Unknown { reason }) => {
                     return Err(Exit::Refused.because(format!(
                         "ids for the writes could not be reserved ({reason}). Run the import again."
@@ -103,4 +108,11 @@ impl WriteIds {
             settled_below: number(settled_count),
         }
     }
+}
+
+/// Returns a key that has no record, which the same certificate may write as `key` and the same group nearly always has.
+fn unused_key_beside(key: &[u8], digest: u128) -> Bytes {
+    // The zero puts it before the longer keys of text, with one of which the next range may begin.
+    let suffix = [&[0][..], &digest.to_be_bytes()].concat();
+    [&key[..key.len().min(MAX_KEY_BYTES - suffix.len())], &suffix].concat().into()
 }

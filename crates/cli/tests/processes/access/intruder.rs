@@ -117,7 +117,8 @@ impl Line {
             id,
             group: None,
             any_replica: false,
-            caller,
+            caller: caller
+                .map(|number| rightlink_wire::Caller { number: Some(number), ..Default::default() }),
             time_left: None,
             seen: Default::default(),
             op: op.clone(),

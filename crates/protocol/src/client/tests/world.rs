@@ -192,11 +192,6 @@ impl World {
             }
             while let Some(entry) = self.news.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 match entry.remove() {
-                    (id, News::Connected)
-                        if self.sockets.get(&id).is_some_and(|m| self.proxies.contains(m)) =>
-                    {
-                        self.router.handle_connected_to_proxy(self.now, id)
-                    }
                     (id, News::Connected) => self.router.handle_connected(self.now, id),
                     (id, News::Closed) => self.router.handle_closed(self.now, id),
                     (id, News::Part(bytes)) => self.router.handle_part(self.now, id, bytes),

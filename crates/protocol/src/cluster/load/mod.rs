@@ -8,6 +8,7 @@ mod bid;
 pub(crate) mod gauge;
 pub(crate) mod offload;
 mod placement;
+pub(crate) mod session_memory;
 
 use std::collections::BTreeMap;
 

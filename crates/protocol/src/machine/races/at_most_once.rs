@@ -2,16 +2,22 @@
 
 use bytes::Bytes;
 use rightlink_tree::Key;
-use rightlink_wire::{Op, Outcome, SessionId, Stamp, Write, WriteId};
+use rightlink_wire::{Op, Outcome, SessionId, Stamp, Via, Write, WriteId};
 
 use super::trio::{Packet, Trio, found, get, put};
-use crate::MachineId;
 use crate::base::raft::Kind;
 use crate::message::Message;
 use crate::message::query::Ask;
+use crate::roster::{Change, Settings};
+use crate::{Format, MachineId, proxy_id};
 
 fn id(number: u64) -> WriteId {
     WriteId { session: SessionId(7), number, stamp: Stamp(1), settled_below: 1 }
+}
+
+/// Returns the way through a proxy that may write only to some depots.
+fn depots_proxy() -> Via {
+    Via::DIRECT.through(proxy_id("proxy"), true)
 }
 
 fn with_id(id: WriteId, write: Write) -> Op {
@@ -140,8 +146,8 @@ fn the_ids_of_a_high_depots_scans_and_range_deletes_cannot_be_used_up_from_anoth
     let scan =
         |depot| Bytes::from([&bound(depot)[..], &1_800_000_000_000_000u64.to_be_bytes(), b"P"].concat());
     let clear = |depot| Write::Clear { from: bound(depot), to: Some(bound(depot + 1)) };
-    trio.call(leader, with_id(id(1), Write::Delete { key: scan(70_017) }));
-    trio.call(leader, with_id(id(2), clear(70_017)));
+    trio.call_via(depots_proxy(), leader, with_id(id(1), Write::Delete { key: scan(70_017) }));
+    trio.call_via(depots_proxy(), leader, with_id(id(2), clear(70_017)));
 
     trio.call(leader, with_id(id(1), Write::Put { key: scan(70_040), value: "scanned".into() }));
     assert_eq!(trio.call(leader, Op::Get { key: scan(70_040) }), found("scanned"));
@@ -154,12 +160,10 @@ fn a_range_delete_from_a_bound_that_is_shorter_than_a_depot_uses_up_no_id_of_oth
     let mut trio = Trio::new();
     let [leader, ..] = trio.roles();
     let next_depot = Bytes::from_static(&[0, 0, 1, 0]);
-    trio.call(
-        leader,
-        with_id(id(1), Write::Clear { from: next_depot.slice(..3), to: Some(next_depot.clone()) }),
-    );
-    for key in [next_depot, "some text as a key".into()] {
-        trio.call(leader, with_id(id(1), Write::Put { key: key.clone(), value: "scanned".into() }));
+    for (number, key) in [(1, next_depot.clone()), (2, "some text as a key".into())] {
+        let clear = Write::Clear { from: next_depot.slice(..3), to: Some(next_depot.clone()) };
+        trio.call_via(depots_proxy(), leader, with_id(id(number), clear));
+        trio.call(leader, with_id(id(number), Write::Put { key: key.clone(), value: "scanned".into() }));
         assert_eq!(trio.call(leader, Op::Get { key }), found("scanned"));
     }
 }
@@ -170,9 +174,42 @@ fn the_ids_of_one_depots_writes_cannot_be_used_up_from_another() {
     let [leader, ..] = trio.roles();
     let key = |depot: u32| Key::after(&depot.to_be_bytes()).into();
     for settled_below in [1, u64::MAX] {
-        trio.call(leader, with_id(WriteId { settled_below, ..id(1) }, Write::Delete { key: key(17) }));
+        trio.call_via(
+            depots_proxy(),
+            leader,
+            with_id(WriteId { settled_below, ..id(1) }, Write::Delete { key: key(17) }),
+        );
     }
     let write = with_id(id(1), Write::Put { key: key(40), value: "scanned".into() });
     assert_eq!(trio.call(leader, write), Outcome::Written);
     assert_eq!(trio.call(leader, Op::Get { key: key(40) }), found("scanned"));
+}
+
+#[test]
+fn a_write_that_is_retried_across_the_change_of_format_is_applied_once() {
+    let key = |number: u64| Bytes::from([&17u32.to_be_bytes()[..], &number.to_be_bytes()].concat());
+    let write = |number, value: &'static str| {
+        with_id(id(number), Write::Put { key: key(number), value: value.into() })
+    };
+    let mut trio = Trio::in_format(Format::V7, Settings::default());
+    let machines = trio.roles();
+    let reserve = || with_id(id(100), Write::Reserve { key: key(0) });
+    assert!(matches!(trio.call(machines[1], reserve()), Outcome::Failed(_)));
+    // The writes go on while the roster, each machine and the group change over.
+    for (number, machine) in (1..60).zip(machines.into_iter().cycle()) {
+        if number == 10 {
+            trio.machine_mut(machine).env.hand_in(Change::Activate(Format::V8));
+        }
+        let via = if number % 2 == 0 { Via::DIRECT } else { depots_proxy() };
+        assert_eq!(trio.call_via(via, machine, write(number, "first")), Outcome::Written);
+        trio.run_ms(5);
+    }
+    let leader = restart_all(&mut trio);
+    assert_eq!(trio.call(leader, reserve()), Outcome::Kept);
+    for number in 1..60 {
+        for via in [Via::DIRECT, depots_proxy()] {
+            assert_eq!(trio.call_via(via, leader, write(number, "again")), Outcome::Written);
+        }
+        assert_eq!(trio.call(leader, Op::Get { key: key(number) }), found("first"));
+    }
 }

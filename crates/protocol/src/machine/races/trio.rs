@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::{Fact, GroupId};
-use rightlink_wire::{CallerNumber, Op, Outcome, Request, Write};
+use rightlink_wire::{Caller, CallerNumber, Op, Outcome, Request, Via, Write};
 
 use super::disk::Disk;
 use crate::admin::{AdminReply, AdminRequest, Chore, Position, ProofStatus, ReplicaStatus};
@@ -15,8 +15,8 @@ use crate::message::replica::ReplicaMessage;
 use crate::roster::{Applicant, FIRST_GROUP, Roster, Settings};
 use crate::routing::Copies;
 use crate::{
-    ClientId, ClusterId, Config, Effect, Envelope, Index, Limits, Machine, MachineId, Start, Term, Time,
-    TimeOfDay,
+    ClientId, ClusterId, Config, Effect, Envelope, Format, Index, Limits, Machine, MachineId, Start, Term,
+    Time, TimeOfDay,
 };
 
 /// The group that holds every key. The tests look at no other.
@@ -101,9 +101,13 @@ impl Trio {
     }
 
     pub fn with(settings: Settings) -> Trio {
+        Trio::in_format(Format::NEWEST, settings)
+    }
+
+    pub fn in_format(format: Format, settings: Settings) -> Trio {
         let founder =
             |n| Applicant { address: format!("m{n}").into(), zone: String::new(), start: nth_start(n) };
-        let roster = Roster::found(ClusterId(1), settings, &[1, 2, 3].map(founder));
+        let roster = Roster::found_in(format, ClusterId(1), settings, &[1, 2, 3].map(founder));
         let machines = [1, 2, 3].map(MachineId);
         let mut trio = Trio {
             admissions: machines.map(|id| (id, roster.clone())).into(),
@@ -321,7 +325,20 @@ impl Trio {
 
     /// Sends a request that a proxy passes on for one of its callers.
     pub fn submit_for(&mut self, proxy: ClientId, caller: u16, to: MachineId, op: Op) -> RequestId {
-        self.send_request(proxy, CallerNumber::new(caller), to, op, None)
+        self.send_request(
+            proxy,
+            Some(Caller { number: CallerNumber::new(caller), ..Caller::default() }),
+            to,
+            op,
+            None,
+        )
+    }
+
+    /// Makes a call that has come by this way.
+    #[track_caller]
+    pub fn call_via(&mut self, via: Via, to: MachineId, op: Op) -> Outcome {
+        let request = self.send_request(ClientId(1), Some(Caller { number: None, via }), to, op, None);
+        self.wait(request)
     }
 
     /// Sends a request whose client waits for only so long.
@@ -332,7 +349,7 @@ impl Trio {
     fn send_request(
         &mut self,
         client: ClientId,
-        caller: Option<CallerNumber>,
+        caller: Option<Caller>,
         to: MachineId,
         op: Op,
         time_left: Option<Duration>,

@@ -7,9 +7,8 @@
 
 use rightlink_tree::{Fences, Level, Point};
 
-use crate::base::codec;
 use crate::base::raft::{Entry, Payload};
-use crate::ops::{Command, apply};
+use crate::ops::{self, Command, Target, apply};
 use crate::roster::Settings;
 use crate::state::{GroupState, Node, Nodes};
 use crate::{Index, Limits};
@@ -27,10 +26,7 @@ pub fn leaves_after(
     let mut commands = Vec::new();
     for (at, entry) in (applied.next().0..).map(Index).zip(unapplied) {
         let Payload::Commands(encoded) = &entry.payload else { continue };
-        let mut encoded = &encoded[..];
-        while !encoded.is_empty() {
-            commands.push((at, codec::decode_next(&mut encoded).expect("a leader encoded it")));
-        }
+        commands.extend(ops::commands(encoded).map(|command| (at, command)));
     }
     let mut copy = GroupState { ledger: state.ledger.clone(), ..GroupState::empty(state.group(), settings) };
     let named = commands.iter().flat_map(|(_, command)| nodes_named_by(command, &state.nodes, limits));
@@ -48,13 +44,14 @@ pub fn leaves_after(
 /// Returns the nodes that decide what `command` does to other leaves, to the write ids, or to the handoffs.
 fn nodes_named_by<'a>(command: &Command<'_>, nodes: &'a Nodes, limits: &Limits) -> Vec<&'a Node> {
     match command {
-        Command::Write { key, .. } | Command::PutIfAbsent { key, .. } => {
-            nodes.covering(Level::LEAF, Point::At(key)).into_iter().collect()
-        }
-        Command::Clear { fences, .. } => {
-            nodes.overlapping(Level::LEAF, fences).take(limits.leaves_a_clear).collect()
-        }
-        Command::ClearInPlace(step) => nodes.overlapping(Level::LEAF, &step.fences).collect(),
+        Command::Logged(write) => match write.effect.target() {
+            Target::Key(key) => nodes.covering(Level::LEAF, Point::At(key)).into_iter().collect(),
+            Target::Range(fences) => {
+                let is_bounded = matches!(write.effect, ops::WriteEffect::Clear(_));
+                let most = if is_bounded { limits.leaves_a_clear } else { usize::MAX };
+                nodes.overlapping(Level::LEAF, fences).take(most).collect()
+            }
+        },
         Command::LetGo(run, _) => nodes.overlapping(run.level, &run.fences).collect(),
         Command::Merge(merge) => {
             let (level, low) = merge.node();

@@ -1,17 +1,21 @@
 //! Deleting a range. Whole leaves are dropped without being read.
 
-use bytes::Bytes;
 use rightlink_tree::{Fences, Header, Key, Level, Point};
-use rightlink_wire::{FailureKind, Outcome, WriteId};
+use rightlink_wire::Outcome;
 
-use super::write;
-use crate::base::depots::bound_as_key;
+use super::logged;
 use crate::ops::Applied;
 use crate::ops::tree::split;
-use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes, Verdict};
+use crate::state::{Attempt, Body, Duties, Ending, GroupState, Leaf, Node, Nodes, Verdict};
 use crate::{Index, Limits};
 
-pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
+pub fn apply(
+    attempt: &Attempt,
+    fences: &Fences,
+    at: Index,
+    state: &mut GroupState,
+    limits: &Limits,
+) -> Applied {
     let Some(extent) = state.nodes.extent(Level::LEAF, Point::At(&fences.low)) else {
         return Applied::Elsewhere;
     };
@@ -22,40 +26,23 @@ pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState, l
         here.high = here.high.min(last.fences().high.clone());
     }
     let cursor = here.high.key().filter(|_| here.high < fences.high).cloned();
-    step(id, &fences.low, cursor, state, |nodes| empty(&here, at, nodes))
+    step(attempt, &fences.low, cursor, state, |nodes| empty(&here, at, nodes))
 }
 
 /// Takes one step of a range delete that begins at `low`, unless it is a repeat.
 pub fn step(
-    id: &WriteId,
+    attempt: &Attempt,
     low: &Key,
     cursor: Option<Key>,
     state: &mut GroupState,
     remove: impl FnOnce(&mut Nodes),
 ) -> Applied {
-    let cleared =
-        |upto: Option<&Key>| Outcome::Cleared { cursor: upto.map(|key| Bytes::copy_from_slice(key)) };
-    let (bound, low) = (low, &*bound_as_key(low));
-    Applied::Done(match state.ledger.sessions.admit(id, low) {
-        Verdict::New => {
-            remove(&mut state.nodes);
-            let outcome = cleared(cursor.as_ref());
-            state.ledger.sessions.note_cursor(id, low, cursor);
-            // Every attempt finds its leaf by the bound, so that is the key with which the id must travel.
-            state.ledger.sessions.note_reach(id, low, bound);
-            outcome
-        }
-        // The client goes on from the cursor under a new id, so any but the first attempt's would have it remove
-        // some keys twice, or skip them.
-        Verdict::AlreadyApplied => match state.ledger.sessions.cursor(id, low).map(cleared) {
-            Some(outcome) => write::repeat(id, low, outcome, state),
-            None => Outcome::failed(
-                FailureKind::Forgotten,
-                "the step was applied, but how far it got is forgotten",
-            ),
-        },
-        Verdict::TooOld => write::too_old(state),
-    })
+    let ending = Ending::Cleared(cursor);
+    let verdict = state.ledger.sessions.admit(attempt, low, &ending);
+    if verdict == Verdict::New {
+        remove(&mut state.nodes);
+    }
+    logged::answer(attempt, low, verdict, ending, state)
 }
 
 /// Makes the parts of the leaves that `fences` will cut share their pages. The parts of a cached leaf would each be

@@ -8,14 +8,14 @@
 //! [put-if-absent](super::put_if_absent), Raft commits the step behind exactly those entries or not at all.
 
 use rightlink_tree::{Fences, Key, Level, Point, Record};
-use rightlink_wire::{FailureKind, Op, Outcome, Write, WriteId};
+use rightlink_wire::{FailureKind, Op, Outcome, Write};
 use serde::{Deserialize, Serialize};
 
-use super::{clear, write};
+use super::{clear, logged, write};
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Query};
-use crate::ops::{Applied, Command, Proposals};
-use crate::state::{GroupState, Node, Nodes};
+use crate::ops::{Applied, Proposals, WriteEffect};
+use crate::state::{Attempt, GroupState, Node, Nodes};
 use crate::{Index, Limits};
 
 /// A step ends with the key that reaches this size, so that a small request makes no large log entry.
@@ -27,7 +27,6 @@ const MOST_UNAPPLIED: usize = 8192;
 /// A replica cannot tell what a leaf on its disk holds, so the leader looks.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClearInPlace {
-    id: WriteId,
     /// The part of the range that this step empties.
     pub fences: Fences,
     /// All that may have a record there at this place in the log.
@@ -36,8 +35,8 @@ pub struct ClearInPlace {
 }
 
 impl ClearInPlace {
-    pub fn apply(self, at: Index, state: &mut GroupState) -> Applied {
-        let ClearInPlace { id, fences, keys, is_last } = self;
+    pub fn apply(self, attempt: &Attempt, at: Index, state: &mut GroupState) -> Applied {
+        let ClearInPlace { fences, keys, is_last } = self;
         let Some(extent) = state.nodes.extent(Level::LEAF, Point::At(&fences.low)) else {
             return Applied::Elsewhere;
         };
@@ -46,7 +45,7 @@ impl ClearInPlace {
             return Applied::Done(Outcome::failed(FailureKind::Busy, reason));
         }
         let cursor = fences.high.key().filter(|_| !is_last).cloned();
-        clear::step(&id, &fences.low, cursor, state, |nodes| {
+        clear::step(attempt, &fences.low, cursor, state, |nodes| {
             for key in &keys {
                 let delete = |leaf: &mut Node| write::change_leaf(Record { key, value: None }, leaf);
                 nodes.edit(Level::LEAF, Point::At(key), at, delete);
@@ -56,7 +55,7 @@ impl ClearInPlace {
 
     /// `coming` is from [`keys_to_be_stored`]. Returns `None` while the leaf is being read.
     fn plan(query: &Query, coming: &[&[u8]], nodes: &mut Nodes, env: &mut Env) -> Option<ClearInPlace> {
-        let (id, range) = parts(query);
+        let range = range_of(query);
         let (leaf, records) =
             nodes.fetch(Point::At(&range.low), &mut env.storage.pages, &mut env.storage.cache)?;
         let mut fences = leaf.fences().intersect(&range)?;
@@ -75,7 +74,7 @@ impl ClearInPlace {
             bytes += key.len() + 1;
             keys.push(key.into());
         }
-        Some(ClearInPlace { id, is_last: fences.high == range.high, fences, keys })
+        Some(ClearInPlace { is_last: fences.high == range.high, fences, keys })
     }
 }
 
@@ -94,23 +93,25 @@ impl Clears {
     }
 
     /// Takes a range delete whose first key the group serves.
-    pub fn push(&mut self, query: Query, nodes: &Nodes, proposals: &mut Proposals, env: &Env) {
-        let (id, fences) = parts(&query);
+    pub fn push(&mut self, query: Query, state: &GroupState, proposals: &mut Proposals, env: &Env) {
+        let (fences, nodes) = (range_of(&query), &state.nodes);
         if adds_leaves(&fences, nodes) && self.is_fragmented(&fences.low, nodes, env) {
             self.waiting.push(query);
         } else {
             self.pending += 1;
-            proposals.push_for(query, |_| Command::Clear { id, fences });
+            let effect = WriteEffect::Clear(fences.into());
+            proposals.push_for(query, |query| logged::command(query, effect, state.ledger.format()));
         }
     }
 
     /// Proposes or refuses all that wait, but for those whose keys have left the group, which it returns. The leader must
     /// have applied an entry of its own term.
-    pub fn poll(&mut self, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) -> Vec<Query> {
+    pub fn poll(&mut self, state: &mut GroupState, proposals: &mut Proposals, env: &mut Env) -> Vec<Query> {
         if self.waiting.is_empty() {
             return Vec::new();
         }
-        let is_here = |query: &Query| nodes.serves(Level::LEAF, Point::At(&parts(query).1.low));
+        let (format, nodes) = (state.ledger.format(), &mut state.nodes);
+        let is_here = |query: &Query| nodes.serves(Level::LEAF, Point::At(&range_of(query).low));
         let (here, elsewhere): (Vec<_>, _) = std::mem::take(&mut self.waiting).into_iter().partition(is_here);
         let coming = keys_to_be_stored(proposals);
         let plan = |query| ClearInPlace::plan(query, coming.as_ref()?, nodes, env);
@@ -118,7 +119,9 @@ impl Clears {
         for (query, step) in here.into_iter().zip(steps) {
             if let Some(step) = step {
                 self.pending += 1;
-                proposals.push_for(query, |_| Command::ClearInPlace(step));
+                proposals.push_for(query, |query| {
+                    logged::command(query, WriteEffect::ClearInPlace(step.into()), format)
+                });
             } else {
                 env.answer(query, Answer::failed(FailureKind::Busy, "the key's leaf has yet to be read"));
             }
@@ -176,11 +179,9 @@ fn keys_to_be_stored(proposals: &Proposals) -> Option<Vec<&[u8]>> {
     Some(keys)
 }
 
-fn parts(query: &Query) -> (WriteId, Fences) {
+fn range_of(query: &Query) -> Fences {
     match &query.ask {
-        Ask::Op(Op::Write { id: Some(id), write: Write::Clear { from, to } }) => {
-            (*id, Fences::new(from, to.as_deref()))
-        }
-        _ => unreachable!("only these come here, and admission saw their ids"),
+        Ask::Op(Op::Write { write: Write::Clear { from, to }, .. }) => Fences::new(from, to.as_deref()),
+        _ => unreachable!("only these come here"),
     }
 }

@@ -3,6 +3,8 @@
 pub mod clear;
 pub mod clear_in_place;
 pub mod expire;
+pub mod logged;
 pub mod put_if_absent;
 pub mod read;
+pub mod revocations;
 pub mod write;

@@ -9,38 +9,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_tree::{Level, Point, Record};
-use rightlink_wire::{FailureKind, Op, Outcome, Write, WriteId};
+use rightlink_tree::Point;
+use rightlink_wire::{FailureKind, Op, Write};
 
-use super::write;
-use crate::Index;
+use super::logged;
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Query};
-use crate::ops::{Applied, Command, Proposals};
-use crate::state::{GroupState, Nodes, Verdict};
+use crate::ops::{Proposals, WriteEffect};
+use crate::state::GroupState;
 
 /// How long one waits for its leaf to be read, or for an earlier write of its key to be applied.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
-
-pub fn apply(id: &WriteId, key: &[u8], value: Option<&[u8]>, at: Index, state: &mut GroupState) -> Applied {
-    let Some(leaf) = state.nodes.open(Level::LEAF, Point::At(key)) else { return Applied::Elsewhere };
-    let sessions = &mut state.ledger.sessions;
-    Applied::Done(match sessions.admit(id, key) {
-        Verdict::New if value.is_some() => {
-            leaf.edit(at, |leaf| write::change_leaf(Record { key, value }, leaf));
-            Outcome::Written
-        }
-        Verdict::New => {
-            sessions.note_no_effect(id, key);
-            Outcome::Kept
-        }
-        Verdict::AlreadyApplied => {
-            let outcome = if sessions.had_no_effect(id, key) { Outcome::Kept } else { Outcome::Written };
-            write::repeat(id, key, outcome, state)
-        }
-        Verdict::TooOld => write::too_old(state),
-    })
-}
 
 /// The leader's half: the queries for which it has yet to propose a command.
 #[derive(Default)]
@@ -55,21 +34,22 @@ impl PutsIfAbsent {
             let reason = "the group's leader could not tell in time whether the key has a record";
             return env.answer(query, Answer::failed(FailureKind::Busy, reason));
         }
-        let (_, key, value) = parts(&query);
+        let (key, value) = parts(&query);
         self.bytes += size_of::<Query>() + key.len() + value.len();
         self.waiting.push(query);
     }
 
     /// Proposes what can be decided, and returns the queries whose keys have left the group. The leader must have applied
     /// an entry of its own term.
-    pub fn poll(&mut self, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) -> Vec<Query> {
+    pub fn poll(&mut self, state: &mut GroupState, proposals: &mut Proposals, env: &mut Env) -> Vec<Query> {
         let mut elsewhere = Vec::new();
         if self.waiting.is_empty() {
             return elsewhere;
         }
+        let (format, nodes) = (state.ledger.format(), &mut state.nodes);
         let mut may_be_stored = self.keys_in_doubt(proposals);
         for query in std::mem::take(self).waiting {
-            let key = parts(&query).1;
+            let key = parts(&query).0;
             let is_present = match nodes.fetch(Point::At(key), &mut env.storage.pages, &mut env.storage.cache)
             {
                 Some((leaf, records)) if !leaf.leaving => {
@@ -83,8 +63,10 @@ impl PutsIfAbsent {
             let is_in_doubt = may_be_stored.insert(key.clone(), true) == Some(true);
             match is_present {
                 Some(is_present) if is_present || !is_in_doubt => proposals.push_for(query, |query| {
-                    let (id, key, value) = parts(query);
-                    Command::PutIfAbsent { id, key, value: (!is_present).then_some(value) }
+                    let (key, value) = parts(query);
+                    let effect =
+                        if is_present { WriteEffect::Keep { key } } else { WriteEffect::Put { key, value } };
+                    logged::command(query, effect, format)
                 }),
                 _ => self.push(query, env),
             }
@@ -95,7 +77,7 @@ impl PutsIfAbsent {
     /// Says for each waiting key whether a command that is not applied yet may give it a record.
     fn keys_in_doubt(&self, proposals: &Proposals) -> BTreeMap<Bytes, bool> {
         let mut keys: BTreeMap<_, _> =
-            self.waiting.iter().map(|query| (parts(query).1.clone(), false)).collect();
+            self.waiting.iter().map(|query| (parts(query).0.clone(), false)).collect();
         for query in proposals.pending() {
             match &query.ask {
                 Ask::Op(Op::Write { write, .. }) if write.value().is_some() => {
@@ -114,9 +96,9 @@ impl PutsIfAbsent {
     }
 }
 
-fn parts(query: &Query) -> (WriteId, &Bytes, &Bytes) {
+fn parts(query: &Query) -> (&Bytes, &Bytes) {
     match &query.ask {
-        Ask::Op(Op::Write { id: Some(id), write: Write::PutIfAbsent { key, value } }) => (*id, key, value),
-        _ => unreachable!("only these wait here, and admission saw their ids"),
+        Ask::Op(Op::Write { write: Write::PutIfAbsent { key, value }, .. }) => (key, value),
+        _ => unreachable!("only these wait here"),
     }
 }

@@ -4,21 +4,22 @@
 use std::time::Duration;
 
 use rightlink_tree::{Level, Point};
-use rightlink_wire::{FailureKind, Op, Write, WriteId};
+use rightlink_wire::{FailureKind, Op, Write};
 
 use super::session_reserve::SessionReserve;
 use crate::admin::Chore;
 use crate::base::raft::{Payload, RaftMessage};
 use crate::checkpoint::Checkpoints;
 use crate::env::Env;
-use crate::message::query::{Answer, Ask, Origin, Query};
-use crate::ops::{Command, Proposals};
+use crate::message::query::{Answer, Ask, Author, Origin, Query};
+use crate::ops::records::logged;
+use crate::ops::{Command, LoggedWrite, Proposals, WriteEffect};
 use crate::persist::Purpose;
 use crate::recovery::GroupRequest;
 use crate::replica::Core;
 use crate::replica::raft::membership;
 use crate::replica::reads::read_index::ReadIndex;
-use crate::{Term, Time, VALUE_BUDGET_BYTES, ops};
+use crate::{NO_ROOM_FOR_SESSIONS, Term, Time, VALUE_BUDGET_BYTES, ops};
 
 /// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
 const STAMP_LEAD: u64 = 60_000;
@@ -42,6 +43,8 @@ pub struct Admission {
     majority_can_log: bool,
     all_have_memory: bool,
     majority_can_store: bool,
+    /// The most that a member has of other groups' sessions.
+    session_bytes_elsewhere: usize,
     session_reserve: SessionReserve,
 }
 
@@ -52,6 +55,11 @@ impl Admission {
             majority_can_log: core.mates.majority_can_log(core, env),
             all_have_memory: core.mates.all_have_memory(core, env),
             majority_can_store: core.mates.majority_can_store(core, env),
+            session_bytes_elsewhere: (env
+                .load
+                .session_memory
+                .fullest(env.roster.members_of(core.state.group())))
+            .saturating_sub(core.state.ledger.sessions.total_bytes()),
             session_reserve: SessionReserve::default(),
         }
     }
@@ -72,8 +80,8 @@ impl Admission {
         env: &Env,
     ) -> Option<Answer> {
         let is_overloaded = match &query.ask {
-            Ask::Op(Op::Write { id, write }) => {
-                if let Some((kind, reason)) = self.obstacle_to_write(&query.asker, *id, write, core, env) {
+            Ask::Op(Op::Write { write, .. }) => {
+                if let Some((kind, reason)) = self.obstacle_to_write(query, write, core, env) {
                     return Some(Answer::failed(kind, reason));
                 }
                 if !self.majority_has_room && proposals.pending_bytes() > PENDING_BYTES_WHEN_FULL {
@@ -112,14 +120,13 @@ impl Admission {
     #[inline]
     fn obstacle_to_write(
         &mut self,
-        asker: &Origin,
-        id: Option<WriteId>,
+        query: &Query,
         write: &Write,
         core: &Core,
         env: &Env,
     ) -> Option<(FailureKind, &'static str)> {
         let (needs_room, is_log_full) = (write.value().is_some(), env.storage.log.room.is_low());
-        if id.is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
+        if query.write_id().is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
             Some((FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
         } else if membership::has_too_few_voters_to_write(core, env) {
             Some((FailureKind::Busy, "the key's group is on one disk until a second machine has copied it"))
@@ -141,11 +148,8 @@ impl Admission {
                 FailureKind::Busy,
                 "the key's leaf is damaged, and no replica is known to have a sound copy",
             ))
-        } else if id.is_some_and(|id| !self.can_remember(asker, &id, write, core, env)) {
-            Some((
-                FailureKind::Overloaded,
-                "this depot's writers have more sessions than the key's group can remember",
-            ))
+        } else if !self.can_remember(query, write, core, env) {
+            Some((FailureKind::Overloaded, NO_ROOM_FOR_SESSIONS))
         } else if !Checkpoints::is_backlog(env) {
             None
         } else if core.mates.majority_is_well(core, env) {
@@ -159,15 +163,22 @@ impl Admission {
 
     /// Whether there is room for the write's id, in its depot's allowance or else in its party's share of the reserve.
     #[inline]
-    fn can_remember(&mut self, asker: &Origin, id: &WriteId, write: &Write, core: &Core, env: &Env) -> bool {
-        let sessions = &core.state.ledger.sessions;
-        let sender = || match *asker {
-            Origin::Client { client, caller, .. } => Some((env.me, client.party().with_caller(caller))),
-            Origin::Search { machine, party, .. } => party.map(|party| (machine, party)),
+    fn can_remember(&mut self, query: &Query, write: &Write, core: &Core, env: &Env) -> bool {
+        let (sessions, attempt) =
+            (&core.state.ledger.sessions, logged::attempt_of(query, core.state.ledger.format()));
+        let sender = || match query.asker {
+            Origin::Client { client, caller, .. } => {
+                Some((env.me, client.party().with_caller(caller.and_then(|caller| caller.number))))
+            }
+            Origin::Search { machine, party: Author::Party(party) | Author::PartyVia(party, _), .. } => {
+                Some((machine, party))
+            }
+            Origin::Search { .. } => None,
         };
-        sessions.has_room_for(id, write, &env.limits)
-            || sender()
-                .is_some_and(|sender| self.session_reserve.admits(sender, id, write, sessions, &env.limits))
+        sessions.has_room_for(&attempt, write, self.session_bytes_elsewhere, &env.limits)
+            || sender().is_some_and(|sender| {
+                self.session_reserve.admits(sender, &attempt, write, sessions, &env.limits)
+            })
     }
 
     /// Whether the group can take nodes from another.
@@ -227,8 +238,8 @@ pub fn store_takes(append: &RaftMessage, core: &Core, env: &Env) -> bool {
     let (mut has_records, mut has_tombstones) = (false, false);
     for command in commands {
         match command {
-            Command::Write { value: None, .. } => has_tombstones = true,
-            Command::Write { .. } | Command::PutIfAbsent { .. } => has_records = true,
+            Command::Logged(LoggedWrite { effect: WriteEffect::Delete { .. }, .. }) => has_tombstones = true,
+            Command::Logged(LoggedWrite { effect: WriteEffect::Put { .. }, .. }) => has_records = true,
             Command::TakeOver { .. } | Command::Adopt(_) | Command::Revert(_) => has_records = true,
             _ => {}
         }

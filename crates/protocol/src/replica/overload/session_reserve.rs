@@ -11,9 +11,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_wire::{CallerNumber, Stamp, Write, WriteId};
+use rightlink_wire::{CallerNumber, Stamp, Write};
 
-use crate::state::{Growth, Scope, Sessions};
+use crate::state::{Attempt, Growth, Scope, Sessions};
 use crate::{Limits, MachineId, PartyId, Time};
 
 /// A party gets more only while so many bytes are free for each that it holds. The first gets about 500 sessions, and the
@@ -66,17 +66,17 @@ impl SessionReserve {
     pub fn admits(
         &mut self,
         (machine, party): Sender,
-        id: &WriteId,
+        attempt: &Attempt,
         write: &Write,
         sessions: &Sessions,
         limits: &Limits,
     ) -> bool {
-        let Growth { scope, block, bytes } = Growth::of(id, write);
+        let Growth { scope, block, bytes } = Growth::of(attempt, write);
         let (party, caller) = party.split();
         let account = self.accounts.get(&(machine, party));
         let grant = account.and_then(|account| account.grants.get(&scope));
         let cost = if block.is_some() && grant.is_some_and(|grant| grant.block == block) { 0 } else { bytes };
-        let newest = grant.map_or(id.stamp, |grant| grant.newest.max(id.stamp));
+        let newest = grant.map_or(Stamp(0), |grant| grant.newest).max(attempt.id.stamp);
         let drawn_bytes = grant.map_or(0, |grant| grant.drawn_bytes) + cost;
         let free = (limits.session_bytes / 2).saturating_sub(self.drawn_bytes);
         let has_share = account.map_or(0, |account| account.claim_of(caller)) * FREE_PER_HELD < free;
@@ -143,7 +143,7 @@ impl Account {
 
 #[cfg(test)]
 mod tests {
-    use rightlink_wire::SessionId;
+    use rightlink_wire::{SessionId, WriteId};
 
     use super::*;
     use crate::ClientId;
@@ -164,11 +164,11 @@ mod tests {
             let party = ClientId(party << (u64::BITS - ClientId::PARTY_BITS)).party();
             let sender = (MachineId(1), party.with_caller(CallerNumber::new(self.caller)));
             let write = Write::Delete { key: "k".into() };
-            self.reserve.admits(sender, id, &write, &self.sessions, &self.limits)
+            self.reserve.admits(sender, &Attempt::direct(*id), &write, &self.sessions, &self.limits)
         }
 
         fn writes(&mut self, party: u64, id: WriteId) -> bool {
-            self.admits(party, &id).then(|| self.sessions.admit(&id, b"k")).is_some()
+            self.admits(party, &id).then(|| self.sessions.put(&id, b"k")).is_some()
         }
 
         /// Begins new sessions until one is refused, and returns how many.
@@ -217,7 +217,7 @@ mod tests {
         let mut group = Group::default();
         let unsettled = |session, block: u64| WriteId { settled_below: 0, ..id(session, 64 * block) };
         for session in 0..100 {
-            (0..5000).for_each(|block| _ = group.sessions.admit(&unsettled(session, block), b"k"));
+            (0..5000).for_each(|block| _ = group.sessions.put(&unsettled(session, block), b"k"));
             assert!(group.writes(1, unsettled(session, 5000)));
         }
         group.review();
@@ -263,7 +263,7 @@ mod tests {
                 group.caller = caller;
                 group.admits(1, &id(session, 1))
             }) {
-                group.sessions.admit(&id(session, 1), b"k");
+                group.sessions.put(&id(session, 1), b"k");
                 session += 1;
             }
             group.review();
@@ -288,7 +288,7 @@ mod tests {
         let unsettled = |session, block: u64| WriteId { settled_below: 0, ..id(session, 64 * block) };
         for caller in 1..=3 {
             group.caller = caller;
-            (0..5000).for_each(|block| _ = group.sessions.admit(&unsettled(caller.into(), block), b"k"));
+            (0..5000).for_each(|block| _ = group.sessions.put(&unsettled(caller.into(), block), b"k"));
             assert!(group.writes(1, unsettled(caller.into(), 5000)));
             group.review();
             assert_eq!(group.flood(1), 0);

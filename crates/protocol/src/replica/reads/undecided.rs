@@ -78,16 +78,23 @@ impl Undecided {
 
     fn add(&mut self, command: Command<'_>) {
         match command {
-            Command::Write { key, .. } | Command::PutIfAbsent { key, .. } => _ = self.keys.insert(key.into()),
-            Command::Expire(Expiry::Keys(keys)) => self.keys.extend(keys),
-            Command::Clear { fences, .. } | Command::Expire(Expiry::Range(fences)) => {
-                self.ranges.push(fences)
+            Command::Logged(write) => match write.effect.target() {
+                ops::Target::Key(key) => _ = self.keys.insert(key.into()),
+                ops::Target::Range(fences) => self.ranges.push(fences.clone()),
+            },
+            Command::Write { .. }
+            | Command::PutIfAbsent { .. }
+            | Command::Clear { .. }
+            | Command::ClearInPlace(..) => {
+                unreachable!("it is decoded as a logged write")
             }
-            Command::ClearInPlace(step) => self.ranges.push(step.fences),
+            Command::Expire(Expiry::Keys(keys)) => self.keys.extend(keys),
+            Command::Expire(Expiry::Range(fences)) => self.ranges.push(fences),
             // The receiver may be taking writes to these keys.
             Command::LetGo(run, _) => self.ranges.extend((run.level == Level::LEAF).then_some(run.fences)),
             // These change no record that the group serves now.
             Command::ForgetSessions { .. }
+            | Command::Revoked(_)
             | Command::Split(_)
             | Command::Cut(_)
             | Command::Merge(_)

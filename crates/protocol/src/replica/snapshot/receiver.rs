@@ -195,7 +195,7 @@ impl IncomingSnapshot {
         } else {
             &mut self.sessions
         };
-        ledger.sessions = std::mem::take(sessions);
+        ledger.sessions.put_back(std::mem::take(sessions));
         core.state.ledger = ledger;
         // What the old Raft had yet to write must not be lost with it.
         core.consensus.flush(&mut env.storage.log, |_, _| {});

@@ -125,7 +125,7 @@ impl OutgoingSnapshot {
     fn new(request: Request, pull: Pull, core: &mut Core, env: &mut Env) -> OutgoingSnapshot {
         let (as_of, membership) = (core.consensus.applied(), core.consensus.membership().clone());
         let mut ledger = core.state.ledger.clone();
-        let sessions = (std::mem::take(&mut ledger.sessions), usize::MAX);
+        let sessions = (ledger.sessions.take_for_batches(), usize::MAX);
         let mut sender = Sender::answering(pull, env.limits.piece_bytes, env.now, &mut env.rng);
         let history = core.consensus.history().clone();
         sender.push(&SnapshotItem::Header(Box::new(SnapshotHeader { as_of, membership, history, ledger })));

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rightlink_access::UNINFORMED;
 use rightlink_protocol::{ClusterId, MODEST_REQUESTS};
-use rightlink_wire::{Failure, FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, WireError};
+use rightlink_wire::{
+    Failure, FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, Via, WireError,
+};
 
 use super::forecast::Forecast;
 use super::incomplete::{HEADER_BYTES, Skipped, missing_bytes};
@@ -275,13 +277,17 @@ impl Connection {
 
     /// Roles are checked here and nowhere later: what one machine forwards to another has passed this.
     fn deny(&self, request: &mut Request) -> Option<Response> {
-        let pass = self.stream.pass()?;
-        // Anyone else could pose as many callers, and use up the share of the proxy that it calls.
-        request.caller = request.caller.filter(|_| pass.identity().role.serves_clients());
+        let Some(pass) = self.stream.pass() else {
+            // Without TLS no proxy has a name, and an invented one would only cost the write's session another part.
+            request.caller.iter_mut().for_each(|caller| caller.via = Via::DIRECT);
+            return None;
+        };
+        request.caller = pass.identity().origin_of_write(request.caller);
         // A connection that was greeted outside any cluster is served by none, so it needs no list.
         let must_wait = pass.must_wait_with(&request.op) && self.future_cluster.is_none();
         // Only a proxy that knows nothing of the right to erase names a range delete's caller. It may have a machine's certificate.
-        let is_unchecked_erasure = request.op.deletes_range() && request.caller.is_some();
+        let is_unchecked_erasure =
+            request.op.deletes_range() && request.caller.is_some_and(|caller| caller.number.is_some());
         let refusal = match pass.admit(&mut request.op) {
             Err(denied) => Outcome::failed(FailureKind::Denied, denied.0),
             Ok(()) if is_unchecked_erasure => Outcome::failed(

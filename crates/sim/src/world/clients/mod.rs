@@ -257,13 +257,10 @@ impl World {
     }
 
     fn tell_router(&mut self, client: ClientNo, id: ConnectionId, news: News) {
-        let Client::Smart { router, connections, .. } = &mut self.clients.clients[client.0 as usize] else {
+        let Client::Smart { router, .. } = &mut self.clients.clients[client.0 as usize] else {
             unreachable!("only a smart client has a router")
         };
         match news {
-            News::Connected if !connections.contains_key(&id) => {
-                router.handle_connected_to_proxy(self.now, id)
-            }
             News::Connected => router.handle_connected(self.now, id),
             News::Closed => router.handle_closed(self.now, id),
             News::Response(response) => router.handle_response(self.now, id, response),

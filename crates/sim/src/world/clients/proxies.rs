@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_protocol::client::{ConnectionId, Router};
 use rightlink_protocol::proxy::{Effect, Proxy};
-use rightlink_protocol::{ClientId, MachineId, Time};
+use rightlink_protocol::{ClientId, MachineId, Time, proxy_id};
 use rightlink_wire::{Address, Request};
 
 use super::connections::Purpose;
@@ -93,6 +93,11 @@ impl World {
             proxies.iter().map(|p| self.clients.proxies.hosts[p].address.clone()).collect();
         let router = Box::new(Router::new(self.rng.u64(..), &addresses));
         self.clients.add(Client::Smart { router, connections: BTreeMap::new(), wake_at: Time::NEVER })
+    }
+
+    /// Returns the name by which the proxy is revoked. That only makes the groups doubt its word, and does not shut it out.
+    pub fn proxy_name(&self, proxy: ClientNo) -> Address {
+        self.clients.proxies.hosts[&proxy].address.clone()
     }
 
     /// Whether the proxy would pass on a request from a client with a certificate of this name.
@@ -208,7 +213,10 @@ impl World {
                         self.upstream_of(proxy).insert(id, connection);
                     }
                 }
-                Effect::Send(id, request) => {
+                Effect::Send(id, mut request) => {
+                    // A real machine reads this from the certificate. Every other proxy is confined to some depots.
+                    let via = &mut request.caller.get_or_insert_default().via;
+                    *via = via.through(proxy_id(&self.proxy_name(proxy)), proxy.0 % 2 == 1);
                     let connection = self.upstream_of(proxy)[&id];
                     self.request(connection, request);
                 }

@@ -1,15 +1,15 @@
 """A stolen proxy uses up the next write ids of a scanner that it has served, and is then revoked.
 
-The scanner goes on under the same session, straight to the machine, against the rule in docs/reference/protocol.md. Its puts are
-taken for repeats. With `in-doubt` it has no choice: it had handed all the puts to the proxy, which never answered.
+The scanner goes on under the same session, straight to the machine. Its puts must not be
+taken for repeats. With `in-doubt` it had handed all the puts to the proxy, which never answered.
 With `foreseen`, the proxy has sent the very puts that the scanner will, with the stamp that it gave the scanner,
 and has deleted them again.
-In the control the scanner draws a new session, as the Rust and Python clients do for new writes.
+In the control the scanner draws a new session.
 """
 
-# fails always
-# fails always: in-doubt
-# fails always: foreseen
+# passes
+# passes: in-doubt
+# passes: foreseen
 # passes: control
 
 import hashlib

@@ -1,0 +1,162 @@
+//! The one command that every client's write is logged as.
+//!
+//! It says who sent the write, and what the leader has decided that it does. A condition is for the leader to evaluate, since
+//! a replica applies its log without reading its disk. Applying the command only tells a new write from a retry (Rule 8), which
+//! is answered with the [`Ending`] of the attempt that was applied.
+
+use bytes::Bytes;
+use rightlink_tree::{Fences, Record};
+use rightlink_wire::{FailureKind, Outcome};
+use serde::{Deserialize, Serialize};
+
+use super::clear_in_place::ClearInPlace;
+use super::{clear, write};
+use crate::message::query::Query;
+use crate::ops::{Applied, Command};
+use crate::state::{Attempt, Ending, GroupState, Verdict};
+use crate::{Format, Index, Limits, Moment};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LoggedWrite<'a> {
+    pub attempt: Attempt,
+    #[serde(borrow)]
+    pub effect: WriteEffect<'a>,
+}
+
+/// What a write does, unless it is a retry.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum WriteEffect<'a> {
+    Put {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        value: &'a [u8],
+    },
+    Delete {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+    },
+    /// Uses up the id and changes no record, as when the write's condition does not hold at this place in the log.
+    Keep {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+    },
+    Clear(Box<Fences>),
+    ClearInPlace(Box<ClearInPlace>),
+}
+
+/// Returns what a group of this format logs of the origin of the write in `query`.
+#[inline]
+pub fn attempt_of(query: &Query, format: Format) -> Attempt {
+    let id = query.write_id().expect("the machine that took the write gave it an id");
+    Attempt { id, via: (format >= Format::V8).then(|| query.asker.via()) }
+}
+
+/// Returns the command with which a group of this format gives the write in `query` this effect.
+#[inline]
+pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Command<'a> {
+    let attempt @ Attempt { id, via } = attempt_of(query, format);
+    match effect {
+        _ if via.is_some() => Command::Logged(LoggedWrite { attempt, effect }),
+        WriteEffect::Put { key, value } => Command::Write { id, key, value: Some(value) },
+        WriteEffect::Delete { key } => Command::Write { id, key, value: None },
+        WriteEffect::Keep { key } => Command::PutIfAbsent { id, key, value: None },
+        WriteEffect::Clear(fences) => Command::Clear { id, fences: *fences },
+        WriteEffect::ClearInPlace(step) => Command::ClearInPlace(id, *step),
+    }
+}
+
+/// Turns a write of format 7 into the command that has the same effect, and leaves any other command as it is.
+#[inline]
+pub fn from_format_7(command: Command<'_>) -> Command<'_> {
+    let (id, effect) = match command {
+        Command::Write { id, key, value: Some(value) }
+        | Command::PutIfAbsent { id, key, value: Some(value) } => (id, WriteEffect::Put { key, value }),
+        Command::Write { id, key, value: None } => (id, WriteEffect::Delete { key }),
+        Command::PutIfAbsent { id, key, value: None } => (id, WriteEffect::Keep { key }),
+        Command::Clear { id, fences } => (id, WriteEffect::Clear(fences.into())),
+        Command::ClearInPlace(id, step) => (id, WriteEffect::ClearInPlace(step.into())),
+        other => return other,
+    };
+    Command::Logged(LoggedWrite { attempt: Attempt { id, via: None }, effect })
+}
+
+impl LoggedWrite<'_> {
+    #[inline]
+    pub fn apply(self, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
+        let attempt = &self.attempt;
+        match self.effect {
+            WriteEffect::Put { key, value } => {
+                write::apply(attempt, key, Some(Record { key, value: Some(value) }), at, state)
+            }
+            WriteEffect::Delete { key } => {
+                write::apply(attempt, key, Some(Record { key, value: None }), at, state)
+            }
+            WriteEffect::Keep { key } => write::apply(attempt, key, None, at, state),
+            WriteEffect::Clear(fences) => clear::apply(attempt, &fences, at, state, limits),
+            WriteEffect::ClearInPlace(step) => step.apply(attempt, at, state),
+        }
+    }
+}
+
+/// The keys that a write may change.
+pub enum Target<'a> {
+    Key(&'a [u8]),
+    Range(&'a Fences),
+}
+
+impl WriteEffect<'_> {
+    #[inline]
+    pub fn target(&self) -> Target<'_> {
+        match self {
+            WriteEffect::Put { key, .. } | WriteEffect::Delete { key } | WriteEffect::Keep { key } => {
+                Target::Key(key)
+            }
+            WriteEffect::Clear(fences) => Target::Range(fences),
+            WriteEffect::ClearInPlace(step) => Target::Range(&step.fences),
+        }
+    }
+}
+
+/// Returns the answer to an attempt that was given this verdict, and that has this `ending` if it is new.
+#[inline]
+pub fn answer(
+    attempt: &Attempt,
+    key: &[u8],
+    verdict: Verdict,
+    ending: Ending,
+    state: &mut GroupState,
+) -> Applied {
+    let is_step = |ending: &Ending| matches!(ending, Ending::Cleared(_));
+    let forgotten = |reason| Applied::Done(Outcome::failed(FailureKind::Forgotten, reason));
+    let ending = match verdict {
+        Verdict::New => ending,
+        // The client goes on from the cursor under a new id, so any but the first attempt's would have it remove
+        // some keys twice, or skip them.
+        Verdict::AlreadyApplied(first) if is_step(&first) != is_step(&ending) => {
+            return forgotten("the step was applied, but how far it got is forgotten");
+        }
+        Verdict::AlreadyApplied(first) => {
+            let moved = state.ledger.sessions.is_inherited(&attempt.id, key);
+            state.nodes.note(if moved { Moment::RetryAcrossMove } else { Moment::RetryAbsorbed });
+            first
+        }
+        Verdict::TooOld => {
+            state.nodes.note(Moment::WriteTooOld);
+            return forgotten("the write's id is older than its group remembers");
+        }
+        Verdict::Doubtful => {
+            return forgotten(
+                "a revoked proxy may have used the write's id. It cannot have used that of a write which begins a \
+                 minute after the revocation",
+            );
+        }
+    };
+    Applied::Done(match ending {
+        Ending::Written => Outcome::Written,
+        Ending::Kept => Outcome::Kept,
+        Ending::Cleared(cursor) => {
+            Outcome::Cleared { cursor: cursor.map(|key| Bytes::copy_from_slice(&key)) }
+        }
+    })
+}
