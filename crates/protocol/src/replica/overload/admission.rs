@@ -197,6 +197,8 @@ impl Admission {
 pub struct FollowerAdmission {
     /// The term of the last leader that seemed unable to commit without this follower, and when it first seemed so.
     needed_since: (Term, Time),
+    /// How many checkpoints the machine had begun when this follower began to drop every append for a backlog.
+    dropping_since: Option<u64>,
 }
 
 impl FollowerAdmission {
@@ -214,7 +216,13 @@ impl FollowerAdmission {
         let is_needed =
             core.consensus.last_committed().term < append.term && !core.mates.majority_can_commit(core, env);
         if !is_needed {
-            return !is_behind && env.storage.log.room.claim(bytes, Purpose::Writes);
+            // If a whole checkpoint has not ended the backlog, other groups keep renewing it. A group that cannot commit
+            // without this follower then gets a turn too.
+            let checkpoints = env.counters.checkpoints;
+            let has_waited = self.dropping_since.is_some_and(|since| checkpoints >= since + 2);
+            let drops = is_behind && (!has_waited || core.mates.majority_can_commit(core, env));
+            self.dropping_since = drops.then(|| self.dropping_since.unwrap_or(checkpoints));
+            return !drops && env.storage.log.room.claim(bytes, Purpose::Writes);
         }
         if self.needed_since.0 != append.term {
             self.needed_since = (append.term, env.now);
