@@ -9,6 +9,7 @@ that the work began from.
 | [one-step-routing](one-step-routing.md) | Every level on every machine, as runs, and what posts, relays and links each contribute |
 | [leaves-without-reads](leaves-without-reads.md) | Applying the log without reading the disk |
 | [write-ids](write-ids.md) | Remembering clients, not writes |
+| [sessions-by-way](sessions-by-way.md) | One session for all depots, doubting a revoked proxy, and one logged write |
 | [streams](streams.md) | One way to send snapshots, handoffs and repairs in pieces |
 | [consensus](consensus.md) | The `raft` crate, with our own timers, reads and snapshots |
 
@@ -112,8 +113,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [28](bug-28-ranges-told-once.md) | The ranges that may have lost writes were told once | fixed |
 | [29](bug-29-merge-overwrites-newer-puts.md) | `restore --merge` overwrote puts that were acknowledged while it ran | fixed |
 | [30](bug-30-range-delete-strikes-twice.md) | A range delete whose answer was lost ran twice | fixed |
-| [31](bug-31-write-ids-of-others.md) | A depot's proxy could use up the write ids of machines and of other depots | partly fixed |
-| [32](bug-32-import-again-is-undone.md) | A failed `import` landed its puts after the repeat that it advised | partly fixed |
+| [31](bug-31-write-ids-of-others.md) | A depot's proxy could use up the write ids of machines and of other depots | [fixed](sessions-by-way.md) |
+| [32](bug-32-import-again-is-undone.md) | A failed `import` landed its puts after the repeat that it advised | [fixed](sessions-by-way.md) |
 | [33](bug-33-python-scan-ends-early.md) | An interrupted Python scan ended early, with no error | fixed |
 | [34](bug-34-python-fork-loses-writes.md) | Forked Python workers with threads lost acknowledged puts | fixed |
 | [35](bug-35-member-cut-off.md) | `status` was well with a member that was cut off | fixed |
