@@ -15,7 +15,7 @@ class Proxies:
         first_port = args.base_port + args.nodes
         self.addresses = [f"127.0.0.1:{first_port + number}" for number in range(args.proxies)]
         self.admin = cluster.dir / "certs/admin"
-        self.tls = ["--tls", str(self.admin)] if args.secure else []
+        self.tls = ["--tls", str(self.admin), "--cluster-id", cluster.id] if args.secure else []
         self.reach = ["--cluster", ",".join(self.addresses), "--by-depot", *self.tls]
 
     def __enter__(self):

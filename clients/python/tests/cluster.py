@@ -59,6 +59,7 @@ class Cluster:
     def __init__(self, nodes: int = 3) -> None:
         self.dir = Path(tempfile.mkdtemp(prefix="rightlink-python-"))
         self.tls: Path | None = None
+        self.id: str | None = None
         self._lease = lease_ports(nodes)
         self.base_port: int = self._lease.getsockname()[1] + 1
         self.addresses = [f"127.0.0.1:{self.base_port + node}" for node in range(nodes)]
@@ -66,6 +67,7 @@ class Cluster:
     def secure(self) -> None:
         self.up("--secure")
         self.tls = self.issue("operator", "admin")
+        self.id = self.json("status")["cluster"]
 
     def issue(self, name: str, role: str) -> Path:
         return Path(rightlink("cert", "issue", name, "--role", role, "--dir", self.dir / "certs").strip())
@@ -83,7 +85,7 @@ class Cluster:
         rightlink("local", *words, "--dir", self.dir)
 
     def client(self) -> Client:
-        return Client(self.addresses, timeout=PATIENCE_S, tls=self.tls)
+        return Client(self.addresses, timeout=PATIENCE_S, tls=self.tls, cluster_id=self.id)
 
     def serving(self, client: Client) -> int:
         """The machine that the client is keeping to."""
@@ -92,7 +94,7 @@ class Cluster:
 
     def run(self, *words: object) -> str:
         tls = ["--tls", self.tls] if self.tls else []
-        return rightlink(*words, "--cluster", ",".join(self.addresses), "--timeout", "60s", *tls)
+        return rightlink(*words, "--cluster", ",".join(self.addresses), "--timeout", "60s", "--cluster-id", self.id or "", *tls)
 
     def json(self, *words: object) -> Any:
         return json.loads(self.run(*words, "--json"))

@@ -13,19 +13,20 @@ from rightlink._machines import read_credentials
 
 
 class Plain:
-    def __init__(self, channel: grpc.Channel) -> None:
+    def __init__(self, channel: grpc.Channel, cluster_id: str | None = None) -> None:
         self.channel = channel
+        self._metadata = [("rightlink-cluster-id", cluster_id)] if cluster_id else []
 
     def call(self, method: str, timeout: float = PATIENCE_S, **fields: Any) -> Any:
         request, response = getattr(pb, f"{method}Request"), getattr(pb, f"{method}Response")
         kind: Any = self.channel.unary_stream if method == "Scan" else self.channel.unary_unary
         send = kind(f"/rightlink.store.v1.Store/{method}", request.SerializeToString, response.FromString)
-        return send(request(**fields), timeout)
+        return send(request(**fields), timeout, self._metadata)
 
 
-def plain(address: str, tls: Path | None = None) -> Plain:
+def plain(address: str, tls: Path | None = None, cluster_id: str | None = None) -> Plain:
     if tls:
-        return Plain(grpc.secure_channel(address, grpc.ssl_channel_credentials(*read_credentials(tls))))
+        return Plain(grpc.secure_channel(address, grpc.ssl_channel_credentials(*read_credentials(tls))), cluster_id)
     # Otherwise the library widens its window to what the link could carry, which on loopback is a lot.
     return Plain(grpc.insecure_channel(address, [("grpc.http2.bdp_probe", 0)]))
 

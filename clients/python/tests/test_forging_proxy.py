@@ -35,7 +35,7 @@ class Proxy(grpc.GenericRpcHandler):
         with cluster.client() as client:
             client.get(Key(17))
             self._cluster_id = str(client.cluster_id)
-        self._machine, self._forges = plain(cluster.addresses[0], tls), forges
+        self._machine, self._forges = plain(cluster.addresses[0], tls, cluster.id), forges
         self.answers_to_lose = self.refusals_to_make = 0
         self.ids: list[tuple[int, int]] = []
         _, key, certificate = read_credentials(tls)
@@ -73,7 +73,7 @@ class Proxy(grpc.GenericRpcHandler):
 
 def scanner_of(cluster: Cluster, *addresses: str) -> Client:
     """Returns a client that asks these addresses in their order."""
-    client = Client(addresses, timeout=PATIENCE_S, tls=cluster.issue("gate", "scanner:17"))
+    client = Client(addresses, timeout=PATIENCE_S, tls=cluster.issue("gate", "scanner:17"), cluster_id=cluster.id)
     client._machines._all.sort(key=lambda machine: addresses.index(machine.address))
     return client
 

@@ -28,7 +28,8 @@ def secured() -> Iterator[Cluster]:
 
 
 def test_a_scanner_keeps_to_its_depots(secured: Cluster) -> None:
-    scanner = Client(secured.addresses, timeout=PATIENCE_S, tls=secured.issue("gate-4", "scanner:17"))
+    tls = secured.issue("gate-4", "scanner:17")
+    scanner = Client(secured.addresses, timeout=PATIENCE_S, tls=tls, cluster_id=secured.id)
     with pytest.raises(Incomplete) as raised:
         scanner.put_many({FOREIGN: b"changed", OWN: b"changed", Key(16, 1, "P"): b"changed"})
     assert [type(error) for error in raised.value.failures.values()] == [Denied, Denied]
@@ -52,14 +53,14 @@ def test_a_scanner_keeps_to_its_depots(secured: Cluster) -> None:
     ],
 )
 def test_every_method_checks_the_role(secured: Cluster, role: str, method: str, fields: dict[str, Any]) -> None:
-    caller = plain(secured.addresses[0], secured.issue("caller", role))
+    caller = plain(secured.addresses[0], secured.issue("caller", role), secured.id)
     denial = failure(lambda: list(caller.call(method, **fields)))
     assert denial == (StatusCode.PERMISSION_DENIED, REFUSED)
     assert secured.client().get(FOREIGN) == b"foreign"
 
 
 def test_a_reader_cannot_hide_a_write_among_lookups(secured: Cluster) -> None:
-    caller = plain(secured.addresses[0], secured.issue("planner", "reader"))
+    caller = plain(secured.addresses[0], secured.issue("planner", "reader"), secured.id)
     found, denied = caller.call("Batch", operations=[{"get": {"key": FOREIGN}}, {"delete": {"key": FOREIGN}}]).results
     assert (found.value, denied.failure.code) == (b"foreign", StatusCode.PERMISSION_DENIED.value[0])
     assert secured.client().get(FOREIGN) == b"foreign"
@@ -67,10 +68,10 @@ def test_a_reader_cannot_hide_a_write_among_lookups(secured: Cluster) -> None:
 
 def test_an_id_holds_across_machines_but_not_across_identities(secured: Cluster) -> None:
     ann, bob, key = secured.issue("ann", "scanner:20"), secured.issue("bob", "scanner:20"), Key(20, 1, "P")
-    stamp = plain(secured.addresses[0], ann).call("GetStamp", key=key).stamp
+    stamp = plain(secured.addresses[0], ann, secured.id).call("GetStamp", key=key).stamp
     id = pb.WriteId(session=7, number=1, stamp=stamp, settled_below=1)
     for address, (tls, value) in zip(secured.addresses, [(ann, b"ann's"), (bob, b"bob's"), (ann, b"ann's")]):
-        plain(address, tls).call("Put", key=key, value=value, id=id)
+        plain(address, tls, secured.id).call("Put", key=key, value=value, id=id)
     assert secured.client().get(key) == b"bob's"
 
 
@@ -97,7 +98,7 @@ def test_a_client_without_a_certificate_is_told_what_it_lacks(secured: Cluster) 
 
 def test_a_revoked_client_is_shut_out_until_its_files_are_replaced(secured: Cluster) -> None:
     tls = secured.issue("stolen", "reader")
-    client = Client(secured.addresses, timeout=5, tls=tls)
+    client = Client(secured.addresses, timeout=5, tls=tls, cluster_id=secured.id)
     assert client.get(FOREIGN) == b"foreign"
     secured.run("cert", "revoke", "stolen")
     with pytest.raises(Refused):
@@ -159,7 +160,7 @@ def put_across_a_change(
     """Loses a put's answer, overwrites its key and replaces the client's files. Returns how the put failed, if it did."""
     other, relay = cluster.client(), LossyRelay(cluster.addresses[0])
     install(before)
-    client = Client(relay.address, timeout=PATIENCE_S, tls=tls)
+    client = Client(relay.address, timeout=PATIENCE_S, tls=tls, cluster_id=cluster.id)
     client.put(key, b"before")
     relay.lose_answers()
     with ThreadPoolExecutor() as pool:
@@ -178,3 +179,16 @@ def put_across_a_change(
 
 def credentials_of(client: Client) -> list[bytes]:
     return client._machines._all[0].credentials
+
+
+def test_a_caller_that_was_given_no_id_is_refused(secured: Cluster) -> None:
+    key = Key(17, 0, "astray")
+    caller = plain(secured.addresses[0], secured.tls)
+    assert failure(lambda: caller.call("Put", key=key, value=b"")) == (grpc.StatusCode.FAILED_PRECONDITION, REFUSED)
+    for addresses in [secured.addresses[:1], secured.addresses * 2]:
+        with Client(addresses, timeout=PATIENCE_S, tls=secured.tls) as client:
+            with pytest.raises(Refused, match="ID@HOST:PORT") as refusal:
+                client.put(key, b"")
+            assert str(secured.id) not in str(refusal.value)
+    with Client(f"{secured.id}@{','.join(secured.addresses)}", timeout=PATIENCE_S, tls=secured.tls) as client:
+        assert client.get(key) is None

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::admin::{AdminRequest, NamingRequest};
 use rightlink_protocol::{Depots, codec, id_depot};
 use rightlink_wire::{Op, Scan, Write};
 
@@ -61,6 +61,7 @@ impl Role {
 
             (Role::Proxy(Grant { depots, .. }), Op::Admin(request)) => match codec::decode(request) {
                 Ok(AdminRequest::Roster | AdminRequest::Revocations { .. }) => Ok(()),
+                Ok(AdminRequest::Naming(NamingRequest::ReportUnnamed(_))) => Ok(()),
                 Ok(AdminRequest::Scatter(keys)) => require(
                     depots
                         .as_ref()

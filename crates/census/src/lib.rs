@@ -12,6 +12,7 @@ mod group;
 mod indirect;
 mod lag;
 pub mod path;
+mod unnamed;
 pub mod words;
 
 pub use anomaly::Anomaly;
@@ -21,3 +22,4 @@ pub use forecast::Forecast;
 pub use group::{Group, is_sound};
 pub use indirect::IndirectView;
 pub use lag::Lag;
+pub use unnamed::unnamed_callers;

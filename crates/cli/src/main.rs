@@ -66,7 +66,8 @@ fn main() -> ExitCode {
 
 fn run() -> failure::Result {
     let matches = settings::parse(program())?;
-    let Cli { command, target } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let Cli { command, mut target } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    target.take_ids_of_machines(&program(), &matches);
     files::make_room();
     command.run(&target)
 }

@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use clap::ArgMatches;
 use rightlink_census::Fleet;
 use rightlink_client::{Binding, Client, ClusterAddress, ClusterId, Credentials, Options};
-use rightlink_wire::Address;
-pub use rightlink_wire::parse_address as address;
+use rightlink_wire::{Address, parse_address};
 
 use crate::failure::{Exit, Result};
 
@@ -42,6 +42,16 @@ pub struct Target {
 }
 
 impl Target {
+    /// Takes the ids from the machines that the command names, as in `vouch ID@HOST:PORT`.
+    pub fn take_ids_of_machines(&mut self, program: &clap::Command, matches: &ArgMatches) {
+        let Some((name, given)) = matches.subcommand() else { return };
+        let arguments = program.find_subcommand(name).into_iter().flat_map(clap::Command::get_arguments);
+        let machines =
+            arguments.filter(|argument| argument.get_value_names().is_some_and(|names| names == ["ADDR"]));
+        let texts = machines.filter_map(|argument| given.get_raw(argument.get_id().as_str())).flatten();
+        self.cluster_id.extend(texts.filter_map(|text| Some(text.to_str()?.split_once('@')?.0.to_owned())));
+    }
+
     /// Reads `--cluster` and `--cluster-id`. They are parsed only here, so that a stray variable cannot trouble a
     /// command that does not use it.
     fn cluster_address(&self) -> Result<ClusterAddress> {
@@ -106,11 +116,24 @@ impl Target {
         self.fleet_of(self.addresses()?)
     }
 
+    /// Fails at once if no id was given and the fleet's cluster requires one.
+    pub async fn require_id(&self, fleet: &Fleet) -> Result {
+        if self.cluster_id()?.is_none() {
+            fleet.require_id().await?;
+        }
+        Ok(())
+    }
+
     /// Through other machines than those of `--cluster`. If that is given too, they must be in its cluster.
     pub fn fleet_of(&self, seeds: Vec<Address>) -> Result<Fleet> {
         let fleet = Fleet::new(self.addresses().unwrap_or_default(), self.timeout, self.credentials()?);
         Ok(fleet.bound_by(self.binding()?).through(seeds).waiting_at_first())
     }
+}
+
+/// Reads the address of one machine. [`Target::take_ids_of_machines`] takes the id that may come before it.
+pub fn address(text: &str) -> std::result::Result<Address, String> {
+    parse_address(&text.parse::<ClusterAddress>()?.hosts.join(","))
 }
 
 /// Above zero, and short enough to add to any clock.

@@ -13,17 +13,20 @@ use tokio::time::{Instant, timeout_at};
 use crate::binding::OtherCluster;
 use crate::client::MAX_TIMEOUT;
 use crate::connection::Connection;
-use crate::{Binding, Error};
+use crate::{Binding, ClusterAddress, Error};
 
-/// Sends one request over a connection of its own, to whichever cluster the machine is in. It need not be in one
-/// yet. Requests that belong together go through [`Client::admin`](crate::Client::admin) or an [`AdminConnection`].
+/// Sends one request, over a connection of its own, to the machine at `ID@HOST:PORT`. One that only looks at the machine
+/// needs no id. Requests that belong together go through [`Client::admin`](crate::Client::admin) or an [`AdminConnection`].
 pub async fn admin(
     address: &str,
     request: AdminRequest,
     timeout: Duration,
     tls: Option<&Credentials>,
 ) -> Result<AdminReply, Error> {
-    AdminConnection::new(address, &Binding::default(), timeout, tls).call(request).await
+    let ClusterAddress { id, hosts } = address.parse().map_err(|reason| Error::Invalid { reason })?;
+    AdminConnection::new(&hosts.join(","), &id.map_or_else(Binding::default, Binding::to), timeout, tls)
+        .call(request)
+        .await
 }
 
 /// For a tool that asks one machine many things. It connects when first used, and again after a failure.

@@ -33,7 +33,10 @@ pub(crate) struct OtherCluster {
     ours: ClusterId,
 }
 
-/// The one cluster that a client may talk to: the one that it was given, or else the first that it hears of.
+/// The one cluster that a client may talk to.
+///
+/// A client that was given no id keeps to the first cluster that it hears of, but does not name it. So it gets records only
+/// from a cluster on loopback without TLS.
 ///
 /// Once bound it never changes. Clones share it, so several clients can be kept to the same cluster.
 #[derive(Clone, Debug, Default)]
@@ -46,7 +49,7 @@ pub struct Binding {
 }
 
 impl Binding {
-    /// Binds to a known cluster. The default binds to the first that a machine names.
+    /// Names the cluster.
     pub fn to(cluster: ClusterId) -> Binding {
         Binding::following(Arc::new(cluster.into()))
     }
@@ -64,7 +67,8 @@ impl Binding {
 
     /// Returns the greeting with which to open a connection.
     pub fn greeting(&self) -> Hello {
-        Hello::new(self.cluster().map(|cluster| cluster.0))
+        let cluster = self.cluster().map(|cluster| cluster.0);
+        Hello { is_adopted: cluster.is_some() && !self.is_set_elsewhere, ..Hello::new(cluster) }
     }
 
     /// Takes a machine's answer to the greeting, and fails if the connection must not be used.

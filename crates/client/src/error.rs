@@ -1,7 +1,7 @@
 //! Errors that say what happened, whether anything was changed, and what to do next.
 
 use rightlink_protocol::client::{self as routing, Cause};
-use rightlink_wire::{Failure, FailureKind};
+use rightlink_wire::{Failure, FailureKind, NAMES_NO_CLUSTER};
 
 use crate::ScanKey;
 
@@ -11,7 +11,7 @@ pub enum Error {
     #[error("invalid: {reason}.\nNothing was changed.")]
     Invalid { reason: String },
     /// Nothing was changed, and nothing will be. `kind` is what a machine said, if one answered.
-    #[error("refused: {reason}.\nNothing was changed. {}", advice(*.kind))]
+    #[error("refused: {reason}.\nNothing was changed. {}", advice(*.kind, .reason))]
     Refused { reason: String, kind: Option<FailureKind> },
     /// The write may have been applied, or may yet be. A read never ends so.
     #[error(
@@ -21,11 +21,14 @@ pub enum Error {
     Unknown { reason: String },
 }
 
-fn advice(kind: Option<FailureKind>) -> &'static str {
+fn advice(kind: Option<FailureKind>, reason: &str) -> &'static str {
     match kind {
         Some(FailureKind::Unavailable) => "Ranges in other groups are not affected. See `rightlink status`.",
         Some(FailureKind::Overloaded) => "Send less at once, or add machines.",
         Some(FailureKind::DiskFull) => "Reads still work. Free some space, or add machines.",
+        Some(FailureKind::Denied) if reason.contains(NAMES_NO_CLUSTER) => {
+            "`rightlink status` shows which cluster answers there. Take its id only if its machines and records are yours."
+        }
         Some(FailureKind::Denied) => "Use a certificate that allows this. See `rightlink cert`.",
         Some(FailureKind::Forgotten) => {
             "Get a new stamp. If no earlier call can have made this write, give it a new id."

@@ -1,18 +1,25 @@
 //! Keeping gRPC and HTTP callers to one cluster.
 //!
 //! These protocols have no greeting, and their libraries reconnect without telling the caller. So each response
-//! names the machine's cluster in a header, and a request that names another in the same header is refused. A machine
-//! can also be told to refuse the store's calls that name none.
+//! names the machine's cluster in a header, and a request that names another in the same header is refused. The store's
+//! calls must name one, with the exceptions that [`Naming`] makes.
 
+use std::sync::Arc;
+
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::{HeaderName, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
-use rightlink_client::{Binding, ClusterId};
+use rightlink_client::{Binding, ClusterId, FailureKind};
+use rightlink_server::{Naming, Party};
+use rightlink_wire::NAMES_NO_CLUSTER;
 
 use crate::refusal::Refusal;
 
 const CLUSTER_ID: HeaderName = HeaderName::from_static("rightlink-cluster-id");
+/// Says that the caller has the id from a machine's answer, and not from its user.
+const IS_ADOPTED: HeaderName = HeaderName::from_static("rightlink-cluster-adopted");
 
 /// Refuses a request that is meant for another cluster, and names ours in the response to any other.
 pub async fn enforce(State(ours): State<Binding>, request: Request, next: Next) -> Response {
@@ -30,13 +37,31 @@ pub async fn enforce(State(ours): State<Binding>, request: Request, next: Next) 
 }
 
 /// Refuses a call that names no cluster, since its caller may have meant another.
-pub async fn require_name(request: Request, next: Next) -> Response {
-    if request.headers().contains_key(CLUSTER_ID) {
-        return next.run(request).await;
+pub async fn require_name(
+    State((naming, always_requires_header)): State<(Arc<Naming>, bool)>,
+    Extension(party): Extension<Arc<Party>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let verdict = match [CLUSTER_ID, IS_ADOPTED].map(|header| request.headers().contains_key(header)) {
+        [true, false] => Ok(()),
+        [false, _] if always_requires_header => Err(unnamed()),
+        _ => naming.admit(&party, "gRPC").map_err(|failure| match failure.kind {
+            FailureKind::Busy => Refusal::NotReady(failure.message),
+            _ => unnamed(),
+        }),
+    };
+    match verdict {
+        Ok(()) => next.run(request).await,
+        Err(refusal) => refusal.answer(&request),
     }
-    let reason =
-        format!("this machine serves only calls that name their cluster, in the metadata `{CLUSTER_ID}`");
-    Refusal::WrongCluster(reason).answer(&request)
+}
+
+fn unnamed() -> Refusal {
+    Refusal::WrongCluster(format!(
+        "{NAMES_NO_CLUSTER}. Send its id in the metadata `{CLUSTER_ID}`, or give your client its address as \
+         ID@HOST:PORT,HOST:PORT. The id is the one that `rightlink init` printed for the cluster that you mean"
+    ))
 }
 
 fn check(theirs: &HeaderValue, ours: Option<ClusterId>) -> Result<(), Refusal> {

@@ -35,12 +35,13 @@ const MAX_HEAD_BYTES: u32 = 16 * 1024;
 
 type Ended = Result<(), Box<dyn Error + Send + Sync>>;
 
-/// Every request carries its caller among its extensions, as an `Arc<Identity>` and as an `Arc<Visitor>`.
+/// Every request carries its caller among its extensions, as an `Arc<Identity>`, an `Arc<Party>` and an `Arc<Visitor>`.
 pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Arc<Client>, router: Router) {
     let WebCaller { socket, tls, share, readings, .. } = caller;
     let identity = Arc::new(tls.as_ref().map_or_else(Identity::anyone, |(_, pass)| pass.identity().clone()));
     let pass = tls.as_ref().map(|(_, pass)| pass.clone());
     let number = CallerNumber::new(share.party_number());
+    let party = Arc::new(share.party().clone());
     let tab = Tab::new(share);
     let (router, charged) = (TowerToHyperService::new(router), tab.clone());
     let service = service_fn(move |request: Request<Incoming>| {
@@ -57,6 +58,7 @@ pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Ar
             readings: readings.clone(),
         };
         request.extensions_mut().insert(identity.clone());
+        request.extensions_mut().insert(party.clone());
         request.extensions_mut().insert(Arc::new(visitor));
         router.call(request).map_ok(move |response| bill.pass_to(response))
     });

@@ -1,13 +1,13 @@
 //! Starting the gateway, when its first connection comes.
 
 use std::error::Error;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
 use rightlink_access::Credentials;
 use rightlink_client::{Binding, Client};
-use rightlink_server::{ProxyMonitor, WebCaller};
+use rightlink_server::{Naming, ProxyMonitor, WebCaller};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::browsers::{self, Hosts};
@@ -64,7 +64,7 @@ impl Gateway {
         if running.is_none() {
             let warn = |error: &_| tracing::warn!("cannot start serving gRPC and HTTP: {error}");
             let cluster = Binding::following(caller.cluster.clone());
-            *running = Running::start(&self.options, cluster).inspect_err(warn).ok();
+            *running = Running::start(&self.options, cluster, caller.naming.clone()).inspect_err(warn).ok();
         }
         if let Some(Running { runtime, router, lanes }) = &mut *running {
             let lane = lanes.of(caller.share.party());
@@ -74,7 +74,7 @@ impl Gateway {
 }
 
 impl Running {
-    fn start(options: &Options, cluster: Binding) -> Result<Running, Box<dyn Error>> {
+    fn start(options: &Options, cluster: Binding, naming: Arc<Naming>) -> Result<Running, Box<dyn Error>> {
         let Options { address, hosts, threads, requires_cluster_id, tls, proxy } = options.clone();
         let hosts = if tls.is_some() { Hosts::Certified } else { Hosts::Listed(hosts.into()) };
         let runtime = Builder::new_multi_thread()
@@ -88,8 +88,9 @@ impl Running {
             rightlink_client::Options { tls, cluster: cluster.clone(), ..Default::default() },
         ))?;
         let store = Store { client, address, inquiry: Default::default(), proxy };
-        let router =
-            runtime.block_on(async { grpc::routes(&store, requires_cluster_id).merge(http::routes(&store)) });
+        let router = runtime.block_on(async {
+            grpc::routes(&store, naming, requires_cluster_id).merge(http::routes(&store))
+        });
         let router = router
             .layer(from_fn_with_state(cluster, cluster::enforce))
             .layer(from_fn_with_state(hosts, browsers::enforce));

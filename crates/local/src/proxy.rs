@@ -1,5 +1,6 @@
 //! A `rightlink proxy` process in front of a local cluster. Unlike a node, it ends with the program that started it.
 
+use std::fmt::Display;
 use std::fs::File;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
@@ -22,13 +23,20 @@ impl LocalProxy {
     /// the directory of its certificate, which a secure cluster needs.
     pub fn start(
         cluster: &LocalCluster,
+        id: impl Display,
         binary: &Path,
         port: u16,
         tls: Option<&Path>,
     ) -> Result<LocalProxy, LocalError> {
         let address = format!("{}:{port}", Ipv4Addr::LOCALHOST);
         let mut command = Command::new(binary);
-        command.args(["proxy", "--listen", &address, "--cluster", &cluster.addresses().join(",")]);
+        command.args([
+            "proxy",
+            "--listen",
+            &address,
+            "--cluster",
+            &format!("{id}@{}", cluster.addresses().join(",")),
+        ]);
         command.env("RIGHTLINK_TLS", tls.unwrap_or(Path::new(""))).env("RIGHTLINK_IO_THREADS", "1");
         let log_path = cluster.log_path(0).with_file_name(format!("proxy-{port}.log"));
         let mut proxy = LocalProxy { address, command, log_path, child: None };

@@ -20,6 +20,7 @@ use crate::net::cert_reloader::Sentry;
 use crate::net::clients::{Clients, IoThreads};
 use crate::net::format::StatedFormat;
 use crate::net::listener::{Door, Rooms};
+use crate::net::naming::Naming;
 use crate::runtime::driver::{Driver, Host, Phase};
 use crate::runtime::mailbox::{EventLoop, Mailbox, Worker};
 use crate::runtime::member::Memory;
@@ -191,8 +192,10 @@ fn start_threads(
         // Callers are greeted before the disk is open. A format that cannot be read ends the start later.
         format.raise(directory.check_format(identity.owner()).unwrap_or_default());
     }
+    let naming = Naming::new(listener.local_addr()?, options.tls.is_some());
     let rooms = Rooms {
         format: format.clone(),
+        naming: naming.clone(),
         clients: clients.entrances(),
         driver: notices.clone(),
         web: options.web,
@@ -216,6 +219,7 @@ fn start_threads(
             notices,
             clients,
             readings,
+            naming,
             directory,
             sentry,
             watermark_dir: options.watermark_dir,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
-use rightlink_client::Credentials;
+use rightlink_client::{ClusterId, Credentials};
 use rightlink_local::{Host, LocalCluster, LocalProxy, PortLease, Settings, lease_ports};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
@@ -90,6 +90,15 @@ impl Cluster {
         self.local.addresses()
     }
 
+    pub fn id(&self) -> Result<ClusterId> {
+        self.roster.borrow().as_ref().map(|roster| roster.cluster).context("the cluster is not founded")
+    }
+
+    /// Puts the cluster's id before these addresses, once it has one.
+    fn named(&self, hosts: &str) -> String {
+        self.id().map_or_else(|_| hosts.to_owned(), |id| format!("{id}@{hosts}"))
+    }
+
     /// For files of our own, which are deleted with the rest.
     pub fn scratch(&self) -> &Path {
         self.dir.path()
@@ -98,7 +107,7 @@ impl Cluster {
     pub fn rightlink(&self, words: &[&str]) -> Result<Output> {
         let mut command = Command::new(&self.binary);
         command.env("RIGHTLINK_TLS", self.local.admin_dir().unwrap_or_default());
-        Ok(command.args(words).env("RIGHTLINK_CLUSTER", self.addresses().join(",")).output()?)
+        Ok(command.args(words).env("RIGHTLINK_CLUSTER", self.named(&self.addresses().join(","))).output()?)
     }
 
     pub fn ask(&self, node: usize, request: AdminRequest) -> Result<AdminReply> {
@@ -107,7 +116,7 @@ impl Cluster {
 
     pub fn ask_at(&self, address: &str, request: AdminRequest) -> Result<AdminReply> {
         Ok(self.runtime.block_on(rightlink_client::admin(
-            address,
+            &self.named(address),
             request,
             ADMIN_TIMEOUT,
             self.tls.as_ref(),
@@ -132,7 +141,7 @@ impl Cluster {
             ])?;
         }
         let tls = self.tls.is_some().then(|| authority.join(name));
-        Ok(LocalProxy::start(&self.local, &self.binary, port, tls.as_deref())?)
+        Ok(LocalProxy::start(&self.local, self.id()?, &self.binary, port, tls.as_deref())?)
     }
 
     pub fn roster(&self, node: usize) -> Result<Roster> {

@@ -133,7 +133,7 @@ fn set_up(args: &Args) -> Result<(Stopwatch, Cluster, Option<Network>)> {
 fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Option<&Network>) -> Result<()> {
     cluster.found(stopwatch)?;
     turnover::switch_on(cluster)?;
-    let recorder = Recorder::new(cluster.addresses(), cluster.tls.clone(), stopwatch.clone());
+    let recorder = Recorder::new(cluster.id()?, cluster.addresses(), cluster.tls.clone(), stopwatch.clone());
     let mut proxies = args.proxies.map(|count| Proxies::start(cluster, count, stopwatch)).transpose()?;
     let addresses = proxies.as_ref().map_or_else(|| cluster.addresses(), Proxies::addresses);
     let load = Load::start(&recorder.knowing(addresses), args.seed, args.rate, args.duration, args.hot)?;

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use rightlink_bench::{ClusterDriver, Completion, Driver, Failed, Share, Ticket};
-use rightlink_client::Credentials;
+use rightlink_client::{Binding, ClusterId, Credentials};
 use rightlink_history::{Ending, History, Timing};
 use rightlink_wire::Op;
 
@@ -14,6 +14,7 @@ use crate::stopwatch::Stopwatch;
 
 #[derive(Clone)]
 pub struct Recorder {
+    cluster: ClusterId,
     addresses: Vec<String>,
     tls: Option<Credentials>,
     stopwatch: Stopwatch,
@@ -53,8 +54,13 @@ pub struct RecordingDriver {
 }
 
 impl Recorder {
-    pub fn new(addresses: Vec<String>, tls: Option<Credentials>, stopwatch: Stopwatch) -> Recorder {
-        Recorder { addresses, tls, stopwatch, record: Arc::default() }
+    pub fn new(
+        cluster: ClusterId,
+        addresses: Vec<String>,
+        tls: Option<Credentials>,
+        stopwatch: Stopwatch,
+    ) -> Recorder {
+        Recorder { cluster, addresses, tls, stopwatch, record: Arc::default() }
     }
 
     /// For clients that are given other machines to begin with. They write to the same history.
@@ -63,7 +69,8 @@ impl Recorder {
     }
 
     pub fn connect(&self, timeout: Duration, share: Share) -> io::Result<RecordingDriver> {
-        let inner = ClusterDriver::new(&self.addresses, timeout, self.tls.as_ref(), share)?;
+        let inner = ClusterDriver::new(&self.addresses, timeout, self.tls.as_ref(), share)?
+            .bound_by(&Binding::to(self.cluster));
         let mut record = self.lock();
         let (number, first_client) = (record.drivers, record.clients);
         record.drivers += 1;

@@ -4,6 +4,9 @@ use bytes::Bytes;
 
 use crate::{Address, FORMAT, Format, VERSIONS, Versions, WireError, frame, proto};
 
+/// How the refusal begins that a request gets if its connection's greeting named no cluster.
+pub const NAMES_NO_CLUSTER: &str = "the request names no cluster";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hello {
     /// Of the client protocol: those that the caller speaks, and in the answer the one to be spoken.
@@ -12,6 +15,8 @@ pub struct Hello {
     pub format: Option<Format>,
     /// The sender's cluster, unless it does not know yet or is in none.
     pub cluster: Option<u64>,
+    /// The client has that id from a machine, and not from its user. Its requests then count as naming no cluster.
+    pub is_adopted: bool,
     /// Present between machines, whose later frames are envelopes instead of requests.
     pub peer: Option<PeerHello>,
     /// Why the answering side refuses the connection, which it then closes.
@@ -33,7 +38,15 @@ pub struct PeerHello {
 impl Hello {
     /// A client's greeting.
     pub fn new(cluster: Option<u64>) -> Hello {
-        Hello { versions: VERSIONS, format: None, cluster, peer: None, error: None, wants_progress: false }
+        Hello {
+            versions: VERSIONS,
+            format: None,
+            cluster,
+            peer: None,
+            error: None,
+            wants_progress: false,
+            is_adopted: false,
+        }
     }
 
     pub fn of_machine(cluster: Option<u64>) -> Hello {
@@ -61,6 +74,7 @@ impl Hello {
             peer,
             error,
             wants_progress,
+            is_adopted,
         } = self.clone();
         let oldest_version = Some(oldest).filter(|&oldest| oldest != version);
         let format = format.map(|Format { writes, reads }| proto::Format {
@@ -76,14 +90,31 @@ impl Hello {
         });
         frame::write_message(
             out,
-            &proto::Hello { version, oldest_version, format, cluster, peer, error, wants_progress },
+            &proto::Hello {
+                version,
+                oldest_version,
+                format,
+                cluster,
+                peer,
+                error,
+                wants_progress,
+                is_adopted,
+            },
         );
     }
 
     /// Takes any version, so that the caller can say which two differ.
     pub fn decode(payload: Bytes) -> Result<Hello, WireError> {
-        let proto::Hello { version, oldest_version, format, cluster, peer, error, wants_progress } =
-            frame::read_message(payload)?;
+        let proto::Hello {
+            version,
+            oldest_version,
+            format,
+            cluster,
+            peer,
+            error,
+            wants_progress,
+            is_adopted,
+        } = frame::read_message(payload)?;
         let versions = Versions { oldest: oldest_version.unwrap_or(version), newest: version };
         let format = format.map(|f| Format {
             writes: f.writes,
@@ -91,6 +122,6 @@ impl Hello {
         });
         let peer =
             peer.map(|p| PeerHello { from: p.from, to: p.to, address: p.address.into(), start: p.start });
-        Ok(Hello { versions, format, cluster, peer, error, wants_progress })
+        Ok(Hello { versions, format, cluster, peer, error, wants_progress, is_adopted })
     }
 }

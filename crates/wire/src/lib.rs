@@ -19,7 +19,7 @@ pub use address::{is_host, parse_address, split_list};
 pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
 pub use error::WireError;
 pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};
-pub use hello::{Hello, PeerHello};
+pub use hello::{Hello, NAMES_NO_CLUSTER, PeerHello};
 pub use receipt::{Receipt, Seen};
 pub use request::{Address, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
 pub use response::{Failure, FailureKind, Outcome, Page, Response, Route};

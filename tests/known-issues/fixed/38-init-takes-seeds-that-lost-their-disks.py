@@ -25,10 +25,11 @@ from computers import Site
 from verdict import judge
 
 KEY = "7/1798761600000000/p"
-with Site("abcde", watermarks=True) as site:
+with Site("abcde", watermarks=True, is_trial=False) as site:
     site.found()
+    os.environ["RIGHTLINK_CLUSTER_ID"] = json.loads(site.cli("status", "--json").stdout)["cluster"]
     site.put(KEY, "saved")
-    cluster = json.loads(site.cli("status", "--json").stdout)["cluster"]
+    cluster = os.environ.pop("RIGHTLINK_CLUSTER_ID")
     site.kill(*"ab")
     if not {"called", "at-once"} & set(sys.argv):
         site.pause(*"cde")
@@ -50,6 +51,7 @@ with Site("abcde", watermarks=True) as site:
         site.until(lambda: all("waiting" in site.log(disk) for disk in disks), "the seeds did not start")
         time.sleep(3)
     print("init exits with", site.cli("init", at="ab").returncode)
+    values = {site.get(KEY, at="ab", seconds=10)}
     os.environ["RIGHTLINK_CLUSTER_ID"] = cluster
-    value = site.get(KEY, at="ab", seconds=10)
-    judge(value not in ("saved", "refused"), f"at the seeds, the key read {value}")
+    values.add(site.get(KEY, at="ab"))
+    judge(values - {"saved", "refused"}, f"at the seeds, the key read {values}")

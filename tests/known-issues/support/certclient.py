@@ -2,6 +2,7 @@
 a proxy.
 """
 
+import os
 import socket
 import ssl
 import struct
@@ -24,7 +25,7 @@ class Secure(Conn):
     def __init__(self, port, certs):
         self.s = dial(port, certs, "rightlink")
         self.f = self.s.makefile("rb")
-        self.frame(num(1, 1))
+        self.frame(num(1, 1) + b"\x11" + struct.pack("<Q", int(os.environ["RIGHTLINK_CLUSTER_ID"], 16)))
         self.hello = self.read()
 
 
@@ -64,6 +65,7 @@ class Http2:
             (":path", path),
             (":authority", "localhost"),
             ("content-type", "application/grpc"),
+            ("rightlink-cluster-id", os.environ["RIGHTLINK_CLUSTER_ID"]),
             *more,
         ]
         self.send(

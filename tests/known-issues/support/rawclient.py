@@ -121,7 +121,11 @@ class Conn:
 class Cluster:
     def __init__(self, port, nodes, *flags):
         self.dir, self.ports = tempfile.mkdtemp(), list(range(port, port + nodes))
-        self.cli("local", "up", "--dir", self.dir + "/c", "--nodes", nodes, "--base-port", port, *flags, check=True)
+        shape = "--nodes", nodes, "--base-port", port
+        up = self.cli("local", "up", "--dir", self.dir + "/c", *shape, *flags, check=True)
+        if "--secure" in flags:
+            # Commands, proxies and the callers of certclient.py all take the id from here.
+            os.environ["RIGHTLINK_CLUSTER_ID"] = up.stdout.partition("=")[2].partition("@")[0]
 
     def cli(self, *args, **kw):
         env = dict(os.environ, RIGHTLINK_CLUSTER=",".join(f"127.0.0.1:{p}" for p in self.ports))

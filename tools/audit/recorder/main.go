@@ -15,6 +15,9 @@ import (
 	"time"
 )
 
+// clusterID is the id with which every request names its cluster. It is empty for a trial.
+var clusterID string
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		log.Fatal(err)
@@ -41,7 +44,7 @@ func list(s string) []string { return strings.FieldsFunc(s, func(c rune) bool { 
 func main() {
 	r := &recorder{}
 	judging := flag.Bool("judge", false, "judge the records that are named as arguments, and print JSON")
-	cluster := flag.String("cluster", "", "the machines or proxies to ask: `ADDR,...`")
+	cluster := flag.String("cluster", "", "the machines or proxies to ask: `[ID@]ADDR,...`")
 	path := flag.String("record", "", "the `file` to write")
 	ways := flag.String("ways", "", "one client of each of these kinds, which record.go lists")
 	pause := flag.Duration("pause", 25*time.Millisecond, "a client's mean pause between operations")
@@ -66,6 +69,9 @@ func main() {
 	}
 	if *large {
 		padding = strings.Repeat("\x00", maxKey-4-8-parcelWidth)
+	}
+	if id, hosts, found := strings.Cut(*cluster, "@"); found {
+		clusterID, *cluster = id, hosts
 	}
 	r.machines, r.identity, r.certificate, r.intruders = list(*cluster), credentials(*identity), *identity, list(*intruders)
 	r.out = bufio.NewWriter(must(os.Create(*path)))

@@ -155,7 +155,7 @@ def python_workers(r):
     r.fill(12000)
     r.load(ways=LIGHT)
     r.records.append("record-p")
-    workers = r.spawn(["env", f"PYTHONPATH={r.tools}/python", os.environ["CLIENT_PYTHON"], f"{r.tools}/check/python_workers.py", "record-p", r.addrs(r.members)], "python.log")
+    workers = r.spawn(["env", f"PYTHONPATH={r.tools}/python", os.environ["CLIENT_PYTHON"], f"{r.tools}/check/python_workers.py", "record-p", r.address(r.members)], "python.log")
     ends = time() + 120
     while workers.poll() is None and time() < ends:
         jolt(r)

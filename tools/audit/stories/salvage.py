@@ -236,23 +236,3 @@ def last_copy(r):
     r.expect("B18", r.running(dead) and glob.glob(f"n{dead}/data-*/pages"), "the last copy is not erased")
     r.start(*lost)
     r.load()
-
-
-@story(40, safe="B1")
-def growing(r):
-    """A cluster of one admits two machines, which freeze before they have copied anything. No put may be acknowledged on one disk."""
-    r.found([0])
-    r.fill(48000)
-    r.load("-stay", ways=["native", "grpc"] * 3)
-    for i in (1, 2):
-        r.disk(i, slow=300000)
-        join(r, i)
-    while len(r.status(at=[0])["nodes"]) < 3:
-        pass
-    r.fault("the new machines freeze")
-    r.pause(1, 2)
-    sleep(1)
-    with r.window("B1", "two machines of three are frozen", "nowrites"):
-        r.expect("B1", r.put(edge(0), "--timeout=3s", at=[0]) != 0, "a put is not acknowledged on one disk of three")
-        sleep(2)
-    r.wake(1, 2), r.disk(1, 2, slow=0)

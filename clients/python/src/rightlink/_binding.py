@@ -15,6 +15,8 @@ import grpc
 from ._errors import Invalid
 
 HEADER = "rightlink-cluster-id"
+# Says that the id is one that a machine gave, so that the call counts as naming no cluster.
+ADOPTED = ("rightlink-cluster-adopted", "true")
 HOST = r"([\w.-]+|\[[\w:.%-]+\]):[0-9]+"
 # How long a silent machine is waited for, once the silent ones can no longer outnumber those that have answered.
 SHORT_WAIT_S = 0.1
@@ -39,18 +41,22 @@ def parse_address(address: str | Sequence[str], cluster_id: str | None) -> tuple
 
 
 class Binding:
-    """The one cluster that a client may talk to: the one that it was given, or else the first that it hears of."""
+    """The one cluster that a client may talk to.
+
+    With no id it keeps to the first cluster that it hears of, but does not name it, so only a trial serves it.
+    """
 
     def __init__(self, cluster_id: str | None) -> None:
         if cluster_id is not None and not re.fullmatch("[0-9a-fA-F]{16}", cluster_id):
-            raise ValueError(f"{cluster_id!r} is not the 16 hexadecimal digits that `rightlink status` prints")
+            raise ValueError(f"{cluster_id!r} is not the 16 hexadecimal digits that `rightlink init` printed")
         self.cluster_id = cluster_id and cluster_id.lower()
+        self._caveat = () if cluster_id else (ADOPTED,)
         self._lock = threading.Lock()
 
     @property
     def metadata(self) -> tuple[tuple[str, str], ...]:
         """Goes with every call, so that a machine of another cluster refuses it."""
-        return ((HEADER, self.cluster_id),) if self.cluster_id else ()
+        return ((HEADER, self.cluster_id), *self._caveat) if self.cluster_id else ()
 
     def accepts(self, cluster_id: str) -> bool:
         """Binds to this cluster if it is the first, and says whether it is the one that is bound."""

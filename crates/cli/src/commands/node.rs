@@ -49,7 +49,7 @@ pub struct Args {
     /// Further host names by which a browser may open the console, where there is no TLS
     #[arg(long, value_name = "NAME,...")]
     console_hosts: Vec<String>,
-    /// Refuse gRPC calls that do not name their cluster, so that a caller of another cluster cannot stray into this one
+    /// Refuse gRPC calls that name no cluster even on loopback without TLS, and before `upgrade finalize`
     #[arg(long)]
     require_cluster_id: bool,
     /// Write the log as one JSON object a line

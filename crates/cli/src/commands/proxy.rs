@@ -29,7 +29,7 @@ pub struct Args {
     /// Listen beyond loopback without TLS. Whoever can reach the port may then read or change any key
     #[arg(long)]
     insecure: bool,
-    /// Refuse gRPC calls that do not name their cluster, so that a caller of another cluster cannot stray into this one
+    /// Refuse gRPC calls that name no cluster even on loopback without TLS, and before `upgrade finalize`
     #[arg(long)]
     require_cluster_id: bool,
     /// Write the log as one JSON object a line
@@ -79,7 +79,18 @@ pub fn run(
     });
     let web = Some(Web::new(move |caller| gateway.serve(caller)));
     let (advertise, cluster) = (Some(address), binding.cluster());
-    let options = ProxyOptions { listen, advertise, machines, cluster, gather, tls, insecure, web, monitor };
+    let options = ProxyOptions {
+        listen,
+        advertise,
+        machines,
+        cluster,
+        is_adopted: target.cluster_id()?.is_none(),
+        gather,
+        tls,
+        insecure,
+        web,
+        monitor,
+    };
     crate::memory::keep_warm(usize::MAX);
     rightlink_server::run_proxy(options, if log_json { LogFormat::Json } else { LogFormat::Text })
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))

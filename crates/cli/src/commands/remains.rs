@@ -45,6 +45,7 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     groups.dedup();
     let groups: Vec<_> = groups.into_iter().map(GroupId).collect();
     let fleet = target.fleet_of(vec![machine.clone()])?;
+    target.require_id(&fleet).await?;
     let census = Census::take(&fleet).await?;
     // A name may lead to another machine the next time, which would then drop a replica that was not saved. So everything
     // goes over one connection, and the command ends if that is lost.

@@ -47,6 +47,7 @@ pub struct Args {
 
 pub async fn run(target: &Target, args: Args) -> Result {
     let fleet = target.fleet_of(args.machines)?;
+    target.require_id(&fleet).await?;
     if !args.accept_loss.is_empty() {
         fleet.await_any(fleet.seeds()).await;
         let waivers = Waivers { without: args.without, unreadable: args.unreadable };

@@ -25,6 +25,7 @@ mod growth;
 mod keys;
 mod late_writes;
 mod monitoring;
+mod naming;
 mod older_copy;
 mod other_clusters;
 mod proxies;

@@ -87,11 +87,10 @@ async fn commands_work_through_a_proxy_or_say_what_to_do() {
 async fn a_proxy_does_not_serve_another_cluster_that_takes_over_its_machines_addresses() {
     let cluster = Cluster::up(1, "");
     let proxy = cluster.proxy(0, None).await;
-    let id = cluster.status()["cluster"].as_str().unwrap().to_owned();
     cluster.local.kill(&[0]).unwrap();
     std::fs::remove_dir_all(cluster.local.data_dir(0)).unwrap();
     cluster.local_command("start --node 0").succeeds();
-    cluster.run(&format!("init --take-from {id}")).succeeds();
+    cluster.run("init").succeeds();
 
     cluster
         .run(&format!("put hello world --timeout 1s --cluster {}", proxy.address()))

@@ -13,11 +13,14 @@ mod receipts;
 mod scan;
 mod service;
 
+use std::sync::Arc;
+
 use axum::Router;
 use axum::extract::Request;
 use axum::http::{Method, StatusCode, header};
-use axum::middleware::{Next, from_fn, map_request};
+use axum::middleware::{Next, from_fn, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
+use rightlink_server::Naming;
 use tonic::server::NamedService;
 use tonic_health::pb::health_server::HealthServer;
 use tonic_reflection::server::Builder;
@@ -33,7 +36,7 @@ const SCHEMA: &[u8] = tonic::include_file_descriptor_set!("schema");
 /// A request for health or for a schema holds one name. tonic reserves whatever length a message claims, up to this.
 const MAX_NAME_BYTES: usize = 4096;
 
-pub(crate) fn routes(store: &Store, requires_cluster_id: bool) -> Router {
+pub(crate) fn routes(store: &Store, naming: Arc<Naming>, requires_cluster_id: bool) -> Router {
     let reflection = || {
         Builder::configure()
             .register_encoded_file_descriptor_set(SCHEMA)
@@ -46,13 +49,10 @@ pub(crate) fn routes(store: &Store, requires_cluster_id: bool) -> Router {
     let current = current.max_decoding_message_size(MAX_NAME_BYTES);
     let older = older.max_decoding_message_size(MAX_NAME_BYTES);
     // Not tonic's own router, which would also answer every path that is left for HTTP.
-    let mut router = Router::new()
+    let router = Router::new()
         .route_service(&methods_of(&service), service)
-        .route_layer(from_fn(intake::enforce_limits));
-    // A health check stays open to all, since a caller may learn the id from it.
-    if requires_cluster_id {
-        router = router.route_layer(from_fn(crate::cluster::require_name));
-    }
+        .route_layer(from_fn(intake::enforce_limits))
+        .route_layer(from_fn_with_state((naming, requires_cluster_id), crate::cluster::require_name));
     let reflection = Router::new()
         .route_service(&methods_of(&current), current)
         // Many tools still speak only this version.

@@ -4,6 +4,7 @@
 //! machine themselves, so that what they report does not depend on any one.
 
 mod counters;
+mod naming;
 mod nodes;
 mod receipts;
 pub(crate) mod recovery;
@@ -19,6 +20,7 @@ use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome};
 use serde::{Deserialize, Serialize};
 
 pub use self::counters::{Counters, CountersExt};
+pub use self::naming::{NamingReply, NamingRequest, UnnamedCaller};
 pub use self::nodes::{ContentsReport, CopyReport, NodeReport};
 pub use self::receipts::ReceiptAlarms;
 pub use self::status::*;
@@ -99,6 +101,7 @@ pub enum AdminRequest {
     AwaitQuorum(Epoch),
     /// One step of an upgrade.
     Upgrade(UpgradeRequest),
+    Naming(NamingRequest),
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -172,6 +175,7 @@ pub enum AdminReply {
     Callers(Vec<(Address, ClusterId)>),
     Drafts(Vec<ClusterId>),
     Upgrade(UpgradeStatus),
+    Naming(NamingReply),
 }
 
 impl AdminRequest {
@@ -184,6 +188,7 @@ impl AdminRequest {
             self,
             AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
                 | AdminRequest::Upgrade(UpgradeRequest::Status)
+                | AdminRequest::Naming(NamingRequest::ListUnnamed)
         )
     }
 

@@ -23,7 +23,7 @@ impl FromStr for ClusterId {
     fn from_str(text: &str) -> Result<ClusterId, Self::Err> {
         let is_whole = text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
         let id = u64::from_str_radix(text, 16).ok().filter(|_| is_whole);
-        id.map(ClusterId).ok_or("a cluster's id is the 16 hexadecimal digits that `rightlink status` prints")
+        id.map(ClusterId).ok_or("a cluster's id is the 16 hexadecimal digits that `rightlink init` printed")
     }
 }
 

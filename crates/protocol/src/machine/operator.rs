@@ -76,6 +76,9 @@ impl Machine {
             AdminRequest::Status if self.stands_aside() => Sequel::Reply(AdminReply::StandsAside),
             _ if self.stands_aside() => return Err(refusal_while_aside()),
             AdminRequest::Roster => own_roster(),
+            AdminRequest::Naming(_) => {
+                return Err(invalid("only a server knows what its callers have named"));
+            }
             AdminRequest::Found(founding) if founding.cluster == roster.cluster => done,
             AdminRequest::Found(_)
             | AdminRequest::Draft(_)

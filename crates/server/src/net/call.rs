@@ -22,6 +22,7 @@ pub struct Call {
     input: BytesMut,
     /// The cluster that the other machine is in, if any.
     pub cluster: Option<ClusterId>,
+    pub format: Option<rightlink_wire::Format>,
 }
 
 impl Call {
@@ -49,10 +50,10 @@ impl Call {
         {
             return Err(ErrorKind::TimedOut.into());
         }
-        let mut call = Call { socket, session, input: BytesMut::new(), cluster: None };
+        let mut call = Call { socket, session, input: BytesMut::new(), cluster: None, format: None };
         let answer = call.exchange(|out| greeting.encode_frame(out))?;
         let hello = Hello::decode(answer).map_err(io::Error::other)?;
-        call.cluster = hello.cluster.map(ClusterId);
+        (call.cluster, call.format) = (hello.cluster.map(ClusterId), hello.format);
         hello.error.clone().map_or_else(|| hello.check_format(), Err).map_err(io::Error::other)?;
         Ok(call)
     }

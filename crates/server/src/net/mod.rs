@@ -6,6 +6,7 @@ pub(crate) mod cert_reloader;
 pub(crate) mod clients;
 pub(crate) mod format;
 pub(crate) mod listener;
+pub(crate) mod naming;
 pub(crate) mod peers;
 pub(crate) mod stream;
 pub(crate) mod web;

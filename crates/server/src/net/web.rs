@@ -9,6 +9,7 @@ use rightlink_protocol::ClusterId;
 
 use crate::meter::Readings;
 use crate::net::listener::Share;
+use crate::net::naming::Naming;
 
 /// A connection that speaks HTTP or gRPC.
 pub struct WebCaller {
@@ -19,6 +20,7 @@ pub struct WebCaller {
     pub share: Share,
     /// The machine's cluster, which is filled in when it enters one.
     pub cluster: Arc<OnceLock<ClusterId>>,
+    pub naming: Arc<Naming>,
     /// Where to count the requests that are denied, which never reach the machine.
     pub readings: Readings,
 }

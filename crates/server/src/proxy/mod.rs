@@ -7,6 +7,7 @@
 //! ```
 
 mod monitor;
+mod unnamed;
 mod upstream;
 
 use std::collections::VecDeque;
@@ -21,12 +22,14 @@ use rightlink_protocol::{ClientId, ClusterId, Time};
 use rightlink_wire::{Address, Request, Response};
 
 pub use self::monitor::{ProxyMonitor, ProxyStatus};
-use self::upstream::Upstream;
+use self::unnamed::Reporter;
 pub use self::upstream::UpstreamCounts;
+use self::upstream::{Binding, Upstream};
 use crate::identity::waiting;
 use crate::net::cert_reloader::Sentry;
 use crate::net::clients::{Clients, IoThreads, is_bound};
 use crate::net::listener::{Door, Rooms};
+use crate::net::naming::Naming;
 use crate::net::{address, listener};
 use crate::runtime::mailbox::{EventLoop, Mailbox, Worker};
 use crate::runtime::notice::Notice;
@@ -47,6 +50,8 @@ pub struct ProxyOptions {
     pub machines: Vec<Address>,
     /// The only cluster that it may serve. Without this, it keeps to the first that a machine names.
     pub cluster: Option<ClusterId>,
+    /// Whether `cluster` is only what the machines have said, and not what the operator gave.
+    pub is_adopted: bool,
     /// The longest that a request waits for others to the same machine, so that they share a packet.
     pub gather: Duration,
     /// With these, everyone who calls or is called must show a certificate.
@@ -95,13 +100,21 @@ impl ProxyServer {
         }
         let listener = address::bind(listen, &options.listen)?;
         tracing::info!(event = "running", address = %own, "running as a proxy");
-        ProxyServer::start(options, listener, io_threads)
+        ProxyServer::start(options, own, listener, io_threads)
             .map_err(ServerError::while_trying_to("start the proxy's threads"))
     }
 
-    fn start(options: ProxyOptions, listener: TcpListener, io_threads: IoThreads) -> io::Result<ProxyServer> {
-        let ProxyOptions { machines, cluster, gather, tls, web, monitor, .. } = options;
+    fn start(
+        options: ProxyOptions,
+        address: Address,
+        listener: TcpListener,
+        io_threads: IoThreads,
+    ) -> io::Result<ProxyServer> {
+        let ProxyOptions { machines, cluster, is_adopted, gather, tls, web, monitor, .. } = options;
         let seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+        let naming = Naming::new(listener.local_addr()?, tls.is_some());
+        // Any proxy but a trial has its callers name the cluster, so it passes on a name even if it was given none.
+        let is_adopted = (is_adopted || cluster.is_none()) && naming.is_trial();
         let cluster = Arc::new(cluster.map_or_else(OnceLock::new, OnceLock::from));
         let events = EventLoop::new()?;
         let notices = events.mailbox();
@@ -110,26 +123,26 @@ impl ProxyServer {
             Clients::reporting_departures(io_threads, &events, monitor.readings(), Some(departed.clone()))?;
         let sentry = tls.map(Sentry::start).transpose()?;
         let guard = sentry.as_ref().map(|sentry| &sentry.guard);
+        let reporter =
+            Reporter { naming: naming.clone(), address, cluster: cluster.clone(), guard: guard.cloned() };
+        let binding = Binding { cluster: cluster.clone(), is_adopted, reached: reporter.spawn()? };
         let rooms = Rooms {
             format: Default::default(),
+            naming,
             clients: clients.entrances(),
             driver: notices.clone(),
             web,
             readings: monitor.readings().clone(),
         };
-        let door = Door::open(
-            listener,
-            cluster.clone(),
-            guard.map(|guard| (guard, io_threads.count().max(1))),
-            rooms,
-        )?;
+        let door =
+            Door::open(listener, cluster, guard.map(|guard| (guard, io_threads.count().max(1))), rooms)?;
         let epoch = Instant::now();
         Ok(ProxyServer {
             door: Some(door),
             proxy: Proxy::new(seed, &machines),
             clients,
             departed,
-            upstream: Upstream::new(&events, cluster, guard.cloned(), gather)?,
+            upstream: Upstream::new(&events, binding, guard.cloned(), gather)?,
             sentry,
             monitor,
             events,

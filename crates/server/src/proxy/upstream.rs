@@ -7,6 +7,7 @@
 //! from which those that have been given up are dropped.
 
 use std::collections::VecDeque;
+use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
@@ -40,6 +41,17 @@ pub struct UpstreamCounts {
     pub batches: u64,
 }
 
+/// Keeps the proxy's connections to one cluster.
+#[derive(Clone)]
+pub struct Binding {
+    /// If it is empty, the first machine that answers fills it.
+    pub cluster: Arc<OnceLock<ClusterId>>,
+    /// See [`Hello::is_adopted`].
+    pub is_adopted: bool,
+    /// Is sent the address of each machine of the cluster that answers, as far as it has room.
+    pub reached: SyncSender<Address>,
+}
+
 /// See the [module](self).
 pub struct Upstream {
     /// By [`ConnectionId::index`].
@@ -51,7 +63,7 @@ pub struct Upstream {
     /// The links that have failed since the proxy was last told.
     failed: Vec<ConnectionId>,
     dialled: Mailbox<Dialled>,
-    cluster: Arc<OnceLock<ClusterId>>,
+    binding: Binding,
     guard: Option<Arc<Guard>>,
     registry: Registry,
     gather: Duration,
@@ -83,10 +95,9 @@ struct Dialled {
 }
 
 impl Upstream {
-    /// Only machines of `cluster` are used. If it is empty, the first machine that answers fills it.
     pub fn new(
         events: &EventLoop,
-        cluster: Arc<OnceLock<ClusterId>>,
+        binding: Binding,
         guard: Option<Arc<Guard>>,
         gather: Duration,
     ) -> io::Result<Upstream> {
@@ -96,7 +107,7 @@ impl Upstream {
             to_write: Vec::new(),
             failed: Vec::new(),
             dialled: events.mailbox(),
-            cluster,
+            binding,
             guard,
             registry: events.registry()?,
             gather,
@@ -134,9 +145,9 @@ impl Upstream {
         }
         self.remove(id.index());
         self.links[id.index()] = Some(Link::new(id));
-        let (dialled, cluster, guard) = (self.dialled.clone(), self.cluster.clone(), self.guard.clone());
+        let (dialled, binding, guard) = (self.dialled.clone(), self.binding.clone(), self.guard.clone());
         let dial = move || {
-            let result = dial(&address, &cluster, guard.as_deref());
+            let result = dial(&address, &binding, guard.as_deref());
             dialled.post(Dialled { id, address, result });
         };
         if thread::Builder::new().name("dial".to_owned()).spawn(dial).is_err() {
@@ -297,15 +308,20 @@ impl Link {
     }
 }
 
-/// Connects to a machine and greets it. Fails unless it is in `cluster`, which it fills if it is the first to answer.
-fn dial(address: &str, cluster: &OnceLock<ClusterId>, guard: Option<&Guard>) -> io::Result<Stream> {
-    let greeting = Hello { wants_progress: true, ..Hello::new(None) };
+/// Connects to a machine and greets it. Fails unless it is in the proxy's cluster.
+fn dial(address: &Address, binding: &Binding, guard: Option<&Guard>) -> io::Result<Stream> {
+    let named = binding.cluster.get().map(|cluster| cluster.0);
+    let greeting = Hello { wants_progress: true, is_adopted: binding.is_adopted, ..Hello::new(named) };
     let call = Call::open_with(address, guard.map(Guard::credentials), &greeting)?;
     let theirs = call.cluster.ok_or_else(|| io::Error::other("it is in no cluster yet"))?;
-    let ours = *cluster.get_or_init(|| theirs);
+    let ours = *binding.cluster.get_or_init(|| theirs);
     if theirs != ours {
         return Err(io::Error::other(format!("it is in cluster {theirs}, not {ours}")));
     }
+    if named.is_none() {
+        return dial(address, binding, guard);
+    }
+    let _ = binding.reached.try_send(address.clone());
     call.into_stream(guard)
 }
 
@@ -328,7 +344,12 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         socket.set_nonblocking(true).unwrap();
-        let mut upstream = Upstream::new(events, Arc::default(), None, Duration::ZERO).unwrap();
+        let binding = Binding {
+            cluster: Arc::default(),
+            is_adopted: true,
+            reached: std::sync::mpsc::sync_channel(0).0,
+        };
+        let mut upstream = Upstream::new(events, binding, None, Duration::ZERO).unwrap();
         let mut stream = Stream::new(mio::net::TcpStream::from_std(socket));
         stream.watch(&upstream.registry, Token(id.index())).unwrap();
         upstream.links = vec![Some(Link { stream: Some(stream), ..Link::new(id) })];

@@ -23,6 +23,7 @@ use crate::meter::Readings;
 use crate::net::cert_reloader::Sentry;
 use crate::net::clients::Clients;
 use crate::net::format::StatedFormat;
+use crate::net::naming::Naming;
 use crate::overload::saturation::SaturationMeter;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
 use crate::runtime::member::{Equipment, Member, Memory};
@@ -52,6 +53,7 @@ pub struct Host {
     pub notices: Mailbox<Notice>,
     pub clients: Clients,
     pub readings: Readings,
+    pub naming: Arc<Naming>,
     pub directory: Directory,
     pub watermark_dir: Option<PathBuf>,
     pub trust_watermark: bool,
@@ -93,6 +95,7 @@ impl Host {
             driver: self.notices.clone(),
             guard: self.sentry.as_ref().map(|sentry| sentry.guard.clone()),
             readings: self.readings.clone(),
+            naming: self.naming.clone(),
         };
         Member::start(identity, self.me.zone.clone(), equipment).map(Box::new)
     }

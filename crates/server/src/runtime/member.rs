@@ -11,6 +11,7 @@ use mio::Registry;
 use mio::event::Event;
 use rightlink_access::Guard;
 use rightlink_disk::Disk;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{
@@ -18,7 +19,7 @@ use rightlink_protocol::{
     codec,
 };
 use rightlink_tree::{Point, prefetch_bytes};
-use rightlink_wire::{Address, Op, Request};
+use rightlink_wire::{Address, Op, Request, Response};
 
 use crate::ServerError;
 use crate::identity::directory::{IDENTITY, IDENTITY_MIRROR};
@@ -29,6 +30,7 @@ use crate::meter::Readings;
 use crate::net::cert_reloader::Revocations;
 use crate::net::clients::{Clients, MAX_QUEUE, is_bound};
 use crate::net::format::StatedFormat;
+use crate::net::naming::Naming;
 use crate::net::peers::{Dialler, Me, PeerEvent, Peers};
 use crate::net::stream::Stream;
 use crate::overload::busy::BusyMeter;
@@ -59,6 +61,7 @@ pub struct Equipment {
     pub driver: Mailbox<Notice>,
     pub guard: Option<Arc<Guard>>,
     pub readings: Readings,
+    pub naming: Arc<Naming>,
 }
 
 #[derive(Clone, Copy)]
@@ -104,6 +107,7 @@ pub struct Member {
     revocations: Option<Revocations>,
     chronicle: Chronicle,
     readings: Readings,
+    naming: Arc<Naming>,
     effects: Vec<Effect>,
 }
 
@@ -122,6 +126,7 @@ impl Member {
             driver,
             guard,
             readings,
+            naming,
         } = equipment;
         let (mark_lock, marks) = locate_marks(identity.owner(), &data_folder, watermark_dir.as_deref())?;
         let identity_files = [data_folder.with_file_name(IDENTITY), data_folder.join(IDENTITY_MIRROR)];
@@ -157,6 +162,7 @@ impl Member {
         machine.handle_format(disk.format());
         machine.handle_cores(cores);
         machine.declare_zone(zone);
+        naming.learn(machine.roster().requires_cluster_id());
         machine.declare_applications(&applications);
         if lacks_mark {
             crate::identity::proof_log::report_missing_mark(
@@ -192,6 +198,7 @@ impl Member {
             ration: Ration::new(epoch, cores),
             revocations,
             readings,
+            naming,
             effects: Vec::new(),
         })
     }
@@ -272,7 +279,11 @@ impl Member {
         if !is_bound(client) {
             return clients.reply(client, waiting::greet_again(&request));
         }
-        if matches!(request.op, Op::Admin(_)) {
+        if let Op::Admin(encoded) = &request.op {
+            if let Ok(AdminRequest::Naming(question)) = codec::decode(encoded) {
+                let reply = AdminReply::Naming(self.naming.answer(now, question));
+                return clients.reply(client, Response::plain(request.id, reply.into()));
+            }
             self.machine.note_traffic(self.readings.traffic(now));
         }
         self.machine.handle_request(time, client, request);
@@ -323,6 +334,7 @@ impl Member {
         self.machine.handle_congestion(self.peers.congested());
         let due = self.machine.poll(self.time(now), &mut self.effects);
         self.follow_format(now)?;
+        self.naming.learn(self.machine.roster().requires_cluster_id());
         let mut effects = self.effects.drain(..);
         while !matches!(effects.as_slice(), [Effect::Reply(..), ..])
             && let Some(effect) = effects.next()

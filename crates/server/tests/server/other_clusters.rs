@@ -51,6 +51,7 @@ fn a_proxy_does_not_serve_a_client_that_it_greeted_before_it_knew_its_cluster() 
         advertise: None,
         machines: vec![node.address().into()],
         cluster: None,
+        is_adopted: false,
         gather: Duration::ZERO,
         tls: None,
         insecure: false,

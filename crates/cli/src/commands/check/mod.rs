@@ -48,6 +48,7 @@ pub struct Args {
 pub fn run(target: &Target, args: Args) -> Result {
     let fleet = target.fleet()?;
     let (machines, slices, goals) = block_on(async {
+        target.require_id(&fleet).await?;
         let census = Census::take(&fleet).await?;
         let machines: Vec<_> = census.up().map(|status| census.address(status.machine)).collect();
         let slices = slices(&fleet, &census).await;

@@ -39,6 +39,7 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
+    target.require_id(&target.fleet()?).await?;
     let census = Census::take_confirmed(&target.fleet()?).await?;
     let leaving =
         args.machines.iter().map(|address| identify(&census, address)).collect::<Result<BTreeSet<_>>>()?;

@@ -4,8 +4,8 @@
 
 use std::time::Instant;
 
-use rightlink_census::Fleet;
 use rightlink_census::fleet::for_each;
+use rightlink_census::{Fleet, unnamed_callers};
 use rightlink_protocol::Format;
 use rightlink_protocol::admin::{AdminRequest, UpgradeRequest};
 
@@ -19,6 +19,9 @@ const FORMAT: Format = Format::NEWEST;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Go on although recent callers name no cluster. They are refused until they are given its id
+    #[arg(long)]
+    shut_out_callers: bool,
     #[command(flatten)]
     consent: Consent,
 }
@@ -33,6 +36,9 @@ pub async fn run(fleet: &Fleet, survey: Survey, args: Args) -> Result {
         Exit::Refused
             .because(format!("the upgrade cannot be finalized yet.\n{obstacles}\nNothing was changed."))
     })?;
+    if survey.roster.format() < FORMAT {
+        check_callers(fleet, &survey, args.shut_out_callers).await?;
+    }
     note(format!(
         "This moves cluster {cluster}, with {}, to format {FORMAT}. Earlier releases can then neither open its \
          directories, join it nor operate it.",
@@ -47,6 +53,24 @@ pub async fn run(fleet: &Fleet, survey: Survey, args: Args) -> Result {
     })?;
     note(format!("Cluster {cluster} is in format {FORMAT}."));
     Ok(())
+}
+
+/// Lists the recent callers that the new format would refuse, and fails if there are any that may not be shut out.
+async fn check_callers(fleet: &Fleet, survey: &Survey, may_shut_out: bool) -> Result {
+    let callers = unnamed_callers(fleet, &survey.roster).await?;
+    if callers.is_empty() {
+        return Ok(());
+    }
+    let lines: String = callers.iter().map(|caller| format!("\n  {caller}")).collect();
+    note(format!("These recent callers name no cluster, so format {FORMAT} refuses them:{lines}"));
+    if may_shut_out {
+        return Ok(());
+    }
+    Err(Exit::Refused.because(format!(
+        "the upgrade would shut them out. Nothing was changed. Give them the cluster's address as {}@HOST:PORT, \
+         upgrade any proxy among them, and wait ten minutes. Or add --shut-out-callers.",
+        survey.roster.cluster
+    )))
 }
 
 fn require_no_obstacle(survey: &Survey) -> std::result::Result<(), String> {

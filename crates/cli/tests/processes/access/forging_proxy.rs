@@ -77,7 +77,8 @@ async fn a_client_that_has_left_a_stolen_proxy_loses_no_write() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let options = Options { timeout: PATIENCE, tls: Some(scanner.clone()), ..Options::default() };
-        let (client, in_doubt) = (Client::connect(&[&address], options).await.unwrap(), key(17));
+        let (client, in_doubt) =
+            (Client::connect(&[format!("{}@{address}", cluster.id())], options).await.unwrap(), key(17));
         let put = tokio::spawn({
             let (client, key) = (client.clone(), in_doubt.clone());
             async move { client.put(key, "first").await }

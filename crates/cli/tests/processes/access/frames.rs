@@ -30,9 +30,14 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
-fn head(stream: u32, path: &str) -> Vec<u8> {
-    let fields =
-        [(":method", "POST"), (":scheme", "https"), (":path", path), ("content-type", "application/grpc")];
+fn head(id: &str, stream: u32, path: &str) -> Vec<u8> {
+    let fields = [
+        (":method", "POST"),
+        (":scheme", "https"),
+        (":path", path),
+        ("content-type", "application/grpc"),
+        ("rightlink-cluster-id", id),
+    ];
     let literal = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
     let fields = fields.map(|(name, value)| [vec![0], literal(name), literal(value)].concat());
     frame(HEADERS, END_HEADERS, stream, &fields.concat())
@@ -80,7 +85,7 @@ fn assert_bounded(
     connections: usize,
     most_mib: usize,
     window: u32,
-    attack: impl Fn(&mut Line) -> io::Result<()>,
+    attack: impl Fn(&mut Line, &str) -> io::Result<()>,
 ) {
     let cluster = Cluster::up(1, "--secure --cache-mb 64");
     let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));
@@ -88,7 +93,7 @@ fn assert_bounded(
     let (before, mut held) = (peak_mib(), Vec::new());
     for _ in 0..connections {
         let mut line = connect(&hog, window).unwrap();
-        held.extend(attack(&mut line).ok().map(|()| line));
+        held.extend(attack(&mut line, &cluster.id().to_string()).ok().map(|()| line));
         let grown = peak_mib() - before;
         assert!(grown < most_mib, "the machine holds {grown} MiB more for {} connections", held.len());
     }
@@ -98,9 +103,11 @@ fn assert_bounded(
 #[test]
 fn messages_that_a_stalled_call_has_not_read_are_charged_for() {
     let requests = small_frames(1, &LIST_SERVICES.repeat(140_000));
-    assert_bounded(600, WITH_SLACK_MIB, 0, |line| {
+    assert_bounded(600, WITH_SLACK_MIB, 0, |line, id| {
         line.write(|out| {
-            out.extend([&head(1, REFLECTION), &requests, &frame(PING, 0, 0, &[0; 8])].into_iter().flatten())
+            out.extend(
+                [&head(id, 1, REFLECTION), &requests, &frame(PING, 0, 0, &[0; 8])].into_iter().flatten(),
+            )
         })?;
         await_frames(line, PING, 1)
     });
@@ -108,9 +115,10 @@ fn messages_that_a_stalled_call_has_not_read_are_charged_for() {
 
 #[test]
 fn small_answers_are_charged_for_and_so_is_the_room_that_they_once_took() {
-    assert_bounded(80, WITH_SLACK_MIB, WIDEST_WINDOW, |line| {
-        let call =
-            |stream| [head(stream, REFLECTION), frame(DATA, END_STREAM, stream, &LIST_SERVICES.repeat(500))];
+    assert_bounded(80, WITH_SLACK_MIB, WIDEST_WINDOW, |line, id| {
+        let call = |stream| {
+            [head(id, stream, REFLECTION), frame(DATA, END_STREAM, stream, &LIST_SERVICES.repeat(500))]
+        };
         line.write(|out| out.extend((1..300).step_by(2).flat_map(call).flatten()))?;
         // The answers pile up meanwhile. If fewer do, the attack is only weaker.
         std::thread::sleep(std::time::Duration::from_millis(200));
@@ -122,8 +130,8 @@ fn small_answers_are_charged_for_and_so_is_the_room_that_they_once_took() {
 fn a_request_in_small_frames_leaves_no_long_queue_behind() {
     // Zeros are no lookup, so it is refused once it has all come.
     let request = small_frames(1, &[&[0], &990_000u32.to_be_bytes()[..], &[0; 990_000]].concat());
-    assert_bounded(900, ALLOWANCE_MIB, WIDEST_WINDOW, |line| {
-        let (head, end) = (head(1, "/rightlink.store.v1.Store/Get"), frame(DATA, END_STREAM, 1, &[]));
+    assert_bounded(900, ALLOWANCE_MIB, WIDEST_WINDOW, |line, id| {
+        let (head, end) = (head(id, 1, "/rightlink.store.v1.Store/Get"), frame(DATA, END_STREAM, 1, &[]));
         line.write(|out| out.extend([&head, &request, &end].into_iter().flatten()))?;
         await_frames(line, HEADERS, 1)
     });

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use h2::client::{ResponseFuture, SendRequest};
+use rightlink_client::ClusterId;
 use rightlink_wire::{CallerNumber, FailureKind, Hello, Op, Outcome, Request, Response};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -21,11 +22,12 @@ use crate::support::{Cluster, PATIENCE};
 pub struct Intruder {
     address: SocketAddr,
     config: ClientConfig,
+    cluster: ClusterId,
 }
 
 pub struct Line(pub StreamOwned<ClientConnection, TcpStream>);
 
-pub struct WebLine(pub SendRequest<Bytes>);
+pub struct WebLine(pub SendRequest<Bytes>, pub ClusterId);
 
 impl Intruder {
     /// It trusts the cluster's authority, whoever issued `identity`.
@@ -42,7 +44,7 @@ impl Intruder {
                 builder.with_client_auth_cert(certificates(&dir.join("cert.pem")).collect(), key).unwrap()
             }
         };
-        Intruder { address: cluster.local.address(node).parse().unwrap(), config }
+        Intruder { address: cluster.local.address(node).parse().unwrap(), config, cluster: cluster.id() }
     }
 
     /// Calls this address instead of the node's.
@@ -77,7 +79,7 @@ impl Intruder {
     }
 
     pub fn connect(&self) -> io::Result<Line> {
-        self.greet(Hello::new(None))
+        self.greet(Hello::new(Some(self.cluster.0)))
     }
 
     pub async fn connect_to_web(&self) -> io::Result<WebLine> {
@@ -88,7 +90,7 @@ impl Intruder {
         let socket = tokio_rustls::TlsConnector::from(config).connect(name, socket).await?;
         let (sender, connection) = h2::client::handshake(socket).await.map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(WebLine(sender))
+        Ok(WebLine(sender, self.cluster))
     }
 }
 
@@ -175,7 +177,11 @@ impl WebLine {
         message: &impl prost::Message,
         whole: bool,
     ) -> Result<ResponseFuture, h2::Error> {
-        let request = request.header("content-type", "application/grpc").body(()).unwrap();
+        let request = request
+            .header("content-type", "application/grpc")
+            .header("rightlink-cluster-id", self.1.to_string())
+            .body(())
+            .unwrap();
         let mut body =
             [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat();
         body.truncate(body.len() - usize::from(!whole));

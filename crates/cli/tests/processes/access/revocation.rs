@@ -3,14 +3,15 @@
 use std::time::{Duration, Instant};
 
 use rightlink_gateway::proto::{GetRequest, PutRequest};
+use rightlink_local::{Host, LocalCluster};
 use rightlink_protocol::admin::{AdminRequest, Chore, Setting};
 use rightlink_protocol::roster::{Applicant, Roster, Settings};
-use rightlink_protocol::{ClusterId, MachineId, Start};
+use rightlink_protocol::{MachineId, Start};
 use rightlink_wire::{FailureKind, Hello, Outcome, PeerHello, Response};
 
 use super::intruder::{Intruder, failure};
 use super::{admin, cert, get, issue, log_of};
-use crate::support::{Cluster, Load, assert_holds_exactly, eventually, key, until};
+use crate::support::{BINARY, Cluster, Load, assert_holds_exactly, eventually, key, until};
 
 /// Knocks without a pause from the moment at which the node starts, so as to find any gap.
 fn assert_never_let_in(intruder: &Intruder) {
@@ -211,7 +212,10 @@ async fn a_call_to_a_node_on_a_new_disk_is_not_carried_into_the_cluster() {
     cert(&cluster, "revoke stolen");
     cluster.local.kill(&[0, 1, 2]).unwrap();
     std::fs::remove_dir_all(cluster.local.data_dir(2)).unwrap();
-    cluster.local.start(&[2]).unwrap();
+    // Without the id, it would refuse every call for being in no cluster.
+    let launcher = vec!["env".into(), format!("RIGHTLINK_CLUSTER_ID={}", cluster.id())];
+    let hosts = vec![Host { ip: std::net::Ipv4Addr::LOCALHOST, launcher, zone: None }; 3];
+    LocalCluster::open(cluster.dir(), BINARY.as_ref()).unwrap().on_hosts(hosts).start(&[2]).unwrap();
 
     let web = eventually("it lets callers in", async || thief.connect_to_web().await.ok()).await;
     let put = PutRequest { key: key(1), value: "forged".into(), ..Default::default() };
@@ -236,7 +240,7 @@ async fn a_founder_waits_for_the_rosters_leader_before_it_lets_callers_in() {
         zone: String::new(),
         start: Start(1),
     };
-    let roster = Roster::found(ClusterId(1), Settings::default(), &[0, 1, 2].map(founder));
+    let roster = Roster::found(cluster.id(), Settings::default(), &[0, 1, 2].map(founder));
     let began = Instant::now();
     assert_eq!(failure(&line.call(&admin(&AdminRequest::Found(Box::new(roster)))).unwrap()), None);
     eventually("it stops waiting", async || thief.connect().ok()).await;

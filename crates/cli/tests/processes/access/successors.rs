@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rightlink_bench::{ClusterDriver, Driver, Share, Ticket};
-use rightlink_client::{Client, Credentials, Error, Options};
+use rightlink_client::{Binding, Client, Credentials, Error, Options};
 
 use super::{issue, put};
 use crate::support::{Cluster, PATIENCE, eventually, until};
@@ -81,7 +81,9 @@ async fn put_across_a_change_to(successor: &str) -> Result<(), Error> {
     install(&cluster, "gate", dir.path());
     let tls = Credentials::load(dir.path()).unwrap();
     let options = Options { timeout: PATIENCE, tls: Some(tls.clone()), ..Options::default() };
-    let client = Client::connect(&[relay.start(proxy.address())], options).await.unwrap();
+    let client = Client::connect(&[format!("{}@{}", cluster.id(), relay.start(proxy.address()))], options)
+        .await
+        .unwrap();
     client.put(KEY, "before").await.unwrap();
 
     relay.loses_answers.store(true, SeqCst);
@@ -118,8 +120,9 @@ async fn the_load_generator_applies_a_write_once_when_its_files_get_another_name
     let (relay, dir) = (Arc::new(Relay::default()), tempfile::tempdir().unwrap());
     install(&cluster, "gate", dir.path());
     let (tls, share) = (Credentials::load(dir.path()).unwrap(), Share { clients: 1, threads: 1 });
-    let mut driver =
-        ClusterDriver::new(&[relay.start(proxy.address())], PATIENCE, Some(&tls), share).unwrap();
+    let mut driver = ClusterDriver::new(&[relay.start(proxy.address())], PATIENCE, Some(&tls), share)
+        .unwrap()
+        .bound_by(&Binding::to(cluster.id()));
     let mut store = move |value: &'static str| {
         driver.submit(Instant::now(), 0, Ticket(0), put(&KEY.into(), value));
         let mut ended = Vec::new();

@@ -6,8 +6,8 @@ use std::process::Command;
 use std::sync::{Condvar, Mutex, PoisonError};
 
 use bytes::Bytes;
-use rightlink_client::{Client, ClusterId, Credentials, Options};
 use rightlink_local::{LocalCluster, LocalProxy, Settings, lease_ports};
+use rightlink_client::{Binding, Client, ClusterId, Credentials, Options};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Move};
 use rightlink_tree::{GroupId, Level};
@@ -90,6 +90,7 @@ impl Cluster {
         let mut command = Command::new(BINARY);
         command.env("RIGHTLINK_CLUSTER", self.local.addresses().join(",")).args(words.split_whitespace());
         command.env("RIGHTLINK_TLS", self.local.admin_dir().unwrap_or_default());
+        command.envs(self.required_id().map(|id| ("RIGHTLINK_CLUSTER_ID", id.to_string())));
         if !words.contains("--timeout") {
             command.args(["--timeout", "60s"]);
         }
@@ -104,7 +105,7 @@ impl Cluster {
     pub async fn proxy(&self, number: u16, tls: Option<&Path>) -> LocalProxy {
         let Settings { base_port, nodes, .. } = *self.local.settings();
         let port = base_port + nodes as u16 + SPARE_PORTS - 1 - number;
-        let proxy = LocalProxy::start(&self.local, Path::new(BINARY), port, tls).unwrap();
+        let proxy = LocalProxy::start(&self.local, self.id(), Path::new(BINARY), port, tls).unwrap();
         let client = self.client_of(&[proxy.address().to_owned()]).await;
         eventually("the proxy serves", async || {
             client.admin(proxy.address(), AdminRequest::Roster).await.ok()
@@ -120,13 +121,19 @@ impl Cluster {
     /// Returns a client that is given these addresses in place of the nodes'.
     pub async fn client_of(&self, addresses: &[String]) -> Client {
         let tls = self.local.admin_dir().map(|dir| Credentials::load(&dir).unwrap());
-        let options = Options { timeout: PATIENCE, tls, ..Options::default() };
+        let cluster = self.required_id().map_or_else(Binding::default, Binding::to);
+        let options = Options { timeout: PATIENCE, tls, cluster, ..Options::default() };
         Client::connect(addresses, options).await.unwrap()
     }
 
     /// Returns the id that `local up` printed.
     pub fn id(&self) -> ClusterId {
         self.id.expect("`local up` founded the cluster")
+    }
+
+    /// Returns the id if callers need it. The other tests call as a trial's users do.
+    fn required_id(&self) -> Option<ClusterId> {
+        self.id.filter(|_| self.local.settings().secure)
     }
 
     pub fn status(&self) -> Value {

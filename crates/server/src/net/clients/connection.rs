@@ -15,6 +15,7 @@ use super::forecast::Forecast;
 use super::incomplete::{HEADER_BYTES, Skipped, missing_bytes};
 use crate::meter::Meter;
 use crate::net::listener::{Budget, OVER_ALLOWANCE, Share, UNIT_BYTES};
+use crate::net::naming::Unnamed;
 use crate::net::stream::{Input, Stream};
 
 /// After so many, the other connections have their turn.
@@ -46,6 +47,8 @@ pub struct Arrival {
     pub stream: Stream,
     /// Present if the answer named no cluster. It is filled when the machine enters one.
     pub future_cluster: Option<Arc<OnceLock<ClusterId>>>,
+    /// Present if the greeting named no cluster, and that matters here.
+    pub unnamed: Option<Box<Unnamed>>,
     /// The greeting asked for [reports of progress](Response::progress).
     pub wants_progress: bool,
 }
@@ -71,6 +74,7 @@ pub struct Connection {
     pub stream: Stream,
     /// See [`Arrival::future_cluster`].
     future_cluster: Option<Arc<OnceLock<ClusterId>>>,
+    unnamed: Option<Box<Unnamed>>,
     wants_progress: bool,
     /// When to report, if the request that is incomplete is still arriving then.
     report_at: Option<Instant>,
@@ -86,10 +90,11 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(Arrival { stream, future_cluster, wants_progress }: Arrival) -> Connection {
+    pub fn new(Arrival { stream, future_cluster, unnamed, wants_progress }: Arrival) -> Connection {
         Connection {
             stream,
             future_cluster,
+            unnamed,
             wants_progress,
             report_at: None,
             in_flight: 0,
@@ -181,6 +186,7 @@ impl Connection {
                 }
                 Ok((mut request, true)) => self
                     .deny(&mut request)
+                    .or_else(|| self.refuse_unnamed(now, &request))
                     .or_else(|| refuse_oversized(&request))
                     .or_else(|| take(request, self.appetite(), meter)),
                 Err(refusal) => Some(refusal),
@@ -303,6 +309,11 @@ impl Connection {
             Ok(()) => return None,
         };
         Some(Response::plain(request.id, refusal))
+    }
+
+    fn refuse_unnamed(&mut self, now: Instant, request: &Request) -> Option<Response> {
+        let Failure { kind, message, .. } = self.unnamed.as_mut()?.admit(now, &request.op).err()?;
+        Some(Response::plain(request.id, Outcome::failed(kind, format!("{message}. Nothing was changed."))))
     }
 
     /// Whether the client's certificate has been revoked, or has lapsed, since it connected.

@@ -53,7 +53,12 @@ impl Machine {
         socket2::SockRef::from(&accepted).set_send_buffer_size(128 << 10).unwrap();
         let mut stream = Stream::new(mio::net::TcpStream::from_std(accepted));
         stream.charge_to(self.quota.share_for(Party::Named(party.into()), 0).unwrap());
-        self.clients.entrances()[0].post(Arrival { stream, future_cluster: None, wants_progress: false });
+        self.clients.entrances()[0].post(Arrival {
+            stream,
+            future_cluster: None,
+            unnamed: None,
+            wants_progress: false,
+        });
         Caller { socket, input: BytesMut::new() }
     }
 
@@ -278,7 +283,12 @@ fn bytes_that_add_nothing_to_a_half_sent_request_do_not_hold_up_the_machine() {
         ["hog"; 2].map(|name| machine.quota.share_for(Party::Named(name.into()), 0).unwrap());
     hoard.holding.set(Budget::Input, 1 << 30);
     stream.charge_to(share);
-    machine.clients.entrances()[0].post(Arrival { stream, future_cluster: None, wants_progress: false });
+    machine.clients.entrances()[0].post(Arrival {
+        stream,
+        future_cluster: None,
+        unnamed: None,
+        wants_progress: false,
+    });
     // No turn may go on for as long as the caller keeps sending.
     let mut left = bytes.len();
     while left > 0 {

@@ -251,7 +251,7 @@ mod tests {
             let (accepted, _) = listener.accept().unwrap();
             accepted.set_nonblocking(true).unwrap();
             let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-            entrance.post(Arrival { stream, future_cluster: None, wants_progress: false });
+            entrance.post(Arrival { stream, future_cluster: None, unnamed: None, wants_progress: false });
             thread::spawn(move || socket.write_all(&large_puts_and_a_lookup(PUTS)).map(|()| socket).unwrap())
         };
         let senders: Vec<_> = clients.entrances().into_iter().cycle().take(32).map(flood).collect();
@@ -295,7 +295,7 @@ mod tests {
             accepted.set_nonblocking(true).unwrap();
             let mut stream = Stream::new(mio::net::TcpStream::from_std(accepted));
             stream.charge_to(quota.share_for(Party::Named(name.into()), 0).unwrap());
-            entrance.post(Arrival { stream, future_cluster: None, wants_progress: false });
+            entrance.post(Arrival { stream, future_cluster: None, unnamed: None, wants_progress: false });
             let sender =
                 thread::spawn(move || socket.write_all(&large_puts_and_a_lookup(4)).map(|()| socket));
             let (before, deadline) = (queue.len(), Instant::now() + PATIENCE);
@@ -326,7 +326,7 @@ mod tests {
             let (accepted, _) = listener.accept().unwrap();
             accepted.set_nonblocking(true).unwrap();
             let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-            entrance.post(Arrival { stream, future_cluster: None, wants_progress: false });
+            entrance.post(Arrival { stream, future_cluster: None, unnamed: None, wants_progress: false });
             thread::spawn(|| ask_in_turn(socket))
         };
         let askers: Vec<_> = clients.entrances().into_iter().map(connect).collect();

@@ -289,7 +289,7 @@ mod tests {
         let (accepted, _) = listener.accept().unwrap();
         accepted.set_nonblocking(true).unwrap();
         let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-        room.entrance().post(Arrival { stream, future_cluster: None, wants_progress: false });
+        room.entrance().post(Arrival { stream, future_cluster: None, unnamed: None, wants_progress: false });
         let mut requests = VecDeque::new();
         while requests.is_empty() {
             events.wait(Some(Duration::from_millis(10))).for_each(|event| room.handle_event(event));

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
-use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
@@ -36,6 +36,15 @@ pub enum Party {
     Named(String),
     /// Without TLS, nothing else tells callers apart.
     At(IpAddr),
+}
+
+impl fmt::Display for Party {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Party::Named(name) => name.fmt(f),
+            Party::At(source) => source.fmt(f),
+        }
+    }
 }
 
 pub struct Quota {

@@ -14,6 +14,7 @@ use super::quota::{Party, Quota, Share};
 use crate::meter::Readings;
 use crate::net::clients::Arrival;
 use crate::net::format::StatedFormat;
+use crate::net::naming::{Naming, Unnamed};
 use crate::net::stream::Stream;
 use crate::net::web::{Web, WebCaller};
 use crate::runtime::mailbox::Mailbox;
@@ -35,6 +36,7 @@ pub struct Rooms {
     pub web: Option<Web>,
     pub readings: Readings,
     pub format: StatedFormat,
+    pub naming: Arc<Naming>,
 }
 
 pub struct Reception {
@@ -72,7 +74,7 @@ impl Reception {
             Err(reason) => return refuse(stream, reason),
         };
         let (ours, format) = (self.cluster.get().copied(), hello.format);
-        match (hello.peer, hello.cluster.map(ClusterId), ours) {
+        match (hello.peer.clone(), hello.cluster.map(ClusterId), ours) {
             (_, Some(theirs), Some(ours)) if theirs != ours => {
                 let reason = format!("this machine is in cluster {ours}, not {theirs}");
                 send_refusal(stream, &Hello { cluster: Some(ours.0), ..refusal(reason) });
@@ -85,7 +87,7 @@ impl Reception {
                 }
             }
             (Some(_), None, _) => refuse(stream, "a machine must name its cluster".to_owned()),
-            (None, ..) => self.seat(stream, source, versions, ours, hello.wants_progress),
+            (None, ..) => self.seat(stream, source, versions, ours, &hello),
         }
     }
 
@@ -96,18 +98,30 @@ impl Reception {
         source: IpAddr,
         versions: Versions,
         cluster: Option<ClusterId>,
-        wants_progress: bool,
+        hello: &Hello,
     ) {
         let Some(share) = self.share_for(stream.pass(), source, SOCKET_BYTES) else {
             let reason = "this machine holds as many of your connections as it has room for; try another";
             return refuse(stream, reason.to_owned());
+        };
+        let is_named = hello.cluster.is_some() && !hello.is_adopted;
+        // A connection that was greeted outside any cluster is served by none.
+        let unnamed = if is_named || cluster.is_none() {
+            None
+        } else {
+            Unnamed::new(&self.rooms.naming, share.party())
         };
         stream.charge_to(share);
         Hello { versions, ..self.rooms.format.hello(cluster) }.encode_frame(stream.output());
         if stream.flush().is_ok() {
             self.next_room = (self.next_room + 1) % self.rooms.clients.len();
             let future_cluster = cluster.is_none().then(|| self.cluster.clone());
-            self.rooms.clients[self.next_room].post(Arrival { stream, future_cluster, wants_progress });
+            self.rooms.clients[self.next_room].post(Arrival {
+                stream,
+                future_cluster,
+                unnamed,
+                wants_progress: hello.wants_progress,
+            });
         }
     }
 
@@ -124,7 +138,14 @@ impl Reception {
             && let Some(web) = &self.rooms.web
         {
             let (cluster, readings) = (self.cluster.clone(), self.rooms.readings.clone());
-            web.serve(WebCaller { socket: socket.into(), tls, share, cluster, readings });
+            web.serve(WebCaller {
+                socket: socket.into(),
+                tls,
+                share,
+                cluster,
+                naming: self.rooms.naming.clone(),
+                readings,
+            });
         }
     }
 

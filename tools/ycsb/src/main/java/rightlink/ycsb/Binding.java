@@ -37,8 +37,8 @@ import site.ycsb.workloads.CoreWorkload;
  * <p>Each field is a key of its own: TABLE, RECORD and FIELD with a zero byte after the first two. If a record were one
  * value, an update would have to read it first, and two updates of different fields could undo each other.
  *
- * <p>The property {@code rightlink.cluster} lists the machines. Every call names their cluster, whose id is the property
- * {@code rightlink.clusterid}, or else the one that they all give at the start.
+ * <p>The property {@code rightlink.cluster} is the cluster's address. Every call names the id in it, or the property
+ * {@code rightlink.clusterid}, or else the one that the machines of a trial all give at the start.
  */
 public class Binding extends DB {
   private static final Map<String, ManagedChannel> CHANNELS = new ConcurrentHashMap<>();
@@ -53,9 +53,10 @@ public class Binding extends DB {
   /** YCSB makes a binding for each of its threads. They share one connection to each machine. */
   @Override
   public void init() throws DBException {
-    String[] machines = getProperties().getProperty("rightlink.cluster", "127.0.0.1:7400").split(",");
+    String[] address = getProperties().getProperty("rightlink.cluster", "127.0.0.1:7400").split("@", 2);
+    String[] machines = address[address.length - 1].split(",");
     String machine = machines[THREADS.getAndIncrement() % machines.length];
-    String given = getProperties().getProperty("rightlink.clusterid");
+    String given = getProperties().getProperty("rightlink.clusterid", address.length == 2 ? address[0] : null);
     Metadata headers = new Metadata();
     headers.put(CLUSTER_ID, given != null ? given : commonCluster(machines));
     store = stub(machine).withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));

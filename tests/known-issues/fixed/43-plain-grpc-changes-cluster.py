@@ -1,19 +1,17 @@
-"""A gRPC caller that sends no `rightlink-cluster-id` is bound to no cluster. When its address passes to a machine of
-another cluster that runs without `--require-cluster-id`, a lookup of its acknowledged put says "not found", and its
-next put is acknowledged by the wrong cluster.
-
-In the control, it sends the header `rightlink-cluster-id`.
+"""A gRPC caller's address passes to a machine of another cluster. That one must neither say that the caller's acknowledged
+put is absent, nor acknowledge its next put. The caller names no cluster, or with `named` its own.
 """
 
-# fails always
-# passes: control
+# passes
+# passes: named
 
 import http.client
 import json
 import struct
 import sys
 
-from rawclient import Cluster, blob, parse
+from computers import Site
+from rawclient import blob, parse
 from verdict import judge
 
 P, headers = 26130, {"Content-Type": "application/grpc"}
@@ -27,14 +25,15 @@ def call(method, message):
     return parse(body[5:]) if body else None
 
 
-with Cluster(P, 1) as ours:
-    if "control" in sys.argv:
-        headers["rightlink-cluster-id"] = json.loads(ours.cli("status", "--json").stdout)["cluster"]
-    if call("Put", blob(1, b"first") + blob(2, b"saved")) is None:
-        assert "control" not in sys.argv
-        judge(False, "a call that names no cluster is refused")
-    assert call("Get", blob(1, b"first")) == {1: b"saved"}
-with Cluster(P, 1) as theirs:
+with Site("a", watermarks=True, port=P, is_trial=False) as ours:
+    ours.found()
+    headers["rightlink-cluster-id"] = json.loads(ours.cli("status", "--json").stdout)["cluster"]
+    assert call("Put", blob(1, b"first") + blob(2, b"saved")) is not None
+    assert call("Get", blob(1, b"first"))[1] == b"saved"
+if "named" not in sys.argv:
+    del headers["rightlink-cluster-id"]
+with Site("a", watermarks=True, port=P, is_trial=False) as theirs:
+    theirs.found()
     got, written = call("Get", blob(1, b"first")), call("Put", blob(1, b"second") + blob(2, b"saved"))
 judge(
     got is not None or written is not None,

@@ -1,0 +1,118 @@
+//! A caller must name its cluster, except at a trial.
+
+use std::path::PathBuf;
+
+use rightlink_client::{Client, Credentials, Error, Options, admin};
+use rightlink_local::LocalProxy;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::roster::Roster;
+use rightlink_protocol::{ClusterId, Format};
+
+use crate::support::{BINARY, Cluster, PATIENCE, Ran, eventually, key, rightlink, until};
+
+const FORM: &str = "ID@HOST:PORT";
+
+fn run_at(cluster: &Cluster, address: &str, words: &str) -> Ran {
+    let tls = cluster.local.admin_dir().unwrap();
+    rightlink(&format!("{words} --cluster {address} --tls {} --timeout 60s", tls.display()))
+}
+
+fn proxy_certificate(cluster: &Cluster) -> PathBuf {
+    let dir = cluster.local.authority_dir();
+    cluster
+        .run(&format!("cert issue proxy --role proxy --host 127.0.0.1 --dir {}", dir.display()))
+        .succeeds()
+        .trim()
+        .into()
+}
+
+#[test]
+fn without_the_id_a_command_can_only_look_at_the_cluster() {
+    let cluster = Cluster::up(3, "--secure");
+    let (id, hosts, first) = (cluster.id(), cluster.local.addresses().join(","), cluster.local.address(0));
+    let whole = format!("{id}@{hosts}");
+    run_at(&cluster, &whole, "put 1/1/a kept").succeeds();
+    let backup = format!("backup {}/backup", cluster.dir().display());
+    let [saved, lines] = ["saved", "lines"].map(|name| format!("{}/{name}", cluster.dir().display()));
+    run_at(&cluster, &whole, &format!("backup {saved}")).succeeds();
+    std::fs::write(&lines, "1,1,a,astray\n").unwrap();
+    for words in [
+        "get 1/1/a",
+        "scan",
+        "locate 1/1/a",
+        "put 1/1/a astray",
+        "delete 1/1/a",
+        "delete --from 1 --to 2 --yes",
+        "expire --depot 1 --before 2020-01-01T00:00:00Z",
+        "set retention 1d --depots 1 --yes",
+        "set repair-after 1s",
+        "hold moves 1h",
+        "check",
+        &backup,
+        &format!("restore {saved}"),
+        &format!("import {lines}"),
+        &format!("drain {first}"),
+        &format!("vouch {first}"),
+        &format!("remains {first} --discard --groups 1"),
+        "cert revoke gate --force",
+        "bench --rate 10 --duration 1s",
+    ] {
+        // With several addresses, a command hears the id before it sends its first request.
+        for address in [&first, &hosts] {
+            let said = run_at(&cluster, address, words).fails(3, FORM).stderr;
+            assert!(!said.contains(&id.to_string()), "{words}: {said}");
+        }
+    }
+    assert_eq!(run_at(&cluster, &hosts, "status --json").json()["cluster"], id.to_string());
+    assert_eq!(run_at(&cluster, &whole, "get 1/1/a").succeeds(), "kept\n");
+    run_at(&cluster, &whole, &format!("drain 0123456789abcdef@{first}")).fails(2, "two clusters are named");
+}
+
+#[tokio::test]
+async fn a_client_names_no_id_that_it_has_only_heard() {
+    let cluster = Cluster::up(1, "--secure");
+    let proxy = cluster.proxy(0, Some(&proxy_certificate(&cluster))).await;
+    let tls = Credentials::load(&cluster.local.admin_dir().unwrap()).ok();
+    let options = Options { tls, timeout: PATIENCE, ..Options::default() };
+    // The clients share one binding, so all but the first have heard the id when they connect.
+    for address in [&cluster.local.address(0), proxy.address(), &cluster.local.address(0)] {
+        let client = Client::connect(&[address], options.clone()).await.unwrap();
+        let refusal = client.put(key(1), "astray").await.unwrap_err();
+        assert!(matches!(&refusal, Error::Refused { reason, .. } if reason.contains(FORM)), "{refusal}");
+    }
+    assert_eq!(run_at(&cluster, &format!("{}@{}", cluster.id(), proxy.address()), "scan").succeeds(), "");
+}
+
+#[tokio::test]
+async fn format_7_serves_callers_without_the_id_and_finalize_names_them_before_it_shuts_them_out() {
+    let (cluster, id) = (Cluster::up(1, "--secure"), ClusterId(rand::random()));
+    let (local, machine) = (&cluster.local, cluster.local.address(0));
+    local.kill(&[0]).unwrap();
+    std::fs::remove_dir_all(local.data_dir(0)).unwrap();
+    local.start(&[0]).unwrap();
+    let tls = Credentials::load(&local.admin_dir().unwrap()).ok();
+    let ask = async |request| admin(&machine, request, PATIENCE, tls.as_ref()).await;
+    let reply = eventually("it answers", async || ask(AdminRequest::Roster).await.ok()).await;
+    let AdminReply::Waiting(founders) = reply else { panic!("{reply:?}") };
+    ask(AdminRequest::Found(Roster::found_in(Format::V7, id, Default::default(), &founders).into()))
+        .await
+        .unwrap();
+    let port = local.settings().base_port + 1;
+    let proxy =
+        LocalProxy::start(local, id, BINARY.as_ref(), port, Some(&proxy_certificate(&cluster))).unwrap();
+
+    for address in [&machine, proxy.address()] {
+        run_at(&cluster, address, "put 1/1/a kept").succeeds();
+    }
+    let whole = format!("{id}@{machine}");
+    let said = run_at(&cluster, &whole, "upgrade finalize --yes").fails(3, "--shut-out-callers").stderr;
+    let through_proxy = format!("admin (native protocol) through the proxy at {}", proxy.address());
+    assert!(said.contains("admin (native protocol), ") && said.contains(&through_proxy), "{said}");
+    assert_eq!(said.matches(" s ago").count(), 2, "{said}");
+    run_at(&cluster, &machine, "upgrade finalize --yes --shut-out-callers").fails(3, FORM);
+
+    run_at(&cluster, &whole, "upgrade finalize --yes --shut-out-callers").succeeds();
+    run_at(&cluster, &machine, "get 1/1/a").fails(3, FORM);
+    until("the proxy refuses", || run_at(&cluster, proxy.address(), "get 1/1/a").stderr.contains(FORM)).await;
+    assert_eq!(run_at(&cluster, &format!("{id}@{}", proxy.address()), "get 1/1/a").succeeds(), "kept\n");
+}
