@@ -25,7 +25,7 @@ that the work began from.
 | [tls](tls.md) | What TLS costs, and a default that made it collapse |
 | [client-retries](client-retries.md) | When a client asks a second machine |
 | [strangers](strangers.md) | What a caller with no certificate, or another site's page, can make a machine do |
-| [cluster-id](cluster-id.md) | Keeping every client and joining machine to one cluster |
+| [cluster-id](cluster-id.md), [naming-the-cluster](naming-the-cluster.md) | Keeping every client and joining machine to one cluster, and refusing callers that name none |
 | [import-input](import-input.md) | Reading files as users save them, and refusing to guess |
 | [grpc](grpc.md) | Any language, and who holds a write's id |
 
@@ -89,7 +89,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [4](bug-04-old-disk-and-late-mount.md) | An old disk and a late mount outvoted the intact disk | fixed |
 | [5](bug-05-restored-image.md) | A machine that was restored with its watermark was believed | partly fixed |
 | [6](bug-06-two-copies.md) | Two members ran on other disks, and the originals returned | fixed |
-| [7](bug-07-lone-copy.md) | A copy from a cluster of one served and took writes | partly fixed |
+| [7](bug-07-lone-copy.md) | A copy from a cluster of one served and took writes | fixed |
 | [8](bug-08-watermark-missed-a-start.md) | A watermark that missed one start vouched for an old disk | fixed |
 | [9](bug-09-replacement-with-one-witness.md) | A replacement that was made on a relayed report had one witness | fixed |
 | [10](bug-10-original-after-a-vouch.md) | After `vouch` for a copy, the original's mark still counted | fixed |
@@ -120,12 +120,12 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [35](bug-35-member-cut-off.md) | `status` was well with a member that was cut off | fixed |
 | [36](bug-36-check-without-a-copy.md) | `check` was complete although a replica had no records | fixed |
 | [37](bug-37-dead-cluster-pages-nobody.md) | A cluster that was wholly dead paged nobody | fixed |
-| [38](bug-38-init-takes-a-spare.md) | `init` founded a second cluster on a spare of a live one | partly fixed |
+| [38](bug-38-init-takes-a-spare.md) | `init` founded a second cluster on a spare of a live one | fixed |
 | [39](bug-39-resumed-backup-deletes-sound-parts.md) | A resumed backup deleted sound parts on a passing read error | fixed |
 | [40](bug-40-local-up-deletes-other-directories.md) | A failed `local up` deleted directories that it never made | fixed |
 | [41](bug-41-merge-keeps-reverted-values.md) | `restore --merge` kept values older than the backup's, in silence | fixed |
 | [42](bug-42-python-close-hides-a-write.md) | Closing a Python client turned a stored put into `ValueError` | fixed |
-| [43](bug-43-plain-grpc-changes-cluster.md) | A gRPC caller that names no cluster passes into another | partly fixed |
+| [43](bug-43-plain-grpc-changes-cluster.md) | A gRPC caller that names no cluster passes into another | fixed |
 | [44](bug-44-small-false-reports.md) | Small false reports | fixed |
 | [45](bug-45-revoked-caller-at-start.md) | A revoked certificate wrote whenever a node started | partly fixed |
 | [46](bug-46-pipelined-scans.md) | A burst of scans took gigabytes, and deposed the leader | partly fixed |
@@ -164,7 +164,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [79](bug-79-half-of-the-machines-wait.md) | After a restart of the whole cluster, a group that is whole waits for other machines | no fix is possible |
 | [80](bug-80-short-cursor-is-denied.md) | A scanner was denied the cursor of its own scan | fixed |
 | [81](bug-81-unreadable-index-is-not-reported.md) | `status` says that all is well of a node whose index is unreadable | fixed |
-| [82](bug-82-founders-lose-power.md) | Founders that lose power before their first sync need an operator | partly fixed |
+| [82](bug-82-founders-lose-power.md) | Founders that lose power before their first sync need an operator | fixed |
 | [83](bug-83-bench-keeps-old-addresses.md) | `bench` never looked up a name again | fixed |
 | [84](bug-84-overload-during-handoffs.md) | An overloaded cluster gathered its edges, and served much less than it could | fixed |
 | [85](bug-85-restart-waits-for-a-drained-machine.md) | A cluster that restarted just after a drain waited for the drained machine | partly fixed |

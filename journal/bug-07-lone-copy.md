@@ -1,6 +1,6 @@
 # Bug 7: a copy from a cluster of one served and took writes
 
-Status: partly fixed
+Status: fixed, since [a cluster of one no longer grows](naming-the-cluster.md). What follows is from before that.
 
 ## How it showed
 

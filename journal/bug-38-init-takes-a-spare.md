@@ -1,6 +1,6 @@
 # Bug 38: `init` founded a second cluster on a spare of a live one
 
-Status: partly fixed
+Status: fixed, since [no caller can stray into a second cluster](naming-the-cluster.md). What follows is from before that.
 
 ## How it showed
 

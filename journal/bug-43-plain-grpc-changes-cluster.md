@@ -1,6 +1,6 @@
 # Bug 43: a gRPC caller that names no cluster passes into another
 
-Status: partly fixed
+Status: fixed, since [every caller names its cluster](naming-the-cluster.md). What follows is from before that.
 
 ## How it showed
 

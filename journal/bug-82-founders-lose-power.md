@@ -1,6 +1,6 @@
 # Bug 82: founders that lose power before their first sync need an operator
 
-Status: partly fixed
+Status: fixed, since [a founder follows a caller from the cluster of its draft](naming-the-cluster.md). What follows is from before that.
 
 ## How it showed
 
