@@ -24,7 +24,7 @@ A mistaken `init` now makes a cluster that nobody can stray into. A cluster of o
 - **An id that was only heard looks like one that was given.** A client with several addresses compares their clusters first, and then greets with the result, so it would have passed the check.
   The greeting now says that its id is adopted. A client of `53923e61` cannot say so, and is still served: the changelog asks for clients to be upgraded.
 - **Operators' requests stray too.** A `drain` or a `set retention` at the wrong cluster is as bad as a put. Only requests that look at the cluster's state, and those by which a machine enters one, need no id.
-- **The refusal must not show the id,** or the user would paste that of the wrong cluster.
+- **The refusal must not show the id,** or the user would paste that of the wrong cluster. `backup` did at first: it began a backup, failed, and named the cluster when it resumed.
 - **Machines do not see a proxy's callers.** In format 7 a proxy reports its unnamed callers to a machine twice a second, so that `upgrade finalize` can list them, and learns from the answer when to stop serving them. A proxy of `53923e61` reports nothing, and is listed itself.
 - **A name in `--join` may have many addresses.** Only the first was called, which could be the node's own.
 - **`admissions.rs` and the file `applications` do not go with this change.** They guard the restart check against a loss that is accepted on a newcomer, which has nothing to do with naming.

@@ -151,6 +151,15 @@ pub fn new_roster(founders: &[Applicant]) -> Box<Roster> {
     Box::new(Roster::found(ClusterId(getrandom::u64().unwrap()), Settings::default(), founders))
 }
 
+/// Returns the roster of a cluster whose machines never start.
+pub fn roster_of_strangers() -> Box<Roster> {
+    new_roster(&[1, 2, 3].map(|start| Applicant {
+        address: free_address().into(),
+        zone: String::new(),
+        start: rightlink_protocol::Start(start),
+    }))
+}
+
 pub fn get(id: u64) -> Request {
     Request {
         id,

@@ -116,7 +116,7 @@ fn a_directory_belongs_to_its_address() {
 #[test]
 fn a_directory_belongs_to_its_cluster() {
     let (_dir, options, _) = stopped_member();
-    let stranger = stand_in_member(new_roster(&[]));
+    let stranger = stand_in_member(roster_of_strangers());
     let error = rejection(Options { join: vec![free_address(), stranger], ..options });
     assert!(matches!(error, ServerError::OtherCluster { .. }));
 }

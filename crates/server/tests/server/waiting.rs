@@ -42,7 +42,7 @@ fn it_founds_only_a_cluster_that_lists_it_and_then_serves_no_earlier_connection(
     let dir = tempdir().unwrap();
     let node = Node::start(options(dir.path()));
     let mut wire = node.connect();
-    let refusal = wire.admin(&AdminRequest::Found(new_roster(&[]))).unwrap_err();
+    let refusal = wire.admin(&AdminRequest::Found(roster_of_strangers())).unwrap_err();
     assert_eq!(refusal.kind, FailureKind::Invalid);
     assert!(files(dir.path()).is_empty());
 
@@ -81,7 +81,7 @@ fn a_machine_with_no_seeds_joins_through_a_peer_that_calls_and_then_answers_it()
 #[test]
 fn a_spare_that_is_asking_to_join_a_cluster_founds_no_other() {
     let dir = tempdir().unwrap();
-    let seed = stand_in_member(new_roster(&[]));
+    let seed = stand_in_member(roster_of_strangers());
     let spare = Node::start(joining(dir.path(), &seed));
     eventually("it has heard from its seed", || spare.connect().admin(&AdminRequest::Roster).err());
 

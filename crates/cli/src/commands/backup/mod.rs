@@ -50,6 +50,7 @@ pub fn run(target: &Target, Args { dir, partial, parallel, verify }: Args) -> Re
     }
     let (cuts, served, census) = block_on(async {
         let fleet = target.fleet()?;
+        target.require_id(&fleet).await?;
         let census = Census::take(&fleet).await?;
         let cuts = divide::cuts(&fleet, &census).await;
         let served = if partial { Some(Served::new(fleet, &census).await) } else { None };

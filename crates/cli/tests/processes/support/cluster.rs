@@ -6,8 +6,8 @@ use std::process::Command;
 use std::sync::{Condvar, Mutex, PoisonError};
 
 use bytes::Bytes;
-use rightlink_local::{LocalCluster, LocalProxy, Settings, lease_ports};
 use rightlink_client::{Binding, Client, ClusterId, Credentials, Options};
+use rightlink_local::{LocalCluster, LocalProxy, Settings, lease_ports};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Move};
 use rightlink_tree::{GroupId, Level};
