@@ -46,6 +46,8 @@ that the work began from.
 | [status](status.md) | When `status` may say that all is well, and advice that a simulator can follow |
 | [clock-jumps](clock-jumps.md), [no-false-success](no-false-success.md) | Expiry when every clock is wrong, and commands that claim only what they did |
 | [expiry](expiry.md), [soak](soak.md) | Dropping old records, and an hour in which nothing may grow |
+| [late-commands](late-commands.md) | Deadlines on the cluster's clock and tickets, so that no command takes effect after a later one |
+| [expired-puts](expired-puts.md) | Refusing a put that retention would remove at once |
 | [right-to-erase](right-to-erase.md) | Range deletes as a right that the caller and its proxy must both have |
 | [status-out-of-reach](status-out-of-reach.md) | What `status` says when it gets the roster and reaches no machine |
 

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 from cluster import Cluster
 
-from rightlink import Client, Incomplete, Invalid, Key
+from rightlink import Client, Expired, Incomplete, Invalid, Key
 from rightlink._session import Session
 from rightlink.store_pb2 import WriteId
 
@@ -120,3 +120,15 @@ def test_no_thread_of_a_forked_child_repeats_its_parents_ids(monkeypatch: pytest
     write(firsts)
     assert seconds.number and parents.session not in (firsts.session, seconds.session)
     assert (firsts.session, firsts.number) != (seconds.session, seconds.number)
+
+
+def test_a_scan_that_is_older_than_the_retention_is_refused(cluster: Cluster) -> None:
+    cluster.run("set", "retention", "30d", "--depots", 1, "--yes")
+    old, new = Key(1, datetime(2000, 1, 1, tzinfo=timezone.utc), "P"), Key(1, datetime.now(timezone.utc), "P")
+    with cluster.client() as client:
+        with pytest.raises(Expired, match="retention of 30days"):
+            client.put(old, b"belt 4")
+        with pytest.raises(Incomplete) as incomplete:
+            client.put_many({old: b"belt 4", new: b"belt 2"})
+        assert {key: type(error) for key, error in incomplete.value.failures.items()} == {old: Expired}
+        assert list(client.scan(Key(1), Key(2))) == [(new, b"belt 2")]

@@ -132,6 +132,7 @@ impl Driver for Echoes {
             caller: None,
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op,
         }
         .encode_frame(self.sockets.outbox(self.clients[client]));

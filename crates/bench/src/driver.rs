@@ -45,3 +45,10 @@ pub enum Failed {
     #[error("outcome unknown: {0}")]
     Unknown(String),
 }
+
+impl Failed {
+    /// Whether a put was refused because its key is older than the cluster's retention.
+    pub fn is_expired(&self) -> bool {
+        matches!(self, Failed::Refused(reason) if reason.starts_with(rightlink_wire::EXPIRED))
+    }
+}

@@ -198,6 +198,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
                 keep_example(&mut self.tally.error_examples, "a scan ran out of time between two pages");
             }
             Ok(Err(wrong)) => self.tally.record_wrong(&wrong),
+            Err(failure) if failure.is_expired() && request.check.may_have_expired(self.workload) => {}
             Err(failure) => {
                 failed = true;
                 match failure {

@@ -4,10 +4,11 @@ use std::collections::HashSet;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use rightlink_client::Client;
+use rightlink_client::{Client, Error};
 use rightlink_tree::Fences;
 
 use crate::failure::Result;
+use crate::output::count;
 
 /// Less than this is not worth an extent of its own. Balance can move as much in one step.
 const WORTH_SCATTERING_BYTES: usize = 1 << 20;
@@ -17,6 +18,33 @@ const WINDOW_BYTES: usize = 4 << 20;
 
 /// A key and its value.
 pub type Record<'a> = (&'a [u8], &'a [u8]);
+
+/// What became of a record whose put does not stop the job.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Stored,
+    /// Its key had a record, which was kept.
+    Present,
+    /// The cluster refused it as older than its retention.
+    Expired,
+}
+
+impl Fate {
+    /// Returns the fate of a record whose put ended in `error`, or the error if it must stop the job.
+    pub fn after(error: Error) -> std::result::Result<Fate, Error> {
+        // If an earlier attempt went unanswered the outcome is unknown, but the record would not stay in any case.
+        if error.reason().contains(rightlink_wire::EXPIRED) { Ok(Fate::Expired) } else { Err(error) }
+    }
+}
+
+/// Says that so many records were [too old](Fate::Expired), and how to store them.
+pub fn describe_expired(records: u64) -> String {
+    format!(
+        "Left out {} that had already expired under this cluster's retention. To store such records, lengthen it or run \
+         `rightlink set retention off`, and repeat this command.",
+        count(records, "record")
+    )
+}
 
 /// Spreads a load over the machines: call this before writing these records to a range that is theirs alone. If
 /// it fails, they only land where the range already is.
@@ -30,10 +58,10 @@ pub async fn scatter(client: &Client, range: &Fences, records: &[Record<'_>]) {
 /// arrive as at an edge, and leave their leaves nearly full.
 ///
 /// After a failure nothing more is sent, but what was sent is awaited, to learn whether it was written.
-pub async fn put_all<F: Future<Output = Result>>(
+pub async fn put_all<T, F: Future<Output = Result<T>>>(
     records: &[Record<'_>],
     put: impl Fn(usize) -> F,
-    mut ended: impl FnMut(usize, Result),
+    mut ended: impl FnMut(usize, Result<T>),
 ) {
     let (mut window, mut keys, mut bytes) = (FuturesOrdered::new(), HashSet::new(), 0);
     let (mut sent, mut has_failed) = (0, false);

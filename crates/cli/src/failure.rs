@@ -48,6 +48,9 @@ pub fn partway(done: usize, error: rightlink_client::Error) -> Failure {
 impl From<rightlink_client::Error> for Failure {
     fn from(error: rightlink_client::Error) -> Failure {
         use rightlink_client::Error;
+        if error.is_expired() {
+            return Exit::Refused.because(format!("refused: {}.\nNothing was changed.", error.reason()));
+        }
         let exit = match error {
             Error::Invalid { .. } => Exit::BadInput,
             Error::Refused { .. } => Exit::Refused,

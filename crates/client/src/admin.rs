@@ -1,4 +1,7 @@
-//! Operators' requests. Each goes to one named machine, once: there is no routing and no retry.
+//! Operators' requests. Each goes to one named machine, and is never repeated if it may have taken effect.
+//!
+//! A [command](AdminRequest::is_command) carries the time at which this side stops waiting, and a ticket from the machine
+//! that is to obey it. So it cannot take effect after it has timed out, or after that machine has obeyed a later one.
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -6,14 +9,18 @@ use std::time::Duration;
 
 use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::client::not_after;
 use rightlink_protocol::{ClusterId, Format, codec, compat};
-use rightlink_wire::{FailureKind, Outcome, Request, parse_address};
-use tokio::time::{Instant, timeout_at};
+use rightlink_wire::{FailureKind, Outcome, Request, Response, Validity, parse_address};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::binding::OtherCluster;
 use crate::client::MAX_TIMEOUT;
 use crate::connection::Connection;
 use crate::{Binding, ClusterAddress, Error};
+
+/// The pause before a command that has changed nothing is sent again.
+const PAUSE: Duration = Duration::from_millis(20);
 
 /// Sends one request, over a connection of its own, to the machine at `ID@HOST:PORT`. One that only looks at the machine
 /// needs no id. Requests that belong together go through [`Client::admin`](crate::Client::admin) or an [`AdminConnection`].
@@ -108,8 +115,69 @@ impl AdminConnection {
     }
 
     pub async fn call(&mut self, request: AdminRequest) -> Result<AdminReply, Error> {
-        let (deadline, address, writes) =
-            (Instant::now() + self.timeout, &self.address, !request.only_reads());
+        let (deadline, writes) = (Instant::now() + self.timeout, !request.only_reads());
+        let response = match request.is_command() {
+            true => self.command(&request, deadline).await?,
+            false => self.exchange(&request, Validity::default(), deadline).await?,
+        };
+        let unreadable =
+            || Error::lost(writes, format!("{} gave an answer that this version cannot read", self.address));
+        match response.outcome {
+            Outcome::Admin(reply) => codec::decode(&reply).map_err(|_| unreadable()),
+            Outcome::Failed(failure) => Err(Error::from_failure(writes, &failure)),
+            _ => Err(unreadable()),
+        }
+    }
+
+    /// Repeats a command for as long as it is turned away as out of order, or is referred to the roster's leader.
+    async fn command(&mut self, request: &AdminRequest, deadline: Instant) -> Result<Response, Error> {
+        let is_referral = |response: &Response| {
+            response.route.is_some()
+                && matches!(&response.outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Busy)
+        };
+        loop {
+            let mut response = self.attempt(request, deadline, deadline).await?;
+            if let Some(route) = response.route.as_ref().filter(|_| is_referral(&response)) {
+                let mut leader =
+                    AdminConnection::new(&route.leader, &self.binding, self.timeout, self.tls.as_ref());
+                // A leader that has frozen is soon replaced, so it must not use up all the time.
+                match leader.attempt(request, deadline.min(Instant::now() + self.timeout / 4), deadline).await
+                {
+                    Err(Error::Refused { kind: None, .. }) if Instant::now() + PAUSE < deadline => {}
+                    answer => response = answer?,
+                }
+            }
+            let is_out_of_order = matches!(&response.outcome, Outcome::Failed(failure) if failure.is_overtaken() || failure.is_lapsed());
+            if !(is_out_of_order || is_referral(&response)) || Instant::now() + 2 * PAUSE >= deadline {
+                return Ok(response);
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Draws a ticket by `drawn_by`, and then sends the command once.
+    async fn attempt(
+        &mut self,
+        request: &AdminRequest,
+        drawn_by: Instant,
+        deadline: Instant,
+    ) -> Result<Response, Error> {
+        let Response { outcome, stamp, ticket, .. } =
+            self.exchange(&AdminRequest::Status, Validity::default(), drawn_by).await?;
+        if let Outcome::Failed(failure) = outcome {
+            return Err(Error::from_failure(false, &failure));
+        }
+        let not_after = stamp.map(|stamp| not_after(stamp, Duration::ZERO, deadline - Instant::now()));
+        self.exchange(request, Validity { not_after, ticket }, deadline).await
+    }
+
+    async fn exchange(
+        &mut self,
+        request: &AdminRequest,
+        validity: Validity,
+        deadline: Instant,
+    ) -> Result<Response, Error> {
+        let (address, writes) = (&self.address, !request.only_reads());
         // Taken out while in use, so that after a timeout or a dropped future no later call reads this answer.
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
@@ -139,19 +207,14 @@ impl AdminConnection {
             caller: None,
             time_left: None,
             seen: Default::default(),
-            op: (&request).into(),
+            validity,
+            op: request.into(),
         };
         let response = within(deadline, connection.call(&request))
             .await
             .map_err(|error| Error::lost(writes, format!("{address} did not answer ({error})")))?;
         self.connection = Some(connection);
-        let unreadable =
-            || Error::lost(writes, format!("{address} gave an answer that this version cannot read"));
-        match response.outcome {
-            Outcome::Admin(reply) => codec::decode(&reply).map_err(|_| unreadable()),
-            Outcome::Failed(failure) => Err(Error::from_failure(writes, &failure)),
-            _ => Err(unreadable()),
-        }
+        Ok(response)
     }
 }
 

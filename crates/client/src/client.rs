@@ -63,6 +63,8 @@ pub struct Client {
     lane: Arc<Lane>,
     timeout: Duration,
     patience: Duration,
+    /// See [`Client::outwaiting_writes`].
+    outwaits_writes: bool,
     tls: Option<Credentials>,
     binding: Binding,
     principal: Option<Arc<dyn Principal>>,
@@ -94,6 +96,7 @@ impl Client {
             lane,
             timeout: timeout.min(MAX_TIMEOUT),
             patience: Duration::ZERO,
+            outwaits_writes: false,
             tls,
             binding,
             principal: None,
@@ -119,6 +122,12 @@ impl Client {
     #[doc(hidden)]
     pub fn with_patience(&self, patience: Duration) -> Client {
         Client { patience: patience.min(MAX_TIMEOUT), ..self.clone() }
+    }
+
+    /// A clone that calls a write's outcome unknown only once its timeout has passed, even if it stops trying sooner. A
+    /// write that is begun after that is never overtaken by the one in doubt.
+    pub fn outwaiting_writes(&self) -> Client {
+        Client { outwaits_writes: true, ..self.clone() }
     }
 
     /// A clone whose calls wait their turn only among themselves.
@@ -290,10 +299,14 @@ impl Client {
         let (reply, answer) = oneshot::channel();
         let permit = Some(self.lane.enter(deadline).await?);
         let caller = Caller { reply, permit, principal: self.principal.clone(), seen };
-        self.calls
-            .send(Call { op, deadline, grace: self.patience.saturating_sub(self.timeout), caller })
-            .map_err(|_| Error::unanswered(STOPPED))?;
-        answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)))
+        let grace = self.patience.saturating_sub(self.timeout);
+        self.calls.send(Call { op, deadline, grace, caller }).map_err(|_| Error::unanswered(STOPPED))?;
+        let answer = answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)));
+        if self.outwaits_writes && matches!(answer, Err(Error::Unknown { .. })) {
+            // Boxed, so that a timer does not enlarge the future of every call.
+            Box::pin(tokio::time::sleep_until((Instant::now() + self.timeout).min(deadline + grace))).await;
+        }
+        answer
     }
 }
 

@@ -1,7 +1,7 @@
 //! Errors that say what happened, whether anything was changed, and what to do next.
 
 use rightlink_protocol::client::{self as routing, Cause};
-use rightlink_wire::{Failure, FailureKind, NAMES_NO_CLUSTER};
+use rightlink_wire::{EXPIRED, Failure, FailureKind, NAMES_NO_CLUSTER};
 
 use crate::ScanKey;
 
@@ -47,6 +47,11 @@ impl Error {
     pub fn reason(&self) -> &str {
         let (Error::Invalid { reason } | Error::Refused { reason, .. } | Error::Unknown { reason }) = self;
         reason
+    }
+
+    /// Whether a put was refused, as [`Error::Invalid`], because its key is older than its depot's retention.
+    pub fn is_expired(&self) -> bool {
+        matches!(self, Error::Invalid { reason } if reason.starts_with(EXPIRED))
     }
 
     pub(crate) fn unanswered(reason: impl Into<String>) -> Error {

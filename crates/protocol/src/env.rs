@@ -208,8 +208,7 @@ impl Env {
     pub fn response(&self, id: u64, outcome: Outcome) -> Response {
         // A machine that fails may be cut off, with a clock that has fallen behind what the groups remember.
         // A client whose stamp was too old needs a newer one, though, and a group has just judged it by this clock.
-        let withholds =
-            matches!(&outcome, Outcome::Failed(failure) if failure.kind != FailureKind::Forgotten);
+        let withholds = matches!(&outcome, Outcome::Failed(failure) if failure.kind != FailureKind::Forgotten && !failure.is_lapsed());
         let stamp = self.clock.issue(self.now).filter(|_| !withholds);
         Response {
             stamp,
@@ -231,6 +230,13 @@ impl Env {
     #[inline]
     pub fn has_receipts(&self) -> bool {
         self.format() >= Format::V8
+    }
+
+    /// Whether the query asks for a change that its sender has stopped waiting for. It must then not be begun, since a
+    /// later one may have succeeded.
+    #[inline]
+    pub fn is_too_late_for(&self, query: &Query) -> bool {
+        query.deadline.has_lapsed(self.now, &self.clock) && query.ask.is_change()
     }
 
     pub fn is_held(&self, chore: Chore) -> bool {

@@ -182,6 +182,7 @@ mod tests {
             caller: None,
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op,
         }
     }

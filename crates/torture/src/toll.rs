@@ -56,7 +56,7 @@ fn took(fate: &Fate) -> Duration {
 }
 
 fn is_refusal(fate: &Fate) -> bool {
-    fate.failure.is_some() && fate.time_left.as_millis() > 0
+    fate.failure.as_ref().is_some_and(|failure| !failure.is_expired()) && fate.time_left.as_millis() > 0
 }
 
 /// A line for each timeout that clients have, and one for each second in which some of their requests failed.

@@ -13,6 +13,7 @@ mod hello;
 mod receipt;
 mod request;
 mod response;
+mod validity;
 mod version;
 
 pub use address::{is_host, parse_address, split_list};
@@ -22,7 +23,8 @@ pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};
 pub use hello::{Hello, NAMES_NO_CLUSTER, PeerHello};
 pub use receipt::{Receipt, Seen};
 pub use request::{Address, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
-pub use response::{Failure, FailureKind, Outcome, Page, Response, Route};
+pub use response::{EXPIRED, Failure, FailureKind, Outcome, Page, Response, Route};
+pub use validity::Validity;
 pub use version::{FILE_FORMATS, FORMAT, Format, VERSIONS, Versions};
 
 /// The types generated from the schema.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, Seen};
+use crate::{Caller, Seen, Validity};
 
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
@@ -27,6 +27,7 @@ pub struct Request {
     /// It travels in whole milliseconds, and as at least one.
     pub time_left: Option<Duration>,
     pub seen: Seen,
+    pub validity: Validity,
     pub op: Op,
 }
 

@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, Receipt, Stamp};
 
+/// Begins the message of the [`FailureKind::Invalid`] that refuses a put whose key is older than its depot's retention. A
+/// kind of its own would not do, since older clients and proxies take any new kind for an unknown outcome.
+pub const EXPIRED: &str = "the key has expired";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
     pub id: u64,
@@ -26,6 +30,8 @@ pub struct Response {
     pub queue_is_full: bool,
     /// Comes with a success that a group has served.
     pub receipt: Option<Receipt>,
+    /// For an operator's tool, its place in the order of the commands that this machine obeys.
+    pub ticket: Option<u64>,
     pub outcome: Outcome,
 }
 
@@ -42,6 +48,7 @@ impl Response {
             on_probation: false,
             queue_is_full: false,
             receipt: None,
+            ticket: None,
             outcome,
         }
     }

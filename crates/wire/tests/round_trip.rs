@@ -53,6 +53,10 @@ fn request() -> impl Strategy<Value = Request> {
         }),
         time_left: (id % 3 > 0).then(|| std::time::Duration::from_millis(1 + id % 5000)),
         seen: Seen::new(id as u16 % 3, (0..id % 4).map(|n| receipt(id ^ n)).collect()),
+        validity: rightlink_wire::Validity {
+            not_after: id.checked_mul(2).map(Stamp),
+            ticket: id.checked_mul(3),
+        },
         id,
         group: group.map(|group| GroupId(group as u32)),
         op,
@@ -115,6 +119,7 @@ fn response() -> impl Strategy<Value = Response> {
         .prop_map(|(id, stamp, (forwards, root_restarts), route, outcome)| Response {
             offload_percent: (id % 101) as u8,
             queue_is_full: id % 3 == 0,
+            ticket: id.checked_mul(2),
             on_probation: id % 2 == 1,
             receipt: (id % 5 > 0).then(|| receipt(id)),
             id,
@@ -195,6 +200,7 @@ fn the_bytes_of_version_one_do_not_change() {
         caller: None,
         time_left: None,
         seen: Default::default(),
+        validity: Default::default(),
         op: Op::Get { key: "k".into() },
     }
     .encode_frame(&mut out);

@@ -10,8 +10,20 @@
 """
 
 from ._client import Client
-from ._errors import Denied, Error, Incomplete, Invalid, OutcomeUnknown, Refused, RolledBack
+from ._errors import Denied, Error, Expired, Incomplete, Invalid, OutcomeUnknown, Refused, RolledBack
 from ._key import Key
 from ._scan import Scan
 
-__all__ = ["Client", "Denied", "Error", "Incomplete", "Invalid", "Key", "OutcomeUnknown", "Refused", "RolledBack", "Scan"]
+__all__ = [
+    "Client",
+    "Denied",
+    "Error",
+    "Expired",
+    "Incomplete",
+    "Invalid",
+    "Key",
+    "OutcomeUnknown",
+    "Refused",
+    "RolledBack",
+    "Scan",
+]

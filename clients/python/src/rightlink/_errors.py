@@ -15,6 +15,10 @@ class Invalid(Refused):
     """The request is at fault, and sending it again will not help."""
 
 
+class Expired(Invalid):
+    """The time in the put's key is older than its depot's retention, so the record would be removed at once."""
+
+
 class Denied(Refused):
     """The client's certificate does not allow this."""
 

@@ -111,6 +111,13 @@ impl Check {
         }
     }
 
+    /// Whether it is a put whose key is old enough for a refusal to be the right answer.
+    pub fn may_have_expired(&self, workload: &Workload) -> bool {
+        let Answer::Written { slot, .. } = self.answer else { return false };
+        let (key, _) = workload.depots[self.depot].key(slot, &workload.traffic);
+        workload.retention.is_some_and(|retention| retention.may_have_removed(&key))
+    }
+
     /// Says what is wrong with the answer, if anything is. From here on, reads must show this write.
     pub fn judge(&mut self, workload: &Workload, outcome: &Outcome) -> Result<Progress, String> {
         let depot = &workload.depots[self.depot];

@@ -81,9 +81,10 @@ async fn retention_removes_exactly_the_old_dated_records_and_a_stale_replica_bri
     cluster.local.kill(&[0]).unwrap();
     cluster.run("set retention 8h --depots 0-4294967295 --yes").succeeds();
     until_it_holds(&cluster, &kept).await;
-    // A late upload is taken like any other write, and expires in its turn.
-    put_all(&client, &scans(now - 10 * HOUR, 3)).await;
-    until_it_holds(&cluster, &kept).await;
+    for (key, value) in scans(now - 10 * HOUR, 3) {
+        assert!(client.put(key, value).await.unwrap_err().is_expired());
+    }
+    assert_holds_exactly(&cluster, &kept).await;
 
     // With retention off, nothing would remove a record a second time.
     cluster.run("set retention off").succeeds();
@@ -125,4 +126,30 @@ async fn under_retention_the_benchmark_finds_live_records_there_and_old_ones_gon
     assert!(report["wrong_answers"] == 0 && report["errors"] == 0, "{report}");
     until_it_holds(&cluster, &Records::new()).await;
     cluster.converged().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expired_records_are_refused_for_exactly_as_long_as_the_retention_is_set() {
+    const INPUT: &str = "1,2901-01-01T00:00:00Z,P,v\n1,2001-01-01T00:00:00Z,P,v\n2,2001-01-01T00:00:00Z,P,v\n\
+                         9,2001-01-01T00:00:00Z,P,v\n";
+    let cluster = Cluster::up(3, "");
+    let (proxy, backup) = (cluster.proxy(0, None).await, cluster.dir().join("backup").display().to_string());
+    let count = || cluster.run("scan").succeeds().lines().count();
+    for way in [String::new(), format!("--cluster {}", proxy.address())] {
+        cluster.run("delete --from 0 --yes").succeeds();
+        cluster.run("set retention 30d --depots 1-8 --yes").succeeds();
+        cluster.run(&format!("put 1/2001-01-01T00:00:00Z/P v {way}")).fails(3, "retention of 30days");
+        let import = || run(&mut cluster.command(&format!("import {way}")), INPUT);
+        let imported = import().fails(1, "Left out 2 records").fails(1, "on line 2");
+        assert_eq!((imported.stdout.trim(), count()), ("Imported 2 records.", 2));
+        cluster.run("set retention off").succeeds();
+        assert_eq!((import().succeeds().trim(), count()), ("Imported 4 records.", 4));
+    }
+
+    cluster.run(&format!("backup {backup}")).succeeds();
+    cluster.run("delete --from 0 --yes").succeeds();
+    cluster.run("set retention 30d --depots 1-8 --yes").succeeds();
+    let restored = cluster.run(&format!("restore {backup}")).fails(0, "Left out 2 records").stdout;
+    assert!(restored.starts_with("Restored 2 records") && !restored.contains("already had"), "{restored}");
+    assert_eq!(count(), 2);
 }

@@ -29,6 +29,15 @@ pub fn start_relay(
     passes: impl Fn(&mut Op) -> bool + Send + Sync + 'static,
     edit: impl Fn(&mut Response) + Send + Sync + 'static,
 ) -> SocketAddr {
+    start_relay_of_requests(machine, move |request| passes(&mut request.op), edit)
+}
+
+/// Does the same, and shows `passes` the whole of each request.
+pub fn start_relay_of_requests(
+    machine: String,
+    passes: impl Fn(&mut Request) -> bool + Send + Sync + 'static,
+    edit: impl Fn(&mut Response) + Send + Sync + 'static,
+) -> SocketAddr {
     let (listener, shared) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new((machine, passes, edit)));
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
@@ -43,7 +52,7 @@ pub fn start_relay(
 fn relay(
     mut client: TcpStream,
     machine: &str,
-    passes: impl Fn(&mut Op) -> bool,
+    passes: impl Fn(&mut Request) -> bool,
     edit: impl Fn(&mut Response),
 ) -> io::Result<()> {
     let mut machine = TcpStream::connect(machine)?;
@@ -52,7 +61,7 @@ fn relay(
     loop {
         let (mut request, mut frame) =
             (Request::decode(read_frame(&mut client)?.slice(4..)).unwrap(), Vec::new());
-        if !passes(&mut request.op) {
+        if !passes(&mut request) {
             continue;
         }
         request.encode_frame(&mut frame);

@@ -23,6 +23,7 @@ mod failures;
 mod forwarded_port;
 mod growth;
 mod keys;
+mod late_commands;
 mod late_writes;
 mod monitoring;
 mod naming;

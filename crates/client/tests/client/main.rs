@@ -190,6 +190,10 @@ async fn locate_and_admin_reach_their_machine() {
     assert_eq!(client.admin(&machine.address, AdminRequest::Status).await, Ok(AdminReply::Done));
     machine.state().hang_up_every = Some(1);
     assert!(matches!(client.admin(&machine.address, AdminRequest::Status).await, Err(Error::Refused { .. })));
+    // A command is sent only once its ticket has been drawn.
+    assert!(matches!(client.admin(&machine.address, AdminRequest::Vouch).await, Err(Error::Refused { .. })));
+    machine.state().requests = 0;
+    machine.state().hang_up_every = Some(2);
     assert!(matches!(client.admin(&machine.address, AdminRequest::Vouch).await, Err(Error::Unknown { .. })));
 }
 

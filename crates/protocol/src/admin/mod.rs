@@ -192,6 +192,13 @@ impl AdminRequest {
         )
     }
 
+    /// Whether it is a change that must not take effect once its sender has given up, or after a later one. The others
+    /// change nothing, are as good late as early, or are for a machine that is in no cluster.
+    pub fn is_command(&self) -> bool {
+        use AdminRequest::{Callers, Draft, Found, Join, Scatter, Seeds};
+        !self.only_reads() && !matches!(self, Found(_) | Draft(_) | Seeds | Callers | Join(_) | Scatter(_))
+    }
+
     /// A linearizable read that any machine passes on to the group. It succeeds only if the group serves that machine.
     pub fn try_group(group: GroupId) -> AdminRequest {
         let listing = GroupRequest::List(Listing::Extents(Level::LEAF, Fences::all()));

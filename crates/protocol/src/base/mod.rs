@@ -6,6 +6,7 @@ pub mod compat;
 pub(crate) mod condition;
 pub(crate) mod coverage;
 pub(crate) mod dated;
+pub(crate) mod deadline;
 pub(crate) mod depots;
 pub(crate) mod extension;
 pub(crate) mod format;

@@ -23,6 +23,7 @@
 mod agenda;
 mod backlog;
 mod backoff;
+mod clock_sample;
 mod completion;
 mod connections;
 mod demand;
@@ -41,6 +42,7 @@ mod trend;
 use rightlink_wire::{Address, Request};
 
 pub use self::backlog::{BACKLOG_REFUSAL, Backlog, Turn};
+pub use self::clock_sample::not_after;
 pub use self::completion::{Cause, Completion, Error};
 pub use self::connections::ConnectionId;
 pub use self::router::Router;

@@ -48,6 +48,7 @@ impl<T> Router<T> {
                 caller: None,
                 time_left: None,
                 seen: Default::default(),
+                validity: Default::default(),
                 op: Op::Ping,
             };
             self.effects.push(Effect::Send(connection, ping));

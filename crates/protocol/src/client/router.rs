@@ -8,7 +8,7 @@ use fastrand::Rng;
 use rightlink_tree::GroupId;
 use rightlink_wire::{
     Address, Caller, Failure, FailureKind, Op, Outcome, Receipt, Request, Response, Route, Seen, SessionId,
-    Stamp,
+    Stamp, Validity,
 };
 use slab::Slab;
 
@@ -23,7 +23,7 @@ use super::retry_queue::{Priority, RetryQueue};
 use super::routes::{Members, Routes};
 use super::session::Session;
 use super::stuck::Stuck;
-use super::{Cause, Completion, Effect, Error};
+use super::{Cause, Completion, Effect, Error, not_after};
 use crate::Time;
 use crate::base::overload::retry_budget::{REFUNDED_RETRIES, RetryBudget};
 
@@ -61,6 +61,10 @@ pub struct Router<T> {
     is_abandoned: fn(&T) -> bool,
     /// See [`Router::on_setting_aside`].
     give_up_place: fn(&mut T),
+    /// The latest stamp that any machine sent, and when it came.
+    clock_sample: Option<(Stamp, Time)>,
+    /// See [`Router::relaying_deadlines`].
+    not_after_of: Option<fn(&T) -> Option<Stamp>>,
     /// See [`Router::naming_callers`].
     caller_of: fn(&T) -> Option<Caller>,
     /// See [`Router::presenting`].
@@ -97,6 +101,8 @@ impl<T> Router<T> {
             give_up_place: |_| {},
             caller_of: |_| None,
             seen_by: |_| None,
+            clock_sample: None,
+            not_after_of: None,
         }
     }
 
@@ -120,6 +126,12 @@ impl<T> Router<T> {
     /// Asks this of an operation's tag, and presents what its caller has seen in each attempt, beside the router's own.
     pub fn presenting(self, seen_by: fn(&T) -> Option<&Seen>) -> Router<T> {
         Router { seen_by, ..self }
+    }
+
+    /// Asks this of a write's tag for its [`Validity::not_after`], in place of the operation's own deadline. It is for
+    /// passing on the writes of others, who know best how long they will wait.
+    pub fn relaying_deadlines(self, not_after_of: fn(&T) -> Option<Stamp>) -> Router<T> {
+        Router { not_after_of: Some(not_after_of), ..self }
     }
 
     /// Adds a machine that may be asked if those that the router knows fail it.
@@ -277,6 +289,7 @@ impl<T> Router<T> {
             response.stamp.filter(|&stamp| !is_for_operator || Some(stamp) >= self.session.stamp(now))
         {
             self.session.hear(now, stamp);
+            self.clock_sample = Some((stamp, now));
         }
         if served {
             self.connections.note_offload(now, peer, response.offload_percent);
@@ -488,6 +501,9 @@ impl<T> Router<T> {
             && now - operation.submitted >= DOUBT_STAMP_AFTER
         {
             self.session.doubt_stamp(operation.submitted);
+        }
+        if failure.is_lapsed() {
+            operation.handle_lapse(self.not_after_of.is_none());
         }
         let pause = operation.fail(now, attempt, failure, &mut self.rng);
         operation.heed_overload(self.overload.has_lasted(now));
@@ -709,7 +725,13 @@ impl<T> Router<T> {
             Purpose::Caller(tag) if writes => (self.caller_of)(tag),
             _ => None,
         };
-        let request = Request { id: request, group, any_replica, caller, time_left, seen, op };
+        let not_after = match (&operation.purpose, self.not_after_of) {
+            _ if !writes => None,
+            (Purpose::Caller(tag), Some(not_after_of)) => not_after_of(tag),
+            _ => self.clock_sample.map(|(stamp, at)| not_after(stamp, now - at, operation.deadline - now)),
+        };
+        let validity = Validity { not_after, ticket: None };
+        let request = Request { id: request, group, any_replica, caller, time_left, validity, seen, op };
         self.effects.push(Effect::Send(connection, request));
         self.await_answer(now, slot, peer);
     }

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use rightlink_wire::Stamp;
+
 use super::identity::roster_sync::RosterSync;
 use super::{Effect, Machine};
 use crate::admin::Chore;
+use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::cluster::gossip::Gossiper;
 use crate::cluster::identity::roster_check::RosterCheck;
@@ -66,7 +69,7 @@ impl Machine {
                         self.env.send(from, Message::Heartbeat(Vec::new()));
                     }
                 }
-                message => self.handle_message(from, message),
+                message => self.handle_message(from, clock, message),
             }
         }
         if must_challenge && self.env.peers.start_of(from) != Some(from_start) {
@@ -89,7 +92,8 @@ impl Machine {
         }
     }
 
-    pub(super) fn handle_message(&mut self, from: MachineId, message: Message) {
+    /// Handles a message that was `sent` at this reading of its sender's clock.
+    pub(super) fn handle_message(&mut self, from: MachineId, sent: Stamp, message: Message) {
         let env = &mut self.env;
         if !message.is_routine() {
             self.beat.stir(env.now);
@@ -118,8 +122,9 @@ impl Machine {
                     // This machine's own searches were admitted as they began, and upkeep must not be starved.
                     _ => Ok(Time::NEVER),
                 };
+                let not_after = time_left.map(|left| Stamp(sent.0.saturating_add(left.as_millis() as u64)));
                 let deadline = match admitted {
-                    Ok(deadline) => deadline,
+                    Ok(at) => Deadline { at, not_after },
                     Err(outcome) => {
                         return env.send(
                             from,

@@ -16,6 +16,7 @@ mod replicas;
 mod requests;
 #[cfg(test)]
 mod tests;
+mod tickets;
 mod upgrade;
 
 use std::collections::BTreeMap;
@@ -34,10 +35,12 @@ use self::inspection::Inspections;
 use self::overload::intake::Intake;
 pub use self::overload::intake::RequestQueue;
 use self::replicas::Replicas;
+use self::tickets::Tickets;
 use crate::admin::traffic::Traffic;
 use crate::admin::{Chore, NodeReport, ReceiptAlarms};
 use crate::base::clock::Clock;
 use crate::base::dated::TimeOfDay;
+use crate::base::deadline::Deadline;
 use crate::base::identity::incarnation::IncarnationDigest;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::Recovery;
@@ -99,6 +102,7 @@ pub struct Machine {
     admissions: Admissions,
     /// The size of the reports that each party has been given since the last poll.
     reported_bytes: BTreeMap<PartyId, usize>,
+    tickets: Tickets,
     large_envelopes: LargeEnvelopes,
     traffic: Traffic,
     link_closed: bool,
@@ -189,6 +193,7 @@ impl Machine {
             inquirers: Inquirers::default(),
             admissions: Admissions::new(&env.roster),
             reported_bytes: BTreeMap::new(),
+            tickets: Tickets::new(start),
             large_envelopes: LargeEnvelopes::default(),
             traffic: Traffic::default(),
             link_closed: false,
@@ -365,7 +370,7 @@ impl Machine {
     fn run_rounds(&mut self) {
         for _ in 0..MAX_ROUNDS {
             for message in std::mem::take(&mut self.to_self) {
-                self.handle_message(self.env.me, message);
+                self.handle_message(self.env.me, self.env.clock.read(self.env.now), message);
             }
             self.env.wake = self.beat.due_at();
             self.poll_parts();
@@ -417,7 +422,7 @@ impl Machine {
         self.env.identity.may_lack_edition =
             self.env.roster.machines.len() == 2 && !self.replicas.has_applied_every_edition(&self.env);
         for errand in std::mem::take(&mut self.env.errands) {
-            self.search(Owner::InternalQuery(errand.group, errand.id), errand.ask, Time::NEVER);
+            self.search(Owner::InternalQuery(errand.group, errand.id), errand.ask, Deadline::NONE);
         }
         if self.is_removed() {
             self.upkeep.departure.bid_farewell(&mut self.env);
@@ -433,11 +438,11 @@ impl Machine {
         env.wake_at(ask_at);
     }
 
-    fn search(&mut self, owner: Owner, ask: Ask, deadline: Time) {
+    fn search(&mut self, owner: Owner, ask: Ask, deadline: Deadline) {
         self.search_presenting(owner, ask, Seen::default(), deadline);
     }
 
-    fn search_presenting(&mut self, owner: Owner, ask: Ask, seen: Seen, deadline: Time) {
+    fn search_presenting(&mut self, owner: Owner, ask: Ask, seen: Seen, deadline: Deadline) {
         self.with_searches(|searches, guide| searches.begin(owner, ask, seen, deadline, guide));
     }
 

@@ -1,17 +1,22 @@
 //! The machine's answers to operators' tools.
 
 use rightlink_tree::{Fences, GroupId, High, Level, MAX_KEY_BYTES};
-use rightlink_wire::{Failure, FailureKind, Outcome, Response, Route};
+use rightlink_wire::{Failure, FailureKind, Outcome, Response, Route, Validity};
 
 use super::Machine;
 use super::identity::rivals::refusal_while_aside;
 use super::requests::introduction;
+use super::tickets::Lead;
 use crate::ClientId;
 use crate::admin::{
     AdminReply, AdminRequest, CopyReport, MachineStatus, MachineStatusExt, Move, RevocationsVersion,
 };
 use crate::base::codec;
-use crate::message::query::Ask;
+use crate::base::deadline::Deadline;
+use crate::base::overload::value_budget::Claim;
+use crate::cluster::leader_cache::Target;
+use crate::message::query::{Ask, Origin, Query};
+use crate::recovery::RecoveryRequest;
 use crate::roster::{Change, is_roster_group};
 use crate::routing::Owner;
 
@@ -39,32 +44,93 @@ pub(crate) enum Sequel {
 }
 
 impl Machine {
-    pub(super) fn handle_admin(&mut self, client: ClientId, id: u64, request: &[u8]) {
+    pub(super) fn handle_admin(&mut self, client: ClientId, id: u64, validity: Validity, request: &[u8]) {
         let reported = self.reported_bytes.get(&client.party()).copied().unwrap_or(0);
         if reported >= REPORT_BYTES_A_POLL {
             let reason = "this caller has asked for more reports at once than the machine can send. Nothing was changed.";
             return self.env.reply(client, id, Outcome::failed(FailureKind::Overloaded, reason));
         }
         let earlier = self.env.replies.len();
-        self.answer_admin(client, id, request);
+        self.answer_admin(client, id, validity, request);
         let bytes: usize =
             self.env.replies[earlier..].iter().map(|(_, reply)| reply.outcome.payload_bytes()).sum();
         self.reported_bytes.insert(client.party(), reported + bytes);
     }
 
-    fn answer_admin(&mut self, client: ClientId, id: u64, request: &[u8]) {
+    fn answer_admin(&mut self, client: ClientId, id: u64, validity: Validity, request: &[u8]) {
+        let deadline = Deadline { not_after: validity.not_after, ..Deadline::NONE };
         let request = codec::decode(request).map_err(|_| invalid("the operator's request is malformed"));
+        let request = request.and_then(|request| self.unless_late(request, deadline, validity.ticket));
         match request.and_then(|request| self.obey(request, (client, id))) {
-            Ok(Sequel::Reply(reply)) => self.env.reply(client, id, reply.into()),
+            Ok(Sequel::Reply(reply)) => {
+                let ticket = Some(self.tickets.issue(self.roster_lead()));
+                self.env.replies.push((client, Response { ticket, ..self.env.response(id, reply.into()) }));
+            }
+            Ok(Sequel::Search(Ask::Roster(
+                change @ (Change::Set(_) | Change::Drain(_) | Change::CancelDrain(_)),
+            ))) if validity.ticket.is_some() => self.propose_or_refer(change, client, id, deadline),
             Ok(Sequel::Answer(outcome)) => self.env.reply(client, id, outcome),
             Ok(Sequel::Refer(outcome, route)) => {
                 let response = Response { route: route.map(Box::new), ..self.env.response(id, outcome) };
                 self.env.replies.push((client, response));
             }
-            Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id, None), ask, crate::Time::NEVER),
+            Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id, None), ask, deadline),
             Ok(Sequel::Inspecting | Sequel::Held) => {}
             Err(failure) => self.env.reply(client, id, failure),
         }
+    }
+
+    /// Refuses a command whose sender has stopped waiting, or that a later one has overtaken.
+    fn unless_late(
+        &mut self,
+        request: AdminRequest,
+        deadline: Deadline,
+        ticket: Option<u64>,
+    ) -> Result<AdminRequest, Outcome> {
+        // A recovery sends hundreds of these at once, and their groups order them by the recovery's number.
+        let is_numbered = matches!(request, AdminRequest::Recover(RecoveryRequest::Live(..)));
+        if deadline.has_lapsed(self.env.now, &self.env.clock) {
+            Err(Outcome::Failed(Failure::lapsed()))
+        } else if request.is_command() && !is_numbered && !self.tickets.redeem(ticket, self.roster_lead()) {
+            Err(Outcome::Failed(Failure::overtaken()))
+        } else {
+            Ok(request)
+        }
+    }
+
+    pub(super) fn roster_lead(&self) -> Lead {
+        self.leaderships().find(|&(group, _)| group == self.env.roster.home())
+    }
+
+    /// Proposes a change that a later command can undo, or says where to ask. Passed on, it could be overtaken on the way.
+    fn propose_or_refer(&mut self, change: Change, client: ClientId, id: u64, deadline: Deadline) {
+        let (home, env) = (self.env.roster.home(), &mut self.env);
+        if self.replicas.current_state(home, env).is_ok()
+            && let Some(replica) = self.replicas.get_mut(home)
+        {
+            let asker = Origin::Client { client, id, caller: None, knows_route: true };
+            let query = Query {
+                asker,
+                ask: Ask::Roster(change),
+                seen: Default::default(),
+                arrived: env.now,
+                deadline,
+                claim: Claim::None,
+            };
+            return replica.handle_query(query, env);
+        }
+        let next = match env.leader_of(home) {
+            Target::Leader(leader) => leader,
+            Target::Seeking => env.me,
+            Target::Down => {
+                let reason = "the roster's group has no majority, so settings and drains cannot change";
+                return env.reply(client, id, Outcome::failed(FailureKind::Unavailable, reason));
+            }
+        };
+        let refusal =
+            Outcome::failed(FailureKind::Busy, "the leader of the roster's group could not be reached");
+        let route = introduction(home, &[next], env).map(Box::new);
+        env.replies.push((client, Response { route, ..env.response(id, refusal) }));
     }
 
     fn obey(&mut self, request: AdminRequest, asker: (ClientId, u64)) -> Result<Sequel, Outcome> {

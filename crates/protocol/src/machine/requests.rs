@@ -1,10 +1,11 @@
 //! A client's request: who takes it on, and how the reply gets back.
 
 use rightlink_tree::{Fences, GroupId, Point};
-use rightlink_wire::{FailureKind, Op, Outcome, Page, Request, Response, Route, Seen, Write};
+use rightlink_wire::{Failure, FailureKind, Op, Outcome, Page, Request, Response, Route, Seen, Write};
 
 use super::Machine;
 use super::identity::rivals::refusal_while_aside;
+use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::env::Env;
 use crate::message::Message;
@@ -17,7 +18,7 @@ impl Machine {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.set_time(now);
         self.beat.stir(now);
-        let Request { id, group, any_replica, caller, time_left, seen, mut op } = request;
+        let Request { id, group, any_replica, caller, time_left, validity, seen, mut op } = request;
         if let Err(problem) = op.validate() {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
@@ -26,7 +27,7 @@ impl Machine {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
         if let Op::Admin(request) = op {
-            return self.handle_admin(client, id, &request);
+            return self.handle_admin(client, id, validity, &request);
         }
         if op == Op::Ping {
             return self.env.reply(client, id, Outcome::Pong);
@@ -43,7 +44,7 @@ impl Machine {
             return self.env.reply(client, id, outcome);
         }
         let deadline = match self.intake.admit(now, time_left) {
-            Ok(deadline) => deadline,
+            Ok(at) => Deadline { at, not_after: validity.not_after },
             Err(refusal) => return self.env.reply(client, id, refusal),
         };
 
@@ -85,6 +86,10 @@ impl Machine {
                         let found = found.map(|found| (found, self.env.me));
                         let response = Response { receipt, ..response(id, outcome, found, &self.env) };
                         self.env.replies.push((client, response));
+                    }
+                    // Only this machine could keep an operator's change in its order, and it has lost the lead.
+                    _ if matches!(ask, Ask::Roster(_)) => {
+                        self.env.reply(client, id, Outcome::Failed(Failure::overtaken()))
                     }
                     // The client's route was stale, so the machine finds the way for it.
                     _ => self.search_presenting(Owner::Client(client, id, caller), ask, seen, deadline),

@@ -61,6 +61,7 @@ impl Alone {
                 caller: None,
                 time_left: None,
                 seen: Default::default(),
+                validity: Default::default(),
                 op,
             },
         );
@@ -74,7 +75,11 @@ impl Alone {
     }
 
     fn hear_second_group(&mut self, message: HandoffMessage) {
-        self.0.handle_message(ME, Message::Handoff { from: SECOND_GROUP, to: FIRST_GROUP, message });
+        self.0.handle_message(
+            ME,
+            Default::default(),
+            Message::Handoff { from: SECOND_GROUP, to: FIRST_GROUP, message },
+        );
         self.run_ms(5);
     }
 

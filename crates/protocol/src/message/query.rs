@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
-use rightlink_wire::{Caller, FailureKind, Op, Outcome, Receipt, Seen, Via, WriteId};
+use rightlink_wire::{Caller, Failure, FailureKind, Op, Outcome, Receipt, Seen, Via, WriteId};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Move;
+use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::recovery::{GroupRequest, Listing};
 use crate::roster::{Change, Roster};
@@ -16,8 +17,7 @@ pub struct Query {
     pub asker: Origin,
     pub ask: Ask,
     pub arrived: Time,
-    /// When its asker stops waiting. It may be [`Time::NEVER`].
-    pub deadline: Time,
+    pub deadline: Deadline,
     pub claim: Claim,
     /// What its client has presented.
     pub seen: Seen,
@@ -203,6 +203,11 @@ impl Ask {
         if let GroupRequest::List(listing) = &**request { Some(listing) } else { None }
     }
 
+    /// Whether it may change something.
+    pub fn is_change(&self) -> bool {
+        self.is_write() || !(matches!(self, Ask::Op(_) | Ask::Descend(..)) || self.listing().is_some())
+    }
+
     pub fn is_write(&self) -> bool {
         matches!(self.op(), Some(Op::Write { .. }))
     }
@@ -258,6 +263,10 @@ impl Answer {
             Answer::Served { outcome, found, receipt } => (Answer::Done { outcome, found }, Some(receipt)),
             answer => (answer, None),
         }
+    }
+
+    pub fn lapsed() -> Answer {
+        Answer::Done { outcome: Outcome::Failed(Failure::lapsed()), found: None }
     }
 
     pub fn failed(kind: FailureKind, message: impl Into<String>) -> Answer {

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use indexmap::IndexMap;
 use rightlink_tree::MAX_KEY_BYTES;
-use rightlink_wire::{Address, Caller, Failure, FailureKind, Op, Outcome, Request, Response, Seen};
+use rightlink_wire::{Address, Caller, Failure, FailureKind, Op, Outcome, Request, Response, Seen, Stamp};
 use rustc_hash::FxBuildHasher;
 
 use self::revocations::{Poll, Revocations};
@@ -74,6 +74,7 @@ enum Origin {
         client: ClientId,
         id: u64,
         caller: Option<Caller>,
+        not_after: Option<Stamp>,
         bytes: usize,
         came: Time,
         seen: Seen,
@@ -115,10 +116,13 @@ impl Proxy {
         let is_abandoned =
             |origin: &_| matches!(origin, Origin::Client { has_left, .. } if has_left.load(Relaxed));
         let caller_of = |origin: &_| if let Origin::Client { caller, .. } = origin { *caller } else { None };
+        let not_after_of =
+            |origin: &_| if let Origin::Client { not_after, .. } = origin { *not_after } else { None };
         Proxy {
             router: Router::new(seed, machines)
                 .abandoning_if(is_abandoned)
                 .naming_callers(caller_of)
+                .relaying_deadlines(not_after_of)
                 .presenting(
                     |origin| if let Origin::Client { seen, .. } = origin { Some(seen) } else { None },
                 ),
@@ -144,7 +148,7 @@ impl Proxy {
 
     /// Takes a request that the client's role allows.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
-        let Request { id, op, caller, time_left, seen, .. } = request;
+        let Request { id, op, caller, time_left, validity, seen, .. } = request;
         // The proxy's own gateway has named its caller already, by the number that the same door gave it.
         // A range delete names none, which tells the machine that its caller's right to erase was checked.
         let Caller { number, via } = caller.unwrap_or_default();
@@ -164,7 +168,16 @@ impl Proxy {
             now,
             op,
             deadline..=latest,
-            Origin::Client { client, id, caller, bytes, came: now, seen, has_left },
+            Origin::Client {
+                client,
+                id,
+                caller,
+                not_after: validity.not_after,
+                bytes,
+                came: now,
+                seen,
+                has_left,
+            },
         );
     }
 
@@ -272,7 +285,7 @@ impl Proxy {
         let outcome = result.unwrap_or_else(|error| Outcome::Failed(failure(error, hops)));
         // After any other failure the proxy's stamp may be a minute old, and the client would keep it for another.
         let is_stamp_new = match &outcome {
-            Outcome::Failed(failure) => failure.kind == FailureKind::Forgotten,
+            Outcome::Failed(failure) => failure.kind == FailureKind::Forgotten || failure.is_lapsed(),
             _ => true,
         };
         Response {
@@ -333,7 +346,7 @@ fn failure(error: Error, hops: u32) -> Failure {
 #[cfg(test)]
 mod tests {
     use rightlink_tree::MAX_VALUE_BYTES;
-    use rightlink_wire::{SessionId, Stamp, Write, WriteId};
+    use rightlink_wire::{SessionId, Write, WriteId};
 
     use super::*;
     use crate::admin::{AdminReply, RevocationsVersion};
@@ -373,6 +386,7 @@ mod tests {
                             caller: None,
                             time_left: None,
                             seen: Default::default(),
+                            validity: Default::default(),
                             op: write.clone(),
                         };
                         proxy.handle_request(now, ClientId(1), request);
@@ -434,6 +448,7 @@ mod tests {
             caller: None,
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op,
         };
         for ms in 0..20_000 {
@@ -470,6 +485,7 @@ mod tests {
             caller: None,
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op,
         };
         proxy.handle_request(now, ClientId(1), request);
@@ -510,6 +526,7 @@ mod tests {
                 caller: None,
                 time_left: None,
                 seen: Default::default(),
+                validity: Default::default(),
                 op,
             };
             proxy.handle_request(Time::ZERO, ClientId(1), request);
@@ -528,6 +545,7 @@ mod tests {
             caller: None,
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op: Op::Write { id: None, write },
         };
         let room = MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES;
@@ -554,6 +572,7 @@ mod tests {
             caller: None,
             time_left,
             seen: Default::default(),
+            validity: Default::default(),
             op,
         };
         for now in (0..1000).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
@@ -585,6 +604,7 @@ mod tests {
             caller: None,
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op,
         };
         for _ in 0..2 * MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES {
@@ -617,6 +637,7 @@ mod tests {
             caller: None,
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op,
         };
         let mut admitted_of = |client, requests| {

@@ -13,6 +13,7 @@ use rightlink_wire::{Caller, FailureKind, Op, Outcome, Receipt, Seen, SessionId,
 use super::SearchContext;
 use super::crowds::Crowds;
 use super::search::{Next, Search};
+use crate::base::deadline::Deadline;
 use crate::base::overload::retry_budget::RetryBudget;
 use crate::base::overload::value_budget;
 use crate::base::overload::value_budget::VALUE_BUDGET_BYTES;
@@ -89,7 +90,7 @@ impl Searches {
         owner: Owner,
         mut ask: Ask,
         seen: Seen,
-        deadline: Time,
+        deadline: Deadline,
         guide: &mut SearchContext<'_>,
     ) {
         let id = self.next;

@@ -66,6 +66,7 @@ impl Call {
             caller: None,
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op: Op::Admin(codec::encode(request).into()),
         };
         let answer = self.exchange(|out| request.encode_frame(out))?;

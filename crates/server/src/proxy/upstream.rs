@@ -371,6 +371,7 @@ mod tests {
             caller: None,
             time_left: Some(Duration::from_millis(millis)),
             seen: Default::default(),
+            validity: Default::default(),
             op: Op::Write { id: None, write: write.clone() },
         };
         let mut now = Instant::now();

@@ -167,6 +167,7 @@ pub fn get(id: u64) -> Request {
         any_replica: false,
         caller: None,
         time_left: None,
+        validity: Default::default(),
         seen: Default::default(),
         op: Op::Get { key: Bytes::from_static(b"key") },
     }
@@ -245,6 +246,7 @@ impl Wire {
                 caller: None,
                 time_left: None,
                 seen: Default::default(),
+                validity: Default::default(),
                 op,
             }
             .encode_frame(out)

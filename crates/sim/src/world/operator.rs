@@ -105,6 +105,7 @@ impl World {
                 caller: None,
                 time_left: None,
                 seen: Default::default(),
+                validity: Default::default(),
                 op,
             }),
         );

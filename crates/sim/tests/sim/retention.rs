@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_protocol::admin::Chore;
+use rightlink_protocol::client::Error;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, World};
-use rightlink_wire::{Op, Outcome, Write};
+use rightlink_wire::{EXPIRED, Op, Outcome, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
@@ -45,6 +46,15 @@ impl Stage {
             .result
             .expect("it is served");
         Ok(())
+    }
+
+    fn refuses_as_expired(&mut self, key: &Bytes) -> Result<bool> {
+        let write = Write::Put { key: key.clone(), value: "scanned".into() };
+        match self.world.call(self.client, Op::Write { id: None, write }, 5 * SECOND)?.result {
+            Ok(_) => Ok(false),
+            Err(Error::Invalid(reason)) if reason.starts_with(EXPIRED) => Ok(!self.holds(key)?),
+            other => panic!("{other:?}"),
+        }
     }
 
     fn holds(&mut self, key: &Bytes) -> Result<bool> {
@@ -91,6 +101,24 @@ fn the_leaders_clock_alone_expires_nothing() -> Result {
     stage.retain(HOUR)?;
     stage.world.run_for(PASSES)?;
     assert!(!stage.holds(&old)? && stage.holds(&young)?);
+    Ok(())
+}
+
+#[test]
+fn a_put_of_an_expired_key_is_refused_but_not_by_one_fast_clock() -> Result {
+    for ahead in [Duration::ZERO, 200 * SECOND, 10 * HOUR] {
+        let mut stage = Stage::new(Setup::default())?;
+        let leader = stage.world.leader_of(FIRST_GROUP).expect("the groups serve");
+        stage.world.inject(Fault::WallClock(leader, ahead.as_micros() as i64))?;
+        stage.retain(HOUR)?;
+        stage.world.run_for(SECOND)?;
+        let (old, young) = (stage.key(HOUR + 2 * SECOND, "p"), stage.key(HOUR - 2 * SECOND, "p"));
+        assert!(stage.refuses_as_expired(&old)?, "{ahead:?}");
+        assert!(
+            !stage.refuses_as_expired(&young)? && !stage.refuses_as_expired(&old.slice(..12))?,
+            "{ahead:?}"
+        );
+    }
     Ok(())
 }
 
@@ -172,8 +200,16 @@ fn a_jump_that_is_too_small_to_stop_expiry_removes_nothing_early() -> Result {
         stage.put(&young)?;
         stage.retain(HOUR)?;
         stage.set_clocks(200 * SECOND, restart)?;
-        stage.put(&old)?;
-        stage.world.run_for(PASSES)?;
+        // A put that was lost on a connection from before the restart would end as unknown.
+        assert!(stage.holds(&young)? && stage.refuses_as_expired(&old)?);
+        // A restart delays expiry, so the oldest key that is taken may be more than an hour old.
+        let (mut old, mut age) = (old, HOUR + 60 * SECOND);
+        while stage.refuses_as_expired(&old)? {
+            age -= SECOND / 2;
+            old = stage.key(age, "p");
+        }
+        // It expires within a second, is spared for two passes of five seconds, and goes with the third.
+        stage.world.run_for(16 * SECOND)?;
         assert!(!stage.says_that_expiry_has_stopped() && !stage.holds(&old)? && stage.holds(&young)?);
     }
     Ok(())

@@ -8,8 +8,8 @@ use rightlink_tree::GroupId;
 use super::receipt;
 use crate::proto::request::Op as ProtoOp;
 use crate::{
-    Caller, CallerNumber, Op, ProxyId, Request, Scan, SessionId, Stamp, Via, WireError, Write, WriteId,
-    frame, proto,
+    Caller, CallerNumber, Op, ProxyId, Request, Scan, SessionId, Stamp, Validity, Via, WireError, Write,
+    WriteId, frame, proto,
 };
 
 impl Request {
@@ -32,6 +32,8 @@ impl Request {
                 proxies: via.proxies.iter().map(|proxy| u32::from_le_bytes(proxy.0)).collect(),
                 is_confined: via.is_confined,
                 time_left_ms,
+                not_after: self.validity.not_after.map(|stamp| stamp.0),
+                ticket: self.validity.ticket,
                 write_id,
                 receipts: self.seen.receipts().iter().copied().map(receipt::to_proto).collect(),
                 recovery: self.seen.recovery.into(),
@@ -50,6 +52,8 @@ impl Request {
             proxies,
             is_confined,
             time_left_ms,
+            not_after,
+            ticket,
             write_id,
             receipts,
             recovery,
@@ -62,7 +66,8 @@ impl Request {
         let caller = Some(Caller { number, via: Via { proxies, is_confined } })
             .filter(|caller| *caller != Caller::default());
         let seen = receipt::seen_from_proto(recovery, &receipts);
-        Ok(Request { id, group: group.map(GroupId), any_replica, caller, time_left, seen, op })
+        let validity = Validity { not_after: not_after.map(Stamp), ticket };
+        Ok(Request { id, group: group.map(GroupId), any_replica, caller, time_left, validity, seen, op })
     }
 }
 

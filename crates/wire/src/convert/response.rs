@@ -21,6 +21,7 @@ impl Response {
             on_probation: self.on_probation,
             queue_is_full: self.queue_is_full,
             receipt: self.receipt.map(receipt::to_proto),
+            ticket: self.ticket,
             outcome: Some(outcome_to_proto(self.outcome)),
         };
         frame::write_message(out, &message);
@@ -38,6 +39,7 @@ impl Response {
             on_probation: message.on_probation,
             queue_is_full: message.queue_is_full,
             receipt: message.receipt.map(receipt::from_proto),
+            ticket: message.ticket,
             outcome: outcome_from_proto(required(message.outcome, "the response's outcome")?)?,
         })
     }

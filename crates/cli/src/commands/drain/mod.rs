@@ -61,14 +61,13 @@ pub async fn run(target: &Target, args: Args) -> Result {
         ));
         return Ok(());
     }
-    if !leaving.iter().all(|&machine| census.roster.is_draining(machine)) {
-        if let Some(reason) = feasibility::objection(&census, &leaving, args.fewer_zones) {
-            return Err(
-                Exit::Refused.because(format!("cannot drain {names}: {reason}. Nothing was changed."))
-            );
-        }
-        ask(&fleet, leaving.iter().copied().map(AdminRequest::Drain)).await?;
+    if !leaving.iter().all(|&machine| census.roster.is_draining(machine))
+        && let Some(reason) = feasibility::objection(&census, &leaving, args.fewer_zones)
+    {
+        return Err(Exit::Refused.because(format!("cannot drain {names}: {reason}. Nothing was changed.")));
     }
+    // It asks even if they are draining already, to shut out a cancellation that may still be on its way.
+    ask(&fleet, leaving.iter().copied().map(AdminRequest::Drain)).await?;
     watch(&fleet, &leaving, args.patience).await?;
     until_stopped(&fleet, &args.machines, target.timeout).await;
     note(format!(

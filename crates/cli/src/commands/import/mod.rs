@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use rightlink_client::Client;
 use rightlink_wire::Write;
 use tokio::sync::mpsc;
@@ -33,7 +33,7 @@ pub use self::parse::FORMATS;
 use self::parse::{BadLine, Line, Parsed};
 use self::source::Source;
 use self::stretch::{Stretch, stretches};
-use crate::bulk;
+use crate::bulk::{self, Fate};
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, count, note};
 use crate::patience::{Patience, is_back_pressure};
@@ -146,9 +146,12 @@ async fn store(
         let Line { key, value, .. } = &lines[index];
         let attempt =
             move || client.write(Some(ids.of(index)), Write::Put { key: key.clone(), value: value.clone() });
-        patience.retry(may_pass, attempt).err_into()
+        patience
+            .retry(may_pass, attempt)
+            .map(|put| put.map(|()| Fate::Stored).or_else(Fate::after))
+            .err_into()
     };
-    let ended = |index, outcome: Result| {
+    let ended = |index, outcome: Result<Fate>| {
         has_failed.fetch_or(outcome.is_err(), Relaxed);
         tally.record(&lines[index], outcome);
         progress.advance(1, 1);
@@ -161,15 +164,21 @@ async fn store(
 struct Tally {
     stored: u64,
     unknown: u64,
+    expired: u64,
+    first_expired_line: Option<u64>,
     /// The first, with its line's number. Every line before it is stored.
     failure: Option<(u64, Failure)>,
     bad_line: Option<BadLine>,
 }
 
 impl Tally {
-    fn record(&mut self, line: &Line, outcome: Result) {
+    fn record(&mut self, line: &Line, outcome: Result<Fate>) {
         match outcome {
-            Ok(()) => self.stored += 1,
+            Ok(Fate::Stored | Fate::Present) => self.stored += 1,
+            Ok(Fate::Expired) => {
+                self.expired += 1;
+                self.first_expired_line.get_or_insert(line.number);
+            }
             Err(failure) => {
                 self.unknown += u64::from(failure.exit == Exit::Unknown);
                 self.failure.get_or_insert((line.number, failure));
@@ -181,15 +190,24 @@ impl Tally {
     fn add(&mut self, later: Tally) {
         self.stored += later.stored;
         self.unknown += later.unknown;
+        self.expired += later.expired;
+        self.first_expired_line = self.first_expired_line.or(later.first_expired_line);
         self.failure = self.failure.take().or(later.failure);
         self.bad_line = later.bad_line;
     }
 
     /// `validated` is the number of records that the input had when it was first read, if it was.
     fn conclude(self, validated: Option<u64>) -> Result {
+        let Some(first) = self.first_expired_line else { return self.report_stored(validated) };
+        let left_out = format!("{} The first is on line {first}.", bulk::describe_expired(self.expired));
+        self.report_stored(validated).map_err(|failure| failure.and(&left_out))?;
+        Err(Exit::Negative.because(left_out))
+    }
+
+    fn report_stored(self, validated: Option<u64>) -> Result {
         let stored = count(self.stored, "record");
         match (self.failure, &self.bad_line) {
-            (None, bad) if validated.is_some_and(|validated| validated != self.stored || bad.is_some()) => Err(Exit::Unknown
+            (None, bad) if validated.is_some_and(|validated| validated != self.stored + self.expired || bad.is_some()) => Err(Exit::Unknown
                 .because(format!("the input changed while it was read. Its first {stored} were imported."))),
             (None, None) => output::line(format!("Imported {stored}.")),
             (None, Some(bad)) => Err(Exit::BadInput.because(format!(

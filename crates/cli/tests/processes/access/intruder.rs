@@ -123,6 +123,7 @@ impl Line {
                 .map(|number| rightlink_wire::Caller { number: Some(number), ..Default::default() }),
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op: op.clone(),
         };
         self.write(|out| (0..times).for_each(|id| request(id).encode_frame(out)))

@@ -33,11 +33,17 @@ impl RawConnection {
                 caller: None,
                 time_left: None,
                 seen: Default::default(),
+                validity: Default::default(),
                 op,
             }
             .encode_frame(out)
         }))
         .unwrap()
+    }
+
+    /// Sends a request exactly as it is.
+    pub fn deliver(&mut self, request: &Request) -> Response {
+        Response::decode(self.exchange(|out| request.encode_frame(out))).unwrap()
     }
 
     /// Tries again for as long as the machine says that it is busy, which promises that nothing was changed.

@@ -102,7 +102,7 @@ impl Machine {
                 Message::Gossip(gossip) => gossip.keep_address(from, &mut self.env),
                 // A roster may come in pieces. The envelope that they make up is judged in its turn.
                 Message::Roster(_) | Message::Piece(_) | Message::Pull(_) => {
-                    self.handle_message(from, message)
+                    self.handle_message(from, clock, message)
                 }
                 _ => {}
             }

@@ -11,6 +11,7 @@ mod disk;
 mod farewell;
 mod forks;
 mod incarnations;
+mod late_commands;
 mod memory;
 mod mending;
 mod page_stacks;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::{Fact, GroupId};
-use rightlink_wire::{Caller, CallerNumber, Op, Outcome, Request, Via, Write};
+use rightlink_wire::{Caller, CallerNumber, Op, Outcome, Request, Validity, Via, Write};
 
 use super::disk::Disk;
 use crate::admin::{AdminReply, AdminRequest, Chore, Position, ProofStatus, ReplicaStatus};
@@ -320,7 +320,7 @@ impl Trio {
     }
 
     pub fn submit_as(&mut self, client: ClientId, to: MachineId, op: Op) -> RequestId {
-        self.send_request(client, None, to, op, None)
+        self.send_request(client, None, to, op, None, Validity::default())
     }
 
     /// Sends a request that a proxy passes on for one of its callers.
@@ -331,19 +331,32 @@ impl Trio {
             to,
             op,
             None,
+            Validity::default(),
         )
     }
 
     /// Makes a call that has come by this way.
     #[track_caller]
     pub fn call_via(&mut self, via: Via, to: MachineId, op: Op) -> Outcome {
-        let request = self.send_request(ClientId(1), Some(Caller { number: None, via }), to, op, None);
+        let request = self.send_request(
+            ClientId(1),
+            Some(Caller { number: None, via }),
+            to,
+            op,
+            None,
+            Validity::default(),
+        );
         self.wait(request)
     }
 
     /// Sends a request whose client waits for only so long.
     pub fn submit_within(&mut self, time_left: Duration, to: MachineId, op: Op) -> RequestId {
-        self.send_request(ClientId(1), None, to, op, Some(time_left))
+        self.send_request(ClientId(1), None, to, op, Some(time_left), Validity::default())
+    }
+
+    /// Sends a request that may begin only within these limits.
+    pub fn submit_valid(&mut self, validity: Validity, to: MachineId, op: Op) -> RequestId {
+        self.send_request(ClientId(1), None, to, op, None, validity)
     }
 
     fn send_request(
@@ -353,6 +366,7 @@ impl Trio {
         to: MachineId,
         op: Op,
         time_left: Option<Duration>,
+        validity: Validity,
     ) -> RequestId {
         self.serial += 1;
         let request = Request {
@@ -362,6 +376,7 @@ impl Trio {
             caller,
             time_left,
             seen: Default::default(),
+            validity,
             op,
         };
         let host = self.host(to);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_wire::{FailureKind, Op, Outcome, Stamp, Write};
+use rightlink_wire::{EXPIRED, FailureKind, Op, Outcome, SessionId, Stamp, Write, WriteId};
 
 use super::trio::{FIRST_TIME_OF_DAY, Packet, Trio, found, get, put};
 use crate::admin::{AdminRequest, Setting};
@@ -147,4 +147,40 @@ fn a_key_without_a_date_outlasts_splits_and_expiry() {
     trio.run_ms(5000);
     assert_eq!(trio.call(leader, Op::Get { key: key(20, "parcel") }), Outcome::Value(None));
     assert_eq!(trio.call(leader, Op::Get { key: undated }), found("value"));
+}
+
+/// The key expires between two attempts. To refuse the second would be to say that nothing was written.
+#[test]
+fn a_retry_is_recognised_before_its_key_is_found_expired() {
+    for is_applied in [true, false] {
+        let mut trio = Trio::new();
+        let [leader, ..] = trio.roles();
+        let anchor = ClockReading { time_of_day: FIRST_TIME_OF_DAY, elapsed: Stamp(0) };
+        let retention = Retention { span: Duration::from_millis(1), depots: "7".parse().unwrap(), anchor };
+        trio.ask(leader, &AdminRequest::Set(Setting::Retention(Some(retention)))).unwrap();
+        trio.run_ms(500);
+        let status = trio.machine(leader).status();
+        let key: Bytes = [&7u32.to_be_bytes()[..], &status.time_of_day.0.to_be_bytes(), b"p"].concat().into();
+        let put = |number| Op::Write {
+            id: Some(WriteId {
+                session: SessionId(7),
+                number,
+                stamp: status.clock.unwrap(),
+                settled_below: 1,
+            }),
+            write: Write::Put { key: key.clone(), value: "value".into() },
+        };
+
+        trio.hold(move |packet| !is_applied && packet.raft().is_some());
+        let first = trio.submit(leader, put(1));
+        trio.run_ms(250);
+        assert_eq!(trio.is_answered(first), is_applied);
+        let (retry, other) = (trio.submit(leader, put(1)), trio.call(leader, put(2)));
+        assert!(
+            matches!(&other, Outcome::Failed(failure) if failure.message.starts_with(EXPIRED)),
+            "{other:?}"
+        );
+        trio.hold(|_| false);
+        assert_eq!([trio.wait(first), trio.wait(retry)], [Outcome::Written, Outcome::Written]);
+    }
 }

@@ -117,7 +117,9 @@ impl Clears {
         let plan = |query| ClearInPlace::plan(query, coming.as_ref()?, nodes, env);
         let steps: Vec<_> = here.iter().map(plan).collect();
         for (query, step) in here.into_iter().zip(steps) {
-            if let Some(step) = step {
+            if env.is_too_late_for(&query) {
+                env.answer(query, Answer::lapsed());
+            } else if let Some(step) = step {
                 self.pending += 1;
                 proposals.push_for(query, |query| {
                     logged::command(query, WriteEffect::ClearInPlace(step.into()), format)

@@ -3,6 +3,7 @@
 pub mod clear;
 pub mod clear_in_place;
 pub mod expire;
+pub(crate) mod expired_puts;
 pub mod logged;
 pub mod put_if_absent;
 pub mod read;

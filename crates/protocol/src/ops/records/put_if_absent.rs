@@ -49,6 +49,10 @@ impl PutsIfAbsent {
         let (format, nodes) = (state.ledger.format(), &mut state.nodes);
         let mut may_be_stored = self.keys_in_doubt(proposals);
         for query in std::mem::take(self).waiting {
+            if env.is_too_late_for(&query) {
+                env.answer(query, Answer::lapsed());
+                continue;
+            }
             let key = parts(&query).0;
             let is_present = match nodes.fetch(Point::At(key), &mut env.storage.pages, &mut env.storage.cache)
             {
@@ -89,6 +93,11 @@ impl PutsIfAbsent {
             }
         }
         keys
+    }
+
+    /// Returns the queries that it has yet to decide.
+    pub fn waiting(&self) -> &[Query] {
+        &self.waiting
     }
 
     pub fn abandon(self) -> Vec<Query> {

@@ -210,6 +210,7 @@ mod tests {
             caller: None,
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op,
         }
         .encode_frame(&mut frame);

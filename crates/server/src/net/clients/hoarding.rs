@@ -135,6 +135,7 @@ fn encode(id: u64, op: Op) -> Vec<u8> {
         any_replica: false,
         time_left: None,
         seen: Default::default(),
+        validity: Default::default(),
         caller: None,
         op,
     }

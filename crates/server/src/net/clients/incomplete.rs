@@ -47,6 +47,7 @@ mod tests {
                 any_replica: true,
                 time_left: None,
                 seen: Default::default(),
+                validity: Default::default(),
                 caller: None,
                 op,
             }

@@ -206,6 +206,7 @@ mod tests {
                 caller: None,
                 time_left: None,
                 seen: Default::default(),
+                validity: Default::default(),
                 op: Op::Get { key: Bytes::new() },
             }
             .encode_frame(&mut bytes);
@@ -233,6 +234,7 @@ mod tests {
                 caller: None,
                 time_left: None,
                 seen: Default::default(),
+                validity: Default::default(),
                 op,
             }
             .encode_frame(&mut bytes);

@@ -282,6 +282,7 @@ mod tests {
             caller: None,
             time_left: None,
             seen: Default::default(),
+            validity: Default::default(),
             op,
         }
         .encode_frame(&mut bytes);

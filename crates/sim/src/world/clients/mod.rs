@@ -290,6 +290,7 @@ impl World {
                         caller: None,
                         time_left: None,
                         seen: self.clients.presented.get(&pending.client).cloned().unwrap_or_default(),
+                        validity: Default::default(),
                         op: pending.op.clone(),
                     },
                 );

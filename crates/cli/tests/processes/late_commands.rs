@@ -1,0 +1,85 @@
+//! An operator's request that the network holds up does not take effect after a later command.
+
+use std::process::Stdio;
+use std::sync::{Arc, OnceLock, mpsc};
+
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::codec;
+use rightlink_wire::{Op, Outcome, Request, Response};
+
+use crate::late_writes::start_relay_of_requests;
+use crate::support::*;
+
+/// Starts a relay to `address` that keeps back every change, and that poses as the cluster's one machine.
+fn start_delaying(address: &str) -> (String, mpsc::Receiver<Request>) {
+    let ((sender, delayed), own) = (mpsc::channel(), Arc::new(OnceLock::<String>::new()));
+    let passes = move |request: &mut Request| {
+        let is_change = match &request.op {
+            Op::Admin(request) => !codec::decode::<AdminRequest>(request).unwrap().only_reads(),
+            op => matches!(op, Op::Write { .. }),
+        };
+        is_change.then(|| sender.send(request.clone()).ok()).is_none()
+    };
+    let listed = own.clone();
+    let pose = move |response: &mut Response| {
+        if let Outcome::Admin(reply) = &response.outcome
+            && let Ok(AdminReply::Roster(mut roster)) = codec::decode(reply)
+        {
+            roster.machines.values_mut().for_each(|entry| entry.address = listed.wait()[..].into());
+            response.outcome = AdminReply::Roster(roster).into();
+        }
+    };
+    (own.get_or_init(|| start_relay_of_requests(address.into(), passes, pose).to_string()).clone(), delayed)
+}
+
+/// Runs a command until it times out, and returns its request, which has yet to reach `address`.
+async fn timed_out(cluster: &Cluster, address: &str, words: &str) -> Request {
+    let (relay, delayed) = start_delaying(address);
+    let words = format!("{words} --timeout 1s --cluster {relay}");
+    until("the command was left in doubt", || cluster.run(&words).code == Some(4)).await;
+    delayed.recv_timeout(PATIENCE).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_that_timed_out_removes_no_record_that_was_stored_since() {
+    const KEY: &str = "17/2001-01-01T00:00:00Z/P";
+    let cluster = Cluster::up(1, "");
+    let (machine, proxy) = (cluster.local.address(0), cluster.proxy(0, None).await);
+    let expire = "expire --depot 17 --before 2002-01-01T00:00:00Z";
+    for (address, words) in [
+        (&machine[..], expire),
+        (proxy.address(), expire),
+        (&machine, &format!("delete {KEY}")),
+        (&machine, "set retention 1h --depots 17 --yes"),
+    ] {
+        let late = timed_out(&cluster, address, words).await;
+        cluster.run(&format!("put {KEY} scanned")).succeeds();
+        let outcome = RawConnection::open(address).deliver(&late).outcome;
+        assert_eq!(cluster.run(&format!("get {KEY}")).code, Some(0), "{words}");
+        assert!(cluster.status()["retention_ms"].is_null());
+        assert!(matches!(&outcome, Outcome::Failed(failure) if failure.is_lapsed()), "{words}: {outcome:?}");
+    }
+}
+
+/// Its time has not run out, and the later command finds nothing to change.
+#[test]
+fn a_command_that_was_killed_does_not_undo_the_next() {
+    let cluster = Cluster::up(1, "");
+    let machine = cluster.local.address(0);
+    let (relay, delayed) = start_delaying(&machine);
+    for (first, second) in
+        [("set retention 1h --depots 17 --yes", "set retention off"), ("hold moves 1h", "hold moves 0s")]
+    {
+        let mut command =
+            cluster.command(&format!("{first} --cluster {relay}")).stderr(Stdio::null()).spawn().unwrap();
+        let late = delayed.recv_timeout(PATIENCE);
+        command.kill().and_then(|()| command.wait()).unwrap();
+        cluster.run(second).succeeds();
+        let outcome = RawConnection::open(&machine).deliver(&late.unwrap()).outcome;
+        assert!(cluster.status()["retention_ms"].is_null());
+        assert!(
+            matches!(&outcome, Outcome::Failed(failure) if failure.is_overtaken()),
+            "{first}: {outcome:?}"
+        );
+    }
+}

@@ -1,0 +1,32 @@
+//! When a request's sender stops waiting.
+
+use std::time::Duration;
+
+use rightlink_wire::Stamp;
+
+use super::clock::Clock;
+use crate::Time;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Deadline {
+    /// By this machine's own time, if the request took no time to get here. It may be [`Time::NEVER`].
+    pub at: Time,
+    /// By the cluster's clock, which also counts the time on the way. No change is begun after this.
+    pub not_after: Option<Stamp>,
+}
+
+impl Deadline {
+    pub const NONE: Deadline = Deadline { at: Time::NEVER, not_after: None };
+
+    #[inline]
+    pub fn has_lapsed(self, now: Time, clock: &Clock) -> bool {
+        self.not_after.is_some_and(|last| last < clock.read(now))
+    }
+
+    /// Returns the time that is left by the earlier of the two limits, if there is any limit.
+    pub fn time_left(self, now: Time, clock: &Clock) -> Option<Duration> {
+        let by_clock =
+            self.not_after.map(|last| Duration::from_millis(last.0.saturating_sub(clock.read(now).0)));
+        self.at.time_left(now).into_iter().chain(by_clock).min()
+    }
+}
