@@ -22,7 +22,8 @@ with Site("abcd", watermarks=True) as site:
     site.stop("a"), site.copy("a", "image"), site.copy("computer-a/second-disk", "watermark")
     for machine in "abcd":
         site.start(machine)
-    are_refused = lambda: all(site.running[m].poll() == 2 and "`rightlink restore`" in site.log(m) for m in "bcd")
+    def are_refused():
+        return all(site.running[m].poll() == 2 and "`rightlink restore`" in site.log(m) for m in "bcd")
     site.until(lambda: are_refused() or "4 of 4 machines" in site.cli("status").stdout, "the others got no answer")
     if are_refused():
         value = site.get(KEY, at="a", seconds=10)
