@@ -46,3 +46,7 @@ mod unborn_groups;
 mod undated_keys;
 mod unsalvaged;
 mod upgrade;
+
+/// The same allocator as in `rightlink-sim`, for the same reason.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
