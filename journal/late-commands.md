@@ -56,6 +56,7 @@ Both are fields of the clients' protobuf. No log entry or peer's message changed
 
 A write grows by about six bytes. An operator's change takes one more round trip, and settings need the roster's leader to be reachable. After a recovery's leap of the clock,
 each write in flight is refused once more. A slow link could make every attempt of an import late, so after one such refusal a patient write names its latest deadline.
+At first an import also waited out the writes that only reserve its ids. They change no record, and one test took 180 s for it, so they are exempt.
 About 330 lines were added, without tests, and about 20 deleted. Throughput was not measured.
 
 ## Replaced tests

@@ -109,7 +109,7 @@ impl Target {
     pub async fn client_of(&self, addresses: &[Address]) -> Result<Client> {
         let (tls, cluster) = (self.credentials()?, self.binding()?.clone());
         let options = Options { timeout: self.timeout, tls, cluster, ..Options::default() };
-        Ok(Client::connect(addresses, options).await?.outwaiting_writes())
+        Ok(Client::connect(addresses, options).await?.outwaiting_writes(true))
     }
 
     pub fn fleet(&self) -> Result<Fleet> {

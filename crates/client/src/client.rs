@@ -124,10 +124,10 @@ impl Client {
         Client { patience: patience.min(MAX_TIMEOUT), ..self.clone() }
     }
 
-    /// A clone that calls a write's outcome unknown only once its timeout has passed, even if it stops trying sooner. A
-    /// write that is begun after that is never overtaken by the one in doubt.
-    pub fn outwaiting_writes(&self) -> Client {
-        Client { outwaits_writes: true, ..self.clone() }
+    /// Returns a clone that, if it `outwaits_writes`, calls a write's outcome unknown only once its timeout has passed, even
+    /// if it stops trying sooner. A write that is begun after that is never overtaken by the one in doubt.
+    pub fn outwaiting_writes(&self, outwaits_writes: bool) -> Client {
+        Client { outwaits_writes, ..self.clone() }
     }
 
     /// A clone whose calls wait their turn only among themselves.

@@ -69,6 +69,8 @@ impl WriteIds {
         let ids = WriteIds { session: SessionId(digest.digest()), stamp, stamped_at };
         let (key, unused_key) =
             (Bytes::copy_from_slice(first_key), unused_key_beside(first_key, digest.digest128()));
+        // These writes change no record, so one that lands late does no harm.
+        let client = client.outwaiting_writes(false);
         for count in 0..RESERVING_WRITES {
             // With the stamp as it was issued, a group that has forgotten the earlier import refuses the write too.
             let id = WriteId { stamp, ..ids.id(count, count) };
