@@ -34,6 +34,7 @@ that the work began from.
 | [repair](repair.md), [drain](drain.md), [planner](planner.md) | Replacing, adding and removing machines |
 | [slow-machines](slow-machines.md) | Peers judge a machine by its latency, and a faulty disk counts as lost |
 | [recovery](recovery.md) | Giving up groups that have lost their majority |
+| [fork](fork.md) | Why a recovery needs a quorum, and how fewer survivors make a new cluster |
 | [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
 | [two-proofs](two-proofs.md) | Deleting tokens, a `vouch` that covers only a reboot, and claims that tie |
 | [incarnations](incarnations.md) | One process for a machine, whatever wakes, is copied or starts without its volume |

@@ -17,14 +17,13 @@ from verdict import give_up, judge
 
 MODE = sys.argv[1]
 with Site() as site:
-    site.found(3)
+    site.found(6)
     site.cli("put", "1/1/p", "old", check=True)
     time.sleep(1)
     if MODE == "partition":
-        site.cut([0, 1], [2, 3, OPERATOR])
+        site.cut([0, 1], [2, 3, 4, 5, OPERATOR])
     else:
         site.kill(0, 1)
-    site.start(3, join=[2])
     done = site.accept_loss(at=[2])
     if done.returncode:
         give_up("the recovery did not finish: " + done.stderr)
@@ -33,7 +32,7 @@ with Site() as site:
         site.heal(OPERATOR)
     else:
         if MODE == "together":
-            site.stop(2, 3)
+            site.stop(2, 3, 4, 5)
         site.start(0, 1)
     deadline = time.time() + 20
     while (read := site.cli("get", "1/1/p", at=[0, 1])).returncode and time.time() < deadline:

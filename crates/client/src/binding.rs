@@ -44,6 +44,8 @@ pub struct Binding {
     cluster: Arc<OnceLock<ClusterId>>,
     /// Whether someone else sets `cluster`, so that no greeting may.
     is_set_elsewhere: bool,
+    /// Whether any cluster will do.
+    is_open: bool,
     /// The result of [`Binding::compare`], which runs only once.
     comparison: Arc<OnceCell<Result<(), Error>>>,
 }
@@ -57,7 +59,13 @@ impl Binding {
     /// Binds to whichever cluster is put in the cell, and to none before that. It is for a client inside a
     /// machine, which may have yet to join one.
     pub fn following(cluster: Arc<OnceLock<ClusterId>>) -> Binding {
-        Binding { cluster, is_set_elsewhere: true, comparison: Arc::default() }
+        Binding { cluster, is_set_elsewhere: true, ..Binding::default() }
+    }
+
+    /// Names no cluster, and accepts any. It is for `rightlink fork`, whose machines may be in several.
+    #[doc(hidden)]
+    pub fn never() -> Binding {
+        Binding { is_open: true, ..Binding::default() }
     }
 
     /// Returns the cluster, unless none has been given or heard of yet.
@@ -84,7 +92,7 @@ impl Binding {
                 _ => io::Error::other(refusal.clone()),
             });
         }
-        let Some(theirs) = answer.cluster.map(ClusterId) else { return Ok(()) };
+        let Some(theirs) = answer.cluster.map(ClusterId).filter(|_| !self.is_open) else { return Ok(()) };
         let ours = if self.is_set_elsewhere { self.cluster() } else { Some(self.bind(theirs)) };
         match ours {
             Some(ours) if ours == theirs => Ok(()),
@@ -103,7 +111,7 @@ impl Binding {
         timeout: Duration,
         tls: Option<&Credentials>,
     ) -> Result<(), Error> {
-        if addresses.len() < 2 || self.cluster().is_some() {
+        if addresses.len() < 2 || self.is_open || self.cluster().is_some() {
             return Ok(());
         }
         let comparison = self.comparison.get_or_init(|| async {

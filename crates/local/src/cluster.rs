@@ -157,12 +157,17 @@ impl LocalCluster {
     /// Starts those of `nodes` that are down, and returns them without waiting for them to listen. If one
     /// cannot be started, none is left running.
     pub fn start(&self, nodes: &[usize]) -> Result<Vec<usize>, LocalError> {
+        self.start_with(nodes, &[])
+    }
+
+    /// Starts nodes as [`LocalCluster::start`] does, with further flags for this one start.
+    pub fn start_with(&self, nodes: &[usize], flags: &[&str]) -> Result<Vec<usize>, LocalError> {
         self.reap();
         let down: Vec<usize> = nodes.iter().copied().filter(|&node| self.pid(node).is_none()).collect();
         down.iter().try_for_each(|&node| self.settings.require_free_port(node))?;
         let outcome = thread::scope(|scope| {
             let shares = down.chunks(down.len().div_ceil(SPAWNING_THREADS).max(1));
-            let spawn_all = |share: &[usize]| share.iter().try_for_each(|&node| self.spawn(node));
+            let spawn_all = |share: &[usize]| share.iter().try_for_each(|&node| self.spawn(node, flags));
             let threads: Vec<_> = shares.map(|share| scope.spawn(move || spawn_all(share))).collect();
             threads.into_iter().try_for_each(|thread| thread.join().expect("spawning does not panic"))
         });
@@ -172,7 +177,7 @@ impl LocalCluster {
         outcome.map(|()| down)
     }
 
-    fn spawn(&self, node: usize) -> Result<(), LocalError> {
+    fn spawn(&self, node: usize, flags: &[&str]) -> Result<(), LocalError> {
         let (log_path, pid_path) = (self.log_path(node), self.pid_path(node));
         let open_log = || {
             File::options()
@@ -182,6 +187,7 @@ impl LocalCluster {
                 .map_err(LocalError::io("open", &log_path))
         };
         let mut command = self.command(node)?;
+        command.args(flags);
         // A group of its own keeps the node from the Ctrl-C that is meant for whoever started it.
         command.stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?).process_group(0);
         let mut child = command.spawn().map_err(LocalError::io("run", &self.binary))?;

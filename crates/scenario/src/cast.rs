@@ -63,6 +63,8 @@ impl Cast {
 
     pub fn machine(&self, name: &str, world: &World) -> Result<MachineId> {
         let known = self.machines.get(name).copied().or_else(|| world.roster().machine_at(name));
+        let known =
+            known.or_else(|| world.left_behind().into_iter().find(|machine| machine.to_string() == name));
         known.ok_or_else(|| malformed(format!("no machine is called `{name}`")))
     }
 

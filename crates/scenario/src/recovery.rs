@@ -1,4 +1,4 @@
-//! The commands by which a script's operator accepts a loss.
+//! The commands by which a script's operator accepts a loss, or forks.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -28,6 +28,7 @@ impl Stage {
                     self.advised = Some((groups, machines, waivers))
                 }
                 Advice::Vouch { .. } if words.starts_with("rightlink vouch") => {}
+                Advice::Fork { .. } if words.starts_with("rightlink fork") => {}
                 _ => continue,
             }
             return Ok(());
@@ -77,13 +78,26 @@ impl Stage {
             let spared = cast::group(spared, &mut self.world)?;
             groups.retain(|&group| group != spared);
         }
-        Ok((groups, self.cast.machines(line, &mut self.world)?, Waivers::default()))
+        let is_attested = line.option_or("stopped", true)?;
+        let waivers = if is_attested { self.world.all_are_stopped() } else { Waivers::default() };
+        Ok((groups, self.cast.machines(line, &mut self.world)?, waivers))
     }
 
     /// Runs the command beside any that is under way, and returns how it ended. Without `waits`, it only begins.
     pub fn accept_loss(&mut self, line: &mut Line<'_>, waits: bool) -> Result<Option<String>> {
         let (groups, machines, waivers) = self.arguments(line)?;
         self.world.begin_rival_recovery(&groups, &machines, waivers);
+        self.await_run(line, waits)
+    }
+
+    /// Runs `fork m3 spares=2`, which first restarts those machines with `--leave-cluster`.
+    pub fn fork(&mut self, line: &mut Line<'_>, waits: bool) -> Result<Option<String>> {
+        let (spares, machines) = (line.option_or("spares", 0)?, self.cast.machines(line, &mut self.world)?);
+        self.world.begin_fork(&machines, spares, Waivers::default())?;
+        self.await_run(line, waits)
+    }
+
+    fn await_run(&mut self, line: &mut Line<'_>, waits: bool) -> Result<Option<String>> {
         if !waits {
             return Ok(None);
         }

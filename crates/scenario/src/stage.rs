@@ -137,6 +137,8 @@ impl Stage {
             verb @ ("accept-loss" | "begin-accept-loss") => {
                 seen = self.accept_loss(&mut line, verb == "accept-loss")?
             }
+            verb @ ("fork" | "begin-fork") => seen = self.fork(&mut line, verb == "fork")?,
+            "replace-left-behind" => self.world.replace_left_behind()?,
             "save-remains" => seen = Some(self.save_remains(&mut line)?),
             "discard-history" => self.discard_history(&mut line)?,
             "note-advice" => self.note_advice(&mut line)?,

@@ -78,6 +78,9 @@ mod hunt {
             Bug::ServeDamagedPage => "disk-flipped-bit-met-by-read",
             Bug::SickLeaderStays => "disk-hung-under-reads",
             Bug::TakeBackFromLostGroup => "rule11-stranded-leaf-was-passed-on",
+            Bug::RecoveryWithoutQuorum => "rule11-bare-majority-accepts-no-loss",
+            Bug::ForkVouchesForLostDisk => "rule11-fork-beside-an-old-disk",
+            Bug::ForkMergesHistories => "rule11-fork-takes-in-no-later-history",
             Bug::KeepWriteIdsAfterLoss => "rule11-retry-from-before-the-loss",
             Bug::RaftDuringInstall => "rule6-snapshot-only-in-memory",
         }

@@ -80,6 +80,12 @@ pub enum ServerError {
     NotTheGivenCluster { ours: ClusterId, given: ClusterId },
 
     #[error(
+        "the data directory belongs to cluster {ours}, and --leave-cluster names {given}. Nothing was changed. \
+         Correct that flag, or leave it out."
+    )]
+    NotTheClusterToLeave { ours: ClusterId, given: ClusterId },
+
+    #[error(
         "--join names machines of two clusters: {} is in {}, and {} is in {}. Nothing was changed. Correct \
          --join, or say with --cluster-id which is meant.", .first.0, .first.1, .second.0, .second.1
     )]

@@ -13,7 +13,7 @@ use rightlink_wire::Address;
 use crate::identity::directory::{Contents, Directory};
 use crate::identity::join::Joiner;
 use crate::identity::waiting::Waiting;
-use crate::identity::{directory, seeds};
+use crate::identity::{directory, fork, seeds};
 use crate::meter::Readings;
 use crate::net::address;
 use crate::net::cert_reloader::Sentry;
@@ -43,6 +43,8 @@ pub struct Options {
     pub join: Vec<String>,
     /// The only cluster that it may be in. Without this, an empty directory joins the one that `join` leads to.
     pub cluster: Option<ClusterId>,
+    /// The cluster that the machine stops taking part in, so that `rightlink fork` can move it to a new one.
+    pub leave_cluster: Option<ClusterId>,
     /// Empty if the machine shares its fate with no other.
     pub zone: String,
     pub cache_mb: usize,
@@ -72,6 +74,13 @@ pub struct Server {
     door: Worker,
 }
 
+/// Why a [`Server`] has ended without an error.
+pub(crate) enum Ending {
+    Stopped,
+    /// Its directory now belongs to a new cluster, in which it must be started again.
+    Forked,
+}
+
 /// Asks a [`Server`] to hand over its groups and stop, or a [`ProxyServer`](crate::ProxyServer) to stop.
 #[derive(Clone)]
 pub struct Stopper(pub(crate) Mailbox<Notice>);
@@ -88,8 +97,6 @@ impl Server {
         let (listen, address) = address::own(&options.listen, options.advertise.as_deref())?;
         address::check_exposure(listen, &options.listen, options.tls.is_some() || options.insecure)?;
         options.join.iter().try_for_each(|seed| address::check("--join", seed))?;
-        let seeds: Vec<_> =
-            options.join.iter().map(|s| Address::from(&**s)).filter(|s| *s != address).collect();
 
         let listener = address::bind(listen, &options.listen)?;
         if let Some(watermark_dir) = &mut options.watermark_dir {
@@ -101,6 +108,9 @@ impl Server {
         if options.watermark_dir.is_none() && cluster_of(&contents).is_none() {
             crate::identity::default_watermark::check(&options.dir).map_err(ServerError::NoWatermark)?;
         }
+        fork::settle_options(&mut options, &contents)?;
+        let seeds: Vec<_> =
+            options.join.iter().map(|s| Address::from(&**s)).filter(|s| *s != address).collect();
 
         if let (Some(ours), Some(given)) = (cluster_of(&contents), options.cluster)
             && ours != given
@@ -124,12 +134,12 @@ impl Server {
         Stopper(self.host.notices.clone())
     }
 
-    /// Runs the machine on this thread until it is stopped or drained, or its disk fails.
+    /// Runs the machine on this thread until it is stopped or drained, has changed cluster in a fork, or its disk fails.
     pub fn serve(self) -> Result<(), ServerError> {
-        self.serve_then(drop)
+        self.serve_then(drop).map(drop)
     }
 
-    pub(crate) fn serve_then(self, clean_up: impl FnOnce(Driver)) -> Result<(), ServerError> {
+    pub(crate) fn serve_then(self, clean_up: impl FnOnce(Driver)) -> Result<Ending, ServerError> {
         let Server { host, contents, seeds, door } = self;
         let wait = |owner| {
             let seeds = seeds.clone();
@@ -147,7 +157,7 @@ impl Server {
                 Phase::Member(member)
             }
             Contents::Orphaned(owner) => Phase::Waiting(wait(Some(owner))?),
-            Contents::Drained(owner) => return host.erase(owner),
+            Contents::Drained(owner) => return host.erase(owner).map(|()| Ending::Stopped),
             Contents::Empty => Phase::Waiting(wait(None)?),
         };
         let mut driver = Driver::new(host, phase);
@@ -155,10 +165,13 @@ impl Server {
         // First, so that peers who see their links close are refused when they dial again.
         drop(door);
         if result.is_ok() && driver.is_removed() {
-            return driver.erase();
+            return driver.erase().map(|()| Ending::Stopped);
+        }
+        if let Some(identity) = driver.next_identity().filter(|_| result.is_ok()) {
+            return driver.change_cluster(&identity).map(|()| Ending::Forked);
         }
         clean_up(driver);
-        result
+        result.map(|()| Ending::Stopped)
     }
 }
 
@@ -224,6 +237,7 @@ fn start_threads(
             sentry,
             watermark_dir: options.watermark_dir,
             trust_watermark: options.trust_watermark,
+            may_leave: options.leave_cluster,
         },
         door,
     ))

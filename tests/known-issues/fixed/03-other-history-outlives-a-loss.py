@@ -1,5 +1,5 @@
-"""a and b are restored from images, vouched for, and run on without a write that only c still has. Then b is lost, and the
-loss of every group is accepted. When c returns, no group is left to compare its replicas with. Their logs go no further than
+"""a, b and d are restored from images, vouched for, and run on without a write that only c still has. Then the disks of b and d are lost,
+and the loss of every group is accepted. When c returns, no group is left to compare its replicas with. Their logs go no further than
 those that were salvaged, and yet it must keep them.
 
 With the argument `compared`, c has met its groups before the loss.
@@ -9,6 +9,7 @@ With the argument `compared`, c has met its groups before the loss.
 # passes: compared
 
 import re
+import shutil
 import sys
 import time
 
@@ -21,24 +22,26 @@ with Site("abcd", watermarks=True) as site:
     def advised(pattern):
         return re.search(f"`rightlink (vouch {pattern}[^`]*)`", site.cli("status", at="a").stdout)
 
-    site.all = ",".join(site.address[m] for m in "abc")
-    site.found("abc")
-    for machine in "ab":
+    site.all = ",".join(site.address[m] for m in "abcd")
+    site.found("abcd")
+    for machine in "abd":
         site.copy(machine, f"image-{machine}"), site.copy(f"computer-{machine}/second-disk", f"watermark-{machine}")
     # The second write tells the log of c that the first is committed.
     site.put(KEY, "last copy"), time.sleep(1), site.put(KEY + "2", "later")
     time.sleep(1)
-    site.kill(*"abc"), site.reboot("a", "b")
-    for machine in "ab":
+    site.kill(*"abcd"), site.reboot(*"abd")
+    for machine in "abd":
         site.copy(f"image-{machine}", machine), site.restore_watermark(f"watermark-{machine}", machine)
         site.start(machine)
-    site.until(lambda: site.cli("vouch", site.address["a"], site.address["b"], at="a").returncode == 0, "vouch failed")
+    site.until(lambda: site.cli("vouch", *map(site.address.get, "abd"), at="a").returncode == 0, "vouch failed")
     site.put(KEY, "other", at="ab")
     if IS_COMPARED:
         site.start("c")
         site.until(lambda: "another history" in site.cli("status", at="a").stdout, "c was not found out")
         time.sleep(1), site.kill("c")
-    site.kill("b"), site.start("d")
+    site.kill(*"bd")
+    for machine in "bd":
+        shutil.rmtree(f"{site.dir}/{machine}"), site.start(machine)
     site.until(lambda: advised("--accept-loss"), "status never advised accepting the loss")
     site.until(lambda: site.cli(*advised("--accept-loss")[1].split(), at="a").returncode == 0, "the recovery failed")
     site.start("c")

@@ -1,11 +1,11 @@
 """Recoveries that meet returning members, failing reads and mistaken operators. None may destroy what some disk still has."""
 
-import glob, random, re
+import glob, random, re, signal
 from time import sleep
 
 from rig import sh
 from .recovery import rows_of
-from .steps import OPERATOR, accept_loss, advice, as_operator, edge, jolt, join, story
+from .steps import OPERATOR, accept_loss, advice, as_operator, edge, fork, jolt, join, story
 
 LIGHT = "native native hasty grpc grpc cli".split()
 
@@ -41,13 +41,13 @@ def bring_back_remains(r, may_be_none=False):
 
 def remains(r, moving):
     """The survivor lags, so a recovery loses writes. The old members restart together out of the others' reach, and then rejoin."""
-    r.found(range(5))
+    r.found(range(6))
     r.fill(12000)
-    r.load("-past=20", at=range(6))
+    r.load("-past=20", at=range(7))
     for turn in range(2):
         if moving:
             if turn == 0:
-                join(r, 5)
+                join(r, 6)
             r.spawn(r.command("bench", "--rate=4000", "--clients=32", "--depots=20", "--duration=7s"), "bench.log")
             sleep(random.uniform(1, 3))
         survivor, *lost = random.sample(r.busiest(), 3)
@@ -85,7 +85,7 @@ story(110, safe="D54 D55 D58", name="remains-in-motion")(lambda r: remains(r, mo
 @story(60, limit="K7")
 def remains_of_a_running_majority(r):
     """As in old-majority-cut-off, the operator's word is false. Answers are then stale, but no acknowledged key may be destroyed."""
-    r.found(range(5))
+    r.found(range(6))
     r.load()
     r.fault("a group's majority is cut off", old := r.busiest()[:2])
     r.divide(old, r.members - set(old) | {OPERATOR})
@@ -161,18 +161,23 @@ def troubled_salvage(r):
 
 @story(60, safe="D54 D55")
 def member_returns_in_time(r):
-    """A recovery waits for a second machine. The one that comes is the only member with the latest writes, so none may be lost."""
-    r.found(range(3))
+    """A recovery is held up before it salvages. The only member with the latest writes then returns, so none may be lost."""
+    r.found(range(6))
     r.load()
-    survivor, returning, gone = random.sample(sorted(r.members), 3)
+    survivor, returning, gone = random.sample(r.busiest(), 3)
     r.fault("majority lost", returning, gone)
     r.cut(survivor)
     sleep(3)
     r.kill(returning, gone), r.wipe(gone), r.heal()
     sleep(7)
     run = r.spawn(r.command(*loss_command(r)), "vouch.log")
-    r.need(r.wait(lambda: "Retired" in open("vouch.log").read(), 30), "no group was retired")
+    while run.poll() is None and "Retired" not in open("vouch.log").read():
+        sleep(0.002)
+    run.send_signal(signal.SIGSTOP)
+    r.need(run.poll() is None and "have been lost" not in open("vouch.log").read(), "the recovery was not held up in time")
     r.start(returning)
+    sleep(1)
+    run.send_signal(signal.SIGCONT)
     r.need(r.wait(lambda: run.poll() is not None, 100), "vouch does not end")
     r.say("vouch exits with", run.returncode, open("vouch.log").read()[:1500])
     r.start(gone)
@@ -183,7 +188,7 @@ def member_returns_in_time(r):
 
 @story(80, safe="D42 D59")
 def forgotten_disk(r):
-    """The cluster moves to other machines. A loss is accepted on a disk that it left behind, and the real machines then start."""
+    """The cluster moves to other machines. A disk that it left behind forks, and the real machines then start."""
     real, spare = [3, 4, 5], 6
     r.found(range(3))
     r.may_exit |= {0, 1, 2}
@@ -198,14 +203,16 @@ def forgotten_disk(r):
     r.kill(1, 2)
     r.settle()
     r.unload(r.load(warm=6))
-    r.fault("a loss is accepted on a forgotten disk")
+    r.fault("a forgotten disk forks")
     r.kill(*real)
-    r.members = {0, spare}
-    r.start(0, spare)
+    r.members, real_id = {0}, r.cluster_id
+    r.start(0)
     sleep(8)
-    accept_loss(r, lossless=True)
+    r.expect("D59", not any("--accept-loss" in command for command in advice(r)), "no loss can be accepted there")
+    fork(r, [0], (spare,), lossless=True)
+    r.cluster_id = real_id
     for i in real:
-        r.start(i, join=[0, *real])
+        r.start(i, join=[0, *real], more=["--cluster-id", real_id])
         sleep(4)
     r.expect("B18 D59", all(glob.glob(f"n{i}/data-*/pages") for i in real), "the real machines keep their data")
     r.kill(0, spare, *real)

@@ -10,7 +10,7 @@ use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
 
-use super::{LostLeaves, addresses, partition, some_ranges};
+use super::{LostLeaves, addresses, fork, partition, some_ranges};
 use crate::words::list;
 use crate::{Census, Group, Presence};
 
@@ -26,8 +26,9 @@ pub enum Advice {
     /// the survivors, without which the command refuses to go on. It is the last resort: a machine that can be restarted
     /// should be. The waivers cover what an unfinished run has found, and cannot be had now.
     AcceptLoss { groups: Vec<GroupId>, machines: Vec<MachineId>, waivers: Waivers },
-    /// Start a spare machine. The group that takes over from a lost one needs two.
-    AddMachine,
+    /// Restart these machines with `--leave-cluster`, and make a new cluster of them, since for this reason they cannot mend
+    /// the old one. Like accepting a loss, it is the last resort.
+    Fork { reason: String, machines: Vec<MachineId>, waivers: Waivers },
     /// Give up these leaves, so that their range can be written and scanned again.
     Delete(LostLeaves),
     /// Start these machines again. If that can be done, it makes the other advice needless.
@@ -70,8 +71,13 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     };
     let restart = (!down.is_empty()).then_some(Advice::Restart { machines: down });
     let loss = accept_loss(&lost, census);
-    let is_alone = census.up().count() == 1 && census.machines.len() > 1;
-    let spare = (loss.is_some() && is_alone).then_some(Advice::AddMachine);
+    let loss = match (fork::reason(census, loss.is_some()), loss) {
+        (Some(reason), _) => {
+            let machines = census.up().map(|status| status.machine).chain(census.returning()).collect();
+            Some(Advice::Fork { reason, machines, waivers: waivers(census) })
+        }
+        (None, loss) => loss,
+    };
     let delete = LostLeaves::all(census).next().map(Advice::Delete);
     let drafted = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::Drafted));
     let founders: Vec<_> = drafted.map(|(&machine, _)| machine).collect();
@@ -79,7 +85,7 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     if !founders.is_empty() {
         return [Advice::NameCluster { founders }].into_iter().chain(restart).collect();
     }
-    [vouch, loss, spare, delete, restart].into_iter().flatten().collect()
+    [vouch, loss, delete, restart].into_iter().flatten().collect()
 }
 
 /// The groups that take no writes: those with no leader, and those whose leader could commit only with a hung disk.
@@ -177,13 +183,11 @@ fn accept_loss(lost: &[&Group], census: &Census) -> Option<Advice> {
         // The command finds every machine from any one.
         machines.extend(census.up().map(|status| status.machine).take(MACHINES_NAMED));
     }
-    let waivers = census.roster.recovery().map_or_else(Waivers::default, |recovery| {
-        let away = recovery.survivors.away(|machine| census.status(machine));
-        Waivers {
-            without: away.into_iter().map(|machine| census.address(machine)).collect(),
-            unreadable: !recovery.unreadable.list.is_empty(),
-        }
-    });
+    let members = lost.iter().flat_map(|group| group.entry.holders().chain(group.voters().iter().copied()));
+    let is_absent = |&member: &MachineId| census.machines.contains_key(&member) && !census.is_up(member);
+    let stopped = members.filter(is_absent).collect::<BTreeSet<_>>().into_iter();
+    let waivers =
+        Waivers { stopped: stopped.map(|member| census.address(member)).collect(), ..waivers(census) };
     (!groups.is_empty() && !machines.is_empty()).then(|| Advice::AcceptLoss {
         groups: groups.into_iter().collect(),
         machines,
@@ -191,8 +195,20 @@ fn accept_loss(lost: &[&Group], census: &Census) -> Option<Advice> {
     })
 }
 
+/// Returns the waivers for what an unfinished recovery has found, and cannot be had now.
+fn waivers(census: &Census) -> Waivers {
+    census.roster.recovery().map_or_else(Waivers::default, |recovery| {
+        let away = recovery.survivors.away(|machine| census.status(machine));
+        Waivers {
+            stopped: Vec::new(),
+            without: away.into_iter().map(|machine| census.address(machine)).collect(),
+            unreadable: !recovery.unreadable.list.is_empty(),
+        }
+    })
+}
+
 /// What an operator must know before running a command that gives up unreadable leaves.
-fn unreadable_leaves(census: &Census) -> Option<String> {
+pub(super) fn unreadable_leaves(census: &Census) -> Option<String> {
     let ranges = &census.roster.recovery()?.unreadable.list;
     (!ranges.is_empty()).then(|| {
         format!(
@@ -259,20 +275,15 @@ impl Advice {
                 )
             }
             Advice::AcceptLoss { groups, machines, waivers } => format!(
-                "{}{}: `rightlink vouch --accept-loss {} {}{}{} --cluster-id {}`",
+                "{}{}: `rightlink vouch --accept-loss {} {}{} --cluster-id {}`",
                 unreadable_leaves(census).unwrap_or_default(),
                 reason_to_accept_loss(groups, waivers, census),
                 groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
                 arguments(machines),
-                waivers.without.iter().map(|address| format!(" --without {address}")).collect::<String>(),
-                if waivers.unreadable { " --unreadable" } else { "" },
+                fork::flags(waivers),
                 census.roster.cluster
             ),
-            Advice::AddMachine => {
-                "A loss cannot be accepted with only one machine up. If no other will return, first \
-                 start `rightlink node` on a spare, with --join. It is admitted during the recovery."
-                    .into()
-            }
+            Advice::Fork { reason, machines, waivers } => fork::describe(reason, machines, waivers, census),
             Advice::NameCluster { founders } => format!(
                 "Prepared by `init`, but not yet in the cluster: {}. If this lasts, restart `rightlink node` there, on the same \
                  directory, with `--cluster-id {}`. If one stays out even then, check its network, or stop it and run `status` again.",

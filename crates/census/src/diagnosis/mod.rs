@@ -3,6 +3,7 @@
 mod advice;
 mod anomalies;
 mod expiry;
+mod fork;
 mod health;
 mod lost_leaves;
 mod notes;
@@ -56,6 +57,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(partition::old_disks(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(remains::problems(census));
+    problems.extend(fork::leaving_machines(census));
     problems.extend(displaced_machines(census));
     problems.extend(empty_machines(census));
     problems.extend(returning_machines(census));
@@ -181,8 +183,8 @@ fn empty_machines(census: &Census) -> Option<String> {
 fn returning_machines(census: &Census) -> Option<String> {
     let names = Some(addresses(census, census.returning())).filter(|names| !names.is_empty())?;
     Some(format!(
-        "Running, but unaware that groups were given up while it was away: {names}. Start no other machine that was \
-         away until this has passed. If it lasts, check that it can reach the others."
+        "Running, but unaware that groups were given up while it was away: {names}. If this lasts, check \
+         that it can reach the others."
     ))
 }
 

@@ -1,6 +1,8 @@
 //! Made-up censuses, and what is said of them.
 
+use rightlink_protocol::admin::MachineStatusExt;
 use rightlink_protocol::admin::{Coverage, Position, ProofStatus, ReplicaStatus};
+use rightlink_protocol::roster::ElectorId;
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClusterId, Index, Start, Term};
 use rightlink_tree::{Fences, GroupId, Level};
@@ -77,7 +79,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         file_trouble: Default::default(),
         counters: Default::default(),
         traffic: Default::default(),
-        ext: Default::default(),
+        ext: MachineStatusExt { elector: Some(ElectorId(Start(0))), ..Default::default() },
     }))
 }
 
@@ -133,16 +135,13 @@ fn a_healthy_cluster_has_no_problems() {
 #[test]
 fn a_lost_majority_names_the_machines_to_bring_back() {
     let text = diagnose([PROVEN, None, None], false);
-    let (first, last_resort) = text.split_once("Only if no better disk can be brought back").expect(&text);
+    let (first, last_resort) = text.split_once("If no more can be brought back").expect(&text);
     assert!(
         first.contains("1 of 3 replicas. Bring back m2:1 and m3:1.") && !first.contains("vouch"),
         "{text}"
     );
-    assert!(
-        last_resort.contains("`rightlink vouch --accept-loss 1 m1:1 --cluster-id 0000000000000001`"),
-        "{text}"
-    );
-    assert_eq!(text.matches("vouch").count(), 1, "{text}");
+    assert!(last_resort.contains("`rightlink fork m1:1 --cluster-id 0000000000000001 --yes`"), "{text}");
+    assert!(!text.contains("vouch"), "{text}");
 }
 
 #[test]
@@ -165,8 +164,8 @@ fn a_command_that_was_run_for_one_machine_of_two_is_given_again_for_the_other() 
 fn vouching_for_a_forgetful_disk_comes_with_a_warning() {
     let text = diagnose([PROVEN, awaiting_third(true), None], false);
     assert!(
-        text.contains("accept the loss")
-            && text.contains("`rightlink vouch --accept-loss 1 m1:1 m2:1 --cluster-id 0000000000000001`"),
+        text.contains("may lose writes")
+            && text.contains("`rightlink fork m1:1 m2:1 --cluster-id 0000000000000001 --yes`"),
         "{text}"
     );
 }
@@ -290,9 +289,12 @@ fn an_election_is_reported_only_if_the_look_before_saw_it_too() {
 }
 
 #[test]
-fn a_lone_survivor_is_told_that_accepting_the_loss_takes_a_second_machine() {
-    assert!(advice(&census([PROVEN, None, None], false)).contains(&Advice::AddMachine));
-    assert!(!advice(&census([PROVEN, awaiting_third(true), None], false)).contains(&Advice::AddMachine));
+fn survivors_without_a_quorum_are_told_to_fork_and_a_lone_one_to_add_spares() {
+    let alone = diagnose([PROVEN, None, None], false);
+    assert!(alone.contains("`rightlink fork m1:1 --cluster-id 0000000000000001 --yes`"), "{alone}");
+    assert!(alone.contains("two spares") && !alone.contains("--accept-loss"), "{alone}");
+    let pair = diagnose([PROVEN, awaiting_third(true), None], false);
+    assert!(pair.contains("`rightlink fork m1:1 m2:1 ") && !pair.contains("spares"), "{pair}");
 }
 
 #[test]

@@ -9,11 +9,12 @@ use rightlink_census::diagnosis::past_losses;
 use rightlink_census::fleet::for_each;
 use rightlink_client::ScanKey;
 use rightlink_protocol::recovery::{
-    Action, Doubtful, Failure, LostGroup, Plan, Procedure, Progress, RunId, Waivers,
+    Action, Doubtful, Failure, LostGroup, Options, Plan, Procedure, Progress, RunId, Waivers,
 };
 use rightlink_protocol::roster::is_roster_group;
 use rightlink_protocol::{Limits, Time};
 use rightlink_tree::GroupId;
+use rightlink_wire::Address;
 
 use crate::failure::{Exit, Result};
 use crate::output::{count, list, note};
@@ -24,17 +25,10 @@ const GRACE: Duration = Duration::from_secs(5);
 
 /// Gives up the groups, and returns when every key is served again.
 pub async fn run(fleet: &Fleet, groups: Vec<GroupId>, waivers: Waivers) -> Result {
-    let procedure = Procedure::new(
-        RunId(rand::random()),
-        groups,
-        fleet.seeds().to_vec(),
-        waivers,
-        GRACE,
-        &Limits::default(),
-    );
-    let has_plan = drive(fleet, procedure, false).await?;
+    let mut driver = Driver::new(Procedure::accept_loss(groups, options(fleet.seeds().to_vec(), waivers)));
+    driver.finish(fleet).await?;
     wait::let_good_news_spread().await;
-    note(if has_plan {
+    note(if driver.has_plan {
         "The recovery is over, and every key is served."
     } else {
         "Those groups are retired already."
@@ -42,39 +36,69 @@ pub async fn run(fleet: &Fleet, groups: Vec<GroupId>, waivers: Waivers) -> Resul
     Ok(())
 }
 
-/// Carries out the procedure's actions until it ends, and returns whether it had a plan by then. One that begins with a
-/// plan expects every machine that it asks to answer.
-pub async fn drive(fleet: &Fleet, mut procedure: Procedure, mut has_plan: bool) -> Result<bool> {
-    let began = Instant::now();
-    loop {
-        match procedure.poll(Time::ZERO + began.elapsed()) {
-            Action::Ask(requests) => {
-                let ask = |(address, request): (rightlink_wire::Address, _)| async move {
-                    // Before the plan is made some machines are expected to be silent, so they get less time.
-                    let reply = if has_plan {
-                        fleet.ask(&address, request).await
-                    } else {
-                        fleet.probe(&address, request).await
+/// Returns the options of a new run through these machines.
+pub fn options(seeds: Vec<Address>, waivers: Waivers) -> Options {
+    Options {
+        id: RunId(rand::random()),
+        seeds,
+        waivers,
+        grace: GRACE,
+        piece_bytes: Limits::default().piece_bytes,
+    }
+}
+
+/// Carries out the actions of a [`Procedure`].
+pub struct Driver {
+    procedure: Procedure,
+    began: Instant,
+    /// From then on, every machine that is asked is expected to answer.
+    pub has_plan: bool,
+}
+
+impl Driver {
+    pub fn new(procedure: Procedure) -> Driver {
+        Driver { procedure, began: Instant::now(), has_plan: false }
+    }
+
+    /// Runs the procedure to its end.
+    pub async fn finish(&mut self, fleet: &Fleet) -> Result {
+        while self.next(fleet).await?.is_some() {}
+        Ok(())
+    }
+
+    /// Runs the procedure until it has progress, which is reported and returned, or until it ends.
+    pub async fn next(&mut self, fleet: &Fleet) -> Result<Option<Progress>> {
+        let (procedure, began, has_plan) = (&mut self.procedure, self.began, self.has_plan);
+        loop {
+            match procedure.poll(Time::ZERO + began.elapsed()) {
+                Action::Ask(requests) => {
+                    let ask = |(address, request): (Address, _)| async move {
+                        // Before the plan is made some machines are expected to be silent, so they get less time.
+                        let reply = if has_plan {
+                            fleet.ask(&address, request).await
+                        } else {
+                            fleet.probe(&address, request).await
+                        };
+                        reply.map_err(|error| error.reason().to_owned())
                     };
-                    reply.map_err(|error| error.reason().to_owned())
-                };
-                procedure.handle_replies(for_each(requests, ask).await);
-            }
-            Action::Wait(span) => tokio::time::sleep(span).await,
-            Action::Tell(progress) => {
-                has_plan |= matches!(progress, Progress::Planned(_));
-                tell(&progress);
-            }
-            Action::Finish(Ok(())) => return Ok(has_plan),
-            Action::Finish(Err(Failure::Refused(reason))) => {
-                return Err(
-                    Exit::Refused.because(format!("{reason}.\nNothing was changed. See `rightlink status`."))
-                );
-            }
-            Action::Finish(Err(Failure::Unfinished(reason))) => {
-                let advice =
-                    "The recovery is not finished. Run the command that `rightlink status` now gives.";
-                return Err(Exit::Unknown.because(format!("{reason}.\n{advice}")));
+                    procedure.handle_replies(for_each(requests, ask).await);
+                }
+                Action::Wait(span) => tokio::time::sleep(span).await,
+                Action::Tell(progress) => {
+                    self.has_plan |= matches!(progress, Progress::Planned(_) | Progress::ForkPlanned(_));
+                    tell(&progress);
+                    return Ok(Some(progress));
+                }
+                Action::Finish(Ok(())) => return Ok(None),
+                Action::Finish(Err(Failure::Refused(reason))) => {
+                    return Err(Exit::Refused
+                        .because(format!("{reason}.\nNothing was changed. See `rightlink status`.")));
+                }
+                Action::Finish(Err(Failure::Unfinished(reason))) => {
+                    let advice =
+                        "The recovery is not finished. Run the command that `rightlink status` now gives.";
+                    return Err(Exit::Unknown.because(format!("{reason}.\n{advice}")));
+                }
             }
         }
     }
@@ -125,19 +149,35 @@ fn tell(progress: &Progress) {
         Progress::OlderCopyGivenUp(machine) => {
             note(format!("{machine} does not answer, so the rest of its older copy is given up."))
         }
+        Progress::Awaiting { machines, grace } => {
+            note(format!("No answer from {}. Waiting {} s for them.", list(machines), grace.as_secs()))
+        }
+        // `fork` acts on these itself.
+        Progress::ForkPlanned(_) | Progress::Entered(_) | Progress::Forked { .. } => {}
         Progress::Salvaged { records } => note(format!("Salvaged {}.", count(*records, "record"))),
     }
 }
 
 fn show_plan(plan: &Plan) {
     note("Plan:");
-    if plan.refounds_roster {
+    show_losses(&plan.lost, plan.refounds_roster);
+    if plan.stops_expiry {
+        note("  Expiry stops. Run `rightlink set retention` again afterwards.");
+    }
+    if !plan.stopped.is_empty() {
+        note(format!("  You attest that these machines are stopped: {}.", list(&plan.stopped)));
+    }
+}
+
+/// Prints the lines of a plan that say what is given up.
+pub fn show_losses(lost: &[LostGroup], refounds_roster: bool) {
+    if refounds_roster {
         note(
             "  Found the roster's group again, from the newest copy of the roster. Its last changes may be lost, so \
              retention is turned off. Set it again, and repeat any recent change of settings or revocation.",
         );
     }
-    for LostGroup { id, survivors, .. } in plan.lost.iter().filter(|group| !is_roster_group(group.id)) {
+    for LostGroup { id, survivors, .. } in lost.iter().filter(|group| !is_roster_group(group.id)) {
         let survivors: Vec<_> = survivors
             .iter()
             .map(|(address, records)| format!("{address} ({})", count(*records, "record")))
@@ -146,19 +186,5 @@ fn show_plan(plan: &Plan) {
             [] => format!("  Retire group {id}. No replica of it survives."),
             _ => format!("  Retire group {id}, and salvage from {}.", list(survivors)),
         });
-    }
-    if plan.stops_expiry {
-        note("  Expiry stops. Run `rightlink set retention` again afterwards.");
-    }
-    if !plan.absent.is_empty() {
-        note(format!("  You attest that these machines are stopped: {}.", list(&plan.absent)));
-    }
-    if let Some(group) = plan.lost.iter().find(|group| !group.absent_majority.is_empty()) {
-        note(format!(
-            "  If they return with their disks, start them one at a time. Together, {} could serve group {} again \
-             until they hear of this recovery.",
-            list(&group.absent_majority),
-            group.id
-        ));
     }
 }

@@ -102,7 +102,9 @@ pub async fn run(target: &Target, args: Args) -> Result {
         let without_laggards = laggards.iter().all(|laggard| without.contains(laggard));
         let allowed = recovery::Consent { without_laggards, doubtful };
         let procedure = Procedure::revert_leaves(copies.group, range, holders, laggards, allowed);
-        return accept_loss::drive(&target.fleet()?, procedure, true).await.map(drop);
+        let mut driver = accept_loss::Driver::new(procedure);
+        driver.has_plan = true;
+        return driver.finish(&target.fleet()?).await;
     }
     if let Some(group) = in_handoff {
         target.fleet()?.ask_any(AdminRequest::EmptyLeaving { group, keys: range }).await?;

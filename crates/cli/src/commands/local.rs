@@ -40,6 +40,9 @@ enum Action {
         /// The node's number, from 0
         #[arg(long, value_name = "I")]
         node: u16,
+        /// Start it with this flag, for `rightlink fork`. If it is running, it is stopped first
+        #[arg(long, value_name = "OLD-ID")]
+        leave_cluster: Option<ClusterId>,
     },
     /// Stop every node. The data stays
     Down,
@@ -76,7 +79,7 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
             let (local, cluster) = up(&dir, opened, &wishes).await?;
             announce(&local, cluster, target)
         }
-        Action::Start { node } => start(&opened?, node.into()).await,
+        Action::Start { node, leave_cluster } => start(&opened?, node.into(), leave_cluster).await,
         Action::Down => {
             let local = opened?;
             note(format!("Stopped {}.", count(local.stop(&local.nodes())?, "node")));
@@ -176,14 +179,20 @@ pub async fn bring_up(local: &LocalCluster) -> Result<ClusterId> {
     Ok(census.roster.cluster)
 }
 
-async fn start(local: &LocalCluster, node: usize) -> Result {
-    if node != 0 && local.nodes() == [0] {
+async fn start(local: &LocalCluster, node: usize, leave_cluster: Option<ClusterId>) -> Result {
+    if node != 0 && leave_cluster.is_none() && local.nodes() == [0] {
         return Err(Exit::BadInput.because(
             "this cluster has one node, and such a cluster cannot grow. Nothing was changed. Make one of three nodes or \
              more, and move the records to it with `rightlink backup` and `rightlink restore`.",
         ));
     }
-    let started = local.start(&[node])?;
+    let started = match leave_cluster {
+        Some(old) => {
+            local.stop(&[node])?;
+            local.start_with(&[node], &["--leave-cluster", &old.to_string()])?
+        }
+        None => local.start(&[node])?,
+    };
     until_answering(local, &fleet(local, &started)?, &started).await?;
     let state = if started.is_empty() { "was already running" } else { "is running" };
     note(format!("Node {node} {state} on {}.", local.address(node)));

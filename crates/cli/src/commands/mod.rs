@@ -10,6 +10,7 @@ mod delete;
 mod demo;
 mod drain;
 mod expire;
+mod fork;
 mod get;
 mod hold;
 mod import;
@@ -129,6 +130,12 @@ pub enum Command {
     /// acknowledged writes can be lost. A disk whose watermark does not fit it, as after a move, cannot be vouched for.
     /// It exits with 3 if no disk needs or can take the word, and with 1 if groups need the word for other machines too.
     Vouch(vouch::Args),
+    /// Make a new cluster of survivors that are too few to accept a loss or to restart
+    ///
+    /// First restart each survivor's node with --leave-cluster and the old cluster's id. `rightlink status` gives the
+    /// steps when they are needed. It shows its plan, asks, and prints the new cluster's address, which every client
+    /// must be given. Groups without a majority among the survivors may lose writes. If it is interrupted, run it again.
+    Fork(fork::Args),
     /// Save or discard what a machine keeps of groups that were given up
     ///
     /// A replica that holds more than `vouch --accept-loss` read stays on its disk, since it may have acknowledged
@@ -169,6 +176,7 @@ impl Command {
             Command::Drain(args) => block_on(drain::run(target, args)),
             Command::Upgrade(args) => block_on(upgrade::run(target, args)),
             Command::Vouch(args) => block_on(vouch::run(target, args)),
+            Command::Fork(args) => block_on(fork::run(target, args)),
             Command::Remains(args) => block_on(remains::run(target, args)),
             Command::Bench(args) => bench::run(target, *args),
             Command::Completions(args) => completions::run(args),

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use rightlink_access::Credentials;
+use rightlink_client::ClusterId;
 use rightlink_gateway::Gateway;
 use rightlink_server::{LogFormat, Options, Web};
 use rightlink_wire::{is_host, parse_address, split_list};
@@ -37,6 +38,10 @@ pub struct Args {
     /// stands for all of its IP addresses
     #[arg(long, value_name = "[ID@]ADDR,...")]
     join: Vec<String>,
+    /// Take no part in this cluster, and wait for `rightlink fork` to make a new one. Give it also to an empty spare that is to
+    /// be in the new cluster. It has no effect once the fork has ended
+    #[arg(long, value_name = "OLD-ID")]
+    leave_cluster: Option<ClusterId>,
     /// A name shared by machines that may fail together, such as a rack. A group's replicas avoid sharing one
     #[arg(long, value_name = "Z", value_parser = settings::trimmed)]
     zone: Option<String>,
@@ -66,6 +71,7 @@ pub fn run(
         listen,
         advertise,
         join,
+        leave_cluster,
         zone,
         cache_mb,
         insecure,
@@ -84,6 +90,7 @@ pub fn run(
         advertise,
         join: join.hosts.iter().map(ToString::to_string).collect(),
         cluster: join.id,
+        leave_cluster,
         zone,
         cache_mb,
         take_memory_reading: crate::memory::take_reading,

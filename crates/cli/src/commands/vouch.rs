@@ -32,11 +32,13 @@ pub struct Args {
     /// enough, since the others take its word
     #[arg(long, conflicts_with = "accept_loss")]
     roster_only: bool,
-    /// Retire these groups and serve what is left of their keys, although acknowledged writes may be gone. You attest
-    /// that every machine which does not answer is stopped. Name every survivor: the command changes nothing unless all
-    /// the named machines answer
+    /// Retire these groups and serve what is left of their keys, although acknowledged writes may be gone. Name every
+    /// survivor: the command changes nothing unless all the named machines answer, and a quorum of the cluster does
     #[arg(long, value_name = "GROUP,...", value_delimiter = ',')]
     accept_loss: Vec<u32>,
+    /// You attest that these machines are stopped, and not just cut off. Name each absent member of those groups
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',', requires = "accept_loss", value_parser = target::address)]
+    stopped: Vec<Address>,
     /// Finish an interrupted recovery without what this survivor held, although it is silent or holds less now
     #[arg(long, value_name = "ADDR", requires = "accept_loss", value_parser = target::address)]
     without: Vec<Address>,
@@ -50,7 +52,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
     target.require_id(&fleet).await?;
     if !args.accept_loss.is_empty() {
         fleet.await_any(fleet.seeds()).await;
-        let waivers = Waivers { without: args.without, unreadable: args.unreadable };
+        let waivers = Waivers { stopped: args.stopped, without: args.without, unreadable: args.unreadable };
         return super::accept_loss::run(&fleet, args.accept_loss.into_iter().map(GroupId).collect(), waivers)
             .await;
     }
@@ -145,9 +147,10 @@ async fn await_service(fleet: &Fleet, stopped: &[GroupId], timeout: Duration) ->
         if let Ok(census) = Census::take(fleet).await {
             let (left, advice) = (stopped_groups(&census), diagnosis::advice(&census));
             let is_lost = |group| {
-                advice.iter().any(
-                    |advice| matches!(advice, Advice::AcceptLoss { groups, .. } if groups.contains(group)),
-                )
+                advice.iter().any(|advice| {
+                    matches!(advice, Advice::AcceptLoss { groups, .. } if groups.contains(group))
+                        || matches!(advice, Advice::Fork { .. })
+                })
             };
             let are_all_lost = left.iter().all(is_lost);
             if left.is_empty() || (are_all_lost && stopped.iter().any(|group| !left.contains(group))) {

@@ -120,7 +120,7 @@ async fn with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless
     cluster.local.kill(&[0, 1]).unwrap();
     replace_with_copy(&copy, &cluster.local.data_dir(0));
     [0, 2].into_iter().for_each(&reboot);
-    until("status sees the loss", || cluster.run("status").stdout.contains("--accept-loss")).await;
+    until("status sees the loss", || cluster.run("status").stdout.contains("rightlink fork")).await;
     cluster.vouch_for_roster(2).await;
     cluster.run("get 1/1/later --timeout 2s").fails(3, "refused");
     reboot(1);
@@ -222,7 +222,7 @@ async fn founders_follow_a_caller_from_the_cluster_of_their_drafts_with_no_opera
     for node in [1, 2] {
         ask(node, AdminRequest::Draft, ClusterId(!id.0)).await;
     }
-    assert!(status_with("--accept-loss").await.contains("Running with a lost disk"));
+    assert!(status_with("rightlink fork").await.contains("Running with a lost disk"));
 
     let [member, others @ ..] = nodes;
     drop(member);

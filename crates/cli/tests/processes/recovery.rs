@@ -76,13 +76,13 @@ fn keys() -> impl Iterator<Item = String> {
 
 /// Returns a cluster that has given up the [`keys`], and the two stopped machines that have them.
 async fn after_a_loss() -> (Cluster, [usize; 2]) {
-    let cluster = Cluster::up(5, "--leaf-records 8 --fanout 16 --cache-mb 8");
+    let cluster = Cluster::up(6, "--leaf-records 8 --fanout 16 --cache-mb 8");
     cluster.run("hold balance 1h").succeeds();
     let home = cluster.run("locate hello --json").json();
     let members = home["replicas"].as_array().unwrap().iter();
     let members: Vec<_> = members.map(|address| cluster.node_at(address.as_str().unwrap())).collect();
     cluster.run("put hello world").succeeds();
-    cluster.at_rest(5).await;
+    cluster.at_rest(6).await;
     cluster.local.kill(&members[2..]).unwrap();
     for key in keys() {
         until("the put is acknowledged", || cluster.run(&format!("put {key} scanned")).code == Some(0)).await;
@@ -121,7 +121,7 @@ async fn writes_that_only_a_returning_member_has_are_saved_by_the_advised_comman
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_sound_writes_beside_a_damaged_page_of_a_returning_member_are_saved() {
-    let cluster = Cluster::up(5, "");
+    let cluster = Cluster::up(6, "");
     cluster.run("hold balance 1h").succeeds();
     let home = cluster.run("locate hello --json").json();
     let members = home["replicas"].as_array().unwrap().iter();
@@ -147,7 +147,7 @@ async fn the_sound_writes_beside_a_damaged_page_of_a_returning_member_are_saved(
     // The second value is so much shorter that it gets a page of its own. Compression leaves the start of this one as it is.
     let doomed = "this-is-damaged".to_owned() + &"x".repeat(6000);
     put_in_a_page("hello", &doomed).await;
-    cluster.at_rest(5).await;
+    cluster.at_rest(6).await;
     cluster.local.kill(&members[2..]).unwrap();
     put_in_a_page("parcel", "scanned").await;
     cluster.local.kill(&members[..2]).unwrap();

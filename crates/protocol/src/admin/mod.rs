@@ -193,10 +193,21 @@ impl AdminRequest {
     }
 
     /// Whether it is a change that must not take effect once its sender has given up, or after a later one. The others
-    /// change nothing, are as good late as early, or are for a machine that is in no cluster.
+    /// change nothing, are as good late as early, or are for a machine that is in no cluster. A fork's steps are ordered by
+    /// their eras.
     pub fn is_command(&self) -> bool {
         use AdminRequest::{Callers, Draft, Found, Join, Scatter, Seeds};
-        !self.only_reads() && !matches!(self, Found(_) | Draft(_) | Seeds | Callers | Join(_) | Scatter(_))
+        !self.only_reads()
+            && !self.is_for_fork()
+            && !matches!(self, Found(_) | Draft(_) | Seeds | Callers | Join(_) | Scatter(_))
+    }
+
+    /// Says whether `fork` makes this request before the machines are all in one cluster.
+    pub fn is_for_fork(&self) -> bool {
+        matches!(
+            self,
+            AdminRequest::Roster | AdminRequest::Status | AdminRequest::Recover(RecoveryRequest::Fork(_))
+        )
     }
 
     /// A linearizable read that any machine passes on to the group. It succeeds only if the group serves that machine.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, Records, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::Index;
 use crate::base::identity::history::{Ending, History};
 use crate::base::raft::Position;
-use crate::roster::{Finding, Loss, RecoveryNumber, Roster, RunId, SpentGroups};
+use crate::roster::{Applicant, Finding, Loss, RecoveryNumber, Roster, RunId, SpentGroups};
+use crate::{ClusterId, Index, MachineId, Start};
 
 /// The endings of so many groups take about a quarter of a frame.
 const GROUPS_PER_NOTE: usize = 512;
@@ -41,6 +41,44 @@ pub enum RecoveryRequest {
     SoundPart(GroupId, Fences),
     /// Asks which terms this machine's own replica of a group has applied.
     History(GroupId),
+    /// One step by which a machine leaves its cluster for a new one.
+    Fork(ForkRequest),
+}
+
+/// A request of `rightlink fork`. Its connection names no cluster, since the machines may be in several.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ForkRequest {
+    /// Asks any node, even one that is in no cluster, for its [`Candidate`].
+    Inspect,
+    /// Has the machine enter the cluster that this roster begins. It answers before it has done so.
+    Enter(Box<Roster>),
+    /// Gives this start of a machine that has entered the operator's word for its disk, and the roster with the new electorate.
+    /// Each of its replicas must first catch up with the newest log that a survivor has of that group.
+    Found { start: Start, roster: Box<Roster>, newest_logs: BTreeMap<GroupId, Position> },
+}
+
+impl From<ForkRequest> for super::AdminRequest {
+    fn from(request: ForkRequest) -> Self {
+        Self::Recover(RecoveryRequest::Fork(request))
+    }
+}
+
+/// What a node tells `fork` of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    pub applicant: Applicant,
+    /// The cluster that its `--leave-cluster` names.
+    pub may_leave: Option<ClusterId>,
+    /// Its cluster and its number there, unless its directory is empty.
+    pub member: Option<(ClusterId, MachineId)>,
+    /// The edition of its roster, if it has one.
+    pub edition: u64,
+}
+
+impl Candidate {
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        self.member.map(|(cluster, _)| cluster)
+    }
 }
 
 impl RecoveryRequest {
@@ -188,6 +226,7 @@ pub enum RecoveryReply {
     /// The leaf is in a handoff, and is not reverted until the rest of its records have come.
     Incomplete,
     History(History),
+    Candidate(Box<Candidate>),
 }
 
 /// Roughly how many bytes it takes to encode something that has these fences, apart from its records.

@@ -69,6 +69,8 @@ pub struct MachineStatus {
 
 extension! {
     pub struct MachineStatusExt for MachineStatus {
+        /// It was started with `--leave-cluster`, and waits for a fork.
+        40 => pub is_leaving: bool,
         /// What clients have lately shown its groups to lack.
         50 => pub alarms: super::ReceiptAlarms,
         /// Its id as an elector, while its roster has all that its watermark names.

@@ -73,6 +73,9 @@ mod switch {
         SickLeaderStays,
         RaftDuringInstall,
         TakeBackFromLostGroup,
+        RecoveryWithoutQuorum,
+        ForkVouchesForLostDisk,
+        ForkMergesHistories,
         KeepWriteIdsAfterLoss,
     }
 

@@ -73,7 +73,7 @@ impl Gossiper {
         }
     }
 
-    /// After a recovery, a missing machine may be running in a rival history, with no reason to call this one.
+    /// After a recovery, a missing machine may be running on unaware, with no reason to call this one.
     fn call_missing_machine(env: &mut Env) {
         if env.roster.lineage().head().is_some() {
             let missing = env.roster.machines.iter().filter(|&(&id, entry)| entry.missing && id != env.me);

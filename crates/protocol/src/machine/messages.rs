@@ -24,10 +24,10 @@ use crate::{MachineId, Moment, Start, Time};
 impl Machine {
     pub fn handle_envelope(&mut self, now: Time, envelope: Envelope) {
         self.env.set_time(now);
-        if self.stands_aside() {
+        if self.stands_aside() || self.is_leaving() {
             return;
         }
-        if !self.env.roster.shares_numbers_with(envelope.lineage_head) {
+        if !self.env.roster.knows_run(envelope.lineage_head) {
             return self.handle_stranger(envelope);
         }
         if self.screens_out(envelope.from) {
@@ -212,7 +212,7 @@ impl Machine {
 
     /// Packs the queued messages into envelopes, none of which is larger than a frame.
     pub(super) fn post_envelopes(&mut self, effects: &mut Vec<Effect>) {
-        let is_silent = self.stands_aside();
+        let is_silent = self.stands_aside() || self.is_leaving();
         let Env { me, start, peers, roster, counters, clock, now, limits, .. } = &mut self.env;
         let slack_ms = peers.lenience().as_millis() as u16;
         let mut too_large = Vec::new();

@@ -28,6 +28,7 @@ use rightlink_wire::{Address, Response, Seen};
 
 use self::beat::Ticker;
 use self::identity::admissions::Admissions;
+use self::identity::leaving::Leaving;
 pub use self::identity::rivals::RIVAL_HISTORIES;
 use self::identity::rivals::Rivals;
 use self::identity::roster_sync::RosterSync;
@@ -97,6 +98,7 @@ pub struct Machine {
     gossiper: Gossiper,
     upkeep: RosterSync,
     rivals: Rivals,
+    leaving: Leaving,
     inspections: Inspections,
     inquirers: Inquirers,
     admissions: Admissions,
@@ -189,6 +191,7 @@ impl Machine {
             gossiper: Gossiper::default(),
             upkeep: RosterSync::new(&env),
             rivals: Rivals::new(now),
+            leaving: Leaving::default(),
             inspections: Inspections::default(),
             inquirers: Inquirers::default(),
             admissions: Admissions::new(&env.roster),
@@ -406,7 +409,7 @@ impl Machine {
 
     fn poll_parts(&mut self) {
         // A sole voter that has stood aside before its check is over never elects itself.
-        if !self.rivals.stands_aside {
+        if !self.rivals.stands_aside && !self.is_leaving() {
             RosterCheck::poll(&mut self.env);
             Rounds::poll(&mut self.env);
         }

@@ -141,6 +141,7 @@ impl Machine {
         Ok(match request {
             AdminRequest::Status if self.stands_aside() => Sequel::Reply(AdminReply::StandsAside),
             _ if self.stands_aside() => return Err(refusal_while_aside()),
+            _ if self.is_leaving() && !request.is_for_fork() => return Err(self.refusal_while_leaving()),
             AdminRequest::Roster => own_roster(),
             AdminRequest::Naming(_) => {
                 return Err(invalid("only a server knows what its callers have named"));
@@ -293,6 +294,7 @@ impl Machine {
             ext: MachineStatusExt {
                 alarms: self.receipt_alarms(),
                 missing_mark: self.env.health.missing_mark.clone(),
+                is_leaving: self.is_leaving(),
                 elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),
             },
         }

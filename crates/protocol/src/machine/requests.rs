@@ -32,6 +32,9 @@ impl Machine {
         if op == Op::Ping {
             return self.env.reply(client, id, Outcome::Pong);
         }
+        if self.is_leaving() {
+            return self.env.reply(client, id, self.refusal_while_leaving());
+        }
         if self.stands_aside() {
             return self.env.reply(client, id, refusal_while_aside());
         }

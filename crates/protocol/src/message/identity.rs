@@ -13,7 +13,7 @@ use crate::base::ids::{Index, MachineId, Start, Term};
 use crate::base::raft::{Membership, Position};
 use crate::persist::identity::Token;
 use crate::roster::identity::ancestry::Ancestry;
-use crate::roster::identity::lineage::Lineage;
+use crate::roster::identity::loss::Lineage;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RejoinMessage {

@@ -124,6 +124,12 @@ impl Link {
         Ok(replies.into_iter().flatten().collect())
     }
 
+    /// Insists on a reply from each of these machines.
+    pub async fn ask_each(&self, machines: &[Address], request: AdminRequest) -> Attempt<Vec<AdminReply>> {
+        let call = |machine| Call { to: std::slice::from_ref(machine), request: request.clone() };
+        self.insist(&machines.iter().map(call).collect::<Vec<_>>()).await
+    }
+
     /// Repeats one call until it succeeds.
     pub async fn call(&self, call: Call<'_>) -> Attempt<AdminReply> {
         Ok(self.insist(&[call]).await?.remove(0))

@@ -7,8 +7,8 @@
 //!
 //! | Step | What happens | Why |
 //! |---|---|---|
-//! | Plan | Every machine is asked what it holds, and tries the lost groups | A group that a sound majority still holds must not be given up, nor a survivor whose disk is away |
-//! | Retire | The roster removes the lost groups and founds the successor. Every machine that answers syncs that roster | No survivor can then help a returning member to serve again |
+//! | Plan | Every machine is asked what it holds, and tries the lost groups | A group that a sound majority still holds must not be given up, nor a survivor whose disk is away. Without a write quorum of electors, only a [`fork`] can help |
+//! | Retire | The roster removes the lost groups and founds the successor. A write quorum of electors syncs that roster | A member that restarts, and any later recovery, will hear of it |
 //! | Fence | Every other group logs that it refuses the lost groups' handoffs, and pauses its own | From here on no key changes its owner |
 //! | Rebuild | The successor adopts a node for every range that no group serves, level by level from the leaves up | Ownership comes from the live groups alone. Survivors only supply records. A range whose latest leaf cannot be read stays without an owner, unless the operator waives it |
 //! | Conclude | The roster closes the recovery | Handoffs resume. A replica is dropped only if it holds no more than was salvaged |
@@ -21,6 +21,7 @@
 //! The machines' side is in `roster::loss`, `roster::era` and `ops::recover`. A smaller loss, of leaves that no current
 //! replica can read, uses the same means: see `revert`.
 
+mod fork;
 mod link;
 mod plan;
 mod procedure;
@@ -30,12 +31,13 @@ mod salvage;
 mod sound_parts;
 mod steps;
 
+pub use self::fork::ForkPlan;
 pub use self::plan::{LostGroup, Plan};
-pub use self::procedure::{Action, Failure, Procedure, Progress, Waivers};
+pub use self::procedure::{Action, Failure, Options, Procedure, Progress, Waivers};
 pub use self::revert::{Consent, Doubtful};
 pub(crate) use crate::admin::recovery::overhead;
 pub use crate::admin::recovery::{
-    Adoption, Contents, Delta, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, RecoveryRequest,
-    Remnant, Reversion, SoundPart,
+    Adoption, Candidate, Contents, Delta, Fence, Fenced, ForkRequest, GroupRequest, Listing, NewNode,
+    RecoveryReply, RecoveryRequest, Remnant, Reversion, SoundPart,
 };
 pub use crate::roster::{RecoveryNumber, RunId};

@@ -8,13 +8,14 @@ use rightlink_tree::{GroupId, Level};
 use rightlink_wire::Address;
 
 use super::link::{Attempt, Link};
-use super::{Progress, Waivers};
-use crate::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
-use crate::roster::{Roster, Stage, Survivors};
+use super::{Options, Progress, Waivers};
+use crate::admin::{AdminReply, AdminRequest, MachineStatus, Position, ProofStatus, ReplicaStatus};
+use crate::base::planted::planted;
+use crate::roster::{Quorum, Roster, Stage, Survivors, is_roster_group};
 use crate::{MachineId, Start};
 
 /// How long a group that was not named is given to elect a leader, and a machine that was named to answer.
-const TIME_TO_SETTLE: Duration = Duration::from_secs(3);
+pub const TIME_TO_SETTLE: Duration = Duration::from_secs(3);
 
 /// What a run is about to do.
 #[derive(Clone, Debug)]
@@ -25,8 +26,8 @@ pub struct Plan {
     pub refounds_roster: bool,
     /// A retention is set. It stops with the recovery, and has to be set again.
     pub stops_expiry: bool,
-    /// The machines that did not answer. The operator attests that they are stopped.
-    pub absent: Vec<Address>,
+    /// The members of the lost groups that did not answer. The operator has attested that they are stopped.
+    pub stopped: Vec<Address>,
 }
 
 /// What is left of one lost group.
@@ -35,38 +36,37 @@ pub struct LostGroup {
     pub id: GroupId,
     /// The machines that answered and hold something of it, each with its number of records.
     pub survivors: Vec<(Address, u64)>,
-    /// Its voters that did not answer, if they are a majority. Started together, they could serve its old records
-    /// until they hear of the recovery.
-    pub absent_majority: Vec<Address>,
 }
 
 /// What the machines say of themselves, and the newest roster that any of them has.
 pub struct View {
     pub roster: Roster,
     pub answering: BTreeMap<MachineId, MachineStatus>,
+    /// Claims to a later era that were made from an older epoch than `roster` has. Their holders can follow only a roster of a
+    /// still later era, so the run must begin one.
+    pub stale_claims: Vec<Roster>,
 }
 
 /// Returns the view and the plan, or nothing if the named groups have been recovered already.
 ///
 /// A silent member of a lost group may have the last copy of its records, and may only be paused or restarting. So may
 /// the real disk of one that runs on an empty disk. So the operator is warned, and each is given `grace` to return.
-pub async fn make(
-    link: &Link,
-    named: &BTreeSet<GroupId>,
-    seeds: &[Address],
-    waivers: &Waivers,
-    grace: Duration,
-) -> Attempt<Option<(View, Plan)>> {
+pub async fn make(link: &Link, named: BTreeSet<GroupId>, options: &Options) -> Attempt<Option<(View, Plan)>> {
+    let &Options { ref seeds, ref waivers, grace, .. } = options;
     let mut view = View::take(link, seeds).await?;
     let (mut deadline, mut warned_at) = (link.now() + TIME_TO_SETTLE, BTreeMap::new());
     loop {
         let roster = &view.roster;
-        if roster.recovery().is_none() && named.iter().all(|&group| roster.has_removed_group(group)) {
+        let is_superseded = |group: &GroupId| is_roster_group(*group) && !view.stale_claims.is_empty();
+        let named = &named.iter().copied().filter(|group| !is_superseded(group)).collect::<BTreeSet<_>>();
+        let is_open = roster.recovery().is_some() || !view.stale_claims.is_empty();
+        if !is_open && named.iter().all(|&group| roster.has_removed_group(group)) {
             link.tell(Progress::AlreadyOver(roster.ranges_at_risk().into())).await;
             return Ok(None);
         }
         named.iter().try_for_each(|&group| view.check_lost(group))?;
-        let is_ready = view.check_answering(link, seeds).await.and_then(|()| view.check_leaders(named));
+        let is_ready = view.check_answering(link, seeds).await.and_then(|()| view.check_quorum());
+        let is_ready = is_ready.and_then(|()| view.check_leaders(named));
         match is_ready.and_then(|()| view.check_survivors(waivers)) {
             Ok(()) => {
                 if warned_at.is_empty() {
@@ -88,8 +88,7 @@ pub async fn make(
                 if away.iter().all(|machine| link.now() - warned_at[machine] >= grace) {
                     // The first try may have met an election, or a machine that had yet to look for the leader again.
                     view.check_out_of_use(link, named).await?;
-                    // The command may reach rivals that cannot reach each other, and so have yet to find out.
-                    newest_roster(link, &view.addresses()).await?;
+                    view.check_stopped(named, waivers)?;
                     return Ok(Some(view.into_plan(named)));
                 }
                 link.wait().await;
@@ -106,25 +105,46 @@ impl View {
     async fn take(link: &Link, seeds: &[Address]) -> Attempt<View> {
         let mut roster = newest_roster(link, seeds).await?;
         loop {
-            let view = View::of(roster, link).await;
-            let newest = view.answering.values().max_by_key(|status| status.roster_edition);
-            let newest = newest.ok_or("no machine of the cluster answers")?;
-            if newest.roster_edition <= view.roster.edition {
-                return Ok(view);
+            let mut view = View::of(roster, link).await;
+            if view.answering.is_empty() {
+                return Err("no machine of the cluster answers".into());
             }
-            roster = newest_roster(link, &[view.address(newest.machine)]).await?;
+            // A claim has a high edition even if it was made from an old roster, so the newest of each era is compared.
+            let mut holders = BTreeMap::new();
+            for status in view.answering.values() {
+                let found = (status.roster_edition, status.machine);
+                let newest = holders.entry(Roster::era_of(status.roster_edition)).or_insert(found);
+                *newest = found.max(*newest);
+            }
+            let differing = holders.into_values().filter(|&(edition, _)| edition != view.roster.edition);
+            let others = rosters_at(link, differing.map(|(_, machine)| view.address(machine))).await;
+            let others = others.into_iter().collect::<Attempt<Vec<_>>>()?;
+            match others.iter().max_by_key(|other| other.recency()) {
+                Some(newest) if newest.recency() > view.roster.recency() => roster = newest.clone(),
+                _ => {
+                    let is_above = |other: &Roster| other.is_claim() && other.edition > view.roster.edition;
+                    view.stale_claims = others.into_iter().filter(is_above).collect();
+                    return Ok(view);
+                }
+            }
         }
     }
 
     /// Asks each machine of this roster once.
     pub async fn of(roster: Roster, link: &Link) -> View {
-        let asked = roster.machines.values().map(|entry| (entry.address.clone(), AdminRequest::Status));
-        let replies = link.ask(asked.collect()).await;
-        let answering = roster.machines.keys().zip(replies).filter_map(|(&id, reply)| match reply {
+        View::among(roster, |_| true, link).await
+    }
+
+    /// Asks only some of them.
+    pub async fn among(roster: Roster, is_asked: impl Fn(MachineId) -> bool, link: &Link) -> View {
+        let asked = || roster.machines.iter().filter(|&(&id, _)| is_asked(id));
+        let requests = asked().map(|(_, entry)| (entry.address.clone(), AdminRequest::Status));
+        let replies = link.ask(requests.collect()).await;
+        let answering = asked().zip(replies).filter_map(|((&id, _), reply)| match reply {
             Ok(AdminReply::Status(status)) if status.machine == id => Some((id, *status)),
             _ => None,
         });
-        View { answering: answering.collect(), roster }
+        View { answering: answering.collect(), roster, stale_claims: Vec::new() }
     }
 
     /// A machine that the roster no longer lists goes by its number.
@@ -179,6 +199,47 @@ impl View {
             let is_known = self.roster.has_removed_group(group) || group == self.roster.home();
             return if is_known { Ok(()) } else { Err(format!("there is no group {group}")) };
         }
+        self.check_one_history(group)?;
+        let voters = self.voters(group);
+        let sound =
+            self.voting_replicas(group).filter(|replica| replica.proof == ProofStatus::Proven).count();
+        if 2 * sound > voters.len() {
+            return Err(format!(
+                "group {group} has lost nothing: {sound} of its {} replicas answer, and have sound disks",
+                voters.len()
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the replicas of the voters that answered, and know that they are voters.
+    fn voting_replicas(&self, group: GroupId) -> impl Iterator<Item = &ReplicaStatus> {
+        let voters = self.voters(group);
+        self.replicas(group)
+            .filter(|(machine, replica)| voters.contains(machine) && replica.voters.contains(machine))
+            .map(|(_, replica)| replica)
+    }
+
+    /// Returns those of them that are not known to have lost data.
+    fn intact_replicas(&self, group: GroupId) -> impl Iterator<Item = &ReplicaStatus> {
+        self.voting_replicas(group).filter(|replica| !replica.is_forgetful)
+    }
+
+    /// Returns the end of the newest log that any of those has.
+    pub fn newest_intact_log(&self, group: GroupId) -> Position {
+        self.intact_replicas(group).map(|replica| replica.last_logged).max().unwrap_or_default()
+    }
+
+    /// Returns the groups of the tree that lack a majority even if every disk counts that is not known to have lost data.
+    pub fn groups_without_intact_majority(&self) -> BTreeSet<GroupId> {
+        let intact = |group| self.intact_replicas(group).count();
+        let is_lost =
+            |&group: &GroupId| !is_roster_group(group) && 2 * intact(group) <= self.voters(group).len();
+        self.roster.groups.keys().copied().filter(is_lost).collect()
+    }
+
+    /// Fails if the survivors have different histories of the group.
+    pub fn check_one_history(&self, group: GroupId) -> Attempt<()> {
         // The log that looks newest would be salvaged, and the other replica then dropped.
         let forked = self.replicas(group).filter(|(_, replica)| replica.has_forked_mate);
         let forked: Vec<_> = forked.map(|(machine, _)| self.address(machine).to_string()).collect();
@@ -189,20 +250,44 @@ impl View {
                 forked.join(" and ")
             ));
         }
-        let voters = self.voters(group);
-        let is_sound = |(machine, replica): &(MachineId, &ReplicaStatus)| {
-            voters.contains(machine)
-                && replica.voters.contains(machine)
-                && replica.proof == ProofStatus::Proven
-        };
-        let sound = self.replicas(group).filter(is_sound).count();
-        if 2 * sound > voters.len() {
-            return Err(format!(
-                "group {group} has lost nothing: {sound} of its {} replicas answer, and have sound disks",
-                voters.len()
-            ));
-        }
         Ok(())
+    }
+
+    /// Fails unless the machines that answer could record a recovery.
+    fn check_quorum(&self) -> Attempt<()> {
+        let elector = |machine| self.answering.get(&machine).and_then(|status| status.ext.elector);
+        match self.roster.reason_to_fork(Quorum::Write, elector) {
+            Some(reason) if !planted!(RecoveryWithoutQuorum) => Err(format!(
+                "{reason}. `rightlink fork` can make a new cluster of the survivors, and `rightlink status` gives the steps"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the machines that do not answer, and may be voters of a named group that has yet to be retired.
+    fn absent_members(&self, named: &BTreeSet<GroupId>) -> Vec<Address> {
+        let listed = self.roster.groups.iter().filter(|(group, _)| named.contains(group));
+        let members =
+            listed.flat_map(|(&group, entry)| entry.holders().chain(self.voters(group).iter().copied()));
+        let members: BTreeSet<_> = members.collect();
+        self.absent()
+            .filter(|machine| members.contains(machine))
+            .map(|machine| self.address(machine))
+            .collect()
+    }
+
+    /// Fails unless the operator has named every absent member as stopped. A quorum holds back only members that restart.
+    fn check_stopped(&self, named: &BTreeSet<GroupId>, waivers: &Waivers) -> Attempt<()> {
+        let absent = self.absent_members(named);
+        if absent.iter().all(|member| waivers.stopped.contains(member)) {
+            return Ok(());
+        }
+        let absent: Vec<&str> = absent.iter().map(|address| &**address).collect();
+        Err(format!(
+            "some members of those groups do not answer, and could go on serving them if they are only cut off. Make sure \
+             that they are stopped, and add --stopped {}",
+            absent.join(",")
+        ))
     }
 
     /// Fails if a machine that the operator named is silent. `status` names every survivor, and what a survivor holds is
@@ -239,7 +324,7 @@ impl View {
     }
 
     /// Fails if a survivor that an earlier run found is silent or holds less, unless the operator does without it.
-    fn check_survivors(&self, waivers: &Waivers) -> Attempt<()> {
+    pub fn check_survivors(&self, waivers: &Waivers) -> Attempt<()> {
         let Some(recovery) = self.roster.recovery() else { return Ok(()) };
         self.check_still_held(&recovery.survivors, waivers)
     }
@@ -281,7 +366,7 @@ impl View {
     }
 
     /// Fails unless the named groups have no leader, and all the others have one. Either may change in a moment.
-    fn check_leaders(&self, named: &BTreeSet<GroupId>) -> Attempt<()> {
+    pub fn check_leaders(&self, named: &BTreeSet<GroupId>) -> Attempt<()> {
         // It may be this command that is cut off from the absent machines, and not the survivor.
         let is_led = |(_, replica): (_, &ReplicaStatus)| replica.hears_leader;
         let mut listed = named.iter().filter(|group| self.roster.groups.contains_key(group));
@@ -301,50 +386,44 @@ impl View {
         }
     }
 
-    fn into_plan(self, named: &BTreeSet<GroupId>) -> (View, Plan) {
+    pub fn into_plan(self, named: &BTreeSet<GroupId>) -> (View, Plan) {
         let roster = &self.roster;
         let mut lost: BTreeSet<_> =
             named.iter().copied().filter(|group| roster.groups.contains_key(group)).collect();
         lost.extend(roster.recovery().into_iter().flat_map(|recovery| &recovery.lost));
         let plan = Plan {
-            refounds_roster: lost.contains(&roster.home()) || !roster.groups.contains_key(&roster.home()),
+            refounds_roster: lost.contains(&roster.home())
+                || roster.is_claim()
+                || !self.stale_claims.is_empty(),
             stops_expiry: roster.settings.retention.is_some(),
             lost: lost.into_iter().map(|group| self.describe(group)).collect(),
-            absent: self.absent().map(|machine| self.address(machine)).collect(),
+            stopped: self.absent_members(named),
         };
         (self, plan)
     }
 
-    fn describe(&self, id: GroupId) -> LostGroup {
+    pub fn describe(&self, id: GroupId) -> LostGroup {
         let holders = self.replicas(id).filter(|(_, replica)| replica.may_hold_nodes());
         let survivors = holders.map(|(machine, replica)| (self.address(machine), replica.records)).collect();
-        let voters = self.voters(id);
-        let absent = voters.iter().filter(|voter| !self.answering.contains_key(voter));
-        let absent: Vec<_> = absent.map(|&voter| self.address(voter)).collect();
-        let absent_majority = if 2 * absent.len() > voters.len() { absent } else { Vec::new() };
-        LostGroup { id, survivors, absent_majority }
+        LostGroup { id, survivors }
     }
 }
 
-/// The newest roster that any of these machines has. It fails if another of them has a rival one.
+/// Asks each of these machines for its roster.
+pub async fn rosters_at(link: &Link, machines: impl Iterator<Item = Address>) -> Vec<Attempt<Roster>> {
+    let roster = |reply| match reply? {
+        AdminReply::Roster(roster) => Ok(*roster),
+        _ => Err("no machine that was named is in a cluster".to_owned()),
+    };
+    link.ask(machines.map(|machine| (machine, AdminRequest::Roster)).collect())
+        .await
+        .into_iter()
+        .map(roster)
+        .collect()
+}
+
+/// Returns the newest roster that any of these machines has.
 pub async fn newest_roster(link: &Link, machines: &[Address]) -> Attempt<Roster> {
-    let replies =
-        link.ask(machines.iter().map(|machine| (machine.clone(), AdminRequest::Roster)).collect()).await;
-    let (mut rosters, mut obstacle) = (Vec::new(), "no machine that was named is in a cluster".to_owned());
-    for reply in replies {
-        match reply {
-            Ok(AdminReply::Roster(roster)) => rosters.push(*roster),
-            Ok(_) => {}
-            Err(reason) => obstacle = reason,
-        }
-    }
-    rosters.sort_by_key(|roster| roster.edition);
-    let newest = rosters.pop().ok_or(obstacle)?;
-    if rosters.iter().any(|roster| newest.is_rival_of(roster.edition, roster.lineage())) {
-        return Err(
-            "the machines descend from two recoveries that knew nothing of each other. Stop those of one"
-                .into(),
-        );
-    }
-    Ok(newest)
+    let rosters = rosters_at(link, machines.iter().cloned()).await.into_iter();
+    rosters.max_by_key(|roster| roster.as_ref().ok().map(Roster::recency)).ok_or("no machine was named")?
 }

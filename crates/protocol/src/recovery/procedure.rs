@@ -11,10 +11,10 @@ use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::Address;
 
 use super::link::Link;
-use super::{Consent, Doubtful, Plan, RunId, revert, steps};
+use super::{Consent, Doubtful, ForkPlan, Plan, RunId, fork, revert, steps};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::roster::Ranges;
-use crate::{Limits, Time};
+use crate::{ClusterId, Time};
 
 /// One run of a recovery. To interrupt it, drop it.
 pub struct Procedure {
@@ -22,9 +22,25 @@ pub struct Procedure {
     steps: Pin<Box<dyn Future<Output = Result<(), Failure>>>>,
 }
 
-/// What the operator gives up beyond the lost groups' absent disks. Without these, a run stops rather than do so.
+/// What a run is given, apart from its subject.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// No other run may have the same.
+    pub id: RunId,
+    /// The machines that the operator named. All must answer.
+    pub seeds: Vec<Address>,
+    pub waivers: Waivers,
+    /// How long the run waits for other machines that may hold records.
+    pub grace: Duration,
+    /// Bounds the leaves that are adopted at once.
+    pub piece_bytes: usize,
+}
+
+/// What the operator attests or gives up. A run stops rather than assume any of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Waivers {
+    /// The absent members of the lost groups that the operator knows to be stopped. A fork needs no such word.
+    pub stopped: Vec<Address>,
     /// Survivors that an earlier run found, and that are now silent or hold less.
     pub without: Vec<Address>,
     /// The leaves that an earlier run has reported as unreadable, if they still are.
@@ -69,6 +85,14 @@ pub enum Progress {
     Doubtful { keys: Fences, records: u64, choice: Option<Doubtful> },
     /// This laggard does not answer, and the run goes on without its older copy, as the operator has allowed.
     OlderCopyGivenUp(Address),
+    /// These machines do not answer. A fork leaves them behind unless they do so within `grace`.
+    Awaiting { machines: Vec<Address>, grace: Duration },
+    /// A fork is about to carry this out. Nothing has been changed yet.
+    ForkPlanned(ForkPlan),
+    /// The machines are in this cluster now. The caller must name it from here on, and named none before.
+    Entered(ClusterId),
+    /// These machines serve as this new cluster.
+    Forked { cluster: ClusterId, machines: Vec<Address> },
 }
 
 /// Why a run ended early.
@@ -81,27 +105,17 @@ pub enum Failure {
 }
 
 impl Procedure {
-    /// Prepares to give up the `lost` groups of the cluster to which the `seeds` belong. All the seeds must answer,
-    /// and no other run may have this `id`. Other members of the lost groups are waited for until `grace` has passed.
-    pub fn new(
-        id: RunId,
-        lost: Vec<GroupId>,
-        seeds: Vec<Address>,
-        waivers: Waivers,
-        grace: Duration,
-        limits: &Limits,
-    ) -> Procedure {
+    /// Prepares to give up the `lost` groups of the cluster to which the seeds belong.
+    pub fn accept_loss(lost: Vec<GroupId>, options: Options) -> Procedure {
         let link = Link::default();
-        let steps = steps::run(
-            link.clone(),
-            id,
-            lost.into_iter().collect(),
-            seeds,
-            waivers,
-            grace,
-            limits.piece_bytes,
-        );
-        Procedure { link, steps: Box::pin(steps) }
+        Procedure { steps: Box::pin(steps::run(link.clone(), lost.into_iter().collect(), options)), link }
+    }
+
+    /// Prepares to make a new cluster of the machines that are leaving theirs, which must be `old` if that is given. The new id,
+    /// `cluster`, must be drawn at random.
+    pub fn fork(old: Option<ClusterId>, cluster: ClusterId, options: Options) -> Procedure {
+        let link = Link::default();
+        Procedure { steps: Box::pin(fork::run(link.clone(), old, cluster, options)), link }
     }
 
     /// Prepares to give up the damaged pages of the leaves of `group` within `keys`. It keeps the writes that the `holders`

@@ -2,8 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::slice;
-use std::time::Duration;
 
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
@@ -12,32 +10,26 @@ use super::link::{Attempt, Call, Link, PATIENCE, unexpected};
 use super::plan::{Plan, View};
 use super::rebuild::Rebuild;
 use super::salvage::Source;
-use super::{Failure, Fence, Fenced, GroupRequest, Progress, RecoveryReply, RecoveryRequest, Waivers, plan};
+use super::{
+    Failure, Fence, Fenced, GroupRequest, Options, Progress, RecoveryReply, RecoveryRequest, Waivers, plan,
+};
 use crate::admin::{AdminReply, AdminRequest, ReplicaStatus};
 use crate::base::identity::history::Ending;
+use crate::base::planted::planted;
 use crate::roster::{Finding, Loss, Recovery, Roster, RunId, Stage, Survivors};
 
 const SUPERSEDED: &str = "another run of the recovery has taken over from this one";
 
-/// Runs one recovery from its plan to its conclusion. `piece_bytes` bounds the leaves that are adopted at once.
-pub async fn run(
-    link: Link,
-    id: RunId,
-    named: BTreeSet<GroupId>,
-    seeds: Vec<Address>,
-    waivers: Waivers,
-    grace: Duration,
-    piece_bytes: usize,
-) -> Result<(), Failure> {
-    let planned = plan::make(&link, &named, &seeds, &waivers, grace).await;
+/// Runs one recovery from its plan to its conclusion.
+pub async fn run(link: Link, named: BTreeSet<GroupId>, options: Options) -> Result<(), Failure> {
+    let planned = plan::make(&link, named, &options).await;
     let Some((view, plan)) = planned.map_err(Failure::Refused)? else { return Ok(()) };
     link.tell(Progress::Planned(plan.clone())).await;
-    let run = Run { id, machines: view.addresses(), link, view, waivers, piece_bytes };
-    run.carry_out(&plan).await.map_err(Failure::Unfinished)
+    Run::new(link, view, options).carry_out(&plan).await.map_err(Failure::Unfinished)
 }
 
 /// What one run knows throughout.
-struct Run {
+pub struct Run {
     id: RunId,
     link: Link,
     /// The cluster as it was when the plan was made.
@@ -49,7 +41,11 @@ struct Run {
 }
 
 impl Run {
-    async fn carry_out(&self, plan: &Plan) -> Attempt<()> {
+    pub fn new(link: Link, view: View, Options { id, waivers, piece_bytes, .. }: Options) -> Run {
+        Run { id, machines: view.addresses(), link, view, waivers, piece_bytes }
+    }
+
+    pub async fn carry_out(&self, plan: &Plan) -> Attempt<()> {
         if plan.refounds_roster {
             self.refound_roster().await?;
         }
@@ -57,8 +53,6 @@ impl Run {
         let successor = *recovery.successors.last().expect("each run founds a successor");
         self.link.tell(Progress::Retired { successor }).await;
         let roster = self.await_successor(successor).await?;
-        // The open successor binds the roster to this run, and no disk may take its writes and then forget that.
-        self.keep_everywhere(&roster).await?;
         let groups = self.fence(&recovery, &roster).await?;
 
         let (mut sources, endings) = self.survivors(&recovery, &roster).await?;
@@ -79,22 +73,26 @@ impl Run {
         self.conclude().await
     }
 
-    /// Gives the roster a new group, in a new era. As in Paxos, the era is claimed before it is used: every machine
-    /// holds each roster before any is given the next. So a later run, if it reaches even one of these machines,
-    /// chooses an era above any in which a group may have been founded.
+    /// Gives the roster a new group, in a new era. As in Paxos, a write quorum syncs the claim to the era before it is used.
+    /// So no other run has the same era, a later run chooses a higher one, and the old group can no longer complete a change
+    /// of the electorate or record a recovery.
     async fn refound_roster(&self) -> Attempt<()> {
-        let claim = self.view.roster.begin_era(self.id)?;
-        self.keep_everywhere(&self.view.roster).await?;
-        self.keep_everywhere(&claim).await?;
-        // A run that began at the same time claims the same era. Only one that every machine saw first may use it.
-        let held = self.ask_each(&self.machines, AdminRequest::Roster).await?;
-        if !held.iter().all(|reply| matches!(reply, AdminReply::Roster(roster) if **roster == claim)) {
-            return Err(SUPERSEDED.into());
-        }
+        let claim = self.view.roster.begin_era(self.id, &self.view.stale_claims)?;
+        self.record(&claim).await?;
         self.keep_everywhere(&claim.found_home(self.view.founder())).await
     }
 
-    /// Removes the lost groups from the roster, and makes sure that no machine that answers can forget that.
+    /// Has every machine that answers sync this roster, and waits until they are known to include a write quorum.
+    async fn record(&self, roster: &Roster) -> Attempt<()> {
+        self.keep_everywhere(roster).await?;
+        if planted!(RecoveryWithoutQuorum) {
+            return Ok(());
+        }
+        let request = AdminRequest::AwaitQuorum(roster.epoch());
+        self.link.call(Call { to: &self.machines, request }).await.map(drop)
+    }
+
+    /// Removes the lost groups from the roster, so that none of their members can take part again once it has restarted.
     async fn retire(&self, plan: &Plan) -> Attempt<Recovery> {
         let number = self.view.roster.recoveries().next();
         let groups: Vec<_> = plan.lost.iter().map(|group| group.id).collect();
@@ -111,7 +109,7 @@ impl Run {
         let has_begun = |roster: &Roster| roster.recoveries() >= number;
         let roster = self.await_roster("the roster does not show the recovery", has_begun).await?;
         let recovery = self.own_recovery(&roster)?.clone();
-        self.keep_everywhere(&roster).await?;
+        self.record(&roster).await?;
         Ok(recovery)
     }
 
@@ -180,8 +178,8 @@ impl Run {
         view.answering.retain(|_, status| status.replicas.iter().any(|replica| is_lost(replica.group)));
         let machines: BTreeSet<_> = self.machines.iter().cloned().chain(view.addresses()).collect();
         let machines = Vec::from_iter(machines);
-        self.ask_each(&machines, keep(roster)).await?;
-        for reply in self.ask_each(&machines, AdminRequest::Status).await? {
+        self.link.ask_each(&machines, keep(roster)).await?;
+        for reply in self.link.ask_each(&machines, AdminRequest::Status).await? {
             let AdminReply::Status(status) = reply else { return unexpected() };
             view.answering.insert(status.machine, *status);
         }
@@ -232,13 +230,7 @@ impl Run {
     }
 
     async fn keep_everywhere(&self, roster: &Roster) -> Attempt<()> {
-        self.ask_each(&self.machines, keep(roster)).await.map(drop)
-    }
-
-    /// Insists on a reply from each of these machines.
-    async fn ask_each(&self, machines: &[Address], request: AdminRequest) -> Attempt<Vec<AdminReply>> {
-        let call = |machine| Call { to: slice::from_ref(machine), request: request.clone() };
-        self.link.insist(&machines.iter().map(call).collect::<Vec<_>>()).await
+        self.link.ask_each(&self.machines, keep(roster)).await.map(drop)
     }
 
     /// Watches the founder's copy of the roster until it shows what is awaited.
@@ -259,6 +251,7 @@ impl Run {
     }
 }
 
+/// Returns the request by which a machine syncs this roster.
 fn keep(roster: &Roster) -> AdminRequest {
     AdminRequest::Recover(RecoveryRequest::KeepRoster(roster.clone().into()))
 }

@@ -17,7 +17,7 @@
 //! | `remains` | which replicas of those groups must be kept |
 //! | `findings` | what is remembered of the survivors, and of the keys that may have lost writes |
 //! | `era` | how numbers stay unique when the roster's own group is one of them |
-//! | `lineage` | whether two rosters come from recoveries that knew nothing of each other |
+//! | `origin` | how a fork makes a new cluster of this one |
 //! | `ancestry` | whether two rosters come from histories of its group that have forked |
 //! | `endings` | whether a replica of a removed group had that group's history |
 
@@ -54,9 +54,9 @@ pub use self::identity::electorate::{ElectorId, Electorate, Electors, Epoch, Quo
 use self::identity::endings::Endings;
 pub use self::identity::era::{SpentGroups, is_roster_group};
 pub use self::identity::findings::{Finding, Ranges, Survivors};
-pub use self::identity::lineage::Lineage;
 use self::identity::loss::Recoveries;
-pub use self::identity::loss::{Loss, Recovery, RecoveryNumber, RunId};
+pub use self::identity::loss::{Lineage, Loss, Recovery, RecoveryNumber, RunId};
+use self::identity::origin::Origin;
 pub use self::repair::Outage;
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
@@ -102,6 +102,7 @@ extension! {
     #[derive(Eq)]
     pub struct RosterExt for Roster {
         1 => format: Format,
+        40 => origin: Option<Origin>,
         20 => electorate: Option<Electorate>,
     }
 }

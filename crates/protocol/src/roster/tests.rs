@@ -238,7 +238,7 @@ fn only_an_unborn_group_can_be_abandoned_and_its_founder_gets_another() {
 fn no_group_is_abandoned_while_a_recovery_is_open() {
     let mut roster = cluster(3, 0);
     roster.apply(Change::Join(applicant(4, 0)));
-    let mut roster = roster.begin_era(RunId(1)).unwrap().found_home((MachineId(1), Start(1)));
+    let mut roster = roster.begin_era(RunId(1), &[]).unwrap().found_home((MachineId(1), Start(1)));
     roster.apply(Change::Abandon(GroupId(7)));
     assert_eq!(roster.stage_of(GroupId(7)), Some(Stage::Unborn));
 }
@@ -296,12 +296,49 @@ fn the_changes_of_one_log_entry_make_one_edition() {
 }
 
 /// An edition that was lost with the roster's group may have lifted it.
+fn refound(roster: &Roster, run: u64) -> Roster {
+    roster.begin_era(RunId(run), &[]).unwrap().found_home((MachineId(1), Start(1)))
+}
+
+#[test]
+fn an_era_retires_the_numbers_of_all_before_it_wherever_their_blocks_lie() {
+    let original = cluster(3, 0);
+    let high = refound(&original, 4000);
+    let low = refound(&high, 7);
+    assert!(low.home() < high.home() && low.edition > high.edition);
+    assert!(low.has_removed_group(high.next_group) && low.has_removed_machine(high.next_machine));
+    assert!(low.spent_groups().contains(high.next_group) && !high.spent_groups().contains(low.home()));
+    // The id of this run points to a block that has been used.
+    let third = refound(&low, 4000 + 4294);
+    assert!(![original, high, low].iter().any(|earlier| earlier.knows_era_of(third.home())));
+}
+
+#[test]
+fn the_claim_of_an_era_does_not_know_what_was_founded_in_it() {
+    let (claim, founded) = (cluster(3, 0).begin_era(RunId(1), &[]).unwrap(), refound(&cluster(3, 0), 1));
+    let head = founded.lineage().head();
+    assert!(founded.knows_run(head) && !claim.knows_run(head) && claim.knows_run(None));
+}
+
+#[test]
+fn recoveries_of_format_7_that_never_heard_of_each_other_are_kept_apart() {
+    let mut original = cluster(3, 0);
+    original.ext = RosterExt::default();
+    let differ = |one: &Roster, other: &Roster| one.has_other_recovery(other.edition, other.lineage());
+    // Both runs choose the same block.
+    let (first, second) = (refound(&original, 1), refound(&original, 1 + 4294));
+    let first_again = refound(&first, 3);
+    assert!(differ(&first, &second) && differ(&first_again, &second) && differ(&second, &first_again));
+    assert!(!differ(&first_again, &first) && !differ(&original, &first_again));
+    assert!(!second.knows_run(first.lineage().head()));
+}
+
 #[test]
 fn a_new_era_begins_without_a_retention() {
     let mut roster = cluster(3, 0);
     let anchor = crate::ClockReading { time_of_day: crate::TimeOfDay(0), elapsed: Default::default() };
     roster.settings.retention = Some(Retention { span: DUE, depots: "7".parse().unwrap(), anchor });
-    assert_eq!(roster.begin_era(RunId(1)).unwrap().settings.retention, None);
+    assert_eq!(roster.begin_era(RunId(1), &[]).unwrap().settings.retention, None);
 }
 
 #[test]

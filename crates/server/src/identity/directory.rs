@@ -155,6 +155,25 @@ impl Directory {
         Ok(found)
     }
 
+    /// Gives the data folder its new name, if the identity has changed in a fork since the last start.
+    pub fn follow_fork(&self, identity: &Identity) -> io::Result<()> {
+        let (owner, path) = (identity.owner(), |owner: Owner| self.path.join(owner.folder_name()));
+        if identity.roster.forked_from().is_none() || path(owner).try_exists()? {
+            return Ok(());
+        }
+        for entry in fs::read_dir(&self.path)? {
+            let earlier = entry?.file_name().to_str().and_then(Owner::of_folder);
+            if let Some(earlier) = earlier.filter(|earlier| earlier.machine == owner.machine)
+                && !self.drafts()?.contains(&earlier)
+            {
+                self.check_in_place()?;
+                fs::rename(path(earlier), path(owner))?;
+                return self.locked.sync_all();
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the data's format, and fails if this release cannot read that. Call it before anything is written for `owner`.
     pub fn check_format(&self, owner: Owner) -> Result<Format, ServerError> {
         match rightlink_disk::check_format(&OsFs, &self.path.join(owner.folder_name())) {

@@ -4,6 +4,7 @@ pub(crate) mod default_watermark;
 pub(crate) mod directory;
 pub(crate) mod draft;
 pub(crate) mod file;
+pub(crate) mod fork;
 pub(crate) mod join;
 pub(crate) mod mark_lock;
 pub(crate) mod proof_log;

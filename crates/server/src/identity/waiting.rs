@@ -80,6 +80,11 @@ impl Waiting {
         self.callers.truncate(MAX_CALLERS);
     }
 
+    /// Says whether the directory holds data whose identity was lost.
+    pub fn has_data(&self) -> bool {
+        self.owner.is_some()
+    }
+
     pub fn take_callers(&mut self) -> VecDeque<Caller> {
         std::mem::take(&mut self.callers)
     }

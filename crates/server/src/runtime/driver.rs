@@ -17,8 +17,8 @@ use rightlink_wire::{Request, Response};
 use crate::ServerError;
 use crate::identity::directory::Directory;
 use crate::identity::file::{Identity, Owner};
-use crate::identity::waiting;
 use crate::identity::waiting::{Answer, Waiting};
+use crate::identity::{fork, waiting};
 use crate::meter::Readings;
 use crate::net::cert_reloader::Sentry;
 use crate::net::clients::Clients;
@@ -57,6 +57,8 @@ pub struct Host {
     pub directory: Directory,
     pub watermark_dir: Option<PathBuf>,
     pub trust_watermark: bool,
+    /// The cluster that `--leave-cluster` names.
+    pub may_leave: Option<ClusterId>,
     /// Only with TLS.
     pub sentry: Option<Sentry>,
 }
@@ -77,6 +79,9 @@ impl Host {
     pub fn start_member(&self, identity: Identity) -> Result<Box<Member>, ServerError> {
         self.format.raise(identity.roster.format());
         self.cluster.get_or_init(|| identity.roster.cluster);
+        self.directory
+            .follow_fork(&identity)
+            .map_err(ServerError::while_trying_to("rename the data folder"))?;
         self.directory.check_format(identity.owner())?;
         self.directory
             .end_drafts(identity.owner())
@@ -90,6 +95,7 @@ impl Host {
             data_folder: data_folder.map_err(ServerError::while_trying_to("create the data folder"))?,
             watermark_dir: self.watermark_dir.clone(),
             trust_watermark: self.trust_watermark,
+            may_leave: self.may_leave,
             applications: self.directory.applications().unwrap_or_default(),
             registry: self.events.registry().map_err(ServerError::while_trying_to("watch sockets"))?,
             driver: self.notices.clone(),
@@ -134,6 +140,9 @@ impl Driver {
     pub fn run(&mut self) -> Result<(), ServerError> {
         while !self.is_told_to_stop && !self.is_removed() {
             self.turn(None)?;
+            if self.next_identity().is_some() {
+                return Ok(());
+            }
         }
         let Phase::Member(member) = &mut self.phase else { return Ok(()) };
         tracing::info!(event = "stopping", "handing over its groups and stopping");
@@ -145,6 +154,25 @@ impl Driver {
 
     pub fn is_removed(&self) -> bool {
         matches!(&self.phase, Phase::Member(member) if member.is_removed())
+    }
+
+    /// Returns the identity that a fork has given the machine, unless it is to stop.
+    pub fn next_identity(&self) -> Option<Identity> {
+        let Phase::Member(member) = &self.phase else { return None };
+        Identity::within(
+            member.next_roster().filter(|_| !self.is_told_to_stop)?.clone(),
+            &self.host.me.address,
+        )
+    }
+
+    /// Makes the directory a member of another cluster. The disk is closed first, since its scrub restores the old identity.
+    pub fn change_cluster(self, identity: &Identity) -> Result<(), ServerError> {
+        if let Phase::Member(member) = self.phase {
+            member.close();
+        }
+        self.host.directory.save(identity).map_err(ServerError::while_trying_to("save the identity file"))?;
+        tracing::info!(event = "forked", cluster = %identity.roster.cluster, "starting again in a new cluster");
+        Ok(())
     }
 
     /// Leaves the directory empty, so that a node started in it joins as a new machine.
@@ -288,17 +316,19 @@ impl Driver {
         while let Phase::Waiting(waiting) = &mut self.phase
             && let Some((client, request)) = self.requests.pop_front()
         {
-            let outcome = match waiting.answer(now, &request.op, &self.host.directory) {
-                Answer::Reply(outcome) => outcome,
-                Answer::Draft(identity) => {
-                    crate::identity::draft::write(*identity, &self.host)?;
-                    waiting::admin_outcome(&AdminReply::Done)
-                }
-                Answer::Found(identity) => {
-                    self.enter_cluster(*identity)?;
-                    waiting::admin_outcome(&AdminReply::Done)
-                }
-            };
+            let as_spare = fork::answer_as_spare(&request.op, &self.host).filter(|_| !waiting.has_data());
+            let outcome =
+                match as_spare.unwrap_or_else(|| waiting.answer(now, &request.op, &self.host.directory)) {
+                    Answer::Reply(outcome) => outcome,
+                    Answer::Draft(identity) => {
+                        crate::identity::draft::write(*identity, &self.host)?;
+                        waiting::admin_outcome(&AdminReply::Done)
+                    }
+                    Answer::Found(identity) => {
+                        self.enter_cluster(*identity)?;
+                        waiting::admin_outcome(&AdminReply::Done)
+                    }
+                };
             self.host.clients.reply(client, Response::plain(request.id, outcome));
         }
         Ok(())

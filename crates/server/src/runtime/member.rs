@@ -15,8 +15,8 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{
-    ClientId, Config, Effect, Envelope, Eviction, Machine, MachineId, RequestQueue, Start, Time, TimeOfDay,
-    codec,
+    ClientId, ClusterId, Config, Effect, Envelope, Eviction, Machine, MachineId, RequestQueue, Start, Time,
+    TimeOfDay, codec,
 };
 use rightlink_tree::{Point, prefetch_bytes};
 use rightlink_wire::{Address, Op, Request, Response};
@@ -55,6 +55,7 @@ pub struct Equipment {
     pub data_folder: PathBuf,
     pub watermark_dir: Option<PathBuf>,
     pub trust_watermark: bool,
+    pub may_leave: Option<ClusterId>,
     /// The starts that asked to join from this directory, if it has logged nothing since.
     pub applications: Vec<Start>,
     pub registry: Registry,
@@ -121,6 +122,7 @@ impl Member {
             data_folder,
             watermark_dir,
             trust_watermark,
+            may_leave,
             applications,
             registry,
             driver,
@@ -163,6 +165,7 @@ impl Member {
         machine.handle_cores(cores);
         machine.declare_zone(zone);
         naming.learn(machine.roster().requires_cluster_id());
+        may_leave.into_iter().for_each(|cluster| machine.allow_leaving(cluster));
         machine.declare_applications(&applications);
         if lacks_mark {
             crate::identity::proof_log::report_missing_mark(
@@ -174,6 +177,12 @@ impl Member {
             machine.trust_watermark();
         }
         tracing::info!(event = "running", %address, machine = %id, %cluster, "running in a cluster");
+        if machine.is_leaving() {
+            tracing::warn!(
+                event = "leaving",
+                "taking no part in the cluster, and waiting for `rightlink fork`"
+            );
+        }
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();
         let lonely_at = (machine.roster().machines.len() > 1).then_some(epoch + LONELY_AFTER);
@@ -410,6 +419,11 @@ impl Member {
 
     pub fn handle_seed_roster(&mut self, now: Instant, roster: Box<Roster>) {
         self.machine.handle_seed_roster(self.time(now), *roster);
+    }
+
+    /// Returns the roster of the cluster that a fork has told the machine to enter.
+    pub fn next_roster(&self) -> Option<&Roster> {
+        self.machine.next_roster()
     }
 
     pub fn is_removed(&self) -> bool {

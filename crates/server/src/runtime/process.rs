@@ -1,6 +1,8 @@
 //! Running a machine or a proxy as a whole process: its logs, signals and panics.
 
 use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::{env, mem, panic, thread};
 
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -11,6 +13,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
+use crate::server::Ending;
 use crate::{IoThreads, Options, ProxyOptions, ProxyServer, Server, ServerError, Stopper};
 
 /// Lines beyond these are dropped.
@@ -29,12 +32,19 @@ pub enum LogFormat {
 /// `RIGHTLINK_LOG` sets the level of the log, and `RIGHTLINK_IO_THREADS` how many threads serve clients
 /// whatever the load.
 pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
-    let (_flush_on_return, signals) = take_over_process(log)?;
+    let (flush_on_drop, signals) = take_over_process(log)?;
+    // The file may be replaced while the node runs, and its path is then no longer to be had.
+    let program = env::current_exe();
     let io_threads = io_threads(options.is_small())?;
     let server = Server::open(options, io_threads)?;
     stop_on_signal(signals, server.stopper())?;
     // Closing the disk would wait for it, and it may be hung. It is made to be left at any moment.
-    server.serve_then(mem::forget)
+    let Ending::Forked = server.serve_then(mem::forget)? else { return Ok(()) };
+    drop(flush_on_drop);
+    // A new image has no thread or connection that knows the old cluster, and keeps the pid that a supervisor watches.
+    let error =
+        program.map_or_else(|error| error, |path| Command::new(path).args(env::args_os().skip(1)).exec());
+    Err(ServerError::while_trying_to("start again in the new cluster")(error))
 }
 
 /// Runs a proxy until SIGTERM or SIGINT, with the same variables as [`run`].

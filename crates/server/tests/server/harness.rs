@@ -40,6 +40,7 @@ pub fn options(dir: &Path) -> Options {
         zone: String::new(),
         cache_mb: 8,
         watermark_dir: None,
+        leave_cluster: None,
         trust_watermark: false,
         take_memory_reading: || None,
         tls: None,

@@ -60,6 +60,7 @@ pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Resul
     (operator.beyond_repair, operator.repairs) = (beyond_repair, repairs);
     operator.may_accept_loss = matches!(incident, Incident::TwoDisksLost);
     operator.restore_service()?;
+    world.replace_left_behind()?;
     // Even a machine that was given up may come back after all.
     world.heal();
     Ok(())

@@ -1,8 +1,9 @@
-//! Rule 11: a further cluster for some seeds, in which groups lose their majority and an operator accepts the loss.
+//! Rule 11: a further cluster for some seeds, in which groups lose their majority and an operator accepts the loss,
+//! or forks if too few machines are left.
 //!
 //! Clients and moves go on throughout. The operator does what `status` advises, and is interrupted by crashes and by
 //! further losses. Afterwards every promise is demanded again: first while the dead machines are still away, and then
-//! when they have returned with their disks.
+//! when they have returned with their disks, all at once and perhaps beside a survivor that was rolled back.
 
 use std::time::Duration;
 
@@ -11,12 +12,13 @@ use fastrand::Rng;
 use rightlink_census::Census;
 use rightlink_census::diagnosis::{Advice, advice, problems};
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::roster::Stage;
-use rightlink_protocol::{Machine, MachineId, Moment};
-use rightlink_tree::Level;
+use rightlink_protocol::roster::{REPLICAS, Stage};
+use rightlink_protocol::{Format, Machine, MachineId, Moment};
+use rightlink_tree::{Fences, Level};
+use rightlink_wire::{Op, Scan};
 
 use super::{CRASHES, Plan, Theme, Workload, millis, pick};
-use crate::world::{Crash, Fault, Injury, Strike, World};
+use crate::world::{ClientKind, Crash, Fault, Injury, Party, Strike, World};
 use crate::{Broken, Violation};
 
 /// No other cluster reaches these, so crashes are aimed at them here.
@@ -50,6 +52,14 @@ pub fn draw_with_upkeep(seed: u64) -> Option<(Plan, Rng)> {
     Some((Plan { theme: Theme::Loss, length: LENGTH, ..plan }, rng))
 }
 
+/// Draws the plan of one that loses its majority before its upgrade is finalized, and so can only fork.
+pub fn draw_in_format_7(seed: u64) -> Option<(Plan, Rng)> {
+    let mut rng = Rng::with_seed(!seed.rotate_left(8) ^ 3);
+    let mut plan = Plan::draw_further(4 * ONE_SEED_IN, &mut rng, |plan| plan.setup.machines >= 3)?;
+    plan.setup.format = Format::V7;
+    Some((Plan { theme: Theme::Loss, length: LENGTH, ..plan }, rng))
+}
+
 /// Destroys a majority, has the operator recover from that, and brings back the machines that were only stopped.
 pub fn stage(
     plan: &Plan,
@@ -60,13 +70,20 @@ pub fn stage(
     world.await_groups()?;
     let mut disaster =
         Disaster { world, workload, rng, dead: Vec::new(), has_drains: plan.upkeep, has_wiped: false };
+    let imaged = pick(&disaster.living(), disaster.rng);
+    disaster.world.inject(Fault::Backup(imaged))?;
     disaster.run_for(&[100, 500])?;
     disaster.strike()?;
     for _ in 0..pick(&[0, 0, 1, 2], disaster.rng) {
         disaster.botch_a_run()?;
     }
     disaster.follow_advice()?;
+    // A fork may have ended although its command was interrupted.
+    disaster.world.remove_leave_flags();
     disaster.demand_service()?;
+    if disaster.rng.bool() && disaster.can_spare(imaged) {
+        disaster.roll_back_beside_the_dead(imaged)?;
+    }
     disaster.bring_back_the_dead()?;
     disaster.world.drain_the_departed()?;
     if disaster.has_wiped { Ok(()) } else { world.check_nothing_destroyed() }
@@ -138,7 +155,7 @@ impl Disaster<'_> {
                 self.dead.push(victim);
             }
         }
-        if self.living().len() < 2 || self.rng.u8(..4) == 0 {
+        if self.rng.u8(..4) == 0 {
             self.world.inject(Fault::Join)?;
         }
         self.restart_the_living()
@@ -184,7 +201,10 @@ impl Disaster<'_> {
                 Advice::AcceptLoss { groups, machines, waivers } => {
                     self.world.begin_recovery_with(&groups, &machines, waivers)
                 }
-                Advice::AddMachine => self.world.inject(Fault::Join)?,
+                Advice::Fork { machines, waivers, .. } => {
+                    let spares = if machines.len() < 3 { pick(&[0, 1, 2, 2], self.rng) } else { 0 };
+                    self.world.begin_fork(&machines, spares, waivers)?
+                }
                 Advice::Restart { .. } | Advice::Delete(_) | Advice::NameCluster { .. } => continue,
             }
             has_command = true;
@@ -229,10 +249,44 @@ impl Disaster<'_> {
         self.world.read_back(self.rng.bool()).map(drop)
     }
 
-    /// They return one at a time, as the command tells the operator. Together they might be an old majority.
+    /// Restores an image of one survivor from before the recovery, and starts it with the dead where they reach no other
+    /// machine. Clients reach both sides, so a retired group that served again would show in their history.
+    fn roll_back_beside_the_dead(&mut self, survivor: MachineId) -> Result<(), Violation> {
+        self.world.inject(Fault::Crash(survivor, Crash::PowerCut))?;
+        self.world.inject(Fault::Injure(survivor, Injury::RestoreWithWatermark))?;
+        self.has_wiped = true;
+        self.dead.push(survivor);
+        let sides = [self.dead.clone(), self.living()];
+        let [old, new] = sides.map(|side| side.into_iter().map(Party::Machine).collect());
+        self.world.inject(Fault::Cut(old, new))?;
+        self.dead.clone().into_iter().try_for_each(|machine| self.world.inject(Fault::Restart(machine)))?;
+        self.run_for(&[2000])?;
+        for machine in self.dead.clone() {
+            let client = self.world.add_client(ClientKind::Simple(machine));
+            self.world.call(client, Op::Scan(Scan::of(&Fences::all())), LOOK_AFTER)?;
+        }
+        self.world.inject(Fault::Reconnect)
+    }
+
+    /// Says whether the machine's groups can bear its going back: each has all its members, proven.
+    fn can_spare(&self, machine: MachineId) -> bool {
+        let (roster, living) = (self.world.roster(), self.living());
+        let is_sound = |member| living.contains(&member) && self.world.has_recovered(member);
+        let mut seats =
+            roster.groups.values().filter(|entry| entry.holders().any(|holder| holder == machine));
+        is_sound(machine)
+            && seats.all(|entry| entry.members.len() >= REPLICAS && entry.holders().all(is_sound))
+    }
+
+    /// They all return together. Those of the old cluster then run beside the new one for a while, and are replaced.
     fn bring_back_the_dead(&mut self) -> Result<(), Violation> {
+        self.dead.clone().into_iter().try_for_each(|machine| self.world.inject(Fault::Restart(machine)))?;
+        if !self.world.left_behind().is_empty() {
+            self.run_for(&[300, 1500])?;
+            self.world.replace_left_behind()?;
+            self.has_wiped = true;
+        }
         while let Some(machine) = self.dead.pop() {
-            self.world.inject(Fault::Restart(machine))?;
             let roster = self.world.roster().clone();
             let has_heard = |world: &World| {
                 world.machine(machine).is_none_or(Machine::stands_aside)
@@ -242,11 +296,10 @@ impl Disaster<'_> {
                 return Err(Broken::Progress.by(format!("{machine} does not hear of the recovery")));
             }
             if self.world.machine(machine).is_some_and(Machine::stands_aside) {
-                let is_rival = |up: &Machine| up.roster().is_rival_of(roster.edition, roster.lineage());
-                if !roster.has_overlooked_machine(machine)
-                    && !self.world.machine(machine).is_some_and(is_rival)
-                {
-                    return Err(Broken::Progress.by(format!("{machine} stands aside, and is no rival")));
+                if !roster.has_overlooked_machine(machine) {
+                    return Err(
+                        Broken::Progress.by(format!("{machine} stands aside, and was not overlooked"))
+                    );
                 }
                 self.world.discard_rival_history(machine)?;
                 self.has_wiped = true;

@@ -69,8 +69,14 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
     let (mut first_rng, mut flood_rng) = (Rng::with_seed(seed), Rng::with_seed(!seed));
     let first = (Plan::draw(&mut first_rng), first_rng);
     let flood = flood::draw(&mut flood_rng).map(|plan| (plan, flood_rng));
-    let further =
-        [reboots::draw, loss::draw, loss::draw_with_upkeep, reboots::draw_with_mix_ups, upgrade::draw];
+    let further = [
+        reboots::draw,
+        loss::draw,
+        loss::draw_with_upkeep,
+        reboots::draw_with_mix_ups,
+        upgrade::draw,
+        loss::draw_in_format_7,
+    ];
     let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));
     let (coverage, simulated, trace) = Default::default();
     let mut run = Run { verdict: Ok(()), coverage, simulated, trace };

@@ -13,6 +13,7 @@ use rightlink_census::{Census, Group};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{Consent, Doubtful, Failure};
+use rightlink_protocol::roster::REPLICAS;
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Scan};
 
@@ -171,15 +172,15 @@ impl<'a> Operator<'a> {
             Advice::Restart { machines } => {
                 machines.iter().all(|machine| self.beyond_repair.contains(machine))
             }
-            Advice::AddMachine => self.world.is_joining() || !self.may_accept_loss,
             Advice::Delete(leaves) => (leaves.without.iter()).any(|&machine| {
                 self.world.machine(machine).is_none() && !self.beyond_repair.contains(&machine)
             }),
             _ => false,
         };
         advice.retain(|advice| !is_in_vain(advice));
-        let (last_resort, others): (Vec<_>, Vec<_>) =
-            advice.into_iter().partition(|advice| matches!(advice, Advice::AcceptLoss { .. }));
+        let (last_resort, others): (Vec<_>, Vec<_>) = advice
+            .into_iter()
+            .partition(|advice| matches!(advice, Advice::AcceptLoss { .. } | Advice::Fork { .. }));
         self.rng.choice(if others.is_empty() && self.may_accept_loss { last_resort } else { others })
     }
 
@@ -191,6 +192,8 @@ impl<'a> Operator<'a> {
         self.world.remark(format_args!("the operator follows {advice:?}, with the lapse {lapse:?}"));
         match lapse {
             Some(Lapse::Late) => self.pass(&[300, 1500])?,
+            // The command names the old cluster, so it does nothing once that has been left.
+            Some(Lapse::Twice) if matches!(advice, Advice::Fork { .. }) => {}
             Some(Lapse::Twice) => self.to_repeat.push(advice.clone()),
             Some(Lapse::InPart) => self.leave_out_some(&mut advice),
             Some(Lapse::Undone) | None => {}
@@ -207,7 +210,7 @@ impl<'a> Operator<'a> {
     }
 
     fn leave_out_some(&mut self, advice: &mut Advice) {
-        self.is_to_be_interrupted = matches!(advice, Advice::AcceptLoss { .. });
+        self.is_to_be_interrupted = matches!(advice, Advice::AcceptLoss { .. } | Advice::Fork { .. });
         if let Advice::Vouch { machines } | Advice::Restart { machines } = advice {
             keep_some(machines, &mut self.rng);
         } else if let Advice::AcceptLoss { groups, machines, .. } = advice {
@@ -238,19 +241,29 @@ impl<'a> Operator<'a> {
                     self.world.inject(Fault::Restart(machine))?;
                 }
             }
-            Advice::AddMachine => self.world.inject(Fault::Join)?,
             Advice::NameCluster { .. } => unreachable!("simulated founders begin as members"),
             Advice::Delete(leaves) => self.give_up(leaves)?,
             Advice::AcceptLoss { groups, machines, waivers } => {
                 self.world.begin_recovery_with(&groups, &machines, waivers);
-                if std::mem::take(&mut self.is_to_be_interrupted) {
-                    self.pass(&[5, 20, 100, 400, 1000])?;
-                    self.world.interrupt_recovery();
-                }
-                while self.world.is_recovering() {
-                    self.workload.step(self.world)?;
-                }
+                self.await_run()?;
             }
+            Advice::Fork { machines, waivers, .. } => {
+                let spares = REPLICAS.saturating_sub(machines.len()) as u32;
+                self.world.begin_fork(&machines, spares, waivers)?;
+                self.await_run()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for the run that was just begun, or interrupts it.
+    fn await_run(&mut self) -> Result<(), Violation> {
+        if std::mem::take(&mut self.is_to_be_interrupted) {
+            self.pass(&[5, 20, 100, 400, 1000])?;
+            self.world.interrupt_recovery();
+        }
+        while self.world.is_recovering() {
+            self.workload.step(self.world)?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_protocol::{Format, Time};
 
-use super::{Plan, millis, roughly};
+use super::{Plan, Theme, millis, roughly};
 use crate::Violation;
 use crate::world::{Finalizer, World};
 
@@ -27,13 +27,13 @@ pub struct Upgrade {
 }
 
 impl Upgrade {
-    /// Returns `None` for a cluster that has the newest format already.
+    /// Returns `None` for a cluster that has the newest format already, or is to get it by a fork.
     pub fn new(plan: &Plan, world: &World) -> Option<Upgrade> {
         let mut rng = Rng::with_seed(plan.setup.seed ^ 78);
         let act_at = world.now() + roughly(plan.length * 2 / 3, &mut rng);
         let upgrade =
             Upgrade { finalizer: Finalizer::default(), gap: millis(&[2, 30, 200], &mut rng), rng, act_at };
-        (plan.setup.format < Format::NEWEST).then_some(upgrade)
+        (plan.setup.format < Format::NEWEST && plan.theme != Theme::Loss).then_some(upgrade)
     }
 
     pub fn step(&mut self, world: &mut World) {

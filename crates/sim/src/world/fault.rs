@@ -222,7 +222,7 @@ impl World {
 
     fn crash(&mut self, id: MachineId, crash: Crash) -> Result<(), Violation> {
         let host = self.hosts.get_mut(&id).expect("the machine was admitted");
-        if let Some(machine) = host.machine() {
+        if let Some(machine) = host.machine().filter(|_| !host.is_foreign_to(self.cluster)) {
             self.watch.see_states(id, machine.inspect());
             self.watch.see_roster(machine.roster());
             host.last_replicas = machine.status().replicas;
@@ -247,7 +247,7 @@ impl World {
     }
 
     fn restart(&mut self, id: MachineId) {
-        if self.machine(id).is_none() && !self.hosts[&id].has_left {
+        if self.hosts[&id].process.is_none() && !self.hosts[&id].has_left {
             let start = Start(self.rng.u64(..));
             self.boot(id, start);
         }

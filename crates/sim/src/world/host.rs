@@ -8,8 +8,8 @@ use rightlink_protocol::compat::Addition;
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest};
 use rightlink_protocol::{
-    ClientId, Config, Effect, Envelope, Format, Machine, MachineId, Moment, RequestQueue, Start, Time,
-    TimeOfDay, codec,
+    ClientId, ClusterId, Config, Effect, Envelope, Format, Machine, MachineId, Moment, RequestQueue, Start,
+    Time, TimeOfDay, codec,
 };
 use rightlink_wire::{Address, Request};
 
@@ -51,6 +51,10 @@ pub struct Host {
     pub process: Option<Process>,
     /// It has learned that it was drained, and has stopped for good.
     pub has_left: bool,
+    /// The cluster that its `--leave-cluster` names.
+    pub may_leave: Option<ClusterId>,
+    /// The cluster after which its mark and its watermark are named.
+    marked_cluster: ClusterId,
     /// What its last process would have reported, at the instant that it died.
     pub last_replicas: Vec<ReplicaStatus>,
 }
@@ -89,8 +93,8 @@ impl Clock {
 }
 
 pub enum Input {
-    /// With the format that the sender's greeting stated.
-    Envelope(MachineId, Bytes, Format),
+    /// With the format and the cluster that the sender's greeting stated.
+    Envelope(MachineId, Bytes, (Format, ClusterId)),
     /// With the process that was at the other end. A connection that was refused had none.
     LinkClosed(MachineId, Option<Start>),
     Dial(ConnectionNo),
@@ -140,6 +144,8 @@ impl Host {
     pub fn new(address: Address, disk: Disk) -> Host {
         Host {
             address,
+            may_leave: None,
+            marked_cluster: disk.image.roster.cluster,
             disk,
             overruns: Overruns::default(),
             backup: None,
@@ -158,6 +164,12 @@ impl Host {
 
     pub fn machine(&self) -> Option<&Machine> {
         self.process.as_ref().map(|process| &process.machine)
+    }
+
+    /// Gives `--leave-cluster` to a process that has just started, and to all later ones.
+    pub fn allow_leaving(&mut self, cluster: ClusterId) {
+        self.may_leave = Some(cluster);
+        self.process.iter_mut().for_each(|process| process.machine.allow_leaving(cluster));
     }
 
     pub fn start(&self) -> Option<Start> {
@@ -191,6 +203,9 @@ impl World {
         let (cache_bytes, limits) = (self.setup.cache_bytes, self.setup.limits);
         let trusts_watermark = self.setup.trusts_watermarks;
         let host = self.host(me);
+        if host.marked_cluster != host.cluster() {
+            (host.marked_cluster, host.disk.mark, host.disk.watermark) = (host.cluster(), None, None);
+        }
         let config = Config { me, start, roster: host.disk.image.roster.clone(), cache_bytes, limits };
         let (recovered, application) = (host.disk.recover(start), host.disk.image.application);
         let mut marks = recovered.mark.iter().chain(&recovered.watermark);
@@ -217,6 +232,7 @@ impl World {
             alarm_at,
             addition: None,
         });
+        host.may_leave.into_iter().for_each(|cluster| host.allow_leaving(cluster));
         let health = host.disk.health;
         self.deliver(me, Input::Disk(DiskEvent::Full(health.is_full())));
         self.report_log_room(me);
@@ -230,7 +246,14 @@ impl World {
 
     pub(super) fn deliver(&mut self, id: MachineId, input: Input) {
         let host = self.hosts.get_mut(&id).expect("the machine was admitted");
-        let Some(process) = &mut host.process else { return self.bounce(id, input) };
+        let names_other_cluster = match input {
+            Input::Envelope(.., (_, cluster)) => cluster != host.cluster(),
+            Input::Dial(_) | Input::Request(..) => self.cluster != host.cluster(),
+            _ => false,
+        };
+        let Some(process) = host.process.as_mut().filter(|_| !names_other_cluster) else {
+            return self.bounce(id, input);
+        };
         if let Some((_, backlog)) = &mut process.backlog {
             return backlog.push(input);
         }
@@ -254,7 +277,7 @@ impl World {
         let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()).expect("it is running");
         let (machine, now) = (&mut process.machine, process.clock.read(self.now));
         match input {
-            Input::Envelope(from, bytes, format) => {
+            Input::Envelope(from, bytes, (format, _)) => {
                 let envelope: Envelope = codec::decode(&bytes).expect("a machine encoded it");
                 trace!(self, Everything, "{id} from {from}: {envelope:?}");
                 machine.handle_format(format);
@@ -394,8 +417,14 @@ impl World {
             self.agenda.add(alarm_at, Event::Poll(id));
         }
         process.settle_debts(&effects)?;
-        self.watch.see_leaderships(id, (process.start, self.twins.contains_key(&id)), &process.machine)?;
-        self.check_alarms(id)?;
+        if process.machine.roster().cluster == self.cluster {
+            self.watch.see_leaderships(
+                id,
+                (process.start, self.twins.contains_key(&id)),
+                &process.machine,
+            )?;
+            self.check_alarms(id)?;
+        }
         Ok(effects)
     }
 
@@ -422,6 +451,7 @@ impl World {
             self.host(id).has_left = true;
             self.inject(Fault::Crash(id, Crash::Kill))?;
         }
+        self.enter_next_cluster(id)?;
         self.obey_eviction(id)?;
         ambush.map_or(Ok(()), |ambush| self.spring(ambush, id))
     }
@@ -444,7 +474,7 @@ impl World {
         let delay = self.network.carry(Party::Machine(from), Party::Machine(to), &mut self.rng);
         // The roster may list a machine that has not yet heard that it was admitted.
         let Some(delay) = delay.filter(|_| self.hosts.contains_key(&to)) else { return };
-        let (delay, format) = (later + delay, self.directory_format(from));
+        let (delay, greeting) = (later + delay, (self.directory_format(from), self.hosts[&from].cluster()));
         let bytes = Bytes::from(codec::encode(envelope));
         assert!(
             bytes.len() <= self.setup.limits.frame_bytes,
@@ -454,10 +484,10 @@ impl World {
         if let Some(later) = self.network.repeat(&mut self.rng).filter(|_| envelope.may_repeat()) {
             self.agenda.add(
                 self.now + delay + later,
-                Event::Input(to, Input::Envelope(from, bytes.clone(), format)),
+                Event::Input(to, Input::Envelope(from, bytes.clone(), greeting)),
             );
         }
-        self.agenda.add(self.now + delay, Event::Input(to, Input::Envelope(from, bytes, format)));
+        self.agenda.add(self.now + delay, Event::Input(to, Input::Envelope(from, bytes, greeting)));
     }
 
     pub(super) fn begin_disk_jobs(&mut self, id: MachineId) {

@@ -17,6 +17,7 @@ mod coverage;
 mod disk;
 mod electorate;
 mod fault;
+mod fork;
 mod host;
 mod network;
 mod operator;
@@ -119,6 +120,8 @@ pub struct World {
     pub(crate) has_operator_for_bare_machines: bool,
     /// The machines that have had a disk or a watermark harmed, or have run on another.
     ever_injured: BTreeSet<MachineId>,
+    /// The cluster that the operator and the clients use.
+    cluster: ClusterId,
     setup: Setup,
     now: Time,
     rng: Rng,
@@ -144,6 +147,7 @@ impl World {
             doubly_injured: Vec::new(),
             has_operator_for_bare_machines: false,
             ever_injured: BTreeSet::new(),
+            cluster: ClusterId(1),
             now: Time::ZERO,
             rng: Rng::with_seed(setup.seed),
             agenda: Agenda::default(),
@@ -188,12 +192,16 @@ impl World {
 
     /// Every machine, up or down, that has not left.
     pub fn machines(&self) -> Vec<MachineId> {
-        self.hosts.iter().filter(|(_, host)| !host.has_left).map(|(&id, _)| id).collect()
+        self.hosts
+            .iter()
+            .filter(|(_, host)| !host.has_left && !host.is_foreign_to(self.cluster))
+            .map(|(&id, _)| id)
+            .collect()
     }
 
-    /// `None` while its process is down.
+    /// `None` while its process is down, or is in another cluster.
     pub fn machine(&self, id: MachineId) -> Option<&Machine> {
-        self.hosts.get(&id)?.machine()
+        self.hosts.get(&id).filter(|host| !host.is_foreign_to(self.cluster))?.machine()
     }
 
     /// Returns the size of the pages on the machine's disk.
@@ -206,7 +214,7 @@ impl World {
     }
 
     fn running(&self) -> impl Iterator<Item = (MachineId, &Machine)> {
-        self.hosts.iter().filter_map(|(&id, host)| Some((id, host.machine()?)))
+        self.hosts.keys().filter_map(|&id| Some((id, self.machine(id)?)))
     }
 
     fn host(&mut self, id: MachineId) -> &mut Host {

@@ -11,7 +11,6 @@ use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
 
 use super::agenda::Event;
 use super::host::Input;
-use super::watch::recency;
 use super::{World, trace};
 use crate::Violation;
 
@@ -27,6 +26,13 @@ pub struct Operator {
     /// The machine that wants to join.
     applicant: Option<Applicant>,
     applications: Vec<u64>,
+}
+
+impl Operator {
+    pub(super) fn next_id(&mut self) -> u64 {
+        self.requests += 1;
+        self.requests
+    }
 }
 
 impl World {
@@ -76,9 +82,13 @@ impl World {
 
     /// The newest roster that any machine has.
     pub fn roster(&self) -> &Roster {
-        let admitted = self.hosts.values().map(|host| &host.disk.image.roster);
+        let admitted = self
+            .hosts
+            .values()
+            .filter(|host| !host.is_foreign_to(self.cluster))
+            .map(|host| &host.disk.image.roster);
         let rosters = admitted.chain(self.running().map(|(_, machine)| machine.roster()));
-        rosters.max_by_key(|roster| recency(roster)).expect("there is a machine")
+        rosters.max_by_key(|roster| roster.recency()).expect("there is a machine")
     }
 
     /// Of the machines that believe they lead the group, the one with the latest term.
@@ -94,8 +104,7 @@ impl World {
     }
 
     pub(super) fn send_as_operator(&mut self, machine: MachineId, request: &AdminRequest) -> u64 {
-        self.operator.requests += 1;
-        let (id, op) = (self.operator.requests, Op::from(request));
+        let (id, op) = (self.operator.next_id(), Op::from(request));
         self.deliver(
             machine,
             Input::FromOperator(Request {
@@ -136,6 +145,11 @@ impl World {
             self.operator.applicant = Some(self.applicant(self.hosts.len() as u32 + 1));
             self.apply_to_join();
         }
+    }
+
+    pub(super) fn cancel_join(&mut self) {
+        self.operator.applicant = None;
+        self.operator.applications.clear();
     }
 
     pub(super) fn apply_to_join(&mut self) {

@@ -12,21 +12,20 @@ use rightlink_census::diagnosis::Copies;
 use rightlink_protocol::Machine;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
 use rightlink_protocol::recovery::{
-    Action, Consent, Contents, Doubtful, Failure, GroupRequest, Procedure, Progress, RecoveryReply,
+    Action, Consent, Contents, Doubtful, Failure, GroupRequest, Options, Procedure, Progress, RecoveryReply,
     RecoveryRequest, Reversion, RunId, SoundPart, Waivers,
 };
-use rightlink_protocol::roster::Roster;
-use rightlink_protocol::{Index, MachineId, Time};
+use rightlink_protocol::roster::{Applicant, Roster};
+use rightlink_protocol::{ClusterId, Index, MachineId, Time};
 use rightlink_tree::{Fences, GroupId, Key, Level, RangeSet, Records};
 use rightlink_wire::Outcome;
 
 use super::agenda::Event;
 use super::operator::decode;
-use super::watch::recency;
 use super::{Crash, Fault, Injury, World, trace};
 use crate::{Broken, Violation};
 
-/// Runs' ids ascend, as [`recency`] needs. With this step, the blocks that they choose go up and down, as real ones do.
+/// With this step between the runs' ids, the blocks that they choose go up and down, as real ones do.
 const RUN_ID_STEP: u64 = 2654;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -42,6 +41,8 @@ pub struct Runs {
     result: Option<Result<(), Failure>>,
     /// The records that some run has salvaged, or that the operator has saved.
     read: Vec<(Bytes, Bytes)>,
+    /// The empty machines that wait for a fork, each with the cluster that its flag names.
+    pub(super) spares: Vec<(Applicant, ClusterId)>,
 }
 
 /// A run that is under way.
@@ -112,16 +113,24 @@ impl World {
         self.finish_run()
     }
 
-    fn finish_run(&mut self) -> Result<Result<(), Failure>, Violation> {
+    pub(super) fn finish_run(&mut self) -> Result<Result<(), Failure>, Violation> {
         self.run_until(PATIENCE, |world| world.recovery_result().is_some())?;
         self.recovery_result()
             .cloned()
             .ok_or_else(|| Broken::Progress.by("a recovery neither ends nor gives up"))
     }
 
-    /// Begins a run, which goes on as the world does. Any earlier one is interrupted.
+    /// Begins a run, which goes on as the world does. Any earlier one is interrupted. The operator attests that every
+    /// machine which does not answer is stopped.
     pub fn begin_recovery(&mut self, groups: &[GroupId], through: &[MachineId]) {
-        self.begin_recovery_with(groups, through, Waivers::default());
+        self.begin_recovery_with(groups, through, self.all_are_stopped());
+    }
+
+    /// Returns the word that whichever machines do not answer are stopped.
+    pub fn all_are_stopped(&self) -> Waivers {
+        let listed = self.roster().machines.values().map(|entry| &entry.address);
+        let stopped = self.hosts.values().map(|host| &host.address).chain(listed).cloned().collect();
+        Waivers { stopped, ..Waivers::default() }
     }
 
     /// The same, for a command that gives up more.
@@ -133,19 +142,21 @@ impl World {
     /// Begins a run beside those that are under way, as a second operator might.
     pub fn begin_rival_recovery(&mut self, groups: &[GroupId], through: &[MachineId], waivers: Waivers) {
         trace!(self, Story, "operator: accept the loss of {groups:?}");
-        let seeds = through.iter().map(|machine| self.hosts[machine].address.clone()).collect();
-        let procedure = Procedure::new(
-            RunId((self.recovery.latest + 1) * RUN_ID_STEP),
-            groups.to_vec(),
-            seeds,
-            waivers,
-            self.setup.recovery_grace,
-            &self.setup.limits,
-        );
-        self.begin_run(procedure);
+        self.begin_run(Procedure::accept_loss(groups.to_vec(), self.options(through, waivers)));
     }
 
-    fn begin_run(&mut self, procedure: Procedure) {
+    /// Returns the options of the next run.
+    pub(super) fn options(&self, through: &[MachineId], waivers: Waivers) -> Options {
+        Options {
+            id: RunId((self.recovery.latest + 1) * RUN_ID_STEP),
+            seeds: through.iter().map(|machine| self.hosts[machine].address.clone()).collect(),
+            waivers,
+            grace: self.setup.recovery_grace,
+            piece_bytes: self.setup.limits.piece_bytes,
+        }
+    }
+
+    pub(super) fn begin_run(&mut self, procedure: Procedure) {
         let number = self.recovery.latest + 1;
         self.recovery.under_way.insert(number, Run { procedure, asked: None, sound_parts: Vec::new() });
         (self.recovery.latest, self.recovery.result) = (number, None);
@@ -162,7 +173,7 @@ impl World {
 
     /// Whether the machine is up, and has heard of this roster or a newer one of the same history.
     pub fn has_caught_up_with(&self, machine: MachineId, roster: &Roster) -> bool {
-        self.machine(machine).is_some_and(|up| recency(up.roster()) >= recency(roster))
+        self.machine(machine).is_some_and(|up| up.roster().recency() >= roster.recency())
     }
 
     /// Drains each machine that the roster lists although it has left for good, as after a recovery from an old roster.
@@ -282,10 +293,15 @@ impl World {
                     }
                 }
                 let ids = requests.into_iter().map(|(address, request)| {
-                    let machine =
-                        self.host_at(&address).filter(|&machine| self.machine(machine).is_some())?;
-                    let id = self.send_as_operator(machine, &request);
-                    self.operator.awaited.insert(id, None);
+                    let (id, reply) = match self.answer_as_spare(&address, &request) {
+                        Some(reply) => (self.operator.next_id(), Some(reply.into())),
+                        None => {
+                            let machine =
+                                self.host_at(&address).filter(|&machine| self.machine(machine).is_some())?;
+                            (self.send_as_operator(machine, &request), None)
+                        }
+                    };
+                    self.operator.awaited.insert(id, reply);
                     Some(id)
                 });
                 let ids = ids.collect();
@@ -294,8 +310,11 @@ impl World {
             Action::Wait(span) => pause = span,
             Action::Tell(progress) => {
                 trace!(self, Story, "recovery: {progress:?}");
-                if let Progress::AtRisk(reported) = progress {
-                    self.concede_loss(&reported)?;
+                match progress {
+                    Progress::AtRisk(reported) => self.concede_loss(&reported)?,
+                    Progress::Entered(cluster) => self.cluster = cluster,
+                    Progress::Forked { .. } => self.remove_leave_flags(),
+                    _ => {}
                 }
             }
             Action::Finish(result) => {

@@ -109,7 +109,9 @@ impl World {
         for &id in roster.machines.keys().chain(roster.keepers().keys()) {
             let reply =
                 if self.answering(id).is_some() { self.ask(id, &AdminRequest::Status)? } else { None };
+            let cluster = self.hosts.get(&id).map_or(roster.cluster, |host| host.cluster());
             let presence = match reply {
+                Some(_) if cluster != roster.cluster => Presence::Displaced(cluster),
                 Some(AdminReply::Status(status)) => Presence::Up(status),
                 Some(AdminReply::StandsAside) => Presence::StandsAside,
                 _ => Presence::Down,

@@ -23,7 +23,7 @@ pub struct Watch {
     furthest: BTreeMap<GroupId, Replica>,
     /// States seen since the last check that were not, or are no longer, the furthest.
     others: Vec<Replica>,
-    /// The [newest](recency) roster ever seen. Its holders may all be down.
+    /// The [newest](Roster::recency) roster ever seen. Its holders may all be down.
     newest_roster: Option<Roster>,
     /// The progress at the last check, and when a check last found it changed.
     progress: Progress,
@@ -37,15 +37,9 @@ struct Progress {
     copies: Vec<u64>,
 }
 
-/// Orders rosters. Editions do so only within one history. Of two rival histories, the true one is that which the
-/// operator chose last, and the simulator numbers the runs of recoveries in order.
-pub fn recency(roster: &Roster) -> (Option<u64>, u64) {
-    (roster.lineage().binding().iter().map(|run| run.0).max(), roster.edition)
-}
-
 impl Watch {
     pub fn see_roster(&mut self, roster: &Roster) {
-        if self.newest_roster.as_ref().is_none_or(|newest| recency(newest) < recency(roster)) {
+        if self.newest_roster.as_ref().is_none_or(|newest| newest.recency() < roster.recency()) {
             self.newest_roster = Some(roster.clone());
         }
     }
@@ -83,8 +77,8 @@ impl Watch {
     }
 
     fn check(&mut self) -> Result<(), Violation> {
-        // If a group was removed while it still had a node, that now shows as a gap. The groups of a rival history
-        // were given up with all the others that its successor did not find.
+        // If a group was removed while it still had a node, that now shows as a gap. The groups of an era that a fork
+        // left behind were given up with all the others that its successor did not find.
         let roster = self.newest_roster.as_ref().expect("a roster has been seen");
         let is_live = |group: GroupId| roster.knows_era_of(group) && !roster.has_removed_group(group);
         self.furthest.retain(|&group, _| is_live(group));
@@ -127,7 +121,9 @@ impl World {
     /// Verifies the tree as it is now. That includes that at most one group serves each key.
     pub fn check_tree(&mut self) -> Result<(), Violation> {
         let mut progress = Progress::default();
-        for (&id, host) in self.hosts.iter().chain(&self.twins) {
+        for (&id, host) in
+            self.hosts.iter().chain(&self.twins).filter(|(_, host)| !host.is_foreign_to(self.cluster))
+        {
             let states = host.machine().map(Machine::inspect).unwrap_or_default();
             progress.applied.extend(states.iter().map(|&(group, index, _)| (id, group, index)));
             progress.copies.extend(host.machine().map(Machine::copies_digest));
@@ -144,7 +140,7 @@ impl World {
 
     /// Whether some machine that is up has the newest roster that was ever seen.
     pub(super) fn has_newest_roster(&self) -> bool {
-        self.watch.newest_roster.as_ref().is_none_or(|newest| recency(newest) <= recency(self.roster()))
+        self.watch.newest_roster.as_ref().is_none_or(|newest| newest.recency() <= self.roster().recency())
     }
 
     /// Returns a time since which no entry has been applied and no copy has changed. It is late by at most the time between

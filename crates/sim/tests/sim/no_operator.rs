@@ -209,7 +209,7 @@ fn all_machines_lose_power_as_one_leaves_and_their_disks_are_slow() {
 fn all_machines_lose_power_as_one_leaves_that_has_missed_a_recovery() -> Result {
     for seed in 0..4 {
         let (mut world, mut rng) =
-            (World::new(Setup { seed, machines: 5, ..Setup::default() }), Rng::with_seed(seed));
+            (World::new(Setup { seed, machines: 6, ..Setup::default() }), Rng::with_seed(seed));
         world.await_groups()?;
         let [drained, scrapped] = [0, 1].map(|seat| world.roster().members_of(FIRST_GROUP)[seat]);
         let mut others = world.machines();

@@ -67,7 +67,6 @@ fn no_healthy_leaf_moves_to_the_successor_before_the_recovery_ends() -> Result {
     Ok(())
 }
 
-/// The operator starts the next old member once this one is up. Two that are unaware could serve their retired group.
 #[test]
 fn an_old_member_is_not_up_until_it_has_heard_of_the_recovery() -> Result {
     let Outage { mut world, lost, absent: [first, _], running } = Outage::new()?;
@@ -77,7 +76,7 @@ fn an_old_member_is_not_up_until_it_has_heard_of_the_recovery() -> Result {
     world.run_for(2 * SECOND)?;
     let census = world.status(World::run_for)?;
     assert!(!census.is_up(first));
-    assert!(problems(&census).iter().any(|problem| problem.contains("Start no other machine")));
+    assert!(problems(&census).iter().any(|problem| problem.contains("unaware that groups were given up")));
 
     world.inject(Fault::Reconnect)?;
     world.run_for(5 * SECOND)?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rightlink_census::diagnosis::{Advice, advice, notes, problems, unsalvaged};
 use rightlink_census::{Census, Presence};
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::recovery::{Action, Failure, Procedure, Progress, RunId, Waivers};
+use rightlink_protocol::recovery::{Action, Failure, Options, Procedure, Progress, RunId, Waivers};
 use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Limits, MachineId};
 use rightlink_sim::Violation;
@@ -35,7 +35,9 @@ impl Command {
     fn new(groups: Vec<GroupId>, through: &[MachineId], waivers: Waivers, world: &World) -> Command {
         let seeds = through.iter().map(|machine| world.roster().machines[machine].address.clone()).collect();
         let id = RunId(world.now().as_micros());
-        let procedure = Procedure::new(id, groups, seeds, waivers, Duration::ZERO, &Limits::default());
+        let options =
+            Options { id, seeds, waivers, grace: Duration::ZERO, piece_bytes: Limits::default().piece_bytes };
+        let procedure = Procedure::accept_loss(groups, options);
         Command { procedure, hidden: Vec::new(), told: Vec::new() }
     }
 
@@ -48,7 +50,7 @@ impl Command {
     /// The same, without the flags by which it would give up more.
     fn plain(world: &mut World) -> Result<Command> {
         let (groups, machines, _) = advised_arguments(world)?;
-        Ok(Command::new(groups, &machines, Waivers::default(), world))
+        Ok(Command::new(groups, &machines, world.all_are_stopped(), world))
     }
 
     /// Runs until it says something that passes `is_awaited`, or else returns how it ended.
@@ -148,7 +150,7 @@ fn sole_survivor() -> Result<World> {
 
 /// Three machines, of which the first two are dead. Only those have the four latest records.
 fn stale_survivor() -> Result<World> {
-    let mut world = cluster(3)?;
+    let mut world = cluster(6)?;
     world.inject(Fault::Crash(SURVIVOR, Crash::Kill))?;
     put(RECORDS..RECORDS + 4, &mut world)?;
     MEMBERS[..2].iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
@@ -286,10 +288,9 @@ fn an_older_copy_does_not_stand_in_for_a_leaf_that_cannot_be_read() -> Result {
     world.inject(Fault::Restart(newest))?;
     world.inject(Fault::Crash(newest, Crash::PowerCut))?;
     [newest, SURVIVOR].into_iter().try_for_each(|machine| world.inject(Fault::Restart(machine)))?;
-    world.vouch_for_roster(newest)?;
     world.run_for(2 * SECOND)?;
-    let groups = world.roster().groups.keys().copied().collect();
-    let mut command = Command::new(groups, &MEMBERS[1..], Waivers::default(), &world);
+    let groups = world.roster().groups.keys().copied().filter(|&group| world.leader_of(group).is_none());
+    let mut command = Command::new(groups.collect(), &MEMBERS[1..], world.all_are_stopped(), &world);
     command.pause_when(is_about_to_read, &mut world)?;
     world.inject(Fault::Disk(newest, DiskHealth::FailingReads))?;
     assert!(matches!(command.finish(&mut world)?, Err(Failure::Unfinished(_))));

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_census::diagnosis::{activities, problems};
+use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminRequest, Chore, Setting};
+use rightlink_protocol::recovery::Failure;
 use rightlink_protocol::roster::FIRST_GROUP;
-use rightlink_protocol::{Machine, MachineId};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, Fault, Party, Setup, World};
 use rightlink_wire::{Op, Outcome, Write};
@@ -83,7 +84,7 @@ fn assert_kept_and_reported(world: &mut World, key: &'static str) -> Result {
     Ok(())
 }
 
-/// Five machines, of which two members of the first group have a record that the third lacks. Returns those two.
+/// Six machines, of which two members of the first group have a record that the third lacks. Returns those two.
 fn leave_one_member_behind(world: &mut World) -> Result<(Vec<MachineId>, Vec<MachineId>)> {
     let members = world.roster().members_of(FIRST_GROUP).to_vec();
     let (ahead, behind) = members.split_at(2);
@@ -97,7 +98,7 @@ fn leave_one_member_behind(world: &mut World) -> Result<(Vec<MachineId>, Vec<Mac
 
 #[test]
 fn a_member_that_returns_with_more_than_was_salvaged_keeps_it_through_restarts() -> Result {
-    let mut world = cluster(5)?;
+    let mut world = cluster(6)?;
     let (ahead, survivors) = leave_one_member_behind(&mut world)?;
     recover(&mut world, &survivors)?;
     restart(&mut world, &ahead[..1])?;
@@ -109,7 +110,7 @@ fn a_member_that_returns_with_more_than_was_salvaged_keeps_it_through_restarts()
 
 #[test]
 fn a_member_that_returns_with_no_more_than_was_salvaged_drops_it() -> Result {
-    let mut world = cluster(5)?;
+    let mut world = cluster(6)?;
     let members = world.roster().members_of(FIRST_GROUP).to_vec();
     put(&mut world, "early", &members)?;
     kill(&mut world, &members[..2])?;
@@ -122,7 +123,7 @@ fn a_member_that_returns_with_no_more_than_was_salvaged_drops_it() -> Result {
 
 #[test]
 fn a_drained_machine_with_more_than_was_salvaged_is_reported_and_leaves_only_once_that_is_saved() -> Result {
-    let mut world = cluster(5)?;
+    let mut world = cluster(6)?;
     let (ahead, survivors) = leave_one_member_behind(&mut world)?;
     recover(&mut world, &survivors)?;
     drain(&mut world, ahead[0])?;
@@ -137,7 +138,7 @@ fn a_drained_machine_with_more_than_was_salvaged_is_reported_and_leaves_only_onc
 /// The second run fills no gap, so it reads nothing of the better disk that it finds.
 #[test]
 fn a_better_disk_that_only_a_later_run_finds_is_kept() -> Result {
-    let mut world = cluster(5)?;
+    let mut world = cluster(6)?;
     let (ahead, survivors) = leave_one_member_behind(&mut world)?;
     world.run_for(3 * SECOND)?;
     let groups = world.roster().groups.keys().copied();
@@ -159,7 +160,7 @@ fn a_better_disk_that_only_a_later_run_finds_is_kept() -> Result {
 
 #[test]
 fn what_a_retired_majority_acknowledges_behind_a_partition_is_kept_and_reported() -> Result {
-    let mut world = cluster(5)?;
+    let mut world = cluster(6)?;
     let old = world.roster().members_of(FIRST_GROUP)[..2].to_vec();
     let others: Vec<_> = world.machines().into_iter().filter(|id| !old.contains(id)).collect();
     put(&mut world, "early", &old)?;
@@ -222,7 +223,7 @@ fn a_drained_machine_does_not_erase_its_copy_of_a_group_that_has_no_leader() -> 
 }
 
 #[test]
-fn a_recovery_on_a_forgotten_disk_leaves_the_machines_that_it_never_knew_their_cluster() -> Result {
+fn no_loss_is_accepted_on_a_forgotten_disk() -> Result {
     let mut world = cluster(3)?;
     let (forgotten, drained, new) = (ids([3]), ids([1, 2]), ids([4, 5, 6]));
     order(&mut world, AdminRequest::Set(Setting::RepairAfter(SECOND)))?;
@@ -239,20 +240,13 @@ fn a_recovery_on_a_forgotten_disk_leaves_the_machines_that_it_never_knew_their_c
     kill(&mut world, &new)?;
 
     restart(&mut world, &forgotten)?;
-    world.inject(Fault::Join)?;
-    recover(&mut world, &forgotten)?;
-    for machine in new {
-        restart(&mut world, &[machine])?;
-        world.run_for(5 * SECOND)?;
-        assert!(world.machine(machine).is_some_and(Machine::stands_aside), "{machine} has erased itself");
-    }
-    assert!(says(&mut world, "Standing aside: m4, m5")?);
-
-    // The operator keeps the other history.
-    let all = world.machines();
-    kill(&mut world, &all)?;
+    world.run_for(3 * SECOND)?;
+    let groups: Vec<_> =
+        world.machine(forgotten[0]).expect("it is up").roster().groups.keys().copied().collect();
+    assert!(
+        matches!(world.accept_loss(&groups, &forgotten)?, Err(Failure::Refused(why)) if why.contains("fork"))
+    );
     restart(&mut world, &new)?;
-    world.vouch_for_roster_as_advised()?;
     world.run_for(5 * SECOND)?;
     let client = world.add_client(ClientKind::Smart(new.to_vec()));
     let read = world.call(client, Op::Get { key: "parcel".into() }, 5 * SECOND)?.result;

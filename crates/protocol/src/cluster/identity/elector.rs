@@ -31,6 +31,13 @@ impl Elector {
         Elector { id: id.unwrap_or(ElectorId(start)), pledged, pledged_in: None, synced: None }
     }
 
+    /// Takes the id under which a fork has made this start a founder.
+    pub fn found(&mut self, start: Start) {
+        if std::mem::replace(&mut self.id, ElectorId(start)) != self.id {
+            (self.pledged_in, self.synced) = (None, None);
+        }
+    }
+
     /// Returns this computer's id and the epoch that it has synced, if it may answer for a quorum.
     pub fn answer(&self, roster: &Roster) -> Option<(ElectorId, Epoch)> {
         self.synced.filter(|&epoch| roster.has_epoch(epoch)).map(|epoch| (self.id, epoch))

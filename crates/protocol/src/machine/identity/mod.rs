@@ -3,6 +3,7 @@
 pub(crate) mod admissions;
 mod electorate;
 mod farewell;
+pub(crate) mod leaving;
 mod recovery;
 pub(crate) mod rivals;
 pub(crate) mod roll_call;

@@ -20,6 +20,14 @@ impl Machine {
     /// Answers a request of a recovery, or says which group must.
     pub(crate) fn recover(&mut self, request: RecoveryRequest) -> Result<Sequel, Outcome> {
         Ok(match request {
+            RecoveryRequest::KeepRoster(_) | RecoveryRequest::Begin(_)
+                if self.env.roster.electorate().is_none() =>
+            {
+                return Err(invalid(
+                    "no loss can be accepted before `rightlink upgrade finalize`. Use `rightlink fork`",
+                ));
+            }
+            RecoveryRequest::Fork(request) => self.obey_fork(request)?,
             RecoveryRequest::KeepRoster(roster) => self.keep_roster(*roster)?,
             RecoveryRequest::Begin(loss) => Sequel::Search(Ask::Roster(Change::BeginRecovery(loss))),
             RecoveryRequest::Conclude(run) => Sequel::Search(Ask::Roster(Change::ConcludeRecovery(run))),
@@ -49,10 +57,9 @@ impl Machine {
         if roster.cluster != self.env.roster.cluster {
             return Err(invalid(format!("this machine belongs to cluster {}", self.env.roster.cluster)));
         }
-        if self.env.roster.is_rival_of(roster.edition, roster.lineage()) {
-            return Err(invalid(
-                "this machine descends from another recovery, of which this one has not heard",
-            ));
+        let own = &self.env.roster;
+        if roster.is_claim() && roster.edition >= own.edition && !own.may_follow(&roster) {
+            return Err(invalid("the recovery goes on from an older roster than this machine has"));
         }
         if self.env.roster.has_forked_from(roster.edition, roster.ancestry()) {
             return Err(invalid("this machine has another history of the roster"));

@@ -1,21 +1,14 @@
-//! Meeting a machine that descends from a recovery of which this one has not heard (Rule 11).
+//! Meeting a machine that has another history of the roster (Rule 9).
 //!
-//! Nothing that such a machine says is acted on, since its numbers may name other groups. The two compare
-//! [lineages](crate::roster::Lineage) instead. Usually one is merely behind, and is sent the roster. If they are rivals,
-//! each may hold acknowledged writes that the other lacks, and only an operator can choose. The one that started later
-//! is the one that has returned, so it *stands aside*: until it is restarted it hears no machine, speaks to none, and
-//! refuses every request. To its disk and its groups, that is no different from being cut off.
-//!
-//! A machine may hold only the claim of an era, from a run that was abandoned before it founded anything. Its edition
-//! keeps it from following a later recovery, but it has no history of its own. So it stands aside whenever it started.
+//! If the rosters of two machines have [forked](crate::roster::Ancestry), each may hold acknowledged writes that the other
+//! lacks, and only an operator can choose. The one that started later is the one that has returned, so it *stands aside*:
+//! until it is restarted it hears no machine, speaks to none, and refuses every request.
 //!
 //! A machine that a recovery [overlooked](crate::roster::Roster::has_overlooked_machine) always stands aside too. It may
 //! belong to a whole cluster of which the recovery found only one forgotten disk.
 //!
 //! A disk that was copied while its machine was the whole cluster has a history of its own too (Rule 9). It knows of
 //! nobody who could show that it is old, and commits by itself. It stands aside when a machine that joined later calls.
-//!
-//! Machines whose rosters have [forked](crate::roster::Ancestry) are rivals as well, and the same rule decides between them.
 
 use std::time::Duration;
 
@@ -29,9 +22,8 @@ use crate::message::{Envelope, Message};
 use crate::{MachineId, Start, Time};
 
 /// Why a machine has stood aside, and what an operator can do. Its log, its refusals and `status` all say this.
-pub const RIVAL_HISTORIES: &str = "A loss was accepted twice, on machines that knew nothing of each other, or on \
-    disks from before some machines joined, or a machine runs on a copy of its disk from when it was alone, or \
-    most machines were restored from images and some were not. So the \
+pub const RIVAL_HISTORIES: &str = "Most machines were restored from images and some were not, or a loss was \
+    accepted on disks from before some machines joined. So the \
     cluster has two histories, and each may hold writes that the other lacks. Where they meet, the machine that has \
     returned stops serving, and keeps its data. To keep the \
     history that is serving, stop each machine that has stood aside, move its directory away, and start it with --join. \
@@ -108,7 +100,7 @@ impl Machine {
             }
         }
         let env = &mut self.env;
-        if env.roster.shares_numbers_with(lineage_head) {
+        if env.roster.knows_run(lineage_head) {
             // The envelope brought the roster. The clock leapt with the recovery, and new writes need stamps from after that.
             env.clock.hear(env.now, clock);
         } else if let Some(descent) = self.descent_if_due() {
@@ -143,19 +135,13 @@ impl Machine {
     pub(crate) fn handle_descent(&mut self, from: MachineId, start: Start, theirs: &Descent) {
         let env = &mut self.env;
         let has_forked = env.roster.has_forked_from(theirs.edition, &theirs.ancestry);
-        if !has_forked && !env.roster.is_rival_of(theirs.edition, &theirs.lineage) {
+        if !has_forked && !env.roster.has_other_recovery(theirs.edition, &theirs.lineage) {
             if env.roster.edition > theirs.edition && Gossiper::may_send_roster(from, env) {
                 env.peers.send_to_start(from, start, Message::Roster(Box::new((*env.roster).clone())));
             }
             return;
         }
-        let own = env.roster.lineage();
-        let prevails = match (own.descends_from(&theirs.lineage), theirs.lineage.descends_from(own)) {
-            (true, false) => true,
-            (false, true) => false,
-            _ => env.now - self.rivals.started_at > theirs.uptime,
-        };
-        if prevails {
+        if env.now - self.rivals.started_at > theirs.uptime {
             env.peers.send_to_start(from, start, Message::StandAside);
         } else {
             self.rivals.stands_aside = true;

@@ -213,7 +213,8 @@ impl Machine {
         let own = &self.env.roster;
         if roster.edition <= own.edition
             || roster.format() < own.format()
-            || own.is_rival_of(roster.edition, roster.lineage())
+            || !own.may_follow(&roster)
+            || own.has_other_recovery(roster.edition, roster.lineage())
             || own.has_forked_from(roster.edition, roster.ancestry())
         {
             return;
@@ -268,7 +269,7 @@ impl Machine {
             || removes_machine
             || admits_machine
         {
-            // No restart may find a replica of this lineage beside an older roster, which a rival's could replace. Nor may
+            // No restart may find a replica of a successor beside a roster from before its recovery. Nor may
             // it take a group for live whose replica has applied its whole log. And a restart that cannot reach the
             // roster's group goes by the revoked names on its disk. A restart of the whole cluster waits for every machine
             // that is listed, so it must not list one that has erased itself, nor lack one on which a loss could be accepted.

@@ -29,7 +29,7 @@ fn a_newcomer_waits_for_the_disk_although_an_earlier_era_gave_out_higher_numbers
     trio.hold(|_| true);
     for (run, address) in [(9, "m4"), (2, "m5")] {
         edit_roster(&mut trio, |roster| {
-            *roster = roster.begin_era(RunId(run)).unwrap().found_home((MachineId(2), Start(0)))
+            *roster = roster.begin_era(RunId(run), &[]).unwrap().found_home((MachineId(2), Start(0)))
         });
         trio.run_ms(10);
         trio.disk(SEED).is_stalled = true;

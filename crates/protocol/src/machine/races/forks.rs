@@ -9,7 +9,7 @@ use super::disk::Disk;
 use super::trio::{GROUP, Packet, Trio, found, get};
 use crate::admin::{AdminRequest, Chore, Move, ProofStatus, Setting};
 use crate::base::raft::Kind;
-use crate::recovery::{Action, Failure, Procedure, Progress, RecoveryRequest, Waivers};
+use crate::recovery::{Action, Failure, Options, Procedure, Progress, RecoveryRequest, Waivers};
 use crate::roster::{RunId, Settings};
 use crate::{Limits, MachineId, Time};
 
@@ -449,8 +449,9 @@ fn no_loss_is_accepted_while_the_survivors_have_two_histories() {
     let roster = trio.machine(survivor).roster().clone();
     let (groups, seeds) =
         (roster.groups.keys().copied().collect(), vec![roster.machines[&survivor].address.clone()]);
-    let mut procedure =
-        Procedure::new(RunId(1), groups, seeds, Waivers::default(), Duration::ZERO, &Limits::default());
+    let (waivers, piece_bytes) = (Waivers::default(), Limits::default().piece_bytes);
+    let options = Options { id: RunId(1), seeds, waivers, grace: Duration::ZERO, piece_bytes };
+    let mut procedure = Procedure::accept_loss(groups, options);
     let mut now = Time::ZERO;
     let result = loop {
         match procedure.poll(now) {

@@ -28,6 +28,7 @@ use super::rejoin::Rejoin;
 use super::trust::Trust;
 use crate::base::identity::incarnation::{Claim, Incarnation, IncarnationDigest, IncarnationMap};
 use crate::base::planted::planted;
+use crate::base::raft::Position;
 use crate::cluster::identity::twins::Eviction;
 use crate::consensus::Consensus;
 use crate::env::Env;
@@ -184,6 +185,15 @@ impl Replica {
             env.send(witness, Message::Evicted);
             env.moments |= Moment::ProcessFenced;
         }
+    }
+
+    /// Lets the replica go on with no voter's report, once its log is as new as `goal`. Only a fork may do that, since no other
+    /// process has run as this machine in the new cluster.
+    pub(crate) fn vouch_in_fork(&mut self, goal: Position, env: &mut Env) {
+        self.core.incarnations.inherit();
+        self.proof.set_goal(goal);
+        env.storage.log.touch(self.core.state.group());
+        env.heartbeat_now = true;
     }
 
     /// Makes this a replica that is known to have lost data, and returns the batch that records it.

@@ -193,6 +193,13 @@ impl Rejoin {
         }
     }
 
+    /// Takes the disk for sound, and the log that it must match as known.
+    pub fn set_goal(&mut self, goal: Position) {
+        if let Some(inquiry) = &mut self.inquiry {
+            (inquiry.newest, inquiry.trust.fits_watermark) = (inquiry.newest.max(Some(goal)), true);
+        }
+    }
+
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
         let Some(inquiry) = &mut self.inquiry else { return };
         inquiry.ask(core, env);

@@ -4,7 +4,7 @@
 //! A disk that was left out of the restore may still have those. So each edition is *signed* with the hash of the log
 //! that made it (see [`History`](crate::base::identity::history::History)), and a roster remembers the signatures of the editions before
 //! it. Two rosters have *forked* if they differ in the signature of an edition that both have. Neither then replaces
-//! the other, and their machines are [rivals](crate::roster::Lineage).
+//! the other, and where their machines meet, one stands aside.
 //!
 //! A group that has gone back and changes nothing would have no edition to differ in. But a disk can go back only in a
 //! new incarnation, so the group's leader makes an edition whenever a member has claimed one.

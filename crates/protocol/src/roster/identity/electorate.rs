@@ -115,6 +115,11 @@ impl Shortfall {
 }
 
 impl Epoch {
+    /// Returns the edition with which the epoch began.
+    pub(super) fn edition(self) -> u64 {
+        self.edition
+    }
+
     /// Whether an elector that has synced this epoch has also synced `earlier`, and is still in its era.
     pub(crate) fn continues(self, earlier: Epoch) -> bool {
         self.edition >= earlier.edition && self.shares_era_with(earlier)
@@ -373,10 +378,10 @@ mod tests {
     #[test]
     fn a_claim_from_an_old_roster_lacks_the_later_epochs() {
         let mut roster = cluster(3);
-        let stale = roster.begin_era(RunId(1)).unwrap();
+        let stale = roster.begin_era(RunId(1), &[]).unwrap();
         roster.apply_all([Change::Set(Setting::Revoke("thief".into()))]);
         assert!(stale.edition > roster.edition && !stale.has_epoch(roster.epoch()));
-        let claim = roster.begin_era(RunId(2)).unwrap();
+        let claim = roster.begin_era(RunId(2), &[]).unwrap();
         assert!(claim.has_epoch(roster.epoch()) && !roster.has_epoch(claim.epoch()));
         assert!(!claim.epoch().continues(roster.epoch()) && !claim.epoch().continues(stale.epoch()));
     }

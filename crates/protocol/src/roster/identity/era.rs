@@ -9,9 +9,7 @@
 //! removed, but nobody has given it up, and it may hold the only copy of some records. So each era records where the
 //! numbers of the one before had got to.
 //!
-//! Two runs that reach no disk in common cannot know of each other, so each chooses its block by its random
-//! [`RunId`]. They choose the same one with a chance of 1 in 4,293. Safety does not rest on that chance, since their
-//! [lineages](crate::roster::Lineage) keep the two histories apart in any case.
+//! Each run chooses its block by its random [`RunId`].
 
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
@@ -95,6 +93,11 @@ impl Roster {
         GroupId(self.recoveries.blocks.current() * NUMBERS_PER_ERA)
     }
 
+    /// Returns the era to which an edition belongs.
+    pub(crate) fn era_of(edition: u64) -> u64 {
+        edition / EDITIONS_PER_ERA
+    }
+
     /// Whether the group's number belongs to this roster's era, or to one from which it descends.
     pub fn knows_era_of(&self, group: GroupId) -> bool {
         self.recoveries.blocks.contains(group.0 / NUMBERS_PER_ERA)
@@ -113,6 +116,17 @@ impl Roster {
     /// Whether this roster only claims an era, in which no group has been founded yet.
     pub(crate) fn is_claim(&self) -> bool {
         !self.groups.contains_key(&self.home())
+    }
+
+    /// Orders rosters by what they hold. An edition alone does not, since a claim may have been made from an old roster.
+    pub fn recency(&self) -> (u64, u64) {
+        (self.epoch().edition(), self.edition)
+    }
+
+    /// Says whether a roster with a higher edition may replace this one. A claim that was made from an older epoch may not: its
+    /// quorum would be of an electorate that has since changed, or it would undo a recovery or a revocation.
+    pub(crate) fn may_follow(&self, later: &Roster) -> bool {
+        later.has_epoch(self.epoch())
     }
 
     /// The numbers that no later edition gives to a new group.
@@ -138,11 +152,19 @@ impl Roster {
     ///
     /// No group or machine that is not listed here takes part from now on. Such a group may own keys, so the roster
     /// opens a recovery.
-    pub(crate) fn begin_era(&self, run: RunId) -> Result<Roster, String> {
-        let block = self.recoveries.blocks.choose(run).ok_or("the roster has used up its numbers")?;
+    ///
+    /// The era is also above those of the `others`, which are rosters that it supersedes, and their numbers are spent.
+    pub(crate) fn begin_era(&self, run: RunId, others: &[Roster]) -> Result<Roster, String> {
         let mut next = self.clone();
+        for &block in others.iter().flat_map(|other| &other.recoveries.blocks.0) {
+            if !next.recoveries.blocks.contains(block) {
+                next.recoveries.blocks.0.push(block);
+            }
+        }
+        let block = next.recoveries.blocks.choose(run).ok_or("the roster has used up its numbers")?;
+        let highest = others.iter().map(|other| other.edition).fold(self.edition, u64::max);
         next.groups.remove(&self.home());
-        next.edition = (self.edition / EDITIONS_PER_ERA + 1) * EDITIONS_PER_ERA;
+        next.edition = (Roster::era_of(highest) + 1) * EDITIONS_PER_ERA;
         next.recoveries.blocks.0.push(block);
         next.recoveries
             .era_ends

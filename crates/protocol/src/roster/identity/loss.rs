@@ -11,9 +11,10 @@ use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::era::{Blocks, EraEnd};
+use super::origin;
 use super::remains::Remains;
-use crate::roster::{Lineage, Ranges, Roster, Stage, Survivors, growth, is_roster_group, repair};
-use crate::{MachineId, Start};
+use crate::roster::{ElectorId, Quorum, Ranges, Roster, Stage, Survivors, growth, is_roster_group, repair};
+use crate::{Format, MachineId, Start};
 
 /// The cluster's clock leaps to a multiple of this many milliseconds, some 35 years, with each recovery.
 const STAMPS_PER_RECOVERY: u64 = 1 << 40;
@@ -61,6 +62,32 @@ impl From<RecoveryNumber> for u16 {
 /// era, and this tells each whether it was the one that got them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunId(pub u64);
+
+/// The runs of recoveries that a roster has recorded. Every envelope names its sender's [head](Lineage::head), so that no
+/// machine acts on the results of a recovery before it has that recovery's roster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The oldest first.
+    runs: Vec<RunId>,
+    /// How many of them there were when the latest founded a group that can hold state.
+    bound: usize,
+}
+
+impl Lineage {
+    /// Returns the latest run that has founded a group which can hold state.
+    pub(crate) fn head(&self) -> Option<RunId> {
+        self.runs[..self.bound].last().copied()
+    }
+
+    /// Says whether this lineage has recorded another's head.
+    fn includes(&self, head: Option<RunId>) -> bool {
+        head.is_none_or(|head| self.runs.iter().rev().any(|&run| run == head))
+    }
+
+    pub(super) fn bind(&mut self) {
+        self.bound = self.runs.len();
+    }
+}
 
 /// What the roster remembers of recoveries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +161,48 @@ impl Roster {
         &self.recoveries.lineage
     }
 
+    /// Says whether this roster has the groups that the run at the head of another's lineage founded. A claim records its run
+    /// before that has founded any.
+    pub(crate) fn knows_run(&self, head: Option<RunId>) -> bool {
+        let Lineage { runs, bound } = self.lineage();
+        self.lineage().includes(head)
+            && !head.is_some_and(|head| runs[*bound..].contains(&head) && self.is_claim())
+    }
+
+    /// Says whether the newer of this roster and another lacks a recovery that the older has. Only format 7 can have such a
+    /// pair, since its recoveries needed no quorum.
+    pub(crate) fn has_other_recovery(&self, edition: u64, lineage: &Lineage) -> bool {
+        let lacks_theirs = self.edition >= edition && !self.lineage().includes(lineage.head());
+        let lack_ours = edition >= self.edition && !lineage.includes(self.lineage().head());
+        self.format() == Format::V7 && (lacks_theirs || lack_ours)
+    }
+
+    /// Says why only a fork can do what takes this quorum, if that is so. `elector` gives the id with which a machine answers.
+    pub fn reason_to_fork(
+        &self,
+        quorum: Quorum,
+        elector: impl Fn(MachineId) -> Option<ElectorId>,
+    ) -> Option<String> {
+        if self.is_unfinished_fork() {
+            return Some("a fork has begun and not ended".into());
+        }
+        let Some(electorate) = self.electorate() else {
+            return Some(format!(
+                "the cluster is still in format {}, in which no loss can be accepted",
+                self.format()
+            ));
+        };
+        let shortfall = electorate.shortfall(quorum, |machine, id| elector(machine) == Some(id))?;
+        Some(format!(
+            "{} needs {} of the {} machines, each with its watermark, and has {} (missing: {})",
+            if quorum == Quorum::Write { "accepting a loss" } else { "a restart" },
+            shortfall.needed,
+            shortfall.electors,
+            shortfall.found,
+            shortfall.name_missing(self)
+        ))
+    }
+
     /// Binds the roster to the latest run once its successor may take writes.
     pub(crate) fn bind_if_successor_is_open(&mut self) {
         let successor = self.recovery().and_then(|recovery| recovery.successors.last());
@@ -149,7 +218,8 @@ impl Roster {
 
     /// Gives the open recovery to this run, and opens one if there is none.
     pub(crate) fn open_recovery(&mut self, run: RunId) -> &mut Recovery {
-        self.recoveries.lineage.record(run);
+        let runs = &mut self.recoveries.lineage.runs;
+        runs.extend((runs.last() != Some(&run)).then_some(run));
         let recovery = self.recoveries.open.get_or_insert_default();
         recovery.run = run;
         recovery
@@ -171,6 +241,7 @@ pub fn begin(roster: &mut Roster, loss: Loss) -> Result<(), String> {
     let lost: Vec<_> = groups.into_iter().chain(unborn).filter(|&group| !is_roster_group(group)).collect();
     roster.groups.retain(|group, _| !lost.contains(group));
     absent.into_iter().for_each(|machine| repair::note_missing(roster, machine));
+    origin::shrink_if_alone(roster);
     let successor = growth::found_group(roster, founder);
 
     roster.recoveries.latest = number;
@@ -190,4 +261,5 @@ pub fn conclude(roster: &mut Roster, run: RunId) {
     let Some(recovery) = open.take_if(|recovery| recovery.run == run) else { return };
     at_risk.extend(Some(recovery.at_risk).filter(|ranges| !ranges.list.is_empty()));
     at_risk.drain(..at_risk.len().saturating_sub(RECOVERIES_KEPT));
+    origin::finish(roster);
 }

@@ -5,6 +5,6 @@ pub(crate) mod electorate;
 pub(crate) mod endings;
 pub(crate) mod era;
 pub(crate) mod findings;
-pub(crate) mod lineage;
 pub(crate) mod loss;
+pub(crate) mod origin;
 mod remains;
