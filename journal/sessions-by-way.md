@@ -52,3 +52,4 @@ No row of `docs/promises.md` changes. D83 now holds against a revoked proxy. The
 | Python's `test_a_reconnect_is_noticed_on_a_channel_that_is_traced` and `test_a_channel_that_hides_its_state_…` | Deleted with the code that watched a channel's state |
 | Three tests in `races/at_most_once.rs` on using up another depot's ids | Their forged writes now come through a confined proxy. A direct caller has one session for all depots, and can use up only its own ids |
 | `known_32_…` and `31-stolen-proxy-uses-up-write-ids.py` | They were expected to fail, and now must pass |
+| `the_groups_of_a_machine_share_its_room_for_sessions` | As first written it failed, with 876 and 731 sessions in a room of 1,000. That room was too small beside the 64 KiB, or 728 sessions, that any depot may have by design. It is now 10,000, with the same assertion |

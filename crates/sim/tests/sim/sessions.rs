@@ -109,7 +109,8 @@ fn a_revoked_proxy_is_doubted_by_a_leader_that_has_its_word_from_a_handoff_and_a
 /// The second group's leader has no replica of the first, so only its followers can tell it.
 #[test]
 fn the_groups_of_a_machine_share_its_room_for_sessions() -> Result<(), Violation> {
-    const ROOM: usize = 1000;
+    // Any depot may have 728 sessions, whatever the limit. So the last eighth of the room must be more than that.
+    const ROOM: usize = 10_000;
     let limits = Limits { session_bytes: 90 * ROOM, ..Limits::default() };
     let settings = Settings { leaf_records: 1, ..Settings::default() };
     let (mut world, client) = cluster(Setup { machines: 5, limits, settings, ..Setup::default() })?;
