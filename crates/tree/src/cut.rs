@@ -112,7 +112,7 @@ mod tests {
     fn parts(arrivals: impl IntoIterator<Item = u32>) -> Vec<usize> {
         let mut records = Records::default();
         for key in arrivals {
-            records.insert(Record { key: &key.to_be_bytes(), value: Some(b"") });
+            records.insert(Record::new(&key.to_be_bytes(), Some(b"")));
         }
         let ends = leaf_cuts(&records, LIMITS).into_iter().map(|cut| records.position(&cut));
         let ends: Vec<usize> = [0].into_iter().chain(ends).chain([records.len()]).collect();

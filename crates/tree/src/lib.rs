@@ -15,6 +15,7 @@ mod key_map;
 mod prefetch;
 mod ranges;
 mod records;
+mod revision;
 mod rows;
 mod run_map;
 
@@ -28,6 +29,7 @@ pub use key_map::{Finger, KeyMap};
 pub use prefetch::{VISITS, Visit, prefetch, prefetch_bytes, prefetch_visits};
 pub use ranges::RangeSet;
 pub use records::Records;
+pub use revision::{LeafRevisions, Revision};
 pub use rows::{Record, Rows, RowsBuilder};
 pub use run_map::RunMap;
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::hints::{Hint, Prefix};
 use crate::key::Bytewise;
 use crate::prefetch::prefetch_record;
-use crate::{Fences, Record};
+use crate::{Fences, Record, Revision};
 
 /// A copy has room for one more record in so many, or the first late upload would have it moved.
 const LATECOMERS: usize = 32;
@@ -226,9 +226,16 @@ impl Records {
         self.sorted[positions].iter().map(|slot| self.unpack(slot.offset))
     }
 
-    /// Appends these records to `out`, each in one copy.
-    pub(crate) fn pack_into(&self, positions: Range<usize>, out: &mut Vec<u8>) {
-        self.sorted[positions].iter().for_each(|slot| out.extend_from_slice(self.bytes_at(slot.offset)));
+    /// Returns the greatest of their revisions.
+    pub fn newest_revision(&self) -> Revision {
+        self.iter().map(|record| record.revision).max().unwrap_or_default()
+    }
+
+    /// Returns a copy in which every record has this revision.
+    pub fn with_revision(&self, revision: Revision) -> Records {
+        let mut copy = Records::with_capacity(self.len(), self.bytes());
+        self.iter().for_each(|record| _ = copy.push(Record { revision, ..record }));
+        copy
     }
 
     pub(crate) fn slots(&self) -> &[Slot] {
@@ -304,7 +311,7 @@ impl Eq for Records {}
 impl From<Records> for Bytes {
     fn from(records: Records) -> Bytes {
         let mut packed = Vec::with_capacity(records.bytes());
-        records.pack_into(0..records.len(), &mut packed);
+        records.sorted.iter().for_each(|slot| packed.extend_from_slice(records.bytes_at(slot.offset)));
         packed.into()
     }
 }

@@ -6,47 +6,77 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Records, prefetch, prefetch_bytes};
+use crate::{Records, Revision, prefetch, prefetch_bytes};
 
 const HEADER_BYTES: usize = 6;
 const DELETED: u32 = u32::MAX;
+/// This bit of the key's length says that the record has a revision.
+const HAS_REVISION: u16 = 1 << 15;
 
 /// One packed record: the key's length (u16), the value's length (u32), both little-endian, then the key
-/// and the value.
+/// and the value, and last the revision (u64, little-endian) if it has one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record<'a> {
     pub key: &'a [u8],
     /// `None` marks a deletion, which hides the key in whatever older records lie beneath.
     pub value: Option<&'a [u8]>,
+    pub revision: Revision,
 }
 
 impl<'a> Record<'a> {
-    pub fn packed_len(&self) -> usize {
-        HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
+    /// The longest key that can be packed.
+    pub const MAX_KEY_BYTES: usize = HAS_REVISION as usize - 1;
+
+    /// Returns a record that has no revision.
+    pub fn new(key: &'a [u8], value: Option<&'a [u8]>) -> Record<'a> {
+        Record { key, value, revision: Revision::NONE }
     }
 
+    /// Returns its revision as clients know it, once the cluster is in format 8.
+    pub fn public_revision(&self) -> Revision {
+        self.revision.max(Revision::OF_FORMAT_7)
+    }
+
+    #[inline]
+    pub fn packed_len(&self) -> usize {
+        let revision_bytes = if self.revision == Revision::NONE { 0 } else { size_of::<Revision>() };
+        HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len) + revision_bytes
+    }
+
+    #[inline]
     pub fn pack_into(&self, out: &mut Vec<u8>) {
-        let key_len = u16::try_from(self.key.len()).expect("keys are checked on arrival");
+        assert!(self.key.len() <= Record::MAX_KEY_BYTES, "keys are checked on arrival");
+        let has_revision = self.revision != Revision::NONE;
+        let key_len = self.key.len() as u16 | if has_revision { HAS_REVISION } else { 0 };
         out.extend_from_slice(&key_len.to_le_bytes());
         out.extend_from_slice(&self.value.map_or(DELETED, |value| value.len() as u32).to_le_bytes());
         out.extend_from_slice(self.key);
         out.extend_from_slice(self.value.unwrap_or_default());
+        if has_revision {
+            out.extend_from_slice(&self.revision.0.to_le_bytes());
+        }
     }
 
     /// The record at the front of `bytes`, unless it is cut short.
     #[inline]
     pub fn unpack(bytes: &'a [u8]) -> Option<Record<'a>> {
         let (&[k0, k1, v0, v1, v2, v3], body) = bytes.split_first_chunk()?;
-        let (key, rest) = body.split_at_checked(u16::from_le_bytes([k0, k1]).into())?;
+        let key_len = u16::from_le_bytes([k0, k1]);
+        let (key, mut rest) = body.split_at_checked((key_len & !HAS_REVISION).into())?;
         let value = match u32::from_le_bytes([v0, v1, v2, v3]) {
             DELETED => None,
-            len => Some(rest.get(..len as usize)?),
+            len => Some(rest.split_off(..len as usize)?),
         };
-        Some(Record { key, value })
+        let revision = match key_len & HAS_REVISION {
+            0 => Revision::NONE,
+            // No zero is packed. One that is found must not change the record's length.
+            _ => Revision(u64::from_le_bytes(*rest.first_chunk()?).max(1)),
+        };
+        Some(Record { key, value, revision })
     }
 }
 
-/// Records that all have values, as a scan returns them.
+/// Records that all have values and no revisions, as a scan returns them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "Bytes", into = "Bytes")]
 pub struct Rows {
@@ -108,7 +138,8 @@ impl Rows {
             Source::Lent(leaf, first) => {
                 leaf.prefetch(*first..first + self.len);
                 let mut packed = Vec::with_capacity(self.packed_len());
-                leaf.pack_into(*first..first + self.len, &mut packed);
+                let rows = leaf.slice(*first..first + self.len);
+                rows.for_each(|row| Record::new(row.key, row.value).pack_into(&mut packed));
                 packed.into()
             }
         }
@@ -135,7 +166,8 @@ impl TryFrom<Bytes> for Rows {
     fn try_from(packed: Bytes) -> Result<Rows, Self::Error> {
         let (mut rest, mut len) = (&packed[..], 0);
         while !rest.is_empty() {
-            let record = Record::unpack(rest).filter(|record| record.value.is_some());
+            let record =
+                Record::unpack(rest).filter(|row| row.value.is_some() && row.revision == Revision::NONE);
             rest = &rest[record.ok_or("a row is malformed")?.packed_len()..];
             len += 1;
         }
@@ -162,7 +194,7 @@ impl RowsBuilder {
     }
 
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
-        Record { key, value: Some(value) }.pack_into(&mut self.packed);
+        Record::new(key, Some(value)).pack_into(&mut self.packed);
         self.len += 1;
     }
 

@@ -145,7 +145,7 @@ proptest! {
         let (mut records, mut model) = (Records::default(), BTreeSet::new());
         for key in ends.iter().map(key) {
             prop_assert_eq!(records.position(&key), model.range(..key.clone()).count());
-            prop_assert_eq!(records.insert(Record { key: &key, value: Some(b"") }), !model.insert(key));
+            prop_assert_eq!(records.insert(Record::new(&key, Some(b""))), !model.insert(key));
         }
         prop_assert!(model.iter().all(|key| records.get(key).is_some()));
     }
@@ -154,7 +154,7 @@ proptest! {
     fn records_behave_as_a_sorted_map(changes in vec((0..KEYS, any::<Option<Vec<u8>>>()), 0..80), clip in fences()) {
         let (mut records, mut model) = (Records::default(), BTreeMap::new());
         for (key, value) in &changes {
-            records.apply(Record { key: &[*key], value: value.as_deref() });
+            records.apply(Record::new(&[*key], value.as_deref()));
             model.insert(*key, value.as_deref());
         }
         model.retain(|&key, value| value.is_some() && clip.contains(&[key]));

@@ -61,7 +61,7 @@ fn page(sizes: std::ops::Range<usize>, rng: &mut fastrand::Rng) -> Arc<Records> 
         time += rng.u64(1..1000);
         rng.fill(&mut value);
         let key = [&[0, 0, 0, 17][..], &time.to_be_bytes(), &rng.u64(..).to_be_bytes()].concat();
-        records.insert(Record { key: &key, value: Some(&value) });
+        records.insert(Record::new(&key, Some(&value)));
     }
     Arc::new(records)
 }

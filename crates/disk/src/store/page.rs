@@ -1,66 +1,75 @@
 //! The bytes of a page. Neighbouring keys differ only at their ends, so only the ends are kept.
 //!
-//! A page begins with a byte that says whether the rest is compressed. The rest is the number of its records
+//! A page begins with a byte of flags. The rest is the number of its records
 //! and their unpacked size, then for each record: how much of its key it shares with the one before, the
 //! length of the rest, its value's length plus one (0 for a deletion), the rest of the key, and the value.
+//! In a page with revisions, each value is followed by its revision less the one before, in zigzag form.
 //! All numbers are LEB128. The checksum is kept in the index, where it also shows up a write that the disk
 //! lost or put in the wrong place.
 
-use rightlink_tree::{Record, Records};
+use rightlink_tree::{Record, Records, Revision};
 
-const PLAIN: u8 = 0;
-/// Followed by the plain length and an LZ4 block.
+/// The flags are followed by the plain length and an LZ4 block.
 const COMPRESSED: u8 = 1;
+/// Format 7 has no such pages.
+const HAS_REVISIONS: u8 = 2;
 /// LZ4 never does better than this.
 const BEST_RATIO: usize = 255;
 
 /// Appends to `out`.
 pub fn encode(records: &Records, out: &mut Vec<u8>) {
-    out.push(PLAIN);
+    let has_revisions = records.iter().any(|record| record.revision != Revision::NONE);
+    out.push(if has_revisions { HAS_REVISIONS } else { 0 });
     let start = out.len();
-    encode_plain(records, out);
+    encode_plain(records, has_revisions, out);
     let (plain_len, block) = (out.len() - start, lz4_flex::compress(&out[start..]));
     // Every cold read pays to undo it, so a small gain is not taken.
     if block.len() < plain_len - plain_len / 8 {
-        out.truncate(start - 1);
-        out.push(COMPRESSED);
+        out.truncate(start);
+        out[start - 1] |= COMPRESSED;
         put_number(plain_len, out);
         out.extend_from_slice(&block);
     }
 }
 
 pub fn decode(mut bytes: &[u8]) -> Option<Records> {
-    match *bytes.split_off_first()? {
-        PLAIN => decode_plain(bytes),
+    let flags = *bytes.split_off_first()?;
+    let has_revisions = flags & HAS_REVISIONS != 0;
+    match flags & !HAS_REVISIONS {
+        0 => decode_plain(bytes, has_revisions),
         COMPRESSED => {
             let plain_len = take_number(&mut bytes).filter(|&len| len <= bytes.len() * BEST_RATIO)?;
-            decode_plain(&lz4_flex::decompress(bytes, plain_len).ok()?)
+            decode_plain(&lz4_flex::decompress(bytes, plain_len).ok()?, has_revisions)
         }
         _ => None,
     }
 }
 
-fn encode_plain(records: &Records, out: &mut Vec<u8>) {
+fn encode_plain(records: &Records, has_revisions: bool, out: &mut Vec<u8>) {
     put_number(records.len(), out);
     put_number(records.bytes(), out);
-    let mut previous: &[u8] = &[];
-    for Record { key, value } in records.iter() {
+    let (mut previous, mut previous_revision): (&[u8], _) = (&[], Revision::NONE);
+    for Record { key, value, revision } in records.iter() {
         let shared = previous.iter().zip(key).take_while(|(a, b)| a == b).count();
         put_number(shared, out);
         put_number(key.len() - shared, out);
         put_number(value.map_or(0, |value| value.len() + 1), out);
         out.extend_from_slice(&key[shared..]);
         out.extend_from_slice(value.unwrap_or_default());
-        previous = key;
+        if has_revisions {
+            let step = revision.0.wrapping_sub(previous_revision.0) as i64;
+            put_wide_number((step << 1 ^ step >> 63) as u64, out);
+        }
+        (previous, previous_revision) = (key, revision);
     }
 }
 
-fn decode_plain(mut bytes: &[u8]) -> Option<Records> {
+fn decode_plain(mut bytes: &[u8], has_revisions: bool) -> Option<Records> {
     let (count, size) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
     // The room to spare is for late records, so that the leaf need not be copied to take its patch.
     let (expected, room) = (count.min(bytes.len()), size.min(8 * bytes.len()));
     let mut packed = Vec::with_capacity(room + room / 32);
-    let mut key = Vec::with_capacity(64);
+    let (mut key, mut revision) = (Vec::with_capacity(64), Revision::NONE);
     for _ in 0..count {
         let shared = take_number(&mut bytes).filter(|&shared| shared <= key.len())?;
         let (rest_len, value_len) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
@@ -70,8 +79,12 @@ fn decode_plain(mut bytes: &[u8]) -> Option<Records> {
             Some(len) => Some(bytes.split_off(..len)?),
             None => None,
         };
-        let record = Record { key: &key, value };
-        if key.len() > u16::MAX.into() || packed.len() + record.packed_len() > size {
+        if has_revisions {
+            let zigzag = take_wide_number(&mut bytes)?;
+            revision.0 = revision.0.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+        }
+        let record = Record { key: &key, value, revision };
+        if key.len() > Record::MAX_KEY_BYTES || packed.len() + record.packed_len() > size {
             return None;
         }
         record.pack_into(&mut packed);
@@ -80,7 +93,11 @@ fn decode_plain(mut bytes: &[u8]) -> Option<Records> {
         .then(|| Records::from_packed(packed, expected + expected / 32).ok())?
 }
 
-fn put_number(mut number: usize, out: &mut Vec<u8>) {
+fn put_number(number: usize, out: &mut Vec<u8>) {
+    put_wide_number(number as u64, out);
+}
+
+fn put_wide_number(mut number: u64, out: &mut Vec<u8>) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
         number >>= 7;
@@ -90,12 +107,17 @@ fn put_number(mut number: usize, out: &mut Vec<u8>) {
 
 #[inline]
 fn take_number(bytes: &mut &[u8]) -> Option<usize> {
+    u32::try_from(take_wide_number(bytes)?).ok().map(|number| number as usize)
+}
+
+#[inline]
+fn take_wide_number(bytes: &mut &[u8]) -> Option<u64> {
     let mut number = 0u64;
-    for shift in [0, 7, 14, 21, 28] {
+    for shift in (0..u64::BITS).step_by(7) {
         let byte = *bytes.split_off_first()?;
         number |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            return u32::try_from(number).ok().map(|number| number as usize);
+            return Some(number);
         }
     }
     None

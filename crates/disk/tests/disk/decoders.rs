@@ -17,7 +17,7 @@ fn records() -> impl Strategy<Value = Records> {
     vec((vec(0..3u8, 0..6), proptest::option::of(value)), 0..12).prop_map(|pairs| {
         let mut records = Records::default();
         for (key, value) in &pairs {
-            records.insert(Record { key, value: value.as_deref() });
+            records.insert(Record::new(key, value.as_deref()));
         }
         records
     })
@@ -33,7 +33,7 @@ fn encoded(records: &Records) -> Vec<u8> {
 fn a_page_of_text_is_compressed() {
     let mut records = Records::default();
     for key in 0..100u8 {
-        records.insert(Record { key: &[key], value: Some(br#"{"status":"loaded","belt":4}"#) });
+        records.insert(Record::new(&[key], Some(br#"{"status":"loaded","belt":4}"#)));
     }
     let bytes = encoded(&records);
     assert!(bytes.len() < records.bytes() / 2);

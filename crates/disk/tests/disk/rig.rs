@@ -233,7 +233,7 @@ pub fn page(id: u64) -> Records {
     let mut records = Records::default();
     for i in 0..=id * 37 % 150 {
         let (key, value) = (format!("depot/{id}/{i:04}"), noise(id << 16 | i, 100));
-        records.insert(Record { key: key.as_bytes(), value: (i % 9 != 8).then_some(&value) });
+        records.insert(Record::new(key.as_bytes(), (i % 9 != 8).then_some(&value)));
     }
     records
 }

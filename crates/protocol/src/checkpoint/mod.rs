@@ -123,9 +123,12 @@ impl Checkpoint {
                 Body::Leaf(row)
             }
         };
-        let Node { duties, leaving, changed_at, .. } = *node;
+        let Node { duties, leaving, changed_at, ext, .. } = *node;
         let (header, undated) = (node.header.clone(), node.undated.clone());
-        self.put(&Row::Node { group, node: Node { header, duties, leaving, changed_at, undated, body } });
+        self.put(&Row::Node {
+            group,
+            node: Node { header, duties, leaving, changed_at, undated, body, ext },
+        });
     }
 
     fn remove(&mut self, key: Vec<u8>) {

@@ -119,6 +119,10 @@ fn summarise(records: &Arc<Records>) -> ContentsReport {
             digest.write(&(field.len() as u32).to_le_bytes());
             digest.write(field);
         }
+        // A record of format 7 keeps its digest, which `check` may compare with an older release's.
+        if record.revision != Default::default() {
+            digest.write(&record.revision.0.to_le_bytes());
+        }
     }
     let ends = records.iter().next().zip(records.iter().next_back());
     let keys = ends.map(|(first, last)| (first.key.into(), last.key.into()));

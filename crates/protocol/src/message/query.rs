@@ -208,6 +208,11 @@ impl Ask {
         self.is_write() || !(matches!(self, Ask::Op(_) | Ask::Descend(..)) || self.listing().is_some())
     }
 
+    /// Whether it is a client's write, or a step of a recovery that is logged.
+    pub fn may_change_records(&self) -> bool {
+        self.is_write() || (matches!(self, Ask::Recover(..)) && self.listing().is_none())
+    }
+
     pub fn is_write(&self) -> bool {
         matches!(self.op(), Some(Op::Write { .. }))
     }

@@ -28,8 +28,10 @@ fn every_entry_of_format_7_does_to_a_group_what_it_did_in_that_release() {
         let mut state = GroupState::empty(group, &settings);
         state.found(None);
         for (at, encoded, expected) in entries {
+            let mut rest = &encoded[..];
             for command in commands(&encoded) {
-                kinds.insert(codec::encode(&command)[0]);
+                kinds.insert(rest[0]);
+                codec::decode_next::<super::Command<'_>>(&mut rest).unwrap();
                 apply(command, at, &mut state, &limits);
             }
             state.end_entry();
@@ -52,7 +54,9 @@ fn digest(state: &GroupState) -> u16 {
             let records = leaf.image().expect("nothing is evicted").iter();
             codec::encode(&records.map(|record| (record.key, record.value)).collect::<Vec<_>>())
         });
-        hasher.update(&codec::encode(&node));
+        assert_eq!(node.ext, Default::default());
+        let crate::state::Node { header, duties, leaving, changed_at, undated, body, ext: _ } = node;
+        hasher.update(&codec::encode(&(header, duties, leaving, changed_at, undated, body)));
     }
     hasher.digest() as u16
 }

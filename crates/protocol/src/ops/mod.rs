@@ -14,7 +14,7 @@ pub(crate) mod tree;
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Fact, Fences, GroupId, Key, Visit};
+use rightlink_tree::{Fact, Fences, GroupId, Key, Revision, Visit};
 use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +97,8 @@ pub enum Command<'a> {
     #[serde(borrow)]
     Logged(LoggedWrite<'a>),
     Revoked(Revoked),
+    /// Makes every later revision greater than this one.
+    AdvanceRevisions(Revision),
 }
 
 /// Decodes the commands of one entry.
@@ -144,6 +146,10 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
             state.ledger.sessions.revoke(list);
             Applied::Nothing
         }
+        Command::AdvanceRevisions(floor) => {
+            state.ledger.ext.advance_revisions(floor);
+            Applied::Nothing
+        }
         Command::ForgetSessions { before } => {
             state.ledger.sessions.forget_before(before);
             state.nodes.note(Moment::SessionsForgotten);
@@ -159,7 +165,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::LetGo(run, receiver) => handoff::let_go(&run, receiver, at, state, limits),
         Command::TakeOver { giver, number, piece } => handoff::take_piece(giver, number, &piece, at, state),
         Command::Arrived { at: receiver, number } => handoff::drop_arrived(receiver, number, state),
-        Command::EmptyLeaving(keys) => handoff::empty_leaving(&keys, at, &mut state.nodes),
+        Command::EmptyLeaving(keys) => handoff::empty_leaving(&keys, at, state),
         Command::Seal(cleared) => retire::seal(&cleared, state),
         Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),
         Command::Fence(fence) => recover::fence(&fence, state),

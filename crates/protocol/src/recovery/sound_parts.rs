@@ -103,7 +103,7 @@ mod tests {
         fn after(log: &[(u8, bool)], rng: &mut Rng) -> Replica {
             let (mut leaf, mut pages, mut stack) = (Leaf::empty(), Pages::default(), Vec::new());
             for (at, &(key, is_put)) in (1..).zip(log) {
-                leaf.write(Record { key: &[key], value: is_put.then_some(&[at]) });
+                leaf.write(Record::new(&[key], is_put.then_some(&[at])));
                 if rng.u8(..3) == 0 {
                     leaf.save(Index(at.into()), &mut pages);
                     leaf = leaf.uncached();
@@ -124,9 +124,9 @@ mod tests {
     #[test]
     fn a_record_of_a_neighbour_that_has_since_been_emptied_and_absorbed_is_not_certain() {
         let (mut pages, mut merged, mut neighbour) = (Pages::default(), Leaf::empty(), Leaf::empty());
-        merged.write(Record { key: b"a", value: Some(b"") });
+        merged.write(Record::new(b"a", Some(b"")));
         merged.save(Index(1), &mut pages);
-        neighbour.write(Record { key: b"b", value: Some(b"deleted by entry 3") });
+        neighbour.write(Record::new(b"b", Some(b"deleted by entry 3")));
         merged.note_merge(Index(4));
         merged.pages().for_each(|page| _ = pages.handle_read(Time::ZERO, page, None));
         let keys = Fences::new(b"b", None);

@@ -8,7 +8,7 @@ mod incoming;
 pub(crate) mod leaves;
 mod sessions;
 
-use rightlink_tree::{GroupId, Header, Level};
+use rightlink_tree::{GroupId, Header, Level, Revision};
 use serde::{Deserialize, Serialize};
 
 pub use self::handoffs::{Handoffs, Outgoing, Tally};
@@ -48,6 +48,7 @@ pub struct GroupMeta {
 extension! {
     pub struct GroupMetaExt for GroupMeta {
         1 => format: Format,
+        8 => last_revision: Revision,
     }
 }
 
@@ -56,9 +57,29 @@ impl GroupMeta {
     pub fn format(&self) -> Format {
         self.ext.format
     }
+
+    /// Returns a revision that no key of this group has passed. Every later change of those keys, in any group, has a greater one.
+    pub fn last_revision(&self) -> Revision {
+        self.ext.last_revision.max(Revision::OF_FORMAT_7)
+    }
+
+    /// Takes the revision for a change that is being applied. In format 7 there is none.
+    #[inline]
+    pub fn next_revision(&mut self) -> Revision {
+        self.ext.advance_revisions(Revision(self.last_revision().0 + 1));
+        self.ext.last_revision
+    }
 }
 
 impl GroupMetaExt {
+    /// Makes every later revision greater than `floor`. In format 7 it does nothing.
+    #[inline]
+    pub fn advance_revisions(&mut self, floor: Revision) {
+        if self.format >= Format::V8 {
+            self.last_revision = self.last_revision.max(floor);
+        }
+    }
+
     /// Raises the group's format to at least `format`.
     pub fn activate(&mut self, format: Format) {
         self.format = self.format.max(format);

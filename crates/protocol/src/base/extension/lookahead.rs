@@ -28,7 +28,7 @@ type Names = &'static [&'static str];
 impl<'de, A: SeqAccess<'de>> Deserializer<'de> for Lookahead<'_, A> {
     type Error = A::Error;
 
-    forward_to_deserialize_any!(i8 i16 i32 i64 u8 f32 f64 char unit unit_struct identifier ignored_any);
+    forward_to_deserialize_any!(i8 i16 i32 i64 f32 f64 char unit unit_struct identifier ignored_any);
 
     fn is_human_readable(&self) -> bool {
         false
@@ -42,6 +42,13 @@ impl<'de, A: SeqAccess<'de>> Deserializer<'de> for Lookahead<'_, A> {
         match self.first {
             0 | 1 => visitor.visit_bool(self.first == 1),
             _ => Err(Error::custom("not a boolean")),
+        }
+    }
+
+    fn deserialize_u8<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, A::Error> {
+        match self.first {
+            0..0x80 => visitor.visit_u64(self.first),
+            _ => Err(Error::custom("the first byte is above 127")),
         }
     }
 

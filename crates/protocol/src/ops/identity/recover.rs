@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use rightlink_tree::{Fact, Fences, High, Level, Point};
+use rightlink_tree::{Fact, Fences, High, LeafRevisions, Level, Point};
 use rightlink_wire::{FailureKind, Outcome};
 
 use super::preview;
@@ -17,6 +17,7 @@ use crate::base::identity::history::History;
 use crate::base::planted::planted;
 use crate::consensus::Consensus;
 use crate::env::Env;
+use crate::ops::records::revisions;
 use crate::ops::tree::{handoff, split};
 use crate::ops::{Applied, Command, Proposals};
 use crate::persist::{Pages, Unread};
@@ -25,8 +26,8 @@ use crate::recovery::{
     overhead,
 };
 use crate::roster::RecoveryNumber;
-use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
-use crate::{Index, Moment};
+use crate::state::{Body, Duties, GroupMeta, GroupState, Leaf, Node, Nodes};
+use crate::{Format, Index, Moment};
 
 /// With the longest keys, so many facts take about 256 KiB.
 const FACTS_PER_PAGE: usize = 128;
@@ -55,6 +56,8 @@ pub fn fence(fence: &Fence, state: &mut GroupState) -> Applied {
     if stranded > 0 {
         state.nodes.note(Moment::HandoffStranded);
     }
+    // In a fork, the group itself may lack the end of its log.
+    revisions::leap_past(state.ledger.last_revision(), &mut state.ledger);
     state.nodes.note(Moment::Fenced);
     reply(RecoveryReply::Fenced(Fenced { moving, stranded, is_sealed, top: top(&state.nodes) }))
 }
@@ -93,16 +96,23 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
         state.nodes.note(if header.is_root { Moment::RootRebuilt } else { Moment::NodeRebuilt });
         let duties =
             Duties { unposted: !header.is_root, unlinked: position == 0 && !header.fences.low.is_empty() };
-        state.nodes.insert(Node { duties, ..build(header, contents, at) });
+        state.nodes.insert(Node { duties, ..build(header, contents, at, &mut state.ledger) });
     }
     Applied::Done(AdminReply::Done.into())
 }
 
-fn build(header: rightlink_tree::Header, contents: Contents, at: Index) -> Node {
+/// Makes a node of what was salvaged. Its records may be older than some that clients have seen, so they get a new revision.
+fn build(header: rightlink_tree::Header, contents: Contents, at: Index, ledger: &mut GroupMeta) -> Node {
     match contents {
         Contents::Children(children) => Node::new(header, Body::Interior(children.into()), at),
         Contents::Records(records) => {
-            let mut leaf = Node::new(header, Body::Leaf(Leaf::new(records.clone())), at);
+            if records.newest_revision() != Default::default() {
+                ledger.ext.activate(Format::V8);
+                revisions::leap_past(records.newest_revision(), ledger);
+            }
+            let revision = ledger.next_revision();
+            let body = Body::Leaf(Leaf::new(records.with_revision(revision).into()));
+            let mut leaf = Node::new(header, body, at).with_revisions(LeafRevisions::of_erasure(revision));
             let undated = records.iter().filter(|record| TimeOfDay::of_key(record.key).is_none());
             undated.for_each(|record| leaf.note_undated(record.key));
             leaf
@@ -144,7 +154,7 @@ pub fn revert(mut reversion: Reversion, at: Index, state: &mut GroupState) -> Ap
         split::half_split(&key, std::slice::from_ref(cut), at, nodes);
     }
     let Node { header, duties, leaving, .. } = nodes.remove(&key);
-    nodes.insert(Node { duties, leaving, ..build(header, Contents::Records(reversion.records), at) });
+    nodes.insert(Node { duties, leaving, ..build(header, Contents::Records(reversion.records), at, ledger) });
     Applied::Done(AdminReply::Done.into())
 }
 
@@ -331,7 +341,7 @@ mod tests {
     /// Adopts one leaf for all keys. Its only record has a key without a date.
     fn adopt_a_leaf(recovery: RecoveryNumber, state: &mut GroupState) {
         let mut records = Records::default();
-        records.insert(Record { key: b"undated", value: Some(b"") });
+        records.insert(Record::new(b"undated", Some(b"")));
         let leaf = NewNode { header: Header::root(Level::LEAF), contents: Contents::Records(records.into()) };
         adopt(Adoption { recovery, nodes: vec![leaf] }, Index(10), state);
     }

@@ -1,6 +1,6 @@
 //! Deleting a range. Whole leaves are dropped without being read.
 
-use rightlink_tree::{Fences, Header, Key, Level, Point};
+use rightlink_tree::{Fences, Header, Key, LeafRevisions, Level, Point, Revision};
 use rightlink_wire::Outcome;
 
 use super::logged;
@@ -26,7 +26,7 @@ pub fn apply(
         here.high = here.high.min(last.fences().high.clone());
     }
     let cursor = here.high.key().filter(|_| here.high < fences.high).cloned();
-    step(attempt, &fences.low, cursor, state, |nodes| empty(&here, at, nodes))
+    step(attempt, &fences.low, cursor, state, |nodes, revision| empty(&here, revision, at, nodes))
 }
 
 /// Takes one step of a range delete that begins at `low`, unless it is a repeat.
@@ -35,12 +35,12 @@ pub fn step(
     low: &Key,
     cursor: Option<Key>,
     state: &mut GroupState,
-    remove: impl FnOnce(&mut Nodes),
+    remove: impl FnOnce(&mut Nodes, Revision),
 ) -> Applied {
     let ending = Ending::Cleared(cursor);
     let verdict = state.ledger.sessions.admit(attempt, low, &ending);
     if verdict == Verdict::New {
-        remove(&mut state.nodes);
+        remove(&mut state.nodes, state.ledger.next_revision());
     }
     logged::answer(attempt, low, verdict, ending, state)
 }
@@ -55,8 +55,8 @@ pub fn uncache_cut_leaves(fences: &Fences, nodes: &mut Nodes) {
     }
 }
 
-/// Replaces the keys in `fences`, which the group serves, with one empty leaf.
-pub fn empty(fences: &Fences, at: Index, nodes: &mut Nodes) {
+/// Replaces the keys in `fences`, which the group serves, with one empty leaf. An expiry has no `revision`.
+pub fn empty(fences: &Fences, revision: Revision, at: Index, nodes: &mut Nodes) {
     for bound in fences.bounds() {
         let straddling =
             nodes.serving(Level::LEAF, Point::At(bound)).filter(|node| node.fences().low != *bound);
@@ -70,5 +70,10 @@ pub fn empty(fences: &Fences, at: Index, nodes: &mut Nodes) {
         dropped.iter().map(|node| node.header.version).max().expect("the group serves these keys").next();
     let header = Header { fences: fences.clone(), version, ..last.header.clone() };
     let duties = Duties { unposted: !header.is_root, unlinked: first.duties.unlinked };
-    nodes.insert(Node { duties, ..Node::new(header, Body::Leaf(Leaf::empty()), at) });
+    let revisions = dropped.iter().map(|node| node.ext.revisions);
+    let revisions = revisions.fold(LeafRevisions::of_erasure(revision), LeafRevisions::join);
+    nodes.insert(Node {
+        duties,
+        ..Node::new(header, Body::Leaf(Leaf::empty()), at).with_revisions(revisions)
+    });
 }

@@ -45,9 +45,9 @@ impl ClearInPlace {
             return Applied::Done(Outcome::failed(FailureKind::Busy, reason));
         }
         let cursor = fences.high.key().filter(|_| !is_last).cloned();
-        clear::step(attempt, &fences.low, cursor, state, |nodes| {
+        clear::step(attempt, &fences.low, cursor, state, |nodes, revision| {
             for key in &keys {
-                let delete = |leaf: &mut Node| write::change_leaf(Record { key, value: None }, leaf);
+                let delete = |leaf: &mut Node| write::change_leaf(Record::new(key, None), revision, leaf);
                 nodes.edit(Level::LEAF, Point::At(key), at, delete);
             }
         })

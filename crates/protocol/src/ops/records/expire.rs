@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use rightlink_tree::{Fences, Key, Level, Point, Record, Records};
+use rightlink_tree::{Fences, Key, Level, Point, Record, Records, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::{clear, write};
@@ -50,13 +50,13 @@ impl Expiry {
                     return Applied::Nothing;
                 }
                 nodes.note(Moment::LeavesExpired);
-                clear::empty(&fences, at, nodes);
+                clear::empty(&fences, Revision::NONE, at, nodes);
             }
             Expiry::Keys(keys) => {
                 nodes.note(Moment::KeysExpired);
                 for key in &keys {
                     nodes.edit(Level::LEAF, Point::At(key), at, |leaf| {
-                        write::change_leaf(Record { key, value: None }, leaf)
+                        write::change_leaf(Record::new(key, None), Revision::NONE, leaf)
                     });
                 }
             }

@@ -87,10 +87,10 @@ impl LoggedWrite<'_> {
         let attempt = &self.attempt;
         match self.effect {
             WriteEffect::Put { key, value } => {
-                write::apply(attempt, key, Some(Record { key, value: Some(value) }), at, state)
+                write::apply(attempt, key, Some(Record::new(key, Some(value))), at, state)
             }
             WriteEffect::Delete { key } => {
-                write::apply(attempt, key, Some(Record { key, value: None }), at, state)
+                write::apply(attempt, key, Some(Record::new(key, None)), at, state)
             }
             WriteEffect::Keep { key } => write::apply(attempt, key, None, at, state),
             WriteEffect::Clear(fences) => clear::apply(attempt, &fences, at, state, limits),

@@ -7,5 +7,6 @@ pub(crate) mod expired_puts;
 pub mod logged;
 pub mod put_if_absent;
 pub mod read;
+pub mod revisions;
 pub mod revocations;
 pub mod write;

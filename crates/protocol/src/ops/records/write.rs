@@ -1,6 +1,6 @@
 //! Puts and deletes.
 
-use rightlink_tree::{Level, Point, Record};
+use rightlink_tree::{LeafRevisions, Level, Point, Record, Revision};
 use rightlink_wire::{Outcome, Stamp};
 
 use super::logged;
@@ -33,12 +33,20 @@ pub fn apply(
     let ending = if change.is_some() { Ending::Written } else { Ending::Kept };
     let verdict = state.ledger.sessions.admit(attempt, key, &ending);
     if let (Verdict::New, Some(change)) = (&verdict, change) {
-        leaf.edit(at, |leaf| change_leaf(change, leaf));
+        let revision = state.ledger.next_revision();
+        leaf.edit(at, |leaf| change_leaf(change, revision, leaf));
     }
     logged::answer(attempt, key, verdict, ending, state)
 }
 
-pub fn change_leaf(change: Record<'_>, node: &mut Node) {
+/// Makes a change that has this revision. A deletion leaves the revision only with the leaf.
+pub fn change_leaf(mut change: Record<'_>, revision: Revision, node: &mut Node) {
+    node.ext.revisions = node.ext.revisions.join(if change.value.is_some() {
+        change.revision = revision;
+        LeafRevisions::of_put(revision)
+    } else {
+        LeafRevisions::of_erasure(revision)
+    });
     if change.value.is_some() && TimeOfDay::of_key(change.key).is_none() {
         node.note_undated(change.key);
     }

@@ -80,6 +80,7 @@ fn absorb(mut left: Node, right: Node, at: Index) -> Node {
         ..left.header
     };
     Node { header, duties: Duties { unposted: true, ..left.duties }, changed_at: at, ..left }
+        .with_revisions(right.ext.revisions)
 }
 
 /// A child that has grown across the fence between two parents is in both, as pieces of one fact. Unless the

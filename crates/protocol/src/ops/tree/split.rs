@@ -67,7 +67,7 @@ pub fn half_split(key: &NodeKey, cuts: &[Key], at: Index, nodes: &mut Nodes) {
             unlinked: position == 0 && whole.duties.unlinked,
         };
         let undated = whole.undated.as_ref().and_then(|span| span.intersect(&header.fences)).map(Box::new);
-        nodes.insert(Node { duties, undated, ..Node::new(header, body, at) });
+        nodes.insert(Node { duties, undated, ext: whole.ext, ..Node::new(header, body, at) });
     }
 }
 

@@ -221,15 +221,25 @@ impl GroupPeers {
         all
     }
 
+    /// Returns the time of day that a member last reported, if it is in touch.
+    fn clock_of(&self, member: MachineId, env: &Env) -> Option<TimeOfDay> {
+        if member == env.me { Some(env.time_of_day) } else { Some(self.live(member, env)?.time_of_day) }
+    }
+
+    /// Returns the median of the clocks of the voters in touch, or the earlier of two.
+    pub fn time_of_day(&self, core: &Core, env: &Env) -> TimeOfDay {
+        let voters = core.consensus.membership().voters.iter();
+        let mut readings: Vec<_> = voters.filter_map(|&voter| self.clock_of(voter, env)).collect();
+        readings.sort();
+        readings.get(readings.len().saturating_sub(1) / 2).copied().unwrap_or(env.time_of_day)
+    }
+
     /// Returns the time before which the group's records have expired, by the slowest clock of the voters in touch.
     /// That clock, and those of a majority, must agree with the time that has elapsed. A delayed pulse only makes
     /// the result earlier.
     pub fn horizon(&self, retention: &Retention, core: &Core, env: &Env) -> Result<TimeOfDay, NoHorizon> {
         let (membership, elapsed) = (core.consensus.membership(), env.clock.read(env.now));
-        let reading = |voter| match self.live(voter, env) {
-            _ if voter == env.me => Some(env.time_of_day),
-            mate => mate.map(|mate| mate.time_of_day),
-        };
+        let reading = |voter| self.clock_of(voter, env);
         if !membership.has_majority(|voter| reading(voter).is_some()) {
             return Err(NoHorizon::TooFewClocks);
         }

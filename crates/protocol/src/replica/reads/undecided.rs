@@ -95,6 +95,7 @@ impl Undecided {
             // These change no record that the group serves now.
             Command::ForgetSessions { .. }
             | Command::Revoked(_)
+            | Command::AdvanceRevisions(_)
             | Command::Split(_)
             | Command::Cut(_)
             | Command::Merge(_)

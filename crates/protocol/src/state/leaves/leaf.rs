@@ -25,14 +25,17 @@ const EDGE_ROOM: usize = 256 << 10;
 pub struct Leaf {
     /// Oldest first. If there are none, `image` is the only copy.
     layers: Layers,
-    /// Changes that are in no layer yet.
-    patch: Option<Arc<Records>>,
+    /// The *patch*: changes that are in no layer yet.
+    ///
+    /// If `is_upper`, there is no patch, and this is what all the layers above the first hold. The next patch starts from it and
+    /// replaces them, so that late uploads do not pile up until the whole leaf has to be rewritten.
+    changes: Option<Arc<Records>>,
+    is_upper: bool,
     /// The layers and the patch, combined.
     image: Option<Arc<Records>>,
-    /// What all the layers above the first hold, while there is no patch. The next patch starts from this and
-    /// replaces them, so that late uploads do not pile up until the whole leaf has to be rewritten.
-    upper: Option<Arc<Records>>,
-    size: Size,
+    /// Its [`Size`], in half the memory.
+    records: u32,
+    bytes: u32,
     /// See [`SoundPart::merged_at`].
     merged_at: Index,
     /// Read since the cache last looked.
@@ -78,6 +81,11 @@ impl Size {
     fn of(records: &Records) -> Size {
         Size { records: records.len(), bytes: records.bytes() }
     }
+
+    /// Returns the records and the bytes as a leaf keeps them.
+    fn narrowed(self) -> (u32, u32) {
+        [self.records, self.bytes].map(|number| u32::try_from(number).unwrap_or(u32::MAX)).into()
+    }
 }
 
 impl Leaf {
@@ -86,7 +94,8 @@ impl Leaf {
     }
 
     pub fn new(image: Arc<Records>) -> Leaf {
-        Leaf { size: Size::of(&image), image: Some(image), ..Leaf::stacked(Layers::new(), Size::default()) }
+        let leaf = Leaf::stacked(Layers::new(), Size::of(&image));
+        Leaf { image: Some(image), ..leaf }
     }
 
     /// A leaf that goes straight to disk.
@@ -106,12 +115,32 @@ impl Leaf {
     }
 
     fn stacked(layers: Layers, size: Size) -> Leaf {
-        let merged_at = Index::default();
-        Leaf { layers, patch: None, image: None, upper: None, size, merged_at, used: false, cached: 0 }
+        let (merged_at, (records, bytes)) = (Index::default(), size.narrowed());
+        Leaf {
+            layers,
+            changes: None,
+            is_upper: false,
+            image: None,
+            records,
+            bytes,
+            merged_at,
+            used: false,
+            cached: 0,
+        }
     }
 
     pub fn size(&self) -> Size {
-        self.size
+        Size { records: self.records as usize, bytes: self.bytes as usize }
+    }
+
+    fn patch(&self) -> Option<&Arc<Records>> {
+        self.changes.as_ref().filter(|_| !self.is_upper)
+    }
+
+    fn forget_upper(&mut self) {
+        if std::mem::take(&mut self.is_upper) {
+            self.changes = None;
+        }
     }
 
     /// Whether something else holds one of its pages, as a clone of the leaf does.
@@ -132,19 +161,19 @@ impl Leaf {
         match &mut self.image {
             Some(image) => {
                 Arc::make_mut(image).apply(change);
-                self.size = Size::of(image);
+                (self.records, self.bytes) = Size::of(image).narrowed();
             }
             None if change.value.is_some() => {
-                self.size.records += 1;
-                self.size.bytes += change.packed_len();
+                self.records = self.records.saturating_add(1);
+                self.bytes = self.bytes.saturating_add(change.packed_len() as u32);
             }
-            None => self.size.records = self.size.records.saturating_sub(1),
+            None => self.records = self.records.saturating_sub(1),
         }
         if !self.layers.is_empty() {
             self.reopen_upper();
-            let patch = Arc::make_mut(self.patch.get_or_insert_default());
+            let patch = Arc::make_mut(self.changes.get_or_insert_default());
             patch.insert(change);
-            if patch.bytes() > self.size.bytes / 4 {
+            if patch.bytes() > self.size().bytes / 4 {
                 self.flatten();
             }
         }
@@ -160,9 +189,8 @@ impl Leaf {
     }
 
     fn reopen_upper(&mut self) {
-        if let Some(upper) = self.upper.take() {
+        if std::mem::take(&mut self.is_upper) {
             self.layers.truncate(1);
-            self.patch = Some(upper);
         }
     }
 
@@ -171,7 +199,7 @@ impl Leaf {
         if let Some(image) = &self.image {
             // The last part is usually an edge, and will be as large as the whole within moments.
             let room = if image.iter().next_back().is_some_and(|last| fences.contains(last.key)) {
-                (self.size.bytes + self.size.bytes / 8).min(EDGE_ROOM)
+                (self.size().bytes + self.size().bytes / 8).min(EDGE_ROOM)
             } else {
                 0
             };
@@ -181,16 +209,20 @@ impl Leaf {
             let clip = layer.clip.as_ref().map_or(Some(fences.clone()), |clip| clip.intersect(fences))?;
             Some(Layer { page: layer.page.clone(), clip: Some(Box::new(clip)), as_of: layer.as_of })
         };
-        let size = Size { records: self.size.records / parts, bytes: self.size.bytes / parts };
+        let size = Size { records: self.size().records / parts, bytes: self.size().bytes / parts };
         let mut part = Leaf::stacked(self.layers.iter().filter_map(share).collect(), size);
         part.merged_at = self.merged_at;
-        part.patch = self.patch.as_ref().map(|patch| Arc::new(patch.clip(fences)));
+        part.changes = self.patch().map(|patch| Arc::new(patch.clip(fences)));
         if part.layers.is_empty() { Leaf::new(part.combine(Vec::new())) } else { part }
     }
 
     /// The same leaf, without the records that its pages can bring back.
-    pub fn uncached(self) -> Leaf {
-        if self.layers.is_empty() { self } else { Leaf { image: None, upper: None, ..self } }
+    pub fn uncached(mut self) -> Leaf {
+        if !self.layers.is_empty() {
+            self.image = None;
+            self.forget_upper();
+        }
+        self
     }
 
     /// Asks for the pages that [`Leaf::fetch`] needs, and says whether they are all at hand.
@@ -211,7 +243,7 @@ impl Leaf {
                 self.gather_upper(&pages[1..]);
             }
             let image = self.combine(pages);
-            self.size = Size::of(&image);
+            (self.records, self.bytes) = Size::of(&image).narrowed();
             self.image = Some(image);
         } else {
             self.used = true;
@@ -221,11 +253,12 @@ impl Leaf {
 
     fn gather_upper(&mut self, pages: &[Arc<Records>]) {
         let mut upper = pages[0].clone();
-        for changes in pages[1..].iter().chain(&self.patch) {
+        for changes in pages[1..].iter().chain(self.patch()) {
             changes.iter().for_each(|change| _ = Arc::make_mut(&mut upper).insert(change));
         }
-        self.upper = Some(upper);
-        if self.patch.is_some() {
+        let has_patch = self.patch().is_some();
+        (self.changes, self.is_upper) = (Some(upper), true);
+        if has_patch {
             self.reopen_upper();
         }
     }
@@ -236,7 +269,7 @@ impl Leaf {
             Some(clip) => Arc::new(page.clip(clip)),
             None => page,
         });
-        let mut stack = clipped.chain(self.patch.clone()).peekable();
+        let mut stack = clipped.chain(self.patch().cloned()).peekable();
         // A patch can end up at the bottom, when a split leaves it nothing to lie on.
         let mut image = stack.next_if(|page| !page.has_deletions()).unwrap_or_default();
         for changes in stack {
@@ -279,7 +312,7 @@ impl Leaf {
                     .for_each(|change| add(change, &mut top, &mut deltas));
             }
         }
-        let patch = self.patch.iter().flat_map(|patch| patch.within(keys));
+        let patch = self.patch().into_iter().flat_map(|patch| patch.within(keys));
         patch.for_each(|change| add(change, &mut top, &mut deltas));
         deltas.push(top);
         Ok(SoundPart { deltas, merged_at: self.merged_at })
@@ -313,7 +346,7 @@ impl Leaf {
     pub fn flatten(&mut self) {
         if self.image.is_some() {
             self.layers = Layers::new();
-            (self.patch, self.upper) = (None, None);
+            (self.changes, self.is_upper) = (None, false);
         }
     }
 
@@ -327,14 +360,18 @@ impl Leaf {
     /// Puts whatever is only in memory into a page. `changed_at` is the entry that last changed the leaf.
     pub fn save(&mut self, changed_at: Index, pages: &mut Pages) -> LeafRow {
         self.tidy();
-        let unsaved = if self.layers.is_empty() { self.image.clone() } else { self.patch.take() };
+        let unsaved = if self.layers.is_empty() {
+            self.image.clone()
+        } else {
+            self.changes.take_if(|_| !self.is_upper)
+        };
         if let Some(records) = unsaved.filter(|records| !records.is_empty()) {
             let is_all_upper = self.layers.len() == 1 && self.image.is_some() && !self.is_clipped();
-            self.upper = is_all_upper.then(|| records.clone());
+            (self.changes, self.is_upper) = (is_all_upper.then(|| records.clone()), is_all_upper);
             self.layers.push(Layer { page: pages.save(records), clip: None, as_of: changed_at });
         }
         let layers = self.layers.iter().map(|layer| layer.map_page(Page::id));
-        LeafRow { layers: layers.collect(), size: self.size, merged_at: self.merged_at }
+        LeafRow { layers: layers.collect(), size: self.size(), merged_at: self.merged_at }
     }
 
     /// Replaces the pages that were made up to the entry `as_of` with `sound`, which has another replica's records for all
@@ -343,7 +380,7 @@ impl Leaf {
     /// No earlier page stays above `sound`, since its writes would pass for the newer ones if the page after it went bad.
     pub fn mend(&mut self, sound: &Page, fences: Fences, as_of: Index) {
         let replaced = self.layers.partition_point(|layer| layer.as_of <= as_of);
-        self.upper = None;
+        self.forget_upper();
         self.layers.drain(..replaced);
         self.layers.insert(0, Layer { page: sound.clone(), clip: Some(Box::new(fences)), as_of });
     }
@@ -363,7 +400,8 @@ impl Leaf {
     pub fn evict(&mut self) -> Option<usize> {
         self.cached = 0;
         if !std::mem::take(&mut self.used) && !self.layers.is_empty() {
-            (self.image, self.upper) = (None, None);
+            self.image = None;
+            self.forget_upper();
         }
         self.offer_to_cache()
     }
@@ -377,7 +415,7 @@ mod tests {
     fn the_cache_counts_what_a_leaf_has_grown_by_since_it_was_admitted() {
         let (mut leaf, mut pages, mut counted) = (Leaf::empty(), Pages::default(), 0);
         for value_bytes in [1, 100, 10_000, 30_000] {
-            leaf.write(Record { key: b"key", value: Some(&vec![0; value_bytes]) });
+            leaf.write(Record::new(b"key", Some(&vec![0; value_bytes])));
             leaf.save(Index::FOUNDING, &mut pages);
             counted += leaf.offer_to_cache().unwrap_or(0);
             assert!(counted >= value_bytes, "{counted} bytes are counted of {value_bytes}");

@@ -29,6 +29,7 @@ impl LevelNodes {
             prefetch(&node.header);
             prefetch(&node.body);
             prefetch(&node.leaving);
+            prefetch(&node.ext);
             nodes.push((node, key, visit));
             self.expected.push(finger);
         }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use rightlink_tree::{FactMap, Fences, Header, Key, Records};
+use rightlink_tree::{FactMap, Fences, Header, Key, LeafRevisions, Records};
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
+use crate::base::extension::extension;
 use crate::persist::{Pages, Unread};
-use crate::state::{Leaf, NodeKey};
+use crate::state::{Leaf, LeafRow, NodeKey};
 
 /// How many leaves to ask the disk for at once, when many are read in turn.
 const READ_AHEAD: usize = 32;
@@ -19,6 +20,7 @@ const COPIES_OF_A_FENCE: usize = 3;
 
 /// `L` is the form that a leaf's records take: live, written out whole, or as the names of pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Node<L = Leaf> {
     pub header: Header,
     pub duties: Duties,
@@ -29,10 +31,22 @@ pub struct Node<L = Leaf> {
     /// Encloses every key here that has no date. Retention may drop a leaf unread only if there is none.
     pub undated: Option<Box<Fences>>,
     pub body: Body<L>,
+    #[serde(skip)]
+    pub ext: NodeExt,
 }
+
+extension! {
+    #[derive(Copy)]
+    pub struct NodeExt for NodeImage {
+        1 => pub revisions: LeafRevisions,
+    }
+}
+extension!(NodeExt for NodeRow);
 
 /// A node in the form in which it crosses the network.
 pub type NodeImage = Node<Arc<Records>>;
+/// A node as a checkpoint names it.
+type NodeRow = Node<LeafRow>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body<L = Leaf> {
@@ -58,7 +72,14 @@ impl Duties {
 
 impl<L> Node<L> {
     pub fn new(header: Header, body: Body<L>, changed_at: Index) -> Node<L> {
-        Node { header, duties: Duties::default(), leaving: false, changed_at, undated: None, body }
+        let (duties, ext) = Default::default();
+        Node { header, duties, leaving: false, changed_at, undated: None, body, ext }
+    }
+
+    /// Returns the node with its revisions raised to cover these too.
+    pub fn with_revisions(mut self, revisions: LeafRevisions) -> Node<L> {
+        self.ext.revisions = self.ext.revisions.join(revisions);
+        self
     }
 
     pub fn fences(&self) -> &Fences {
@@ -106,6 +127,7 @@ impl<L> Node<L> {
             changed_at: self.changed_at,
             undated: self.undated,
             body,
+            ext: self.ext,
         }
     }
 }

@@ -133,11 +133,15 @@ mod tests {
                 let key = [rng.u8(1..240)];
                 at = at.next();
                 match rng.u8(..8) {
-                    0 => clear::empty(&Fences::new(&key, Some(&[key[0] + 15])), at, nodes),
+                    0 => {
+                        clear::empty(&Fences::new(&key, Some(&[key[0] + 15])), Default::default(), at, nodes)
+                    }
                     1..4 => drop(split::cut(&key[..].into(), at, nodes)),
                     _ => {
-                        let record = Record { key: &key, value: Some(b"") };
-                        nodes.edit(Level::LEAF, Point::At(&key), at, |leaf| write::change_leaf(record, leaf));
+                        let record = Record::new(&key, Some(b""));
+                        nodes.edit(Level::LEAF, Point::At(&key), at, |leaf| {
+                            write::change_leaf(record, Default::default(), leaf)
+                        });
                     }
                 }
                 at
@@ -164,8 +168,8 @@ mod tests {
         state.found(None);
         let (nodes, point) = (&mut state.nodes, Point::At(b"k"));
         let put = |at, nodes: &mut Nodes| {
-            let record = Record { key: b"k", value: Some(b"") };
-            nodes.edit(Level::LEAF, point, at, |leaf| write::change_leaf(record, leaf));
+            let record = Record::new(b"k", Some(b""));
+            nodes.edit(Level::LEAF, point, at, |leaf| write::change_leaf(record, Default::default(), leaf));
         };
         put(Index(10), nodes);
         nodes.rearrange(point, |leaf| _ = leaf.save(Index::FOUNDING, &mut pages));

@@ -5,13 +5,13 @@
 //! them. The giver must not take the run back (Rule 10). So an operator may have it empty the damaged leaves, and the
 //! handoff then ends as usual. If the receiver has the run already, and only its receipt was lost, no record is lost.
 
-use rightlink_tree::{Fences, Level};
+use rightlink_tree::{Fences, LeafRevisions, Level};
 
 use crate::Index;
 use crate::admin::AdminReply;
 use crate::ops::Applied;
 use crate::persist::Pages;
-use crate::state::{Body, Leaf, Node, Nodes};
+use crate::state::{Body, GroupState, Leaf, Node, Nodes};
 
 /// Whether `keys` hold nothing but whole leaves that were let go of, and that this replica cannot read.
 pub fn may_empty(keys: &Fences, nodes: &Nodes, pages: &Pages) -> bool {
@@ -20,11 +20,13 @@ pub fn may_empty(keys: &Fences, nodes: &Nodes, pages: &Pages) -> bool {
 }
 
 /// Empties the leaves within `keys` that were let go of. They keep their fences and versions.
-pub fn empty_leaving(keys: &Fences, at: Index, nodes: &mut Nodes) -> Applied {
+pub fn empty_leaving(keys: &Fences, at: Index, state: &mut GroupState) -> Applied {
+    let (nodes, revisions) = (&mut state.nodes, LeafRevisions::of_erasure(state.ledger.next_revision()));
     let leaving = nodes.overlapping(Level::LEAF, keys).filter(|leaf| is_leaving_within(keys, leaf));
     for fences in leaving.map(|leaf| leaf.fences().clone()).collect::<Vec<_>>() {
         for Node { header, duties, .. } in nodes.remove_overlapping(Level::LEAF, &fences) {
-            nodes.insert(Node { leaving: true, duties, ..Node::new(header, Body::Leaf(Leaf::empty()), at) });
+            let empty = Node::new(header, Body::Leaf(Leaf::empty()), at).with_revisions(revisions);
+            nodes.insert(Node { leaving: true, duties, ..empty });
         }
     }
     Applied::Done(AdminReply::Done.into())

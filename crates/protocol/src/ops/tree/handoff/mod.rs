@@ -107,7 +107,7 @@ pub fn let_go(run: &Run, receiver: GroupId, at: Index, state: &mut GroupState, l
 /// Makes this group the home of a run that was let go of with `forwarding`.
 pub fn settle_in(run: impl IntoIterator<Item = Node>, forwarding: &Fact, at: Index, nodes: &mut Nodes) {
     let link = Link { version: forwarding.version.next(), group: nodes.group() };
-    for Node { mut header, body, undated, .. } in run {
+    for Node { mut header, body, undated, ext, .. } in run {
         header.version = link.version;
         if header.fences.high < forwarding.fences.high {
             header.right = Some(link);
@@ -117,7 +117,7 @@ pub fn settle_in(run: impl IntoIterator<Item = Node>, forwarding: &Fact, at: Ind
         }
         let unlinked = header.fences.low == forwarding.fences.low && !header.fences.low.is_empty();
         let duties = Duties { unposted: !header.is_root, unlinked };
-        nodes.insert(Node { duties, undated, ..Node::new(header, body, at) });
+        nodes.insert(Node { duties, undated, ext, ..Node::new(header, body, at) });
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a handoff carries: the giver's leader writes it into a stream, and every replica of the receiver applies it.
 
-use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level};
+use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::settle_in;
@@ -25,6 +25,8 @@ pub enum PayloadItem {
     End(Fact),
     /// The giver's format, which the receiver takes on before it reads the next item. Format 7 is not stated.
     Format(Format),
+    /// The giver's last revision, above which the receiver goes on.
+    LastRevision(Revision),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -80,6 +82,9 @@ impl PayloadCursor {
                     *self = if start > 0 { PayloadCursor::SessionsBefore(start) } else { PayloadCursor::End };
                 }
                 PayloadCursor::End => {
+                    if state.ledger.format() >= Format::V8 {
+                        push(sender, state, &PayloadItem::LastRevision(state.ledger.last_revision()));
+                    }
                     push(sender, state, &PayloadItem::End(forwarding.clone()));
                     sender.close();
                 }
@@ -113,6 +118,7 @@ pub fn take_piece(
     for item in payload.decoder.decode(piece) {
         match item {
             PayloadItem::Format(format) => ledger.ext.activate(format),
+            PayloadItem::LastRevision(last) => ledger.ext.advance_revisions(last),
             PayloadItem::Node(node) => payload.nodes.push(node),
             PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
             // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.
@@ -165,7 +171,7 @@ fn make_room(returned: &Fact, at: Index, state: &mut GroupState) {
                 let body = Body::Leaf(leaf.part(&fences, 2));
                 let right = fences.high.key().map(|_| forwarding.link());
                 let header = Header { fences, right, is_root: false, ..node.header.clone() };
-                state.nodes.insert(Node { leaving: true, ..Node::new(header, body, at) });
+                state.nodes.insert(Node { leaving: true, ext: node.ext, ..Node::new(header, body, at) });
             }
         }
     }

@@ -1,0 +1,103 @@
+//! What keeps a group's counter of revisions above those of histories that it does not have.
+//!
+//! Within one history no clock is needed: each change takes the counter's next value, and a handoff carries the counter along.
+//! But a restore, a fork and an accepted loss go on without some writes, whose revisions clients may still hold. So leaders keep
+//! their counters up with the time of day, in nanoseconds, which passes faster than any group can write.
+
+use std::time::Duration;
+
+use rightlink_tree::Revision;
+
+use crate::ops::{Command, Proposals};
+use crate::state::GroupMeta;
+use crate::{Time, TimeOfDay};
+
+/// Revisions that lie close together take less room in a page.
+const ADVANCE_EVERY: Duration = Duration::from_millis(100);
+/// No clock takes a counter beyond this, which is in the year 2116. So a revision always fits in a signed 64-bit integer.
+const LATEST: u64 = 1 << 62;
+/// More writes than a lost history is likely to have. By the clock it is about a second.
+const LEAP: u64 = 1 << 30;
+
+/// The leader's half: logs the time of day while there are writes.
+#[derive(Default)]
+pub struct RevisionClock {
+    due_at: Time,
+}
+
+impl RevisionClock {
+    /// Proposes to advance the counter, if that is due. Call this before proposing a command that may take a revision.
+    #[inline]
+    pub fn catch_up(
+        &mut self,
+        now: Time,
+        time_of_day: impl FnOnce() -> TimeOfDay,
+        proposals: &mut Proposals,
+    ) {
+        if now >= self.due_at {
+            self.due_at = now + ADVANCE_EVERY;
+            let nanos = time_of_day().0.saturating_mul(1000).min(LATEST);
+            proposals.push(&Command::AdvanceRevisions(Revision(nanos)));
+        }
+    }
+}
+
+/// Skips the revisions that a lost history may have given out after `known`, if a wrong clock had taken it ahead of the time of day.
+pub fn leap_past(known: Revision, ledger: &mut GroupMeta) {
+    ledger.ext.advance_revisions(Revision(known.0.min(LATEST + LATEST / 2) + LEAP));
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_tree::{Fences, Level};
+    use rightlink_wire::{SessionId, Stamp, WriteId};
+
+    use super::*;
+    use crate::ops::records::expire::Expiry;
+    use crate::ops::{self, LoggedWrite, WriteEffect};
+    use crate::roster::{FIRST_GROUP, Settings};
+    use crate::state::{Attempt, GroupState, NodeImage};
+    use crate::{Format, Index, Limits, codec};
+
+    fn write(number: u64, effect: WriteEffect<'_>) -> Command<'_> {
+        let id = WriteId { session: SessionId(1), number, stamp: Stamp(1), settled_below: 0 };
+        Command::Logged(LoggedWrite { attempt: Attempt::direct(id), effect })
+    }
+
+    #[test]
+    fn leaves_keep_their_bounds_through_cuts_range_deletes_and_expiry_and_on_the_wire() {
+        let mut state = GroupState::empty(FIRST_GROUP, &Settings::default());
+        state.found(None);
+        // Returns each leaf's `newest` and `erased`, and the greatest revision of its records.
+        let mut apply = |command| {
+            ops::apply(command, Index(5), &mut state, &Limits::default());
+            state.end_entry();
+            let leaves = state.nodes.overlapping(Level::LEAF, &Fences::all()).map(|leaf| {
+                let bytes = codec::encode(&leaf.image(&mut Default::default()).unwrap());
+                let leaf: NodeImage = codec::decode(&bytes).unwrap();
+                [
+                    leaf.ext.revisions.newest.0,
+                    leaf.ext.revisions.erased.0,
+                    leaf.leaf().unwrap().newest_revision().0,
+                ]
+            });
+            leaves.collect::<Vec<_>>()
+        };
+        let put = |number, key| write(number, WriteEffect::Put { key, value: b"" });
+        let [early, late] = [1, 2]
+            .map(|depot| [&[0, 0, 0, depot][..], &1_800_000_000_000_000u64.to_be_bytes(), b"P"].concat());
+        assert_eq!(apply(put(1, &early)), [[0, 0, 0]]);
+        apply(Command::Activate(Format::V8));
+        assert_eq!(apply(put(2, &early)), [[2, 0, 2]]);
+        assert_eq!(apply(put(2, &early)), [[2, 0, 2]], "a retry takes no revision");
+        apply(Command::AdvanceRevisions(Revision(10)));
+        apply(Command::AdvanceRevisions(Revision(4)));
+        assert_eq!(apply(write(3, WriteEffect::Delete { key: &early })), [[11, 11, 0]]);
+        apply(put(4, &late));
+        assert_eq!(apply(Command::Cut(late[..].into())), [[12, 11, 0], [12, 11, 12]]);
+        let clear = WriteEffect::Clear(Fences::new(&late, None).into());
+        assert_eq!(apply(write(5, clear)), [[12, 11, 0], [13, 13, 0]]);
+        apply(put(6, &early));
+        assert_eq!(apply(Command::Expire(Expiry::Range(Fences::all()))), [[14, 13, 0]]);
+    }
+}
