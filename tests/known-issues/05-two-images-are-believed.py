@@ -23,7 +23,7 @@ with Site(watermarks=True) as site:
         site.copy(machine, f"image-{machine}")
         site.copy(f"computer-{machine}/second-disk", f"watermark-{machine}")
         site.start(machine)
-    site.vouch_for_roster("a")
+    site.await_restart_check()
     site.put(KEY, "new", at="ab")
     site.kill("a", "b"), site.reboot("a", "b")
     for machine in "ab":

@@ -30,6 +30,7 @@ pub struct Guard {
 #[derive(Default)]
 struct Trust {
     for_operators: AtomicBool,
+    for_remedies: AtomicBool,
     for_all: AtomicBool,
     for_roster_changes: AtomicBool,
 }
@@ -69,11 +70,17 @@ impl Guard {
     /// be made without that leader, and a revoked admin's could reinstate its own name.
     pub fn open_unconfirmed(&self) {
         self.trust.for_all.store(true, SeqCst);
+        self.open_to_remedies();
+    }
+
+    /// The same for a list that may be old, on a machine whose wait only an operator can end. The requests of `vouch` and
+    /// `fork` go by it.
+    pub fn open_to_remedies(&self) {
+        self.trust.for_remedies.store(true, SeqCst);
         self.open_to_operators();
     }
 
-    /// The same for a list that may be old. Only the requests of `status`, `vouch` and a recovery go by it, since it may
-    /// take one of those to end the wait.
+    /// The same for a list that may be old, on any other machine. Only the requests of `status` go by it.
     pub fn open_to_operators(&self) {
         self.trust.for_operators.store(true, SeqCst);
         self.is_open.store(true, Relaxed);
@@ -180,7 +187,7 @@ impl Pass {
         use AdminRequest::{
             CancelDrain, Drain, Found, Join, Recover, Roster, Set, Status, Vouch, VouchForRoster,
         };
-        let Trust { for_operators, for_all, for_roster_changes } = &*self.trust;
+        let Trust { for_operators, for_remedies, for_all, for_roster_changes } = &*self.trust;
         if for_roster_changes.load(SeqCst) {
             return false;
         }
@@ -189,9 +196,8 @@ impl Pass {
         let needed = match codec::decode(request) {
             Ok(Set(_) | Drain(_) | CancelDrain(_) | Join(_)) => for_roster_changes,
             // A member only says whether it is in the cluster that was to be founded.
-            Ok(Status | Roster | Vouch | VouchForRoster | Recover(_) | Found(_)) if !is_proxy => {
-                for_operators
-            }
+            Ok(Status | Roster | Found(_)) if !is_proxy => for_operators,
+            Ok(Vouch | VouchForRoster | Recover(_)) if !is_proxy => for_remedies,
             _ => for_all,
         };
         !needed.load(SeqCst)

@@ -1,6 +1,5 @@
 //! The state of a cluster, put together from what each machine says of itself.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -239,17 +238,14 @@ impl Census {
         self.status(machine).is_some_and(|status| status.condition == Condition::Faulty)
     }
 
-    /// Whether the machine answers, but votes in no group, since it cannot tell that it has missed no recovery.
+    /// Whether the machine answers, but cannot pass its restart check.
     pub fn lacks_roster_proof(&self, machine: MachineId) -> bool {
         self.status(machine).is_some_and(|status| status.lacks_roster_proof)
     }
 
-    /// Of those of these machines that [lack proof](Census::lacks_roster_proof), the one with the newest roster that has
-    /// heard the most others.
-    pub fn best_informed(&self, machines: impl Iterator<Item = MachineId>) -> Option<&MachineStatus> {
-        let unsure =
-            machines.filter_map(|machine| self.status(machine)).filter(|status| status.lacks_roster_proof);
-        unsure.min_by_key(|status| (Reverse(status.roster_edition), status.unheard.len()))
+    /// Whether it [lacks proof](Census::lacks_roster_proof) in a cluster of format 7, where `vouch` can stand in for that.
+    pub fn awaits_word_for_roster(&self, machine: MachineId) -> bool {
+        self.lacks_roster_proof(machine) && self.roster.electorate().is_none()
     }
 
     pub fn status(&self, machine: MachineId) -> Option<&MachineStatus> {

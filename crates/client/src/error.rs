@@ -23,7 +23,7 @@ pub enum Error {
 
 fn advice(kind: Option<FailureKind>, reason: &str) -> &'static str {
     match kind {
-        Some(FailureKind::Unavailable) => "Ranges in other groups are not affected. See `rightlink status`.",
+        Some(FailureKind::Unavailable) => "See `rightlink status` for the ranges that are refused.",
         Some(FailureKind::Overloaded) => "Send less at once, or add machines.",
         Some(FailureKind::DiskFull) => "Reads still work. Free some space, or add machines.",
         Some(FailureKind::Denied) if reason.contains(NAMES_NO_CLUSTER) => {

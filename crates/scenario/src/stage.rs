@@ -53,6 +53,7 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         stage_bytes: line.option_or("stage-bytes", usual.limits.stage_bytes)?,
         piece_bytes: line.option_or("chunk-bytes", usual.limits.piece_bytes)?,
         forwarding_facts_kept: line.option_or("forwarding-facts", usual.limits.forwarding_facts_kept)?,
+        electors_polled_by_each: line.option_or("polled-by-each", usual.limits.electors_polled_by_each)?,
         ..usual.limits
     };
     let (machines, cache_bytes) =
@@ -126,14 +127,6 @@ impl Stage {
                 let machines = self.cast.machines(&mut line, &mut self.world)?;
                 machines.into_iter().for_each(|id| self.world.tell(id, &AdminRequest::Vouch));
             }
-            "vouch-roster" if line.option_or("advised", false)? => {
-                self.world.vouch_for_roster_as_advised()?
-            }
-            "vouch-roster" => {
-                for machine in self.cast.machines(&mut line, &mut self.world)? {
-                    self.world.vouch_for_roster(machine)?;
-                }
-            }
             verb @ ("accept-loss" | "begin-accept-loss") => {
                 seen = self.accept_loss(&mut line, verb == "accept-loss")?
             }
@@ -154,6 +147,7 @@ impl Stage {
             }
             "exceed-fault-model" => self.world.exceed_fault_model(),
             "problem" => self.expect_problem(&mut line)?,
+            "revoke" => seen = Some(self.revoke(&mut line)?),
             "interrupt" => self.world.interrupt_recovery(),
             "settle" => self.settle()?,
             "check" => seen = Some(self.check()?),
@@ -207,6 +201,13 @@ impl Stage {
         self.holds.extend(holds.then_some(chore));
         self.world.hold(chore, if holds { FOR_GOOD } else { Duration::ZERO });
         Ok(())
+    }
+
+    /// `revoke thief` revokes a name, and sees whether a write quorum stores that.
+    fn revoke(&mut self, line: &mut Line<'_>) -> Result<String> {
+        let leader = self.world.leader_of(self.world.roster().home());
+        let leader = leader.ok_or_else(|| Flop::Unmet("the roster has no leader".into()))?;
+        Ok(if self.world.revoke(line.word()?, leader)? { "stored" } else { "no write quorum" }.into())
     }
 
     fn renew_holds(&mut self) {

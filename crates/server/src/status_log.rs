@@ -62,7 +62,7 @@ impl Chronicle {
             let wait = machine.describe_roster_wait();
             warn!(
                 event = "awaiting_machines",
-                "this machine votes in no group: {wait}. See `rightlink status`"
+                "this machine takes part only in groups whose other members all do: {wait}"
             );
         } else if before.lacks_roster_proof && !after.lacks_roster_proof {
             info!(event = "machines_heard", "this machine has missed no recovery, and votes again");

@@ -17,6 +17,8 @@ pub enum Broken {
     /// A machine asked its disk for something that the contract forbids.
     Storage,
     OneLeaderATerm,
+    /// A machine passed its restart check without a recovery, a revocation or an electorate that a write quorum had synced.
+    RestartCheck,
     Tree,
     /// Clients were told things that cannot all be true.
     History,

@@ -1,14 +1,11 @@
 """All three machines crash. One is dead, one has missed the last writes, and one comes back without its volume.
 `status` must point to that volume. Once it is mounted, `status` must advise no loss, and every record must be there.
-
-The two cannot know that no loss was accepted on the dead machine (bug 79). So they must refuse until they get the
-word for a roster, which `status` must ask for. No word is given for a disk.
+It must take no word of an operator.
 """
 
 # passes
 
 import os
-import re
 import shutil
 import time
 
@@ -36,9 +33,7 @@ with Site() as site:
     os.rename(site.dir + "/volume", site.data(1))
     site.start(1, join=[2])
     time.sleep(5)
-    commands = re.findall(r"`rightlink (vouch [^`]*)`", said := site.cli("status").stdout)
-    if len(commands) != 1 or "--roster-only" not in commands[0] or site.count(seconds=0) is not None:
-        judge(True, "they do not wait for the word for a roster, and for that alone:\n" + said)
-    site.cli(*commands[0].split())
+    if "`rightlink vouch" in (said := site.cli("status").stdout) or "`rightlink fork" in said:
+        judge(True, "`status` asks for a word:\n" + said)
     left = site.count()
     judge(left != RECORDS, f"a scan returns {left} of {RECORDS} records")

@@ -18,6 +18,6 @@ with Site(watermarks=True) as site:
     site.stop("a")
     site.kill("b")
     site.start("a"), site.start("c")
-    site.vouch_for_roster("c")
+    site.await_restart_check()
     value = site.get(KEY, at="ac", seconds=10)
     judge(value != "saved", f"with two sound members up, the key read {value}")

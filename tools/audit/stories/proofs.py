@@ -4,7 +4,7 @@ import glob, os, random
 from time import sleep
 
 from rig import sh
-from .steps import advice, story, vouch_roster
+from .steps import advice, story
 
 LIGHT = "native native hasty grpc grpc cli".split() * 2
 
@@ -27,7 +27,7 @@ def stale_proofs(r):
         sleep(2)
         r.kill(a, b)
         go_back()
-        r.start(a, c), vouch_roster(r, c)
+        r.start(a, c), sleep(2)
         sleep(7)
 
     def old_computer(a, b, c):
@@ -74,7 +74,7 @@ def stale_proofs(r):
         r.kill(a, b, c)
         for i in (a, b):
             r.roll_back(i), return_to_computer(r, i, f"first{i}")
-        r.start(a, b), vouch_roster(r, a)
+        r.start(a, b), sleep(2)
         sleep(6)
 
     plots = [old_computer, old_computer, missed_start, restored_elsewhere, late_mount, originals_return] + [whole_image] * (not r.trusted)
@@ -112,7 +112,7 @@ def lost_files(r):
         r.kill(c)
         sleep(4)
         r.kill(a, b)
-        r.start(a, c), vouch_roster(r, c)
+        r.start(a, c), sleep(2)
 
     def gone_back(a, b, c, names):
         r.photograph(a)
@@ -121,7 +121,7 @@ def lost_files(r):
         r.kill(a, b)
         for old in (p for name in names for p in glob.glob(f"old{a}/data-*/{name}")):
             sh(f"cp {old} n{a}/{old.partition('/')[2]}")
-        r.start(a, c), vouch_roster(r, c)
+        r.start(a, c), sleep(2)
 
     def garbled_twice(a, b, c, names):
         r.kill(c)

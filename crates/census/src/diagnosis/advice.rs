@@ -3,6 +3,7 @@
 //! Advice is a value before it is text. `status` and the console print it, and the simulator's operator carries it out,
 //! so the seeds test the very advice that people get.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use rightlink_protocol::MachineId;
@@ -33,8 +34,6 @@ pub enum Advice {
     Delete(LostLeaves),
     /// Start these machines again. If that can be done, it makes the other advice needless.
     Restart { machines: Vec<MachineId> },
-    /// Attest that no loss was accepted while this machine was down. The others take its word, and no disk is vouched for.
-    VouchForRoster { machine: MachineId },
     /// Restart these founders with the cluster's id, so that they enter it. That takes no word and gives up nothing.
     NameCluster { founders: Vec<MachineId> },
 }
@@ -62,13 +61,12 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     }
     let down = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::Down));
     let down: Vec<_> = down.map(|(&machine, _)| machine).collect();
-    // The word for a disk is also one for its machine's roster, and one machine's proof of that reaches all the others.
-    let vouch = if vouchable.is_empty() {
-        let best = census.best_informed(all_unsure.into_iter());
-        best.map(|status| Advice::VouchForRoster { machine: status.machine })
-    } else {
-        Some(Advice::Vouch { machines: vouchable.into_iter().collect() })
-    };
+    // In format 7 the word is also one for the machine's roster, and one machine's proof of that reaches all the others.
+    if vouchable.is_empty() {
+        all_unsure.retain(|machine| !withheld.contains(machine));
+        vouchable.extend(best_informed(&all_unsure, census).map(|status| status.machine));
+    }
+    let vouch = (!vouchable.is_empty()).then(|| Advice::Vouch { machines: vouchable.into_iter().collect() });
     let restart = (!down.is_empty()).then_some(Advice::Restart { machines: down });
     let loss = accept_loss(&lost, census);
     let loss = match (fork::reason(census, loss.is_some()), loss) {
@@ -239,13 +237,26 @@ fn reason_to_accept_loss(groups: &[GroupId], waivers: &Waivers, census: &Census)
     }
 }
 
-/// Names the machines that one which lacks proof of its roster is waiting for.
-fn awaited_machines(unsure: Option<&MachineStatus>, census: &Census) -> Option<String> {
-    Some(format!(
-        "Machines have restarted, and hold no election until every other has confirmed that no loss was accepted while \
-         they were down. They wait for {}: each must be running on its own disk, with its watermark, and within reach. ",
-        addresses(census, unsure?.unheard.iter().copied())
-    ))
+/// Returns the one of these machines whose restart check a word would best end: it has the newest roster. Once the cluster has
+/// an electorate, no word ends that check.
+fn best_informed<'a>(machines: &[MachineId], census: &'a Census) -> Option<&'a MachineStatus> {
+    let unsure = machines.iter().filter(|&&machine| census.awaits_word_for_roster(machine));
+    unsure.filter_map(|&machine| census.status(machine)).min_by_key(|status| Reverse(status.roster_edition))
+}
+
+/// Says why these machines need an operator's word, and what that attests.
+fn reason_to_vouch(machines: &[MachineId], census: &Census) -> String {
+    let Some(unsure) = best_informed(machines, census) else {
+        return "Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
+                have started without their data. If that cannot be put right, and"
+            .into();
+    };
+    format!(
+        "Machines have restarted, and until the upgrade is finalized they hold no election before every other has confirmed \
+         that no loss was accepted while they were down. They wait for {}: each must be running on its own disk, with its \
+         watermark, and within reach. If that cannot be put right, no loss was accepted elsewhere, and",
+        addresses(census, unsure.unheard.iter().copied())
+    )
 }
 
 impl Advice {
@@ -255,25 +266,13 @@ impl Advice {
             machines.iter().map(|&machine| census.address(machine)).collect::<Vec<_>>().join(" ")
         };
         match self {
-            Advice::VouchForRoster { machine } => format!(
-                "{}If that cannot be done, and no loss was accepted elsewhere, give your word: \
-                 `rightlink vouch --roster-only {} --cluster-id {}`",
-                awaited_machines(census.status(*machine), census).unwrap_or_default(),
-                census.address(*machine),
+            Advice::Vouch { machines } => format!(
+                "{} these computers only restarted and were neither restored nor cloned, give your word: \
+                 `rightlink vouch {} --cluster-id {}`",
+                reason_to_vouch(machines, census),
+                arguments(machines),
                 census.roster.cluster
             ),
-            Advice::Vouch { machines } => {
-                let awaited = awaited_machines(census.best_informed(machines.iter().copied()), census);
-                format!(
-                    "{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
-                     have started without their data. If that cannot be put right, and {}these computers only restarted and were neither \
-                     restored nor cloned, give your word: `rightlink vouch {} --cluster-id {}`",
-                    awaited.as_deref().unwrap_or_default(),
-                    if awaited.is_some() { "no loss was accepted elsewhere, and " } else { "" },
-                    arguments(machines),
-                    census.roster.cluster
-                )
-            }
             Advice::AcceptLoss { groups, machines, waivers } => format!(
                 "{}{}: `rightlink vouch --accept-loss {} {}{} --cluster-id {}`",
                 unreadable_leaves(census).unwrap_or_default(),

@@ -9,6 +9,7 @@ mod lost_leaves;
 mod notes;
 mod partition;
 mod proofs;
+mod quorum;
 mod receipts;
 mod remains;
 mod repairs;
@@ -27,6 +28,7 @@ use rightlink_tree::Fences;
 pub use self::advice::{Advice, advice, stopped_groups};
 pub use self::lost_leaves::{Copies, LostLeaves};
 pub use self::notes::{notes, past_losses};
+pub use self::quorum::held_up_electorate;
 pub use self::remains::unsalvaged;
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, list};
@@ -47,6 +49,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(receipts::rolled_back(census));
     problems.extend(receipts::missed_recovery(census));
     problems.extend(forked_replicas(census));
+    problems.extend(quorum::restarts(census));
     problems.extend(stopped.iter().map(|group| outage(census, group)));
     problems.extend(out_of_sight(census));
     problems.extend(anomalies::describe(census));
@@ -84,9 +87,9 @@ fn outage(census: &Census, group: &Group) -> String {
         format!("Group {} is not serving, so requests for its keys are refused", group.id)
     };
     let down: Vec<_> = group.voters().iter().copied().filter(|&member| !census.is_up(member)).collect();
-    let unsure = census.best_informed(group.sound().map(|(machine, _)| machine));
-    let advice = if let Some(status) = unsure.filter(|_| group.is_electing()) {
-        format!("They have restarted, and wait for {}.", addresses(census, status.unheard.iter().copied()))
+    let has_restarted = group.sound().any(|(machine, _)| census.lacks_roster_proof(machine));
+    let advice = if has_restarted && group.is_electing() {
+        "They have restarted, and wait for more machines.".into()
     } else if let Some(partition) =
         partition::describe(census, group).filter(|_| down.is_empty() || group.is_electing())
     {

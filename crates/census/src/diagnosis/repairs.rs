@@ -23,6 +23,7 @@ pub fn activities(census: &Census) -> Vec<String> {
     let draining = census.roster.machines.iter().filter(|(_, entry)| entry.draining).map(|(&id, _)| id);
     let draining = Some(addresses(census, draining)).filter(|names| !names.is_empty());
     lines.extend(draining.map(|names| format!("Draining {names}.")));
+    lines.extend(super::held_up_electorate(census));
     lines.extend(copying(&groups));
     lines.extend(retiring(&groups));
     lines.extend(groups.iter().filter_map(|group| obstacle(census, group)));
@@ -58,8 +59,8 @@ fn prospect(census: &Census, groups: &[Group], machine: MachineId) -> Option<Str
             )
         } else {
             format!(
-                "{address} has been replaced wherever it held keys. It will be used again if it returns, and a restart of the \
-                 whole cluster would wait for it. To forget it, run `rightlink drain {address}`."
+                "{address} has been replaced wherever it held keys. It will be used again if it returns, and still counts among \
+                 the machines of which a restart needs a majority. To forget it, run `rightlink drain {address}`."
             )
         });
     }

@@ -1,16 +1,18 @@
 //! `rightlink cert`
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rightlink_access::{Authority, Credentials, Identity, Role, check_name};
-use rightlink_census::Census;
-use rightlink_protocol::admin::Setting;
+use rightlink_census::{Census, Group};
+use rightlink_protocol::admin::{AdminRequest, Setting};
+use rightlink_protocol::roster::is_roster_group;
 
 use super::set;
 use crate::failure::{Exit, Result};
 use crate::output::{self, note};
 use crate::target::{self, Target};
+use crate::wait;
 
 pub const EXAMPLE: &str = "\
 Getting started:
@@ -133,8 +135,41 @@ async fn revoke(target: &Target, dir: &Path, name: String, force: bool) -> Resul
         )));
     }
     set::change(target, Setting::Revoke(name.clone())).await?;
+    await_write_quorum(target, &name).await.map_err(|reason| {
+        Exit::Unknown
+            .because(format!(
+                "`{name}` is revoked, but a machine that restarts may not hear of that: {reason}."
+            ))
+            .and("Start those machines, or replace and drain them, and run this command again.")
+    })?;
     note(format!("`{name}` is revoked."));
     Ok(())
+}
+
+/// Waits until so many machines have synced the revocation of `name` that every restart hears of it, or says why they have not.
+async fn await_write_quorum(target: &Target, name: &str) -> std::result::Result<(), String> {
+    let fleet = target.fleet().map_err(|failure| failure.message)?;
+    let deadline = Instant::now() + target.timeout;
+    loop {
+        let census = Census::take(&fleet).await.map_err(|error| error.to_string())?;
+        if census.roster.electorate().is_none() {
+            return Ok(());
+        }
+        // The roster's leader reaches the others, which a machine that has just been revoked does not.
+        let leader = census.groups().iter().find(|group| is_roster_group(group.id)).and_then(Group::leader);
+        let reason = match leader.filter(|_| census.roster.settings.revoked.contains(name)) {
+            Some(leader) => {
+                let request = AdminRequest::AwaitQuorum(census.roster.epoch());
+                let Err(error) = fleet.probe(&census.address(leader), request).await else { return Ok(()) };
+                error.reason().to_owned()
+            }
+            None => "the roster's group is not serving".to_owned(),
+        };
+        if Instant::now() >= deadline {
+            return Err(reason);
+        }
+        wait::pause(census.machines.len()).await;
+    }
 }
 
 async fn reinstate(target: &Target, name: String) -> Result {

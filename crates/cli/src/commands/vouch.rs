@@ -1,5 +1,5 @@
 //! `rightlink vouch`: the operator's word that some computers only restarted, and were neither restored nor cloned.
-//! It is also the word that no loss was accepted while they were down, and with `--roster-only` it is only that.
+//! In format 7 it is also the word that no loss was accepted while they were down.
 //!
 //! It exits with 0 only if the word was needed, and every group that a word can help then serves.
 
@@ -28,10 +28,6 @@ pub struct Args {
     /// The machines, as `rightlink status` names them
     #[arg(required = true, value_name = "ADDR", value_parser = target::address)]
     machines: Vec<Address>,
-    /// Attest only that no loss was accepted while these machines were down, and vouch for no disk. One machine is
-    /// enough, since the others take its word
-    #[arg(long, conflicts_with = "accept_loss")]
-    roster_only: bool,
     /// Retire these groups and serve what is left of their keys, although acknowledged writes may be gone. Name every
     /// survivor: the command changes nothing unless all the named machines answer, and a quorum of the cluster does
     #[arg(long, value_name = "GROUP,...", value_delimiter = ',')]
@@ -56,21 +52,16 @@ pub async fn run(target: &Target, args: Args) -> Result {
         return super::accept_loss::run(&fleet, args.accept_loss.into_iter().map(GroupId).collect(), waivers)
             .await;
     }
-    let (census, unproven) = unproven_machines(&fleet, args.roster_only).await?;
+    let (census, unproven) = unproven_machines(&fleet).await?;
     if unproven.is_empty() {
         return Err(Exit::Refused
             .because("there is nothing to vouch for.")
             .and("Nothing was changed. See `rightlink status`."));
     }
     let stopped = stopped_groups(&census);
-    let (word, subject) = if args.roster_only {
-        (AdminRequest::VouchForRoster, "roster")
-    } else {
-        (AdminRequest::Vouch, "disk")
-    };
     for (done, (name, mut connection)) in unproven.into_iter().enumerate() {
-        connection.call(word.clone()).await.map_err(|error| partway(done, error))?;
-        note(format!("Vouched for the {subject} of {name}."));
+        connection.call(AdminRequest::Vouch).await.map_err(|error| partway(done, error))?;
+        note(format!("Vouched for the disk of {name}."));
     }
     await_service(&fleet, &stopped, target.timeout).await
 }
@@ -79,10 +70,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
 /// that a mistyped address is found before any machine has been vouched for.
 ///
 /// The word must go over the connection that is returned, since a name may lead to another machine the next time.
-async fn unproven_machines(
-    fleet: &Fleet,
-    is_roster_only: bool,
-) -> Result<(Census, Vec<(String, AdminConnection)>)> {
+async fn unproven_machines(fleet: &Fleet) -> Result<(Census, Vec<(String, AdminConnection)>)> {
     fleet.bind().await?;
     let mut answers = Vec::new();
     for address in fleet.seeds() {
@@ -95,10 +83,7 @@ async fn unproven_machines(
     let (census, mut unproven) = (Census::take(fleet).await?, Vec::new());
     for (status, connection) in answers {
         let name = identify(connection.address(), status.machine, &census)?;
-        match reason_not_to_vouch(&status).filter(|_| !is_roster_only) {
-            _ if is_roster_only && !status.lacks_roster_proof => {
-                note(format!("{name} is not waiting for proof of its roster."))
-            }
+        match reason_not_to_vouch(&status).filter(|_| !census.awaits_word_for_roster(status.machine)) {
             Some(reason) => note(format!("The disk of {name} {reason}.")),
             None => unproven.push((name, connection)),
         }
@@ -125,7 +110,7 @@ pub(super) fn identify(address: &str, machine: MachineId, census: &Census) -> Re
 fn reason_not_to_vouch(status: &MachineStatus) -> Option<&'static str> {
     let unproven = || status.replicas.iter().filter(|replica| replica.proof != ProofStatus::Proven);
     if unproven().next().is_none() {
-        (!status.lacks_roster_proof).then_some("is proven already, and needs nobody's word")
+        Some("is proven already, and needs nobody's word")
     } else if unproven().all(|replica| replica.is_forgetful) {
         Some("is known to have lost data, which no word can cover")
     } else if unproven().all(|replica| replica.is_beyond_vouch()) {
@@ -159,12 +144,9 @@ async fn await_service(fleet: &Fleet, stopped: &[GroupId], timeout: Duration) ->
                 return Ok(());
             }
             // For a moment after the word, `status` still asks for it.
-            let further_word = advice.iter().find(|advice| {
-                matches!(
-                    advice,
-                    Advice::Vouch { .. } | Advice::VouchForRoster { .. } | Advice::NameCluster { .. }
-                )
-            });
+            let further_word = advice
+                .iter()
+                .find(|advice| matches!(advice, Advice::Vouch { .. } | Advice::NameCluster { .. }));
             if given_at.elapsed() >= timeout && (are_all_lost || further_word.is_some()) {
                 let next =
                     further_word.map_or("See `rightlink status`.".into(), |word| word.describe(&census));

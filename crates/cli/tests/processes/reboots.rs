@@ -106,12 +106,6 @@ async fn with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless
     cluster.local.kill(&[0, 1, 2]).unwrap();
     replace_with_copy(&cluster.local.data_dir(0), &copy);
     [0, 1].into_iter().for_each(&reboot);
-    // Their disks need no word, but they cannot know that no loss was accepted on the third.
-    let awaited = cluster.local.address(2);
-    let is_named = |said: String| said.contains(&format!("(waiting for: {awaited})"));
-    until("a refusal names the third", || is_named(cluster.run("get 1/1/later --timeout 2s").stderr)).await;
-    until("a log names the third", || is_named(cluster.local.end_of_log(0, 50))).await;
-    cluster.vouch_for_roster_as_advised().await;
     until_serving(&cluster).await;
     assert_holds_exactly(&cluster, &acknowledged).await;
 
@@ -121,7 +115,6 @@ async fn with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless
     replace_with_copy(&copy, &cluster.local.data_dir(0));
     [0, 2].into_iter().for_each(&reboot);
     until("status sees the loss", || cluster.run("status").stdout.contains("rightlink fork")).await;
-    cluster.vouch_for_roster(2).await;
     cluster.run("get 1/1/later --timeout 2s").fails(3, "refused");
     reboot(1);
     until("the write is back", || cluster.run("get 1/1/later").stdout.trim() == "x").await;

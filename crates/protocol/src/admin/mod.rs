@@ -88,7 +88,7 @@ pub enum AdminRequest {
     },
     /// The machines that a waiting machine was told to join.
     Seeds,
-    /// The operator's word that this machine has missed no recovery, and no more than that. The others then take its word.
+    /// From the tool of an earlier release: the word that this machine has missed no recovery. Only format 7 heeds it.
     VouchForRoster,
     /// Has a waiting machine sync what it would begin with as a founder of this cluster. It stays free to enter another.
     Draft(Box<Roster>),
@@ -187,6 +187,7 @@ impl AdminRequest {
         ) || matches!(
             self,
             AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
+                | AdminRequest::AwaitQuorum(_)
                 | AdminRequest::Upgrade(UpgradeRequest::Status)
                 | AdminRequest::Naming(NamingRequest::ListUnnamed)
         )

@@ -57,11 +57,11 @@ pub struct MachineStatus {
     pub traffic: Traffic,
     /// The lost groups of which it holds more than their recovery read. It keeps those replicas for an operator.
     pub unsalvaged: Vec<GroupId>,
-    /// It has heard too few machines since it started to know that it has missed no recovery, so it votes in no group.
+    /// It has heard too few machines since it started to know that it has missed no recovery.
     pub lacks_roster_proof: bool,
     pub file_trouble: FileTrouble,
     pub metadata: MetadataUse,
-    /// The machines that it waits for meanwhile: those that are silent, and those whose disks may have forgotten a recovery.
+    /// The first few machines that it waits for meanwhile. Each is silent, or may have forgotten a recovery.
     pub unheard: Vec<MachineId>,
     #[serde(skip)]
     pub ext: MachineStatusExt,

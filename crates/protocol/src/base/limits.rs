@@ -61,6 +61,8 @@ pub struct Limits {
     pub linger: Duration,
     /// A new group that is not whole by then has probably lost its founder, and nobody else can begin it.
     pub stillborn_after: Duration,
+    /// With no more electors than this, a machine that has restarted polls them itself. With more, machines share rounds.
+    pub electors_polled_by_each: usize,
 }
 
 impl Limits {
@@ -115,6 +117,7 @@ impl Default for Limits {
             flood_requests: 4000,
             linger: Duration::from_secs(2),
             stillborn_after: Duration::from_secs(15),
+            electors_polled_by_each: 16,
         }
     }
 }

@@ -76,6 +76,15 @@ mod switch {
         RecoveryWithoutQuorum,
         ForkVouchesForLostDisk,
         ForkMergesHistories,
+        HalfIsReadQuorum,
+        MajorityIsWriteQuorum,
+        QuorumOfOldListOnly,
+        QuorumOfNewListOnly,
+        ElectorateChangesAtOnce,
+        ElectorsAreAddresses,
+        ElectorForgetsPledge,
+        OldAnswersCount,
+        OneVoterClears,
         KeepWriteIdsAfterLoss,
     }
 

@@ -10,9 +10,9 @@ use crate::admin::Chore;
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::cluster::gossip::Gossiper;
-use crate::cluster::identity::roster_check::RosterCheck;
 use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Eviction;
+use crate::cluster::identity::unanimous_check::UnanimousCheck;
 use crate::cluster::peers::{Echo, Fit, Verdict};
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, LeaderStatus, Origin, Query};
@@ -182,8 +182,8 @@ impl Machine {
             }
             Message::Edition(..) => {}
             Message::Quorum(message) => Rounds::handle(from, *message, env),
-            Message::CompareRosters(start) => RosterCheck::answer(from, start, env),
-            Message::RostersCompared(comparison) => RosterCheck::handle_answer(from, *comparison, env),
+            Message::CompareRosters(start) => UnanimousCheck::answer(from, start, env),
+            Message::RostersCompared(comparison) => UnanimousCheck::handle_answer(from, *comparison, env),
             Message::RosterDelta(amendment) if amendment.has_forked_from(&env.roster) => {
                 self.compare_descent(from)
             }

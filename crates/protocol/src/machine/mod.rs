@@ -130,7 +130,7 @@ impl Machine {
             Recovery::new(recovered, roster, start);
         let pledge = log.found_pledge();
         let elector = Elector::new(pledge, (me, start), &roster);
-        let roster_check = RosterCheck::new(now, (me, start), &roster, !replicas.is_empty(), pledge);
+        let roster_check = RosterCheck::new(now, (me, start), &roster, pledge);
         let mut env = Env {
             me,
             address,
@@ -313,7 +313,7 @@ impl Machine {
     /// machine is new, and so has forgotten no recovery. That says nothing for its replicas.
     pub fn declare_applications(&mut self, starts: &[Start]) {
         if starts.iter().any(|&start| self.env.roster.has_admitted(self.env.me, start)) {
-            self.env.identity.roster_check.note_newcomer();
+            self.env.identity.roster_check.in_format_7.note_newcomer();
         }
     }
 

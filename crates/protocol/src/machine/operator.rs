@@ -190,11 +190,11 @@ impl Machine {
             }
             AdminRequest::Vouch => {
                 self.replicas.vouch(self.env.now);
-                self.env.identity.roster_check.vouch();
+                self.env.identity.roster_check.in_format_7.vouch();
                 done
             }
             AdminRequest::VouchForRoster => {
-                self.env.identity.roster_check.vouch();
+                self.env.identity.roster_check.in_format_7.vouch();
                 done
             }
             AdminRequest::AwaitQuorum(epoch) => self.await_quorum(epoch)?,
@@ -267,7 +267,7 @@ impl Machine {
             recoveries: self.env.roster.recoveries(),
             replicas: self.replicas.iter().map(|replica| replica.status(&self.env)).collect(),
             lacks_roster_proof: self.env.identity.roster_check.lacks_proof(),
-            unheard: self.env.identity.roster_check.unheard(&self.env.roster).collect(),
+            unheard: self.env.identity.roster_check.unheard(&self.env.roster),
             unsalvaged: self.replicas.unsalvaged(&self.env).collect(),
             root_level: self.copies.root_level(),
             runs: self.copies.runs() as u64,

@@ -11,6 +11,7 @@ use crate::Format;
 use crate::base::raft::Membership;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::RecoveredReplica;
+use crate::cluster::identity::unanimous_check::UnanimousCheck;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::heartbeat::ReplicaHeartbeat;
@@ -20,7 +21,7 @@ use crate::persist::LogRecord;
 use crate::replica::{Replica, TIME_TO_COMPARE};
 use crate::roster::{Roster, Stage, is_roster_group};
 use crate::state::GroupState;
-use crate::storage::{DiskRequest, Pledge};
+use crate::storage::DiskRequest;
 use crate::{MachineId, Moment, Time};
 
 pub struct Replicas {
@@ -356,8 +357,7 @@ impl Replicas {
         };
         if let Some(mut batch) = env.storage.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.watermarked = groups(Replica::has_only_watermark);
-            let recovery = env.identity.roster_check.recovery_to_mark(&env.roster);
-            let in_format_7 = recovery.map_or(Pledge::Unknown, Pledge::Recovery);
+            let in_format_7 = UnanimousCheck::pledge(env);
             batch.mark.pledge = env.identity.elector.pledge(batch.seq, env.me, &env.roster, in_format_7);
             if env.identity.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Start;
-use crate::roster::{ElectorId, Epoch};
+use crate::roster::{ElectorId, Epoch, Shortfall};
 
 /// See [`crate::cluster::identity::rounds`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -11,6 +11,9 @@ pub enum QuorumMessage {
     /// Asks an elector what it has synced.
     Poll(RoundId),
     Answer(ElectorAnswer),
+    /// Asks a collector for a read quorum, on behalf of this start of the sender.
+    Ask(Start),
+    Verdict(Verdict),
 }
 
 /// Names one round of one process. An answer that repeats it was given after the round began.
@@ -29,4 +32,15 @@ pub struct ElectorAnswer {
     pub(crate) synced: Epoch,
     /// The edition that it has in memory.
     pub(crate) edition: u64,
+}
+
+/// A collector's reply to [`QuorumMessage::Ask`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verdict {
+    pub(crate) asker: Start,
+    /// The edition and the epoch of the collector's roster.
+    pub(crate) edition: u64,
+    pub(crate) epoch: Epoch,
+    /// `None` if a read quorum has answered since the question arrived, and has no newer roster.
+    pub(crate) shortfall: Option<Shortfall>,
 }

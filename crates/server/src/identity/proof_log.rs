@@ -20,7 +20,7 @@ pub fn report_missing_mark(machine: &mut Machine, path: Option<&Path>) {
     );
 }
 
-/// Warns that a reboot after this stop would need an operator, if a member of one of the machine's groups is away.
+/// Warns that a start after this stop may need an operator, if a member of one of the machine's groups is away.
 pub fn warn_of_stop(machine: &Machine, me: MachineId) {
     let roster = machine.roster();
     let absent = machine.absent_witnesses().into_iter().filter_map(|id| Some(&**roster.address_of(id)?));
@@ -29,7 +29,8 @@ pub fn warn_of_stop(machine: &Machine, me: MachineId) {
         tracing::warn!(
             event = "stopping_beside_absent_member",
             "this machine shares groups with {}, which cannot report now. If this computer reboots, those groups will go \
-             without it until every member is back, or until you run `rightlink vouch {own} --cluster-id {}`",
+             without it until every member is back, or until you run `rightlink vouch {own} --cluster-id {}`. While half \
+             of the machines or more are away, they go without it after any restart, and no `vouch` helps",
             absent.join(", "),
             roster.cluster
         );

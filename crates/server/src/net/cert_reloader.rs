@@ -53,7 +53,7 @@ pub struct Revocations {
     guard: Arc<Guard>,
     roster_edition: u64,
     /// A name may have been revoked while this machine was down. Clients wait until the roster's leader has confirmed the
-    /// list. From this time on it is enough to have compared it with other machines', and operators wait no longer.
+    /// list. From this time on it is enough to have passed the restart check, and `status` waits no longer.
     closed_until: Option<Instant>,
 }
 
@@ -77,6 +77,8 @@ impl Revocations {
             self.guard.open();
         } else if is_overdue && machine.has_compared_rosters() {
             self.guard.open_unconfirmed();
+        } else if is_overdue && machine.awaits_operator() {
+            self.guard.open_to_remedies();
         } else if is_overdue {
             self.guard.open_to_operators();
         }

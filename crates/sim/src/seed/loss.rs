@@ -197,7 +197,6 @@ impl Disaster<'_> {
                 Advice::Vouch { machines } => {
                     machines.into_iter().for_each(|machine| self.world.tell(machine, &AdminRequest::Vouch));
                 }
-                Advice::VouchForRoster { machine } => self.world.tell(machine, &AdminRequest::VouchForRoster),
                 Advice::AcceptLoss { groups, machines, waivers } => {
                     self.world.begin_recovery_with(&groups, &machines, waivers)
                 }

@@ -2,6 +2,7 @@
 
 mod ailment;
 mod contest;
+mod electorate;
 pub(crate) mod flood;
 mod incident;
 mod loss;
@@ -76,6 +77,7 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
         reboots::draw_with_mix_ups,
         upgrade::draw,
         loss::draw_in_format_7,
+        electorate::draw,
     ];
     let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));
     let (coverage, simulated, trace) = Default::default();
@@ -120,7 +122,10 @@ fn run_cluster(mut plan: Plan, detail: Detail, rng: &mut Rng) -> Run {
     world.has_operator_for_bare_machines = true;
     world.remark(format_args!("{plan:?}"));
     let verdict = catch_panic(|| match play(&plan, &mut world, rng) {
-        Err(stuck) if stuck.broken == Broken::Progress && world.refuses_for_double_injury() => {
+        Err(stuck)
+            if stuck.broken == Broken::Progress
+                && (world.refuses_for_double_injury() || world.has_lost_one_of_two_electors()) =>
+        {
             world.check_history()
         }
         verdict => verdict,
@@ -154,6 +159,14 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
             upkeep.map_or(Ok(()), |upkeep| upkeep.finish(world, &mut workload))?
         }
         Theme::Reboots | Theme::MixUps => reboots::stage(plan, world, &mut workload, rng)?,
+        Theme::Electorate => {
+            electorate::churn(world, rng)?;
+            if rng.bool() {
+                return electorate::restart_on_old_disks(world, rng);
+            }
+            world.heal();
+            world.await_drains()?;
+        }
         Theme::Outage => outage::stage(world, &mut workload, rng)?,
         Theme::Loss => loss::stage(plan, world, &mut workload, rng)?,
         Theme::BeyondPromise => {

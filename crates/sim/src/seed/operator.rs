@@ -234,7 +234,6 @@ impl<'a> Operator<'a> {
                     self.pass(&[0, 0, 30])?;
                 }
             }
-            Advice::VouchForRoster { machine } => self.world.tell(machine, &AdminRequest::VouchForRoster),
             Advice::Restart { machines } => {
                 let repairable = machines.into_iter().filter(|machine| !self.beyond_repair.contains(machine));
                 for machine in repairable {

@@ -24,14 +24,14 @@ pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Resul
     workload.run_for(millis(&[300, 1000], rng), world)?;
     let dead = kill_a_majority(world, rng)?;
     let living: Vec<MachineId> = world.machines().into_iter().filter(|id| !dead.contains(id)).collect();
-    if rng.u8(..3) == 0 {
+    // A restart needs a majority of the machines.
+    if rng.u8(..3) == 0 && living.len() > dead.len() {
         // All copies are lost, so the way has to be found from nothing.
         for &machine in &living {
             world.inject(Fault::Crash(machine, Crash::Kill))?;
             world.inject(Fault::Restart(machine))?;
         }
-        // They cannot know that the dead have accepted no loss. The word for one of them is enough.
-        living.first().map_or(Ok(()), |&first| world.vouch_for_roster(first))?;
+        living.iter().try_for_each(|&machine| world.await_restart_check(machine))?;
     }
     world.hold(Chore::Moves, Duration::from_secs(3600));
     workload.run_for(GRACE, world)?;

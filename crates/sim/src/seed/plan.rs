@@ -24,6 +24,8 @@ pub enum Theme {
     Faults,
     /// After those, one group loses its majority, and all others must go on.
     Outage,
+    /// Machines join, are drained, are replaced and restart, while names are revoked. Only a further cluster has it.
+    Electorate,
     /// Any number of disks forget, in ways that can be detected. Only wrong answers count.
     BeyondPromise,
     /// Like `Faults`, but it begins with a flood, and ranges are scattered. Only a seed's second cluster has it.
@@ -102,6 +104,7 @@ impl Plan {
         let mut own_rng = Rng::with_seed(!setup.seed);
         mischief.extend(MIX_UPS.iter().filter(|_| own_rng.f64() < share));
         setup.costs = (own_rng.u8(..6) == 0).then(|| draw_costs(machines, &mut own_rng));
+        setup.limits.electors_polled_by_each *= own_rng.usize(..2);
         // An outage is staged against groups that keep their members.
         let upkeep = theme != Outage && setup.seed.is_multiple_of(3);
         if upkeep {

@@ -1,12 +1,124 @@
 //! What the simulator knows of the electorate, from the watermarks of all its computers.
+//!
+//! It checks the promise of the restart check in every run. An epoch is *established* once a write quorum has pledged it, or a
+//! machine has said so. A process that starts after that must not pass its check with a roster that lacks the epoch.
 
-use rightlink_protocol::MachineId;
-use rightlink_protocol::roster::{ElectorId, Electors};
-use rightlink_protocol::storage::{Pledge, WatermarkPlace};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use super::World;
+use rightlink_protocol::admin::{AdminRequest, Setting};
+use rightlink_protocol::roster::{ElectorId, Electors, Epoch, Roster};
+use rightlink_protocol::storage::{Mark, Pledge, WatermarkPlace};
+use rightlink_protocol::{ClusterId, MachineId, Start};
+
+use super::{Fault, Injury, World};
+use crate::{Broken, Violation};
+
+const QUORUM_PATIENCE: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_millis(50);
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct EpochWatch {
+    established: Option<(ClusterId, Epoch)>,
+    /// What was established when each process started, until it passes its check.
+    owed: BTreeMap<Start, (ClusterId, Epoch)>,
+    /// The machines whose watermarks may have gone back, and the electors that ran on after they were removed in their absence.
+    /// The promise holds for one of these.
+    rolled_back: BTreeSet<MachineId>,
+}
+
+fn pledge_of(mark: &Mark) -> Option<(ElectorId, Epoch)> {
+    match mark.pledge {
+        Pledge::Elector { id, epoch } => Some((id, epoch)),
+        Pledge::Unknown | Pledge::Recovery(_) => None,
+    }
+}
+
+fn lists(roster: &Roster, machine: MachineId, id: ElectorId) -> impl Iterator<Item = bool> {
+    roster
+        .electorate()
+        .into_iter()
+        .flat_map(|all| all.lists())
+        .map(move |list| list.get(&machine) == Some(&id))
+}
 
 impl World {
+    /// Revokes a name through this machine, as `rightlink cert revoke` does. Returns whether a write quorum has synced that.
+    pub fn revoke(&mut self, name: &str, through: MachineId) -> Result<bool, Violation> {
+        self.tell(through, &AdminRequest::Set(Setting::Revoke(name.into())));
+        let deadline = self.now + QUORUM_PATIENCE;
+        while self.now < deadline {
+            self.run_for(ASK_EVERY)?;
+            let roster =
+                self.machine(through).map(|up| up.roster()).filter(|it| it.settings.revoked.contains(name));
+            if let Some((cluster, epoch)) = roster.map(|roster| (roster.cluster, roster.epoch()))
+                && self.ask(through, &AdminRequest::AwaitQuorum(epoch))?.is_some()
+            {
+                self.epochs.established = Some((cluster, epoch));
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Notes what is established before a fault can hide it.
+    pub(super) fn watch_epochs_before(&mut self, fault: &Fault) {
+        match *fault {
+            Fault::Injure(machine, Injury::RestoreWithWatermark | Injury::SwapWatermark)
+            | Fault::Twin(machine, _) => _ = self.epochs.rolled_back.insert(machine),
+            Fault::Crash(..) => self.look_at_pledges(),
+            _ => {}
+        }
+    }
+
+    /// Notes what a process that has just restarted must not miss.
+    pub(super) fn watch_restart(&mut self, start: Start) {
+        self.look_at_pledges();
+        self.epochs.owed.extend(self.epochs.established.map(|established| (start, established)));
+    }
+
+    /// Fails if the machine has just passed its restart check, and has missed an epoch.
+    pub(super) fn check_restart(&mut self, id: MachineId) -> Result<(), Violation> {
+        let host = &self.hosts[&id];
+        let passed = host.machine().filter(|machine| machine.has_compared_rosters()).zip(host.start());
+        let Some((roster, (cluster, epoch))) =
+            passed.and_then(|(machine, start)| Some((machine.roster(), self.epochs.owed.remove(&start)?)))
+        else {
+            return Ok(());
+        };
+        // The quorums of one elector cannot share two, which is why a cluster of one may not grow.
+        let has_no_quorums = roster.electorate().is_none_or(|electorate| electorate.machines().len() == 1);
+        if roster.cluster != cluster || has_no_quorums || roster.has_epoch(epoch) {
+            return Ok(());
+        }
+        let detail =
+            format!("{id} has passed its restart check with {:?}, and lacks {epoch:?}", roster.epoch());
+        if self.epochs.rolled_back.len() > 1 { Ok(()) } else { Err(Broken::RestartCheck.by(detail)) }
+    }
+
+    fn look_at_pledges(&mut self) {
+        let roster = self.roster();
+        let Some(electorate) = roster.electorate() else { return };
+        let pledge = |machine| pledge_of(self.hosts.get(&machine)?.disk.watermark.as_ref()?.mark.as_ref()?);
+        let is_synced =
+            electorate.has_write_quorum(|machine, id| pledge(machine) == Some((id, roster.epoch())));
+        let is_newest =
+            self.epochs.established.is_none_or(|(of, epoch)| of != roster.cluster || roster.has_epoch(epoch));
+        let established = (is_synced && is_newest).then(|| (roster.cluster, roster.epoch()));
+        let newest =
+            self.watch.newest_roster().filter(|seen| seen.edition > roster.edition).unwrap_or(roster);
+        let unaware = self.running().filter(|&(machine, up)| {
+            self.elector_id(machine).is_some_and(|id| {
+                lists(up.roster(), machine, id).all(|is_in| is_in)
+                    && !lists(newest, machine, id).any(|is_in| is_in)
+            })
+        });
+        let unaware: Vec<_> = unaware.map(|(machine, _)| machine).collect();
+        self.epochs.rolled_back.extend(unaware);
+        self.epochs.established = established.or(self.epochs.established);
+    }
+
     /// Whether the machine's present computer counts in every list of electors, or has no need or no way to.
     pub fn is_enrolled(&self, id: MachineId) -> bool {
         let roster = self.roster();
@@ -25,6 +137,12 @@ impl World {
         self.roster().electorate().is_some_and(|electorate| !electorate.has_read_quorum(is_intact))
     }
 
+    /// Whether that has happened to a list of two, for which one fault is enough.
+    pub(crate) fn has_lost_one_of_two_electors(&self) -> bool {
+        let mut lists = self.roster().electorate().into_iter().flat_map(|electorate| electorate.lists());
+        self.has_lost_electorate() && lists.any(|list| list.len() == 2)
+    }
+
     /// Checks that every member that runs is an elector.
     pub(super) fn check_electorate(&self) -> Result<(), String> {
         let mut members = self.running().map(|(id, _)| id);
@@ -33,11 +151,10 @@ impl World {
 
     fn elector_id(&self, machine: MachineId) -> Option<ElectorId> {
         let disk = &self.hosts.get(&machine)?.disk;
-        disk.mark.iter().chain(disk.watermark.iter().flat_map(|kept| &kept.mark)).find_map(|mark| match mark
-            .pledge
-        {
-            Pledge::Elector { id, .. } => Some(id),
-            Pledge::Unknown | Pledge::Recovery(_) => None,
-        })
+        disk.mark
+            .iter()
+            .chain(disk.watermark.iter().flat_map(|kept| &kept.mark))
+            .find_map(pledge_of)
+            .map(|(id, _)| id)
     }
 }

@@ -124,6 +124,7 @@ pub struct Ambush {
 impl World {
     pub fn inject(&mut self, fault: Fault) -> Result<(), Violation> {
         trace!(self, Story, "fault: {fault:?}");
+        self.watch_epochs_before(&fault);
         self.coverage.faults += 1;
         if let Fault::Injure(machine, _) | Fault::Twin(machine, _) = fault {
             self.ever_injured.insert(machine);
@@ -250,6 +251,7 @@ impl World {
         if self.hosts[&id].process.is_none() && !self.hosts[&id].has_left {
             let start = Start(self.rng.u64(..));
             self.boot(id, start);
+            self.watch_restart(start);
         }
     }
 

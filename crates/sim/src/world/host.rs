@@ -424,6 +424,7 @@ impl World {
                 &process.machine,
             )?;
             self.check_alarms(id)?;
+            self.check_restart(id)?;
         }
         Ok(effects)
     }

@@ -136,6 +136,7 @@ pub struct World {
     recovery: recovery::Runs,
     ambushes: Vec<Ambush>,
     watch: Watch,
+    epochs: electorate::EpochWatch,
     coverage: Coverage,
 }
 
@@ -160,6 +161,7 @@ impl World {
             recovery: Default::default(),
             ambushes: Vec::new(),
             watch: Watch::default(),
+            epochs: Default::default(),
             coverage: Coverage::default(),
             setup,
         };

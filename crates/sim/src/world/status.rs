@@ -39,31 +39,16 @@ impl World {
         problems.first().map_or(Ok(()), |problem| Err(Broken::Status.by(format!("a false alarm: {problem}"))))
     }
 
-    /// Demands that a cluster which has restarted without some of its machines elects nobody, and that `status` asks for the
-    /// word for one machine's roster. Then gives that word.
-    pub fn vouch_for_roster_as_advised(&mut self) -> Result<(), Violation> {
-        let running: Vec<_> = self.running().map(|(id, _)| id).collect();
-        running.into_iter().try_for_each(|machine| self.demand_lack_of_proof(machine))?;
-        // Replicas wait a while for a silent voter, and `status` asks for the word for their disks until then.
-        let deadline = self.now + PATIENCE;
-        loop {
-            let census = self.status(World::run_for)?;
-            match diagnosis::advice(&census).first() {
-                Some(&Advice::VouchForRoster { machine }) => return self.vouch_for_roster(machine),
-                _ if self.now < deadline => self.run_for(Census::PAUSE)?,
-                other => return Err(Broken::Status.by(format!("a restarted cluster is advised {other:?}"))),
-            }
+    /// Waits until the machine has passed its restart check, which it must, so that a refusal which follows is the disks'.
+    pub fn await_restart_check(&mut self, id: MachineId) -> Result<(), Violation> {
+        let has_passed = |world: &World| world.machine(id).is_some_and(Machine::has_compared_rosters);
+        match has_passed(self) || self.run_until(PATIENCE, has_passed)? {
+            true => self.run_for(TIME_TO_SPREAD),
+            false => Err(Broken::Status.by(format!("{id} does not pass its restart check"))),
         }
     }
 
-    /// Gives the word of `rightlink vouch --roster-only`, which must be needed, and lets it spread as that command does.
-    pub fn vouch_for_roster(&mut self, machine: MachineId) -> Result<(), Violation> {
-        self.demand_lack_of_proof(machine)?;
-        self.tell(machine, &AdminRequest::VouchForRoster);
-        self.run_for(TIME_TO_SPREAD)
-    }
-
-    /// Gives the word for a roster in the one case in which a cluster needs it with all its machines up: all have restarted,
+    /// Gives the word for a roster in the one case in which a cluster of format 7 needs it with all its machines up: all have restarted,
     /// and those that are waited for have lost their marks and their watermarks.
     ///
     /// The word is given only if `status` asks for it, and only to the machine that it names.
@@ -78,25 +63,16 @@ impl World {
             status.lacks_roster_proof && status.unheard.iter().all(is_bare)
         };
         let can_ask = self.machines().into_iter().any(|id| self.answering(id).is_some());
-        if can_ask && self.running().all(|(_, machine)| waits_only_for_those(machine)) {
+        if can_ask
+            && self.roster().electorate().is_none()
+            && self.running().all(|(_, machine)| waits_only_for_those(machine))
+        {
             let advice = diagnosis::advice(&self.status(World::run_for)?);
-            if let Some(&Advice::VouchForRoster { machine }) = advice.first() {
-                self.tell(machine, &AdminRequest::VouchForRoster);
+            if let Some(Advice::Vouch { machines }) = advice.first() {
+                machines.iter().for_each(|&machine| self.tell(machine, &AdminRequest::Vouch));
             }
         }
         Ok(())
-    }
-
-    fn demand_lack_of_proof(&mut self, id: MachineId) -> Result<(), Violation> {
-        let waits = |world: &World| {
-            world
-                .machine(id)
-                .is_some_and(|up| up.status().lacks_roster_proof && up.leaderships().next().is_none())
-        };
-        match waits(self) || self.run_until(PATIENCE, waits)? {
-            true => Ok(()),
-            false => Err(Broken::Status.by(format!("{id} does not wait for proof of its roster"))),
-        }
     }
 
     fn take_census(

@@ -44,6 +44,11 @@ impl Watch {
         }
     }
 
+    /// Returns the newest roster that was seen, whose holders may all be down.
+    pub fn newest_roster(&self) -> Option<&Roster> {
+        self.newest_roster.as_ref()
+    }
+
     pub fn see_leaderships(
         &mut self,
         id: MachineId,

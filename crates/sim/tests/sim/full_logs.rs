@@ -47,7 +47,7 @@ fn reads_work_after_a_restart_though_a_burst_of_deletes_met_the_end_of_the_logs(
     // The old leader has the longer log, so it must win, and then have the follower log all of that.
     world.machines().into_iter().try_for_each(|id| world.inject(Fault::Crash(id, Crash::Kill)))?;
     [leader, followers[0]].into_iter().try_for_each(|id| world.inject(Fault::Restart(id)))?;
-    world.vouch_for_roster(leader)?;
+    world.await_restart_check(leader)?;
     let read = world.call(client, Op::Get { key: "kept".into() }, 5 * SECOND)?.result;
     assert!(matches!(read, Ok(Outcome::Value(Some(_)))), "{read:?}");
     Ok(())

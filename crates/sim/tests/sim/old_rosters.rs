@@ -42,12 +42,14 @@ fn a_retention_that_was_switched_off_removes_nothing_after_a_restart() -> Result
             world.inject(Fault::Crash(machine, Crash::Kill))?;
         }
         world.run_for(60 * SECOND)?;
-        // They are a majority of the key's group, and too few for the roster's.
-        let early = world.roster().members_of(FIRST_GROUP)[..2].to_vec();
+        // They are a majority of the machines and of the key's group, and too few for the roster's.
+        let (roster, mut early) = (world.roster(), world.machines());
+        let pair = &roster.members_of(FIRST_GROUP)[..2];
+        early.retain(|id| pair.contains(id) || !roster.members_of(roster.home()).contains(id));
         for &machine in &early {
             world.inject(Fault::Restart(machine))?;
         }
-        world.vouch_for_roster(early[0])?;
+        world.await_restart_check(early[0])?;
         assert!(world.run_until(5 * SECOND, |world| world.leader_of(FIRST_GROUP).is_some())?, "seed {seed}");
         // The time in which all were down does not count for expiry, so the key must get old enough now.
         world.run_for(45 * SECOND)?;

@@ -91,7 +91,7 @@ fn claim_is_overtaken() -> Result<(World, MachineId)> {
         world.inject(Fault::Disk(machine, DiskHealth::Sound))?;
         world.inject(Fault::Restart(machine))?;
     }
-    world.vouch_for_roster(others[0])?;
+    world.await_restart_check(others[0])?;
     world.run_for(4 * SECOND)?;
     world.ask(others[0], &AdminRequest::Set(Setting::Revoke("dock".into())))?.expect("the roster serves");
     world.run_for(SECOND)?;

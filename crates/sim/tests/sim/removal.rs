@@ -36,7 +36,6 @@ fn the_leader_may_die_at_the_instant_that_a_leaver_drops_its_replica() -> Result
                 world.inject(Fault::Restart(machine))?;
             }
         }
-        world.vouch_for_roster_as_advised()?;
         assert!(world.run_until(PATIENCE, |world| world.leader_of(group).is_some())?, "seed {seed}");
     }
     Ok(())

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use rightlink_census::diagnosis::{Advice, advice, problems};
-use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::AdminRequest;
+use rightlink_census::diagnosis::{Advice, activities, advice, problems};
+use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::roster::FIRST_GROUP;
+use rightlink_protocol::{Format, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{Crash, Fault, Injury, Party, Setup, World};
 
@@ -18,7 +18,7 @@ fn cluster(machines: u32) -> Result<(World, Vec<MachineId>, Vec<MachineId>)> {
     cluster_with(Setup { machines, ..Setup::default() })
 }
 
-/// By default, machines that reboot beside a lost disk need the word for their disks, which would cover their rosters too.
+/// By default, machines that reboot beside a lost disk need the word for their disks.
 fn with_trusted_watermarks() -> Setup {
     Setup { machines: 5, trusts_watermarks: true, ..Setup::default() }
 }
@@ -77,41 +77,43 @@ fn silence_does_not_let_a_retired_majority_elect_a_leader() -> Result {
     Ok(())
 }
 
-/// Retires the first group, and stops every machine. It also returns the group's one survivor.
-fn retire_on_one_survivor() -> Result<(World, Vec<MachineId>, MachineId)> {
+/// Retires the first group, and stops every machine. It also returns two others, with which the pair is a majority.
+fn retire_and_stop() -> Result<(World, Vec<MachineId>, Vec<MachineId>)> {
     let (mut world, pair, others) = retire_first_group()?;
     let all = world.machines();
     kill(&mut world, &all)?;
-    Ok((world, pair, others[0]))
+    Ok((world, pair, others[..2].to_vec()))
 }
 
 #[test]
 fn most_of_the_machines_do_not_let_a_retired_majority_elect_a_leader() -> Result {
-    let (mut world, pair, survivor) = retire_on_one_survivor()?;
+    let (mut world, pair, others) = retire_and_stop()?;
     restart(&mut world, &pair)?;
     assert!(!first_group_elects(&mut world)?);
-    restart(&mut world, &[survivor])?;
+    restart(&mut world, &others)?;
     assert!(!first_group_elects(&mut world)?);
     assert!(pair.iter().all(|&id| world.machine(id).unwrap().roster().has_removed_group(FIRST_GROUP)));
     Ok(())
 }
 
-/// The survivor answers with the old roster. A second start changes nothing.
+/// They are back on the old roster. A second start changes nothing.
 #[test]
 fn a_machine_whose_disk_has_forgotten_a_recovery_is_no_witness() -> Result {
-    for (crash, keeps_watermark) in [(Crash::Kill, true), (Crash::PowerCut, true), (Crash::PowerCut, false)] {
-        let (mut world, pair, survivor) = retire_on_one_survivor()?;
-        restart(&mut world, &[survivor])?;
-        world.inject(Fault::Crash(survivor, crash))?;
-        world.inject(Fault::Injure(survivor, Injury::DamageStore))?;
-        if !keeps_watermark {
-            world.inject(Fault::Injure(survivor, Injury::LoseWatermark))?;
+    for (how, keeps_watermark) in [(Crash::Kill, true), (Crash::PowerCut, true), (Crash::PowerCut, false)] {
+        let (mut world, pair, others) = retire_and_stop()?;
+        restart(&mut world, &others)?;
+        crash(&mut world, &others, how)?;
+        for &machine in &others {
+            world.inject(Fault::Injure(machine, Injury::DamageStore))?;
+            if !keeps_watermark {
+                world.inject(Fault::Injure(machine, Injury::LoseWatermark))?;
+            }
         }
         for _ in 0..2 {
-            restart(&mut world, &[pair[0], pair[1], survivor])?;
-            assert!(!first_group_elects(&mut world)?, "after {crash:?}");
-            assert!(world.machine(pair[0]).unwrap().status().unheard.contains(&survivor));
-            kill(&mut world, &[survivor])?;
+            restart(&mut world, &[&pair[..], &others].concat())?;
+            assert!(!first_group_elects(&mut world)?, "after {how:?}");
+            assert!(world.machine(pair[0]).unwrap().status().unheard.contains(&others[0]));
+            kill(&mut world, &others)?;
         }
     }
     Ok(())
@@ -127,61 +129,129 @@ fn a_lost_disk_holds_nothing_up_if_its_watermark_knows_of_no_recovery() -> Resul
     world.await_groups()
 }
 
-/// Once the new computer has passed, its watermark makes it a witness.
-#[test]
-fn a_machine_with_neither_data_nor_a_watermark_takes_one_word_and_no_second() -> Result {
-    let (mut world, _, others) = cluster_with(with_trusted_watermarks())?;
-    let all = world.machines();
-    let cut_power =
-        |world: &mut World| all.iter().try_for_each(|&id| world.inject(Fault::Crash(id, Crash::PowerCut)));
-    cut_power(&mut world)?;
-    for injury in [Injury::Wipe, Injury::LoseWatermark] {
-        world.inject(Fault::Injure(others[0], injury))?;
-    }
-    restart(&mut world, &all)?;
-    world.vouch_for_roster_as_advised()?;
-    world.await_groups()?;
-    cut_power(&mut world)?;
-    world.inject(Fault::Injure(others[0], Injury::Wipe))?;
-    restart(&mut world, &all)?;
-    world.await_groups()
+fn crash(world: &mut World, machines: &[MachineId], crash: Crash) -> Result {
+    machines.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, crash)))
 }
 
+fn serving_groups(world: &World) -> usize {
+    let running = world.machines().into_iter().filter_map(|id| world.machine(id));
+    running.flat_map(|machine| machine.status().replicas).filter(|replica| replica.serving).count()
+}
+
+/// Each new computer becomes an elector, so the next restart has a majority again.
 #[test]
-fn a_whole_cluster_waits_for_its_last_machine_and_no_longer() -> Result {
-    for (machines, crash) in [(3, Crash::Kill), (5, Crash::PowerCut), (40, Crash::PowerCut)] {
-        let (mut world, pair, others) = cluster(machines)?;
-        let all = [pair, others].concat();
-        let (last, rest) = all.split_last().unwrap();
-        all.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, crash)))?;
-        restart(&mut world, rest)?;
-        assert!(!first_group_elects(&mut world)?, "with {machines} machines");
-        let said = problems(&world.status(World::run_for)?).join("\n");
-        assert!(said.contains(&format!("They wait for {last}:")), "{said}");
-        restart(&mut world, &[*last])?;
+fn every_computer_can_be_replaced_in_turn_during_a_power_cut() -> Result {
+    let (mut world, ..) = cluster_with(with_trusted_watermarks())?;
+    let all = world.machines();
+    for &replaced in &all {
+        crash(&mut world, &all, Crash::PowerCut)?;
+        for injury in [Injury::Wipe, Injury::LoseWatermark] {
+            world.inject(Fault::Injure(replaced, injury))?;
+        }
+        restart(&mut world, &all)?;
         world.await_groups()?;
     }
     Ok(())
 }
 
-/// After a power cut, the word for the disks that share a group with the dead machine is also the word for the roster.
 #[test]
-fn one_command_brings_back_a_cluster_that_has_restarted_without_a_dead_machine() -> Result {
-    for (machines, crash) in [3, 5, 40].into_iter().flat_map(|n| [(n, Crash::Kill), (n, Crash::PowerCut)]) {
-        let (mut world, ..) = cluster(machines)?;
-        let all = world.machines();
-        all.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, crash)))?;
-        restart(&mut world, &all[1..])?;
-        assert!(!first_group_elects(&mut world)?);
-        match (advice(&world.status(World::run_for)?).remove(0), crash) {
-            (Advice::VouchForRoster { machine }, Crash::Kill) => world.vouch_for_roster(machine)?,
-            (Advice::Vouch { machines }, Crash::PowerCut) => {
-                machines.into_iter().for_each(|machine| world.tell(machine, &AdminRequest::Vouch))
-            }
-            other => panic!("{other:?}"),
+fn a_whole_cluster_waits_for_a_majority_and_no_longer() -> Result {
+    for machines in [4, 5, 40] {
+        let (mut world, pair, others) = cluster(machines)?;
+        let all = [pair, others].concat();
+        let half = all.len() / 2;
+        kill(&mut world, &all)?;
+        restart(&mut world, &all[..half])?;
+        for word in [AdminRequest::Vouch, AdminRequest::VouchForRoster] {
+            all[..half].iter().for_each(|&machine| world.tell(machine, &word));
         }
+        assert!(!first_group_elects(&mut world)?, "with {machines} machines");
+        let said = problems(&world.status(World::run_for)?).join("\n");
+        assert!(said.contains(&format!("A restart needs {} of the {machines} machines", half + 1)), "{said}");
+        assert!(said.contains("`rightlink fork ") && !said.contains("`rightlink vouch"), "{said}");
+        restart(&mut world, &[all[half]])?;
+        assert!(first_group_elects(&mut world)?, "with {machines} machines");
+    }
+    Ok(())
+}
+
+/// Only the groups of the dead machine wait, since their other members may have been rolled back.
+#[test]
+fn after_a_power_cut_of_300_machines_with_one_dead_98_percent_of_the_groups_serve_within_10_seconds() -> Result
+{
+    let (mut world, ..) = cluster(300)?;
+    let (all, groups) = (world.machines(), world.roster().groups.len());
+    crash(&mut world, &all, Crash::PowerCut)?;
+    restart(&mut world, &all[1..])?;
+    let deadline = world.now() + 10 * SECOND;
+    while 100 * serving_groups(&world) < 98 * groups {
+        assert!(world.now() < deadline, "{} of {groups} groups serve", serving_groups(&world));
+        world.run_for(SECOND / 10)?;
+    }
+    println!(
+        "{} of {groups} groups serve, {:?} before the deadline",
+        serving_groups(&world),
+        deadline - world.now()
+    );
+    assert!(world.coverage().reached[&Moment::RoundShared] >= 290);
+    Ok(())
+}
+
+#[test]
+fn six_machines_that_stop_and_start_do_not_wait_for_a_seventh_that_was_replaced() -> Result {
+    let mut setup = Setup { machines: 6, ..Setup::default() };
+    setup.settings.repair_after = 5 * SECOND;
+    let (mut world, pair, _) = cluster_with(setup)?;
+    kill(&mut world, &pair[..1])?;
+    world.inject(Fault::Join)?;
+    world.run_for(30 * SECOND)?;
+    let rest: Vec<_> = world.machines().into_iter().filter(|&id| id != pair[0]).collect();
+    world.stop(&rest)?;
+    restart(&mut world, &rest)?;
+    world.run_for(2 * SECOND)?;
+    assert_eq!((rest.len(), serving_groups(&world)), (6, world.roster().groups.len()));
+    Ok(())
+}
+
+/// After a power cut, that is the word for the disks that share a group with the dead machine. In format 7 the same command also
+/// stands in for the dead machine's roster.
+#[test]
+fn at_most_one_command_brings_back_a_cluster_that_has_restarted_without_a_dead_machine() -> Result {
+    let ways =
+        [Format::V7, Format::V8].map(|format| [(format, Crash::Kill), (format, Crash::PowerCut)]).concat();
+    for (machines, (format, how)) in [3, 20].into_iter().flat_map(|n| ways.iter().map(move |&way| (n, way))) {
+        let (mut world, ..) = cluster_with(Setup { machines, format, ..Setup::default() })?;
+        let all = world.machines();
+        crash(&mut world, &all, how)?;
+        restart(&mut world, &all[1..])?;
         world.run_for(5 * SECOND)?;
-        assert!(world.status(World::run_for)?.is_serving(), "with {machines} machines, after {crash:?}");
+        assert!(format == Format::V8 || serving_groups(&world) == 0);
+        if (format, how) != (Format::V8, Crash::Kill) {
+            let Advice::Vouch { machines } = advice(&world.status(World::run_for)?).remove(0) else {
+                panic!("no word is asked for in format {format} after {how:?}");
+            };
+            machines.into_iter().for_each(|machine| world.tell(machine, &AdminRequest::Vouch));
+            world.run_for(5 * SECOND)?;
+        }
+        assert!(world.status(World::run_for)?.is_serving(), "{machines} machines, format {format}, {how:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn in_format_7_a_restart_needs_every_machine_with_its_watermark() -> Result {
+    for keeps_watermark in [false, true] {
+        let (mut world, ..) = cluster_with(Setup { machines: 20, format: Format::V7, ..Setup::default() })?;
+        let all = world.machines();
+        let (most, last) = all.split_at(all.len() - 1);
+        crash(&mut world, &all, Crash::PowerCut)?;
+        restart(&mut world, most)?;
+        assert!(!first_group_elects(&mut world)?);
+        if !keeps_watermark {
+            world.inject(Fault::Injure(last[0], Injury::LoseWatermark))?;
+        }
+        restart(&mut world, last)?;
+        assert_eq!(first_group_elects(&mut world)?, keeps_watermark);
     }
     Ok(())
 }
@@ -222,49 +292,45 @@ fn a_dead_machine_that_has_just_been_drained_is_not_waited_for() -> Result {
     Ok(())
 }
 
-/// The drained machine runs on, since no leader can tell it that its replicas are elsewhere. It waits for proof too, but
-/// no member asks it, so a word for its roster would reach nobody.
+/// Each erases itself once it is removed, so the electorate must have done with it by then.
 #[test]
-fn the_word_for_a_roster_goes_to_a_member_and_not_to_a_drained_machine() -> Result {
-    let mut setup = with_trusted_watermarks();
-    setup.settings.repair_after = 5 * SECOND;
-    let (mut world, ..) = cluster_with(setup)?;
+fn most_of_the_machines_can_be_drained_at_once() -> Result {
+    let (mut world, ..) = cluster(9)?;
     let all = world.machines();
-    let (drained, bare, members) = (all[0], all[1], &all[1..]);
-    kill(&mut world, &[drained])?;
-    world.run_for(30 * SECOND)?;
-    world.tell(bare, &AdminRequest::Drain(drained));
-    assert!(world.run_until(60 * SECOND, |world| world.roster().has_removed_machine(drained))?);
-    world.run_for(5 * SECOND)?;
-    members.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))?;
-    for injury in [Injury::Wipe, Injury::LoseWatermark] {
-        world.inject(Fault::Injure(bare, injury))?;
-    }
-    restart(&mut world, &all)?;
-    assert!(!first_group_elects(&mut world)?);
-    let straggler = world.machine(drained).expect("the drained machine still runs");
-    assert!(straggler.roster().has_removed_machine(drained) && straggler.status().lacks_roster_proof);
-    world.vouch_for_bare_machines()?;
-    assert!(first_group_elects(&mut world)?);
-    world.await_drains()
-}
-
-#[test]
-fn one_machine_that_has_kept_running_is_proof_enough() -> Result {
-    let (mut world, pair, others) = cluster(9)?;
-    kill(&mut world, &[&pair[..], &others[..6]].concat())?;
-    restart(&mut world, &pair)?;
+    all[..6].iter().for_each(|&machine| world.tell(all[8], &AdminRequest::Drain(machine)));
+    world.run_for(SECOND)?;
+    world.await_drains()?;
+    assert_eq!(world.machines(), all[6..]);
+    kill(&mut world, &all[6..])?;
+    restart(&mut world, &all[7..])?;
     assert!(first_group_elects(&mut world)?);
     Ok(())
 }
 
 #[test]
-fn a_minority_that_has_restarted_serves_on_the_word_that_status_asks_for() -> Result {
-    let (mut world, pair, others) = cluster(5)?;
-    kill(&mut world, &[&pair[..], &others].concat())?;
+fn a_drain_that_waits_for_a_dead_elector_says_so_and_ends_once_that_is_drained_too() -> Result {
+    let (mut world, pair, dead) = cluster(3)?;
+    kill(&mut world, &dead)?;
+    for _ in 0..3 {
+        world.inject(Fault::Join)?;
+        world.run_for(2 * SECOND)?;
+    }
+    world.tell(pair[0], &AdminRequest::Set(Setting::RepairAfter(SECOND)));
+    world.tell(pair[0], &AdminRequest::Drain(pair[1]));
+    world.run_for(30 * SECOND)?;
+    let said = activities(&world.status(World::run_for)?).join("\n");
+    assert!(said.contains(&format!("(waiting for: {}). Start them, or drain them too", dead[0])), "{said}");
+    assert!(!world.roster().has_removed_machine(pair[1]));
+    world.tell(pair[0], &AdminRequest::Drain(dead[0]));
+    assert!(world.run_until(30 * SECOND, |world| world.roster().machines.len() == 4)?);
+    Ok(())
+}
+
+#[test]
+fn one_machine_that_has_kept_running_is_no_proof() -> Result {
+    let (mut world, pair, others) = cluster(9)?;
+    kill(&mut world, &[&pair[..], &others[..6]].concat())?;
     restart(&mut world, &pair)?;
     assert!(!first_group_elects(&mut world)?);
-    world.vouch_for_roster_as_advised()?;
-    assert!(first_group_elects(&mut world)?);
     Ok(())
 }

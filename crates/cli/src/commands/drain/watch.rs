@@ -113,5 +113,11 @@ fn why_stuck(census: &Census, leaving: &BTreeSet<MachineId>) -> String {
             format!("Group {} is waiting for its turn, or for a machine that can take its seat.", group.id)
         }
     };
-    groups.iter().take(4).map(reason).collect::<Vec<_>>().join(" ")
+    groups
+        .iter()
+        .take(4)
+        .map(reason)
+        .chain(diagnosis::held_up_electorate(census))
+        .collect::<Vec<_>>()
+        .join(" ")
 }

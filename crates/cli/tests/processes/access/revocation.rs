@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use rightlink_gateway::proto::{GetRequest, PutRequest};
 use rightlink_local::{Host, LocalCluster};
 use rightlink_protocol::admin::{AdminRequest, Chore, Setting};
-use rightlink_protocol::roster::{Applicant, Roster, Settings};
+use rightlink_protocol::recovery::RecoveryRequest;
+use rightlink_protocol::roster::{Applicant, FIRST_GROUP, Roster, Settings};
 use rightlink_protocol::{MachineId, Start};
 use rightlink_wire::{FailureKind, Hello, Outcome, PeerHello, Response};
 
@@ -21,6 +22,13 @@ fn assert_never_let_in(intruder: &Intruder) {
             return;
         }
     }
+}
+
+/// Revokes a name while one machine of three is down. The two obey, and the command says that they are too few.
+fn revoke_without_quorum(cluster: &Cluster, name: &str) {
+    cluster
+        .run(&format!("cert revoke {name} --timeout 2s"))
+        .fails(4, "3 of the 3 machines must store the change");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -55,7 +63,7 @@ async fn a_machine_that_was_down_for_a_revocation_leaves_no_gap_when_it_returns(
     let cluster = Cluster::up(3, "--secure");
     let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "admin")));
     cluster.local.kill(&[2]).unwrap();
-    cert(&cluster, "revoke stolen");
+    revoke_without_quorum(&cluster, "stolen");
     cluster.local.start(&[2]).unwrap();
     assert_never_let_in(&thief);
 }
@@ -67,7 +75,7 @@ async fn a_machine_that_returns_alone_takes_no_request_for_records_by_its_old_li
     let [scanner, proxy] = [("scanner", "scanner:1"), ("proxy", "proxy:1 --host 127.0.0.1")]
         .map(|(name, role)| Intruder::new(&cluster, 2, Some(&issue(&cluster, name, role))));
     cluster.local.kill(&[2]).unwrap();
-    cert(&cluster, "revoke scanner");
+    revoke_without_quorum(&cluster, "scanner");
     cluster.local.kill(&[0, 1]).unwrap();
     cluster.local.start(&[2]).unwrap();
 
@@ -85,7 +93,7 @@ async fn a_machine_that_returns_alone_takes_no_request_for_records_by_its_old_li
     // A proxy would let the scanner through to any machine by that list.
     let list = admin(&AdminRequest::Revocations { known: None });
     for_want_of_a_list(proxy.connect().unwrap().call(&list).unwrap());
-    // An operator must be able to ask it what is wrong, and to vouch.
+    // An operator must be able to ask it what is wrong.
     let operator = Intruder::new(&cluster, 2, cluster.local.admin_dir().as_deref());
     assert_eq!(failure(&operator.connect().unwrap().call(&admin(&AdminRequest::Roster)).unwrap()), None);
 
@@ -101,7 +109,7 @@ async fn a_revoked_machines_certificate_is_served_nothing_while_a_node_starts() 
     let cluster = Cluster::up(3, "--secure");
     let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "machine --host 127.0.0.1")));
     cluster.local.kill(&[2]).unwrap();
-    cert(&cluster, "revoke stolen");
+    revoke_without_quorum(&cluster, "stolen");
     let native = thief.clone();
     let native = std::thread::spawn(move || {
         loop {
@@ -126,7 +134,7 @@ async fn a_node_without_the_list_takes_a_key_for_a_peers_only_if_it_answers_at_i
     let id = u64::from_str_radix(cluster.status()["cluster"].as_str().unwrap(), 16).unwrap();
     let stolen = issue(&cluster, "stolen", "machine --host 127.0.0.1");
     cluster.local.kill(&[2]).unwrap();
-    cert(&cluster, "revoke stolen");
+    revoke_without_quorum(&cluster, "stolen");
     cluster.local.kill(&[0, 1]).unwrap();
     cluster.local.start(&[2]).unwrap();
     let thief = Intruder::new(&cluster, 2, Some(&stolen));
@@ -159,7 +167,7 @@ async fn no_change_of_the_roster_is_taken_by_a_list_that_its_leader_has_not_conf
     let cluster = Cluster::up(3, "--secure");
     let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "admin")));
     cluster.local.kill(&[2]).unwrap();
-    cert(&cluster, "revoke stolen");
+    revoke_without_quorum(&cluster, "stolen");
     cluster.local.kill(&[0, 1]).unwrap();
     cluster.local.start(&[2]).unwrap();
 
@@ -172,10 +180,9 @@ async fn no_change_of_the_roster_is_taken_by_a_list_that_its_leader_has_not_conf
     let changes = [AdminRequest::Set(Setting::Reinstate("stolen".into())), AdminRequest::Drain(MachineId(1))];
     let hold = AdminRequest::Hold(Chore::Posts, Duration::ZERO);
     assert!(changes.iter().chain([&hold]).all(&mut lacks_list_for));
-    let remedies = [AdminRequest::Status, AdminRequest::VouchForRoster, AdminRequest::Vouch];
-    assert!(!remedies.iter().any(&mut lacks_list_for));
-    until("it goes by its own list", || !lacks_list_for(&hold)).await;
-    assert!(changes.iter().all(lacks_list_for));
+    let discard = AdminRequest::Recover(RecoveryRequest::Discard(FIRST_GROUP));
+    assert!([AdminRequest::VouchForRoster, AdminRequest::Vouch, discard].iter().all(&mut lacks_list_for));
+    assert!(!lacks_list_for(&AdminRequest::Status));
 
     // A machine that has lost its disk must get its number back without the roster's group.
     std::fs::remove_dir_all(cluster.local.data_dir(1)).unwrap();
@@ -264,4 +271,20 @@ async fn a_revoked_machine_is_cut_off_and_replaced_under_load() {
     .await;
     load.advance(300).await;
     assert_holds_exactly(&cluster, &load.finish().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_majority_that_restarts_without_a_dead_machine_lets_clients_in_and_keeps_the_revoked_out() {
+    let cluster = Cluster::up(4, "--secure");
+    let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "admin")));
+    cluster.run("put hello world").succeeds();
+    cluster.local.kill(&[2]).unwrap();
+    cert(&cluster, "revoke stolen");
+    cluster.local.kill(&[0, 1, 3]).unwrap();
+
+    cluster.local.start(&[1, 2]).unwrap();
+    assert_never_let_in(&thief);
+    cluster.run("get hello").fails(3, "from a majority of the machines");
+    cluster.local.start(&[3]).unwrap();
+    until("they serve", || cluster.run("get hello").stdout.trim_end() == "world").await;
 }

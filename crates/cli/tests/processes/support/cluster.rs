@@ -14,7 +14,7 @@ use rightlink_tree::{GroupId, Level};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{BINARY, PATIENCE, Ran, eventually, release, rightlink, run, until};
+use super::{BINARY, PATIENCE, Ran, eventually, release, rightlink, run};
 
 /// Room for the nodes that a test adds.
 const SPARE_PORTS: u16 = 9;
@@ -138,22 +138,6 @@ impl Cluster {
 
     pub fn status(&self) -> Value {
         self.run("status --json").json()
-    }
-
-    /// Runs the `vouch --roster-only` that `status` must come to give, after which every group must serve.
-    pub async fn vouch_for_roster_as_advised(&self) {
-        let command = eventually("status asks for the word for a roster", async || {
-            let status = self.run("status").stdout;
-            let mut commands = status.split('`').filter_map(|text| text.strip_prefix("rightlink "));
-            commands.find(|command| command.starts_with("vouch --roster-only")).map(str::to_owned)
-        });
-        self.run(&command.await).succeeds();
-    }
-
-    /// Gives that word for a node that must be waiting for it, so that a refusal which follows is the disks'.
-    pub async fn vouch_for_roster(&self, node: usize) {
-        let command = format!("vouch --roster-only {} --timeout 1s", self.local.address(node));
-        until("the word is taken", || self.run(&command).stderr.contains("Vouched for the roster")).await;
     }
 
     /// Summed over the machines that are up.

@@ -5,6 +5,7 @@
 
 use crate::Start;
 use crate::base::ids::MachineId;
+use crate::base::planted::planted;
 use crate::roster::{ElectorId, Epoch, Roster};
 use crate::storage::{LogSeq, Pledge};
 
@@ -23,9 +24,12 @@ impl Elector {
     /// Goes on from the pledge that this start has found.
     pub fn new(found: Pledge, (me, start): (MachineId, Start), roster: &Roster) -> Elector {
         let (id, pledged) = match found {
-            Pledge::Elector { id, epoch } => (Some(id), Some(epoch)),
+            Pledge::Elector { id, epoch } => {
+                (Some(id), Some(epoch).filter(|_| !planted!(ElectorForgetsPledge)))
+            }
             // The first electorate of an upgraded cluster gives this id to the computer that the machine has by then.
             Pledge::Recovery(_) => (roster.first_elector_id(me), None),
+            Pledge::Unknown if planted!(ElectorsAreAddresses) => (roster.first_elector_id(me), None),
             Pledge::Unknown => (None, None),
         };
         Elector { id: id.unwrap_or(ElectorId(start)), pledged, pledged_in: None, synced: None }
@@ -43,17 +47,12 @@ impl Elector {
         self.synced.filter(|&epoch| roster.has_epoch(epoch)).map(|epoch| (self.id, epoch))
     }
 
-    /// Whether the roster has all that this computer has pledged, if it has pledged anything.
-    pub fn is_witness(&self, roster: &Roster) -> bool {
-        self.pledged.is_some_and(|epoch| roster.has_epoch(epoch))
-    }
-
     /// Returns the pledge for the mark of `batch`. The disk has `roster`'s epoch once that batch is synced.
     /// `in_format_7` is the pledge of a computer that has never seen an electorate.
     pub fn pledge(&mut self, batch: LogSeq, me: MachineId, roster: &Roster, in_format_7: Pledge) -> Pledge {
         let epoch = roster.epoch();
         let is_newer = |pledged| pledged != epoch && roster.has_epoch(pledged) && !epoch.contests(pledged);
-        if roster.electorate().is_some() && self.pledged.map_or(in_format_7 != Pledge::Unknown, is_newer) {
+        if roster.electorate().is_some() && self.pledged.is_none_or(is_newer) {
             (self.pledged, self.pledged_in) = (Some(epoch), None);
         }
         let Some(epoch) = self.pledged else {

@@ -5,3 +5,4 @@ pub(crate) mod elector;
 pub(crate) mod roster_check;
 pub(crate) mod rounds;
 pub(crate) mod twins;
+pub(crate) mod unanimous_check;

@@ -1,6 +1,6 @@
 //! A new machine hears of its admission only from a machine whose disk lists it.
 //!
-//! A restart of the whole cluster waits for every machine that some disk lists. If a newcomer ran before any did, a loss
+//! In format 7, a restart of the whole cluster waits for every machine that some disk lists. If a newcomer ran before any did, a loss
 //! could be accepted on it, and the old members would restart and serve without asking it (Rule 11).
 
 use std::collections::BTreeSet;

@@ -61,6 +61,7 @@ fn enrolment(env: &Env) -> Option<ElectorateChange> {
     let (id, _) = env.identity.elector.answer(&env.roster)?;
     let replaces = env.roster.electorate()?.enrolled(env.me);
     let is_due = replaces != Some(id)
+        && !env.identity.roster_check.is_pending()
         && env.health.watermark != WatermarkPlace::Nowhere
         && env.roster.machines.contains_key(&env.me)
         && !env.roster.vacated_machines().contains(&env.me);

@@ -39,6 +39,11 @@ impl Machine {
         self.leaving.may_leave == Some(self.env.roster.cluster)
     }
 
+    /// Says whether `--leave-cluster` names the cluster that a fork would leave now.
+    pub(crate) fn obeys_fork(&self) -> bool {
+        self.leaving.may_leave == Some(self.env.roster.id_to_leave())
+    }
+
     /// Returns the roster of the cluster that the machine is to enter. The driver must then stop it, save that roster as the one
     /// with which it was admitted, and start it again with a new mark and a new watermark.
     pub fn next_roster(&self) -> Option<&Roster> {
@@ -58,7 +63,7 @@ impl Machine {
                 let candidate = RecoveryReply::Candidate(Box::new(self.candidate()));
                 return Ok(Sequel::Reply(AdminReply::Recovery(candidate)));
             }
-            _ if self.leaving.may_leave != Some(old) => {
+            _ if !self.obeys_fork() => {
                 return Err(invalid(format!("this machine was not started with --leave-cluster {old}")));
             }
             ForkRequest::Enter(claim) => self.enter(claim)?,
@@ -121,8 +126,7 @@ impl Machine {
             self.env.clock.hear(self.env.now, reading);
         }
         self.adopt_roster(founded);
-        // The new cluster has had no recovery that this start could have missed.
-        self.env.identity.roster_check.vouch();
+        self.env.identity.roster_check.pass_as_founder();
         self.env.identity.elector.found(start);
         self.env.storage.log.append(&LogRecord::Roster(Box::new((*self.env.roster).clone())));
         Ok(())

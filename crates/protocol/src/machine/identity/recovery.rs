@@ -71,8 +71,6 @@ impl Machine {
         }
         let wanted = roster.edition;
         self.adopt_roster(roster);
-        // The operator has chosen to go on from this roster.
-        self.env.identity.roster_check.vouch();
         let env = &mut self.env;
         let logged = self.logged_roster.filter(|&(edition, _)| edition >= wanted).unwrap_or_else(|| {
             (env.roster.edition, env.storage.log.append(&LogRecord::Roster(Box::new((*env.roster).clone()))))

@@ -198,8 +198,13 @@ impl Machine {
         self.env.is_roster_confirmed()
     }
 
-    /// Whether the roster is as new as that of a machine which kept running, or as those of all machines. It takes no
-    /// particular group to find that out.
+    /// Whether only an operator may be able to end the restart check, so that one must be heard before it has passed.
+    pub fn awaits_operator(&self) -> bool {
+        let check = &self.env.identity.roster_check;
+        self.obeys_fork() || (self.env.roster.electorate().is_none() && check.in_format_7.applies())
+    }
+
+    /// Whether the machine has passed its restart check. It takes no particular group to do so.
     pub fn has_compared_rosters(&self) -> bool {
         !self.env.identity.roster_check.is_pending()
     }
@@ -271,7 +276,7 @@ impl Machine {
         {
             // No restart may find a replica of a successor beside a roster from before its recovery. Nor may
             // it take a group for live whose replica has applied its whole log. And a restart that cannot reach the
-            // roster's group goes by the revoked names on its disk. A restart of the whole cluster waits for every machine
+            // roster's group goes by the revoked names on its disk. In format 7, a restart of all waits for every machine
             // that is listed, so it must not list one that has erased itself, nor lack one on which a loss could be accepted.
             let batch = env.storage.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
             if removes_machine {

@@ -1,5 +1,6 @@
 //! Whether a replica may take part after a restart.
 
+mod clearance;
 pub(crate) mod fork;
 mod halt;
 pub(crate) mod incarnation;

@@ -128,7 +128,6 @@ impl Election {
                 self.hear_leader(from, env)
             }
             Kind::TimeoutNow if env.health.stopping => return false,
-            Kind::PreVote | Kind::Vote if env.identity.roster_check.is_pending() => return false,
             Kind::PreVote | Kind::Vote if self.is_loyal(from, core, env) => return false,
             // A candidate with an older log cannot win this vote, so this replica should stand instead.
             Kind::PreVote if message.position < core.consensus.last() && self.pre_votes == 0 => {
@@ -155,8 +154,7 @@ impl Election {
         let is_candidate = core.consensus.is_candidate();
         let became_candidate = is_candidate && !self.was_candidate;
         self.was_candidate = is_candidate;
-        let must_wait = env.health.stopping || env.identity.roster_check.is_pending();
-        if core.consensus.leads() || !core.consensus.may_lead(env.me) || must_wait {
+        if core.consensus.leads() || !core.consensus.may_lead(env.me) || env.health.stopping {
             return;
         }
         if became_candidate {

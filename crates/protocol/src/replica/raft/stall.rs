@@ -26,10 +26,11 @@ pub struct Stall {
 
 impl Stall {
     /// Returns the state after one more tick.
-    pub fn after_tick(&self, outlook: LeaderStatus, core: &Core, env: &Env) -> Stall {
+    pub fn after_tick(&self, outlook: LeaderStatus, is_cleared: bool, core: &Core, env: &Env) -> Stall {
         let (now, committed) = (env.running_time(), core.consensus.committed());
         // No election is held without proof of the roster, and one that follows the proof has its full time.
-        let is_barred = outlook == LeaderStatus::Electing && env.identity.roster_check.lacks_proof();
+        let is_barred =
+            outlook == LeaderStatus::Electing && !is_cleared && env.identity.roster_check.lacks_proof();
         let is_waiting = match outlook {
             LeaderStatus::Electing => !is_barred,
             LeaderStatus::Leading | LeaderStatus::Following(_) => committed < core.consensus.last().index,

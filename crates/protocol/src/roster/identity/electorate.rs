@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::era::EDITIONS_PER_ERA;
+use crate::base::planted::planted;
 use crate::roster::{Roster, RunId};
 use crate::{MachineId, Start};
 
@@ -84,6 +85,8 @@ impl Quorum {
     /// Returns the size of this quorum among so many electors.
     pub fn of(self, electors: usize) -> usize {
         match self {
+            Quorum::Read if planted!(HalfIsReadQuorum) => electors.div_ceil(2),
+            Quorum::Write if planted!(MajorityIsWriteQuorum) => electors / 2 + 1,
             Quorum::Read => electors / 2 + 1,
             Quorum::Write => (electors.div_ceil(2) + 1).min(electors),
         }
@@ -91,18 +94,20 @@ impl Quorum {
 
     fn shortfall(self, list: &Electors, counts: impl Fn(MachineId, ElectorId) -> bool) -> Option<Shortfall> {
         let missing =
-            || list.iter().filter(|&(&machine, &id)| !counts(machine, id)).map(|(&machine, _)| machine);
-        let (found, needed) = (list.len() - missing().count(), self.of(list.len()));
-        (found < needed).then(|| Shortfall {
-            found,
-            needed,
-            electors: list.len(),
-            missing: missing().take(MACHINES_NAMED).collect(),
-        })
+            list.iter().filter(|&(&machine, &id)| !counts(machine, id)).map(|(&machine, _)| machine);
+        Some(Shortfall::new(list.len(), self.of(list.len()), missing.collect()))
+            .filter(|it| it.found < it.needed)
     }
 }
 
 impl Shortfall {
+    /// Describes a list of so many `electors`, of which all but the `missing` count.
+    pub(crate) fn new(electors: usize, needed: usize, mut missing: Vec<MachineId>) -> Shortfall {
+        let found = electors - missing.len();
+        missing.truncate(MACHINES_NAMED);
+        Shortfall { found, needed, electors, missing }
+    }
+
     /// Lists the addresses of the missing machines, for a message.
     pub fn name_missing(&self, roster: &Roster) -> String {
         let addresses = self.missing.iter().filter_map(|&machine| Some(&**roster.address_of(machine)?));
@@ -158,7 +163,9 @@ impl Electorate {
         quorum: Quorum,
         counts: impl Fn(MachineId, ElectorId) -> bool,
     ) -> Option<Shortfall> {
-        self.lists().find_map(|list| quorum.shortfall(list, &counts))
+        let skipped = usize::from(self.is_joint() && planted!(QuorumOfNewListOnly));
+        let taken = if planted!(QuorumOfOldListOnly) { 1 } else { 2 };
+        self.lists().skip(skipped).take(taken).find_map(|list| quorum.shortfall(list, &counts))
     }
 
     /// Whether those that count are a read quorum of every list.
@@ -192,7 +199,8 @@ impl Electorate {
         let quorum = if self.electors.iter().any(is_excused) { Quorum::Read } else { Quorum::Write };
         // Safety needs only the old list. But no later change could mend a new list that has no majority.
         let is_viable = Quorum::Read.shortfall(next, &has_synced).is_none();
-        is_viable && quorum.shortfall(&self.electors, &has_synced).is_none()
+        is_viable
+            && (quorum.shortfall(&self.electors, &has_synced).is_none() || planted!(ElectorateChangesAtOnce))
     }
 
     /// Leaves out the lists if they are the same in that edition, so that a delta of the roster stays small.

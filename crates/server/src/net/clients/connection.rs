@@ -18,6 +18,8 @@ use crate::net::listener::{Budget, OVER_ALLOWANCE, Share, UNIT_BYTES};
 use crate::net::naming::Unnamed;
 use crate::net::stream::{Input, Stream};
 
+const NEEDS_MAJORITY: &str = "It must hear that from a majority of the machines, so start more of them. If they are gone \
+    for good, `rightlink status` shows how to `fork`. ";
 /// After so many, the other connections have their turn.
 const REQUESTS_PER_TURN: usize = 512;
 const MIN_WINDOW: usize = 32;
@@ -303,7 +305,8 @@ impl Connection {
             Ok(()) if must_wait => {
                 let may_be_cut_off = pass.has_old_list();
                 let kind = if may_be_cut_off { FailureKind::Unavailable } else { FailureKind::Busy };
-                let failure = Failure::new(kind, format!("{UNINFORMED}. Nothing was changed."));
+                let remedy = if may_be_cut_off { NEEDS_MAJORITY } else { "" };
+                let failure = Failure::new(kind, format!("{UNINFORMED}. {remedy}Nothing was changed."));
                 Outcome::Failed(Failure { may_be_cut_off, ..failure })
             }
             Ok(()) => return None,

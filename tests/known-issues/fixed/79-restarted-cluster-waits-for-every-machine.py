@@ -1,15 +1,10 @@
 """All six machines crash, and five are started again, among them the three that hold a key. Its group is whole, and
-its disks are sound. They refuse the key until the sixth returns or an operator vouches, even if they trust their
-watermarks.
-
-In the control, the sixth is started too.
+its disks are sound. They must serve the key with no operator.
 """
 
-# fails always
-# passes: control
+# passes
 
 import json
-import sys
 import time
 
 from rawclient import Cluster
@@ -26,7 +21,7 @@ with Cluster(PORT, 6, "--trust-watermarks") as c:
     for node in range(6):
         c.kill(node)
     time.sleep(0.5)
-    for node in [*members, *others[: 3 if "control" in sys.argv else 2]]:
+    for node in [*members, *others[:2]]:
         c.cli("local", "start", "--dir", c.dir + "/c", "--node", node)
     until = time.time() + 20
     while (got := c.cli("get", "17/1/p")).returncode and time.time() < until:

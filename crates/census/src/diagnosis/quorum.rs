@@ -1,0 +1,53 @@
+//! What depends on a quorum of the machines: restarts, and changes of the electorate.
+
+use rightlink_protocol::roster::{Quorum, Shortfall};
+
+use super::addresses;
+use crate::Census;
+
+/// Returns how far the electors that answer are from this quorum.
+fn shortfall(census: &Census, quorum: Quorum) -> Option<Shortfall> {
+    let answers = |machine, id| census.status(machine).is_some_and(|status| status.ext.elector == Some(id));
+    census.roster.electorate()?.shortfall(quorum, answers)
+}
+
+/// Reports the machines that have restarted and cannot pass their check, or that a restart would end like that.
+pub(super) fn restarts(census: &Census) -> Option<String> {
+    census.roster.electorate()?;
+    let waiting: Vec<_> =
+        census.up().filter(|status| status.lacks_roster_proof).map(|status| status.machine).collect();
+    let cause = shortfall(census, Quorum::Read).map(|shortfall| {
+        format!(
+            "A restart needs {} of the {} machines, each with its own watermark, and only {} can answer (missing: {}).",
+            shortfall.needed,
+            shortfall.electors,
+            shortfall.found,
+            shortfall.name_missing(&census.roster)
+        )
+    });
+    if waiting.is_empty() {
+        return Some(format!(
+            "{} Until more are back, a node that restarts serves only in groups whose other members all run.",
+            cause?
+        ));
+    }
+    Some(format!(
+        "Restarted, and waiting for a majority of the machines to confirm that no recovery was missed: {}. {}",
+        addresses(census, waiting),
+        cause.map_or("A majority is up, so check the network between them.".into(), |cause| cause
+            + " Start more of them.")
+    ))
+}
+
+/// Says what a change of the electorate is waiting for, if its electors cannot all answer. A drain ends only after that change.
+pub fn held_up_electorate(census: &Census) -> Option<String> {
+    census.roster.electorate().filter(|electorate| electorate.is_joint())?;
+    let remedy = match shortfall(census, Quorum::Read) {
+        None => "Start them, or drain them too.",
+        Some(_) => "Start them. If most are gone for good, only `rightlink fork` can do without them.",
+    };
+    Some(format!(
+        "The list of machines is changing, and too few of them have stored that (waiting for: {}). {remedy}",
+        shortfall(census, Quorum::Write)?.name_missing(&census.roster)
+    ))
+}

@@ -1,0 +1,127 @@
+//! The [restart check](super::roster_check) of a cluster in format 7, which has no electorate.
+//!
+//! There one survivor is enough for a recovery, so no quorum can rule one out. The check passes on the word of a machine that
+//! has passed, on an operator's word, or once every machine is a *witness*: one whose roster is no newer than this machine's,
+//! and has every recovery that its mark names.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::cluster::gossip::Gossiper;
+use crate::env::Env;
+use crate::message::Message;
+use crate::message::identity::Comparison;
+use crate::persist::LogRecord;
+use crate::roster::{Roster, Shortfall};
+use crate::storage::Pledge;
+use crate::{MachineId, Start};
+
+/// A machine that has been running for this long has had time to hear of any recovery.
+const TIME_TO_HEAR: Duration = Duration::from_secs(2);
+const ASKED_AT_ONCE: usize = 6;
+
+/// See the [module](self).
+pub struct UnanimousCheck {
+    found: Pledge,
+    /// An answer stays here until this machine's roster is as new.
+    answers: BTreeMap<MachineId, Comparison>,
+    witnesses: BTreeSet<MachineId>,
+    /// An operator or a machine that has passed has spoken. Unless that machine is established, others get until the timeout
+    /// to bring a newer roster.
+    has_word: bool,
+}
+
+impl UnanimousCheck {
+    pub(super) fn new(found: Pledge) -> UnanimousCheck {
+        UnanimousCheck { found, answers: BTreeMap::new(), witnesses: BTreeSet::new(), has_word: false }
+    }
+
+    /// Notes that the machine has answered no recovery, unless its mark knows better.
+    pub fn note_newcomer(&mut self) {
+        if self.found == Pledge::Unknown {
+            self.found = Pledge::Recovery(Default::default());
+        }
+    }
+
+    /// Whether this computer has never seen an electorate. If it has, a disk without one is from before the upgrade.
+    pub fn applies(&self) -> bool {
+        !matches!(self.found, Pledge::Elector { .. })
+    }
+
+    /// Takes an operator's word in place of proof.
+    pub fn vouch(&mut self) {
+        self.has_word = true;
+    }
+
+    /// Returns what the next mark says of recoveries. Until the check has passed, it knows no more than the one that was found.
+    pub fn pledge(env: &Env) -> Pledge {
+        let check = &env.identity.roster_check;
+        match check.in_format_7.found {
+            _ if !check.is_pending() => Pledge::Recovery(env.roster.recoveries()),
+            Pledge::Recovery(owed) => Pledge::Recovery(owed.max(env.roster.recoveries())),
+            other => other,
+        }
+    }
+
+    /// Counts the answers that can be counted, and returns whether the check has passed.
+    pub(super) fn poll(env: &mut Env) -> bool {
+        let (roster, has_timed_out) = (&*env.roster, !env.identity.roster_check.awaits_callers());
+        let check = &mut env.identity.roster_check.in_format_7;
+        if !check.applies() {
+            return false;
+        }
+        if matches!(check.found, Pledge::Recovery(owed) if owed <= roster.recoveries()) {
+            check.witnesses.insert(env.me);
+        }
+        let mut has_passed = check.has_word && has_timed_out;
+        for answer in check.answers.values().filter(|answer| answer.edition <= roster.edition) {
+            has_passed |= answer.is_established;
+            check.has_word |= answer.witnesses.is_none();
+            check.witnesses.extend(answer.witnesses.iter().flatten());
+        }
+        check.answers.retain(|_, answer| answer.edition > roster.edition);
+        has_passed |= roster.machines.keys().all(|machine| check.witnesses.contains(machine));
+        if has_passed && !check.witnesses.contains(&env.me) {
+            // The mark of this batch makes the machine a witness after its next restart.
+            env.storage.log.append(&LogRecord::Roster(Box::new(roster.clone())));
+        }
+        has_passed
+    }
+
+    /// Asks a few machines at random. Each passes on the witnesses that it knows of.
+    pub(super) fn ask(env: &mut Env) {
+        let others = env.roster.machines.keys().copied().filter(|&machine| machine != env.me);
+        for machine in env.rng.choose_multiple(others, ASKED_AT_ONCE) {
+            Gossiper::tell_edition(machine, env);
+            env.send(machine, Message::CompareRosters(env.start));
+        }
+    }
+
+    /// Tells a machine that has restarted which edition this one has, and what proof.
+    pub fn answer(to: MachineId, asker: Start, env: &mut Env) {
+        let check = &env.identity.roster_check;
+        let is_established = !check.is_pending() && check.uptime(env.now) >= TIME_TO_HEAR;
+        let witnesses = check.is_pending().then(|| check.in_format_7.witnesses.clone());
+        let comparison = Comparison { asker, edition: env.roster.edition, is_established, witnesses };
+        env.send(to, Message::RostersCompared(Box::new(comparison)));
+    }
+
+    /// Takes an answer, unless it is to an earlier start.
+    pub fn handle_answer(from: MachineId, comparison: Comparison, env: &mut Env) {
+        if comparison.asker == env.start && env.identity.roster_check.is_pending() {
+            env.identity.roster_check.in_format_7.answers.insert(from, comparison);
+        }
+    }
+
+    pub(super) fn shortfall(&self, roster: &Roster) -> Shortfall {
+        let missing = roster.machines.keys().copied().filter(|machine| !self.witnesses.contains(machine));
+        Shortfall::new(roster.machines.len(), roster.machines.len(), missing.collect())
+    }
+
+    pub(super) fn describe_wait(&self, roster: &Roster) -> String {
+        format!(
+            "after a restart, every machine must confirm that no loss was accepted meanwhile (waiting for: {})",
+            self.shortfall(roster).name_missing(roster)
+        )
+    }
+}
