@@ -33,7 +33,8 @@ with Site(watermarks=True) as site:
     confirmed = "new" if CONTROL else "old"
     site.kill("a2"), site.pause("b")
     site.start("a"), site.start("c")
-    site.await_restart_check()
+    if not CONTROL:  # There the copy has become the elector, so the original makes no majority.
+        site.await_restart_check()
     print("get, with the first a back and b paused:", during := site.get(KEY, at="ac", seconds=10))
     site.resume("b")
     time.sleep(4)

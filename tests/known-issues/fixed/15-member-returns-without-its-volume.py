@@ -33,7 +33,7 @@ with Site() as site:
     os.rename(site.dir + "/volume", site.data(1))
     site.start(1, join=[2])
     time.sleep(5)
-    if "`rightlink vouch" in (said := site.cli("status").stdout) or "`rightlink fork" in said:
+    if "`rightlink vouch " in (said := site.cli("status").stdout) or "`rightlink fork" in said:
         judge(True, "`status` asks for a word:\n" + said)
     left = site.count()
     judge(left != RECORDS, f"a scan returns {left} of {RECORDS} records")

@@ -317,8 +317,16 @@ impl Roster {
         }
     }
 
-    /// Makes the change that is wanted, as if every elector answered at once. Returns whether there was one.
+    /// Makes the change that is wanted, as if every machine enrolled and answered at once. Returns whether there was one.
     pub(crate) fn finish_change_of_electorate(&mut self) -> bool {
+        let enrolments = self.machines.iter().map(|(&machine, entry)| ElectorateChange::Enrol {
+            machine,
+            id: ElectorId(entry.joined_as),
+            replaces: None,
+        });
+        for enrolment in Vec::from_iter(enrolments) {
+            self.change_electorate(enrolment);
+        }
         self.change_electorate(ElectorateChange::Begin);
         let is_joint = self.electorate().is_some_and(Electorate::is_joint);
         self.change_electorate(ElectorateChange::Complete(self.epoch()));
@@ -334,9 +342,11 @@ mod tests {
     use crate::base::codec::encoded_len;
     use crate::roster::{Applicant, Change, Settings};
 
+    fn applicant(n: u64) -> Applicant {
+        Applicant { address: format!("m{n}").into(), zone: String::new(), start: Start(n) }
+    }
+
     fn cluster(machines: u64) -> Roster {
-        let applicant =
-            |n| Applicant { address: format!("m{n}").into(), zone: String::new(), start: Start(n) };
         Roster::found(ClusterId(1), Settings::default(), &Vec::from_iter((1..=machines).map(applicant)))
     }
 
@@ -381,6 +391,14 @@ mod tests {
         assert!(may_complete(&[2, 3, 4, 5], false) && may_complete(&[2, 3, 4], true));
         assert!(!may_complete(&[11, 2, 3, 4], false) && !may_complete(&[11, 2, 3], true));
         assert!(!may_complete(&[1, 11, 2, 3], true));
+    }
+
+    #[test]
+    fn a_drain_of_every_elector_is_planned_before_the_newcomers_have_enrolled() {
+        let mut roster = cluster(3);
+        roster.apply_all((4..=6).map(|n| Change::Join(applicant(n))));
+        let after = roster.after_draining([1, 2, 3].map(MachineId));
+        assert_eq!(Vec::from_iter(after.machines.into_keys()), [4, 5, 6].map(MachineId));
     }
 
     #[test]
