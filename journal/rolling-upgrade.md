@@ -60,5 +60,8 @@ With the repair put off for nine minutes, it fails as it should. These figures a
 | Upgraded again | 8,000 | 0 | 85 | 46,153 |
 | Finalized, with the command and a node killed at each step | 16,000 | 0 | 156 | 51,405 |
 
-**Not covered.** The simulator runs only the new code, so mixed clusters meet only this script's faults: no partitions, disk faults, reboots or recoveries, and no TLS.
+That run was without TLS, and suggested that an old proxy outlives the upgrade. It does so only on loopback. With `--secure`, the last stage failed: a proxy of `53923e61` never names
+its cluster to a machine, even if it was given the id. `finalize` does list it, and refuses. The script now expects both refusals, and CI runs it with and without TLS.
+
+**Not covered.** The simulator runs only the new code, so mixed clusters meet only this script's faults: no partitions, disk faults, reboots or recoveries.
 The script kills `finalize` when it prints a step, so the command may have got further by then. The simulator's seeds and the test of the directories stop between the steps.
