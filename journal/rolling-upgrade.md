@@ -61,7 +61,9 @@ With the repair put off for nine minutes, it fails as it should. These figures a
 | Finalized, with the command and a node killed at each step | 16,000 | 0 | 156 | 51,405 |
 
 That run was without TLS, and suggested that an old proxy outlives the upgrade. It does so only on loopback. With `--secure`, the last stage failed: a proxy of `53923e61` never names
-its cluster to a machine, even if it was given the id. `finalize` does list it, and refuses. The script now expects both refusals, and CI runs it with and without TLS.
+its cluster to a machine, even if it was given the id. `finalize` should list it and refuse, and **in the next run it did not list it.**
+The proxy was idle, and the node that had served its last request had been restarted since. The standby of a pair would have been shut out unnoticed. A proxy's poll for revocations now counts as a call.
+The script expects both refusals, and CI runs it with and without TLS.
 
 **Not covered.** The simulator runs only the new code, so mixed clusters meet only this script's faults: no partitions, disk faults, reboots or recoveries.
 The script kills `finalize` when it prints a step, so the command may have got further by then. The simulator's seeds and the test of the directories stop between the steps.

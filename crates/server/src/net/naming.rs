@@ -141,14 +141,21 @@ impl Unnamed {
             match codec::decode(request) {
                 // Whoever asks this is about to finalize an upgrade, which cannot be undone if the cluster is the wrong one.
                 Ok(AdminRequest::Naming(_)) => return Err(refusal()),
+                // An idle proxy sends only this poll. It must be listed too, since its next client would be refused.
+                Ok(AdminRequest::Revocations { .. }) => return self.judge(now, "a proxy").or(Ok(())),
                 Ok(request) if !request.needs_cluster_id() => return Ok(()),
                 _ => {}
             }
         }
+        self.judge(now, "native protocol")
+    }
+
+    /// Does what [`Naming::admit`] does, but remembers the caller only now and then.
+    fn judge(&mut self, now: Instant, how: &str) -> Result<(), Failure> {
         if self.note_at.is_some_and(|at| now < at) {
             return self.naming.check();
         }
-        self.naming.admit(&self.party, "native protocol")?;
+        self.naming.admit(&self.party, how)?;
         self.note_at = Some(now + NOTE_EVERY);
         Ok(())
     }
@@ -176,6 +183,18 @@ mod tests {
             naming.learn(requires_id);
             assert_eq!(ask(&get), Err(FailureKind::Denied));
         }
+    }
+
+    #[test]
+    fn an_idle_proxy_that_names_no_cluster_is_listed_and_its_polls_are_always_answered() {
+        let (naming, now) = (naming(), Instant::now());
+        let mut proxy = Unnamed::new(&naming, &Party::Named("standby".into())).unwrap();
+        for requires_id in [false, true] {
+            naming.learn(requires_id);
+            assert!(proxy.admit(now, &Op::from(&AdminRequest::Revocations { known: None })).is_ok());
+        }
+        let listed: Vec<_> = naming.recent(now).into_iter().map(|caller| caller.who).collect();
+        assert_eq!(listed, ["standby (a proxy)"]);
     }
 
     #[test]
