@@ -26,6 +26,15 @@ def secured() -> Iterator[Cluster]:
         yield cluster
 
 
+SERVERS: list[grpc.Server] = []
+
+
+def teardown_module() -> None:
+    """A server that ran on would keep gRPC from preparing for the forks of later tests."""
+    for server in SERVERS:
+        server.stop(None).wait()
+
+
 class Proxy(grpc.GenericRpcHandler):
     """Passes on the calls of the scanner `gate`."""
 
@@ -43,6 +52,7 @@ class Proxy(grpc.GenericRpcHandler):
         port = self.server.add_secure_port(address, grpc.ssl_server_credentials([(key, certificate)]))
         self.address = f"127.0.0.1:{port}"
         self.server.start()
+        SERVERS.append(self.server)
 
     def service(self, details: Any) -> Any:
         return grpc.unary_unary_rpc_method_handler(lambda request, call: self._answer(details.method, request, call))

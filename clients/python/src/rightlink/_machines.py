@@ -18,6 +18,7 @@ from . import store_pb2 as pb
 from ._binding import Binding, cluster_of
 from ._budget import RetryBudget
 from ._certificate import owner_of_ids
+from ._fork import is_spoilt
 from ._receipts import Receipts
 from ._setbacks import CALL_ERRORS, Setbacks, failure_of
 from ._shield import shielded
@@ -33,6 +34,9 @@ CHANNEL_OPTIONS = [
     # By default gRPC waits up to two minutes before it dials a machine again.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # This is its time for one dial, and it looks the name up again only after that. The defaults are 20 s and 30 s.
+    ("grpc.min_reconnect_backoff_ms", 2000),
+    ("grpc.dns_min_time_between_resolutions_ms", 250),
     # When a call has met a quarter of a second of silence, gRPC pings the machine. One that is only busy answers, and
     # keeps the call. One that does not answer in time loses its connection, and its calls move to another.
     ("grpc.keepalive_time_ms", 250),
@@ -42,6 +46,8 @@ CHANNEL_OPTIONS = [
     # What a scan has read ahead is thrown away with its stream, so that should stay little.
     ("grpc.http2.bdp_probe", 0),
     ("grpc.http2.lookahead_bytes", 1 << 20),
+    # Otherwise a thread of gRPC's own serves each stream, and no fork could wait for that.
+    ("SingleThreadedUnaryStream", 1),
 ]
 
 
@@ -92,7 +98,7 @@ class Machine:
 class Machines:
     def __init__(self, addresses: Sequence[str], tls: Path | None, binding: Binding) -> None:
         self._tls, self.binding, credentials = tls, binding, read_credentials(tls)
-        self._all = [Machine(address, credentials, binding) for address in addresses]
+        self._all = shielded(lambda: [Machine(address, credentials, binding) for address in addresses])
         # So that clients which were given the same list spread over it, and so do those of a machine that dies.
         random.shuffle(self._all)
         self._current = 0
@@ -154,7 +160,7 @@ class Machines:
         if not machine.is_trusted:
             with suppress(OSError):  # They are being replaced just now.
                 if (credentials := read_credentials(self._tls)) != machine.credentials:
-                    machine = self._all[place] = Machine(machine.address, credentials, self.binding)
+                    machine = self._all[place] = shielded(partial(Machine, machine.address, credentials, self.binding))
         return machine
 
     def _compare_clusters(self, patience: float) -> None:
@@ -191,7 +197,7 @@ class Machines:
     def close(self) -> None:
         self._is_closed = True
         # A channel would wait for its other threads, which will not run again. The process's end closes the sockets.
-        if sys.is_finalizing():
+        if sys.is_finalizing() or is_spoilt():
             return
         for machine in self._all:
             shielded(machine.channel.close)

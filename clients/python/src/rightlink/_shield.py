@@ -10,9 +10,11 @@ from __future__ import annotations
 import _thread
 import sys
 from collections.abc import Callable, Iterator
+from functools import partial
 from queue import SimpleQueue
 from typing import TypeVar
 
+from ._fork import between_forks, is_spoilt, require_unspoilt
 from ._process import this_process
 
 T = TypeVar("T")
@@ -20,15 +22,18 @@ Jobs = SimpleQueue[Callable[[], None]]
 
 # The queue of each idle thread, by process, since a forked child has none of its parent's threads.
 _idle: dict[tuple[int, int], list[Jobs]] = {}
+# Streams that a forked child may not even cancel.
+_abandoned: list[object] = []
 
 
 def shielded(work: Callable[[], T]) -> T:
     """Does `work` on another thread and waits for it. If the wait is interrupted, the work still runs to its end."""
+    require_unspoilt()
     ended: SimpleQueue[tuple[T] | BaseException] = SimpleQueue()
 
     def run() -> None:
         try:
-            ended.put((work(),))
+            ended.put((between_forks(work),))
         except BaseException as error:
             ended.put(error)
 
@@ -71,4 +76,7 @@ class ShieldedStream(Iterator[T]):
         return shielded(lambda: next(self._held[0]))
 
     def __del__(self) -> None:
-        start(self._held.clear)
+        if is_spoilt():
+            _abandoned.append(self._held)
+        else:
+            start(partial(between_forks, self._held.clear))
