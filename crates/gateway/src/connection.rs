@@ -26,7 +26,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::grpc;
 use crate::socket::Socket;
-use crate::tab::{MAX_STREAMS, Tab};
+use crate::tab::{MAX_CANCELLED, MAX_STREAMS, Tab};
 use crate::visitor::Visitor;
 
 /// For the head of an HTTP/1 request, counted from the end of the last.
@@ -104,6 +104,7 @@ async fn speak(
         .http2()
         .auto_date_header(false)
         .max_concurrent_streams(MAX_STREAMS)
+        .max_pending_accept_reset_streams(MAX_CANCELLED)
         .max_header_list_size(MAX_HEAD_BYTES);
     builder.serve_connection(TokioIo::new(socket), service).await
 }

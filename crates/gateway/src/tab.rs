@@ -23,6 +23,11 @@ const ENTRY_BYTES: usize = 128;
 const BUFFER_BYTES: usize = 8 * 1024;
 /// The most streams that one connection may have open.
 pub const MAX_STREAMS: u32 = 200;
+/// The most that is read from a connection before its requests are taken up.
+pub const BYTES_PER_TURN: usize = 16 * 1024;
+/// The most cancelled streams that can wait to be taken up, since the frame that cancels one has 13 bytes. They do not count
+/// as open, so a caller within [`MAX_STREAMS`] can send any number during a stall.
+pub const MAX_CANCELLED: usize = BYTES_PER_TURN.div_ceil(13);
 /// A stream's place in HTTP/2's tables, with the headers and trailers that may wait there.
 const STREAM_BYTES: usize = 2048;
 /// The same for a piece of a request or of a response.
@@ -32,6 +37,7 @@ const FRAME_BYTES: usize = 512;
 pub struct Tab {
     share: Share,
     tables: Mutex<Tables>,
+    requests: AtomicUsize,
     pub overdrawn: Notify,
 }
 
@@ -64,7 +70,17 @@ pub struct Bill {
 impl Tab {
     pub fn new(share: Share) -> Arc<Tab> {
         let tables = Tables { streams: 0, ended: 0, frames: 0, most_bytes: 0, charge: share.open_charge() };
-        Arc::new(Tab { share, tables: Mutex::new(tables), overdrawn: Notify::new() })
+        Arc::new(Tab {
+            share,
+            tables: Mutex::new(tables),
+            requests: AtomicUsize::new(0),
+            overdrawn: Notify::new(),
+        })
+    }
+
+    /// Returns how many requests have been taken up so far.
+    pub fn requests(&self) -> usize {
+        self.requests.load(Relaxed)
     }
 
     /// Says that the socket has taken everything that could be sent.
@@ -75,7 +91,8 @@ impl Tab {
     fn change_tables(&self, change: impl FnOnce(&mut Tables)) {
         let tables = &mut *self.tables.lock().expect("a panic stops the process");
         change(tables);
-        let bytes = tables.streams.min(MAX_STREAMS as usize) * STREAM_BYTES + tables.frames * FRAME_BYTES;
+        let bytes = tables.streams.min(MAX_STREAMS as usize + MAX_CANCELLED) * STREAM_BYTES
+            + tables.frames * FRAME_BYTES;
         if bytes > tables.most_bytes {
             self.add(&mut tables.charge, bytes - tables.most_bytes);
             tables.most_bytes = bytes;
@@ -86,6 +103,7 @@ impl Tab {
     pub fn charge_request(self: &Arc<Tab>, request: Request<Incoming>) -> (Request, Arc<Bill>) {
         let charge = Mutex::new(self.share.open_charge());
         let bill = Arc::new(Bill { tab: self.clone(), charge, frames: AtomicUsize::new(0) });
+        self.requests.fetch_add(1, Relaxed);
         self.change_tables(|tables| tables.streams += 1);
         let headers =
             request.headers().iter().map(|(name, value)| ENTRY_BYTES + name.as_str().len() + value.len());

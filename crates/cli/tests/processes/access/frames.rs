@@ -2,6 +2,7 @@
 
 use std::io::{self, Read};
 
+use rightlink_local::Signal;
 use rustls::StreamOwned;
 
 use super::intruder::{Intruder, Line};
@@ -25,6 +26,7 @@ const WINDOW_UPDATE: u8 = 8;
 const ACK: u8 = 1;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
+const CANCEL: [u8; 4] = [0, 0, 0, 8];
 
 fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
@@ -134,5 +136,39 @@ fn a_request_in_small_frames_leaves_no_long_queue_behind() {
         let (head, end) = (head(id, 1, "/rightlink.store.v1.Store/Get"), frame(DATA, END_STREAM, 1, &[]));
         line.write(|out| out.extend([&head, &request, &end].into_iter().flatten()))?;
         await_frames(line, HEADERS, 1)
+    });
+}
+
+/// A caller's library cancels each call whose deadline passes during a stall, and begins others in their place.
+#[test]
+fn calls_that_were_cancelled_during_a_stall_do_not_end_the_others() {
+    let cluster = Cluster::up(1, "--secure");
+    let caller = Intruder::new(&cluster, 0, Some(&issue(&cluster, "gate", "scanner:1")));
+    let (mut line, id) = (connect(&caller, WIDEST_WINDOW).unwrap(), cluster.id().to_string());
+    let frames = (1..600).step_by(2).flat_map(|stream| {
+        let call = [head(&id, stream, REFLECTION), frame(DATA, END_STREAM, stream, LIST_SERVICES)];
+        call.into_iter().chain((stream % 100 != 1).then(|| frame(RST_STREAM, 0, stream, &CANCEL)))
+    });
+    cluster.local.signal(0, Signal::Pause);
+    line.write(|out| out.extend(frames.flatten())).unwrap();
+    cluster.local.signal(0, Signal::Resume);
+    await_frames(&mut line, HEADERS, 6).unwrap();
+}
+
+#[test]
+fn any_number_of_cancelled_calls_takes_little_memory_and_leaves_the_connection_open() {
+    assert_bounded(4, 64, WIDEST_WINDOW, |line, id| {
+        // These three bytes stand for `GET https://…/`.
+        let cancelled = |stream| {
+            [
+                frame(HEADERS, END_HEADERS | END_STREAM, stream, b"\x82\x87\x84"),
+                frame(RST_STREAM, 0, stream, &CANCEL),
+            ]
+        };
+        let last = [head(id, 100_001, REFLECTION), frame(DATA, END_STREAM, 100_001, LIST_SERVICES)];
+        line.write(|out| out.extend((1..100_000).step_by(2).flat_map(cancelled).chain(last).flatten()))
+            .unwrap();
+        await_frames(line, HEADERS, 1).unwrap();
+        Ok(())
     });
 }
