@@ -192,3 +192,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [104](bug-104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |
 | [105](bug-105-handoff-needs-both-groups.md) | A range in the middle of a handoff needs both groups | part of the fault model |
 | [106](bug-106-unborn-groups-outlast-elections.md) | Groups that were never born can stay for long | open |
+| [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

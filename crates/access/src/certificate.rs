@@ -3,6 +3,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::GeneralName;
 
 use crate::Identity;
@@ -33,12 +34,17 @@ impl Certificate {
         let (Some(role), None) = (roles.next(), roles.next()) else {
             return Err(format!("the certificate must name one role, as the URI {ROLE_SCHEME}ROLE"));
         };
-        let seconds = u64::try_from(x509.validity().not_after.timestamp()).unwrap_or(0);
         Ok(Certificate {
             identity: Identity { name: name.into(), role: role.parse()? },
-            expires: SystemTime::UNIX_EPOCH + Duration::from_secs(seconds),
+            expires: end_of(&x509),
         })
     }
+}
+
+/// Returns the last second in which the certificate is valid.
+pub(crate) fn end_of(x509: &X509Certificate<'_>) -> SystemTime {
+    let seconds = u64::try_from(x509.validity().not_after.timestamp()).unwrap_or(0);
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
 }
 
 /// Names appear in logs and serve as directories. The empty one stands for a caller without TLS.

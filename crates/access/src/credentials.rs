@@ -11,12 +11,13 @@ use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 
+use crate::rehearsal::rehearse;
 use crate::session::NATIVE_PROTOCOL;
 use crate::short_chains::ShortChains;
-use crate::{AccessError, Certificate, Identity, Role, Session};
+use crate::{AccessError, Certificate, Expiry, Identity, Role, Session};
 
 pub(crate) const TRUSTED_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "cert.pem";
@@ -49,6 +50,7 @@ pub(crate) struct Edition {
     pub number: u64,
     texts: [String; 3],
     certificate: Certificate,
+    expiry: Expiry,
     verifier: Arc<dyn ClientCertVerifier>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
@@ -114,6 +116,11 @@ impl Credentials {
         self.current().certificate.clone()
     }
 
+    /// Returns when the certificate stops being valid, which may be with one of its authorities.
+    pub fn expiry(&self) -> Expiry {
+        self.current().expiry.clone()
+    }
+
     /// Begins a session with the machine at `address`, in the native protocol.
     pub fn dial(&self, address: &str) -> io::Result<Session> {
         Ok(self.dial_with_identity(address)?.0)
@@ -126,16 +133,12 @@ impl Credentials {
             let _ = self.refresh();
         }
         let edition = self.current();
-        let connection = ClientConnection::new(edition.client.clone(), host_of(address)?);
-        let session = Session::new(connection.map_err(io::Error::other)?.into(), edition.number);
-        Ok((session, edition.certificate.identity.clone()))
+        Ok((edition.dial(address)?, edition.certificate.identity.clone()))
     }
 
     /// Begins a session with a caller, who must show a certificate.
     pub fn answer(&self) -> io::Result<Session> {
-        let edition = self.current();
-        let connection = ServerConnection::new(edition.server.clone());
-        Ok(Session::new(connection.map_err(io::Error::other)?.into(), edition.number))
+        self.current().answer()
     }
 
     pub fn server_config(&self) -> Arc<ServerConfig> {
@@ -164,18 +167,14 @@ impl Edition {
         let [trusted, chain, key] = &texts;
         let provider = Arc::new(provider());
 
-        let mut roots = RootCertStore::empty();
-        for root in certificates(trusted).map_err(|e| bad(TRUSTED_FILE, &e))? {
-            roots.add(root).map_err(|e| bad(TRUSTED_FILE, &e))?;
-        }
-        let roots = Arc::new(roots);
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let verifier = Arc::new(ShortChains(verifier.build().map_err(|e| bad(TRUSTED_FILE, &e))?));
+        let trusted = certificates(trusted).map_err(|e| bad(TRUSTED_FILE, &e))?;
+        let roots = root_store(trusted.clone()).map_err(|e| bad(TRUSTED_FILE, &e))?;
+        let verifier = verifier_of_clients(roots.clone()).map_err(|e| bad(TRUSTED_FILE, &e))?;
         let of_servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone());
         let of_servers = Arc::new(ShortChains(of_servers.build().map_err(|e| bad(TRUSTED_FILE, &e))?));
 
         let chain = certificates(chain).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
-        verify(&chain, &*verifier).map_err(|error| {
+        verify(&chain, &*verifier, UnixTime::now()).map_err(|error| {
             let path = dir.join(CERTIFICATE_FILE);
             let reason = format!("it is not valid under {TRUSTED_FILE} ({error})");
             match is_about_the_date(&error) {
@@ -186,6 +185,11 @@ impl Edition {
             }
         })?;
         let certificate = check_own(&chain, listener).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
+        let expiry = Expiry::of(&chain, &trusted, |roots, at| {
+            let verifier = root_store(roots).ok().and_then(|roots| verifier_of_clients(roots).ok());
+            verifier.is_some_and(|verifier| verify(&chain, &*verifier, at).is_ok())
+        });
+        let expiry = expiry.expect("the certificate has just been parsed");
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(|e| bad(KEY_FILE, &e))?;
 
         let mut client = (ClientConfig::builder_with_provider(provider.clone()))
@@ -206,11 +210,33 @@ impl Edition {
         client.resumption = Resumption::disabled();
         (server.session_storage, server.send_tls13_tickets) = (Arc::new(NoServerSessionStorage {}), 0);
 
-        Ok(Edition { number, texts, certificate, verifier, client: client.into(), server: server.into() })
+        let (client, server) = (client.into(), server.into());
+        let edition = Edition { number, texts, certificate, expiry, verifier, client, server };
+        if let Some(Listener { address, .. }) = listener {
+            edition.dial(address).and_then(|caller| rehearse(caller, edition.answer()?)).map_err(
+                |error| {
+                    bad(
+                        CERTIFICATE_FILE,
+                        &format!("with it and this {TRUSTED_FILE}, others would find that {error}"),
+                    )
+                },
+            )?;
+        }
+        Ok(edition)
+    }
+
+    fn dial(&self, address: &str) -> io::Result<Session> {
+        let connection = ClientConnection::new(self.client.clone(), host_of(address)?);
+        Ok(Session::new(connection.map_err(io::Error::other)?.into(), self.number))
+    }
+
+    fn answer(&self) -> io::Result<Session> {
+        let connection = ServerConnection::new(self.server.clone());
+        Ok(Session::new(connection.map_err(io::Error::other)?.into(), self.number))
     }
 
     pub fn trusts(&self, chain: &[CertificateDer<'_>]) -> bool {
-        verify(chain, &*self.verifier).is_ok()
+        verify(chain, &*self.verifier, UnixTime::now()).is_ok()
     }
 }
 
@@ -241,9 +267,25 @@ fn check_own(chain: &[CertificateDer<'_>], listener: Option<&Listener>) -> Resul
     Ok(certificate)
 }
 
-fn verify(chain: &[CertificateDer<'_>], verifier: &dyn ClientCertVerifier) -> Result<(), rustls::Error> {
+fn root_store(trusted: Vec<CertificateDer<'_>>) -> Result<Arc<RootCertStore>, rustls::Error> {
+    let mut roots = RootCertStore::empty();
+    trusted.into_iter().try_for_each(|root| roots.add(root))?;
+    Ok(Arc::new(roots))
+}
+
+fn verifier_of_clients(
+    roots: Arc<RootCertStore>,
+) -> Result<Arc<dyn ClientCertVerifier>, VerifierBuilderError> {
+    Ok(Arc::new(ShortChains(WebPkiClientVerifier::builder_with_provider(roots, provider().into()).build()?)))
+}
+
+fn verify(
+    chain: &[CertificateDer<'_>],
+    verifier: &dyn ClientCertVerifier,
+    at: UnixTime,
+) -> Result<(), rustls::Error> {
     let (own, intermediates) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
-    verifier.verify_client_cert(own, intermediates, UnixTime::now()).map(drop)
+    verifier.verify_client_cert(own, intermediates, at).map(drop)
 }
 
 fn is_about_the_date(error: &rustls::Error) -> bool {

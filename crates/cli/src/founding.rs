@@ -109,11 +109,15 @@ async fn ask_for_rosters<'a>(
         if sockets.len() < 2 {
             return vec![(name, fleet.ask(name, AdminRequest::Roster).await)];
         }
-        let has_ipv4 = sockets.iter().any(SocketAddr::is_ipv4);
+        // A machine listens on only one kind of address, so those of the other kind need not answer.
+        let owned = name.clone();
+        let usual = tokio::task::spawn_blocking(move || rightlink_resolver::resolve(&owned)).await;
+        let uses_ipv6 = matches!(usual, Ok(Ok(SocketAddr::V6(_)))) || sockets.iter().all(SocketAddr::is_ipv6);
         let ask = async |socket: SocketAddr| {
-            let reply = fleet.connect(name).at(socket).call(AdminRequest::Roster).await;
-            // A machine listens on IPv4 if its name has both kinds.
-            (was_answered(&reply) || socket.is_ipv4() == has_ipv4).then_some((name, reply))
+            let must_answer = socket.is_ipv6() == uses_ipv6;
+            let connection = if must_answer { fleet.connect(name) } else { fleet.connect_to_probe(name) };
+            let reply = connection.at(socket).call(AdminRequest::Roster).await;
+            (must_answer || was_answered(&reply)).then_some((name, reply))
         };
         for_each(sockets, ask).await.into_iter().flatten().collect()
     };

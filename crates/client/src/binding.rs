@@ -4,9 +4,10 @@
 //! used again. So every connection's greeting names the cluster that the client is bound to, and a machine of
 //! another cluster refuses it. This module decides which cluster that is.
 
-use std::io;
+use std::net::TcpStream;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use std::{fmt, io};
 
 use futures_util::{StreamExt, stream};
 use rightlink_access::Credentials;
@@ -48,6 +49,14 @@ pub struct Binding {
     is_open: bool,
     /// The result of [`Binding::compare`], which runs only once.
     comparison: Arc<OnceCell<Result<(), Error>>>,
+    host: Option<Arc<dyn Host>>,
+}
+
+/// A machine or a proxy inside whose process a client runs.
+#[doc(hidden)]
+pub trait Host: fmt::Debug + Send + Sync {
+    /// Returns a non-blocking connection that does not leave the process, if `address` is the host's own.
+    fn connect(&self, address: &str) -> Option<io::Result<TcpStream>>;
 }
 
 impl Binding {
@@ -66,6 +75,16 @@ impl Binding {
     #[doc(hidden)]
     pub fn never() -> Binding {
         Binding { is_open: true, ..Binding::default() }
+    }
+
+    /// Has every client with this binding reach `host` without the network.
+    #[doc(hidden)]
+    pub fn inside(self, host: Arc<dyn Host>) -> Binding {
+        Binding { host: Some(host), ..self }
+    }
+
+    pub(crate) fn connect_within_process(&self, address: &str) -> Option<io::Result<TcpStream>> {
+        self.host.as_ref()?.connect(address)
     }
 
     /// Returns the cluster, unless none has been given or heard of yet.

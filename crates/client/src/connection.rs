@@ -10,6 +10,7 @@ use rightlink_access::{Credentials, Identity, Session};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, frame};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 
 use crate::Binding;
 
@@ -55,11 +56,10 @@ impl Connection {
         tls: Option<&Credentials>,
         wants_progress: bool,
     ) -> io::Result<(Connection, Hello)> {
-        let stream = match socket {
-            Some(socket) => TcpStream::connect(socket).await?,
-            None => TcpStream::connect(address).await?,
+        let stream = match binding.connect_within_process(address) {
+            Some(stream) => TcpStream::from_std(stream?)?,
+            None => dial(address, socket).await?,
         };
-        stream.set_nodelay(true)?;
         let (session, identity) = tls.map(|tls| tls.dial_with_identity(address)).transpose()?.unzip();
         let mut connection = Connection {
             stream,
@@ -161,4 +161,18 @@ impl Connection {
         }
         Poll::Ready(Ok(()))
     }
+}
+
+/// Connects to `socket`, or else to wherever the address leads.
+async fn dial(address: &str, socket: Option<SocketAddr>) -> io::Result<TcpStream> {
+    let socket = match socket {
+        Some(socket) => socket,
+        None => {
+            let (sender, found) = oneshot::channel();
+            rightlink_resolver::resolve_then(address, move |socket| _ = sender.send(socket));
+            found.await.map_err(io::Error::other)??
+        }
+    };
+    let stream = TcpStream::connect(socket).await?;
+    stream.set_nodelay(true).map(|()| stream)
 }

@@ -47,7 +47,7 @@ mod scan_key;
 mod tests;
 
 pub use admin::{AdminConnection, admin};
-pub use binding::Binding;
+pub use binding::{Binding, Host};
 pub use client::{Client, Location, Options};
 pub use cluster_address::ClusterAddress;
 pub use error::Error;

@@ -1,13 +1,15 @@
 //! Starting the gateway, when its first connection comes.
 
 use std::error::Error;
+use std::io;
+use std::net::TcpStream;
 use std::sync::{Arc, Mutex};
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
 use rightlink_access::Credentials;
-use rightlink_client::{Binding, Client};
-use rightlink_server::{Naming, ProxyMonitor, WebCaller};
+use rightlink_client::{Binding, Client, Host};
+use rightlink_server::{InProcess, Naming, ProxyMonitor, WebCaller};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::browsers::{self, Hosts};
@@ -53,6 +55,18 @@ pub(crate) struct Store {
     pub proxy: Option<ProxyMonitor>,
 }
 
+#[derive(Debug)]
+struct OwnProcess {
+    address: String,
+    door: InProcess,
+}
+
+impl Host for OwnProcess {
+    fn connect(&self, address: &str) -> Option<io::Result<TcpStream>> {
+        (address == self.address).then(|| self.door.connect())
+    }
+}
+
 impl Gateway {
     pub fn new(options: Options) -> Gateway {
         Gateway { options, running: Mutex::new(None) }
@@ -63,7 +77,8 @@ impl Gateway {
         let mut running = self.running.lock().expect("a panic stops the process");
         if running.is_none() {
             let warn = |error: &_| tracing::warn!("cannot start serving gRPC and HTTP: {error}");
-            let cluster = Binding::following(caller.cluster.clone());
+            let own = OwnProcess { address: self.options.address.clone(), door: caller.in_process.clone() };
+            let cluster = Binding::following(caller.cluster.clone()).inside(Arc::new(own));
             *running = Running::start(&self.options, cluster, caller.naming.clone()).inspect_err(warn).ok();
         }
         if let Some(Running { runtime, router, lanes }) = &mut *running {

@@ -23,6 +23,8 @@ pub enum Signal {
     Pause,
     /// SIGCONT.
     Resume,
+    /// SIGHUP.
+    HangUp,
 }
 
 /// Whether `pid` runs the node in `dir`. A process that is being born or is dying is waited for, since a
@@ -71,6 +73,7 @@ pub(crate) fn send(pid: u32, signal: Signal) -> bool {
         Signal::Terminate => process::Signal::TERM,
         Signal::Pause => process::Signal::STOP,
         Signal::Resume => process::Signal::CONT,
+        Signal::HangUp => process::Signal::HUP,
     };
     let pid = i32::try_from(pid).ok().and_then(Pid::from_raw);
     pid.is_some_and(|pid| process::kill_process(pid, signal).is_ok())

@@ -3,10 +3,9 @@
 //! A link may go through several sockets: 9,000 clients can want more than a process may open, so an idle link is
 //! parked, and dials again unnoticed when it is next used.
 
-use std::collections::HashMap;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::thread::{self, JoinHandle};
+use std::net::SocketAddr;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -23,8 +22,6 @@ use crate::run::Share;
 const PARK_ONE_IN: usize = 32;
 /// If too few were idle, how long not to look again. Looking at every dial would take all of the thread's time.
 const PARK_PAUSE: Duration = Duration::from_millis(20);
-/// A name is not looked up more often than this.
-const LOOKUP_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Links {
     /// By client, and then by [`ConnectionId::index`].
@@ -33,7 +30,6 @@ pub struct Links {
     tls: Option<Credentials>,
     max_sockets: usize,
     no_parking_until: Time,
-    resolved: HashMap<Address, Resolved>,
     /// The cluster that every link must lead to.
     pub binding: Binding,
 }
@@ -71,7 +67,6 @@ impl Links {
             // Each thread also has a poll and a timer.
             max_sockets: (connection_limit() / share.threads).saturating_sub(2),
             no_parking_until: Time::ZERO,
-            resolved: HashMap::new(),
             binding: Binding::default(),
         })
     }
@@ -125,15 +120,15 @@ impl Links {
         find(&mut self.table, owner).is_some()
     }
 
-    pub fn close(&mut self, now: Time, Owner { client, connection }: Owner) {
+    pub fn close(&mut self, Owner { client, connection }: Owner) {
         let place = self.table[client].get_mut(connection.index());
         let Some(link) = place.and_then(|place| place.take_if(|link| link.id == connection)) else { return };
         if let Some(socket) = link.socket {
             self.sockets.close(socket);
         }
         // No machine of the cluster greeted us there, so the name may lead elsewhere by now.
-        if let Some(resolved) = self.resolved.get_mut(&link.address).filter(|_| link.awaits_hello) {
-            resolved.renew(now, move || look_up(&link.address));
+        if link.awaits_hello {
+            rightlink_resolver::resolve_then(&link.address, drop);
         }
     }
 
@@ -153,7 +148,7 @@ impl Links {
         self.park_beyond(self.max_sockets.saturating_sub(1), now);
         let Some(link) = find(&mut self.table, owner) else { return Ok(()) };
         let session = self.tls.as_ref().map(|tls| tls.dial(&link.address)).transpose()?;
-        let socket = self.sockets.connect(resolve(now, &link.address, &mut self.resolved)?, owner)?;
+        let socket = self.sockets.connect(resolve(&link.address)?, owner)?;
         session.into_iter().for_each(|session| self.sockets.secure(socket, session));
         (link.socket, link.awaits_hello) = (Some(socket), true);
         Hello { wants_progress: true, ..self.binding.greeting() }.encode_frame(self.sockets.outbox(socket));
@@ -183,82 +178,12 @@ fn find(table: &mut [Vec<Option<Link>>], Owner { client, connection }: Owner) ->
     table[client].get_mut(connection.index())?.as_mut().filter(|link| link.id == connection)
 }
 
-/// Blocks, unless the name is known.
-fn resolve(now: Time, address: &Address, known: &mut HashMap<Address, Resolved>) -> io::Result<SocketAddr> {
-    if let Some(resolved) = known.get_mut(address) {
-        return Ok(resolved.latest());
+/// Fails until the name has been looked up, since to wait for a name server would stop the load. The router dials again.
+fn resolve(address: &str) -> io::Result<SocketAddr> {
+    if let Some(socket) = rightlink_resolver::last_known(address) {
+        return Ok(socket);
     }
-    let found = look_up(address)?;
-    known.insert(address.clone(), Resolved { address: found, asked_at: now, lookup: None });
-    Ok(found)
-}
-
-/// Where a name last led.
-struct Resolved {
-    address: SocketAddr,
-    asked_at: Time,
-    /// It has a thread of its own, since a name server that is down would stop the load for seconds each time.
-    lookup: Option<JoinHandle<io::Result<SocketAddr>>>,
-}
-
-impl Resolved {
-    /// Returns the answer of the last lookup that has succeeded.
-    fn latest(&mut self) -> SocketAddr {
-        if let Some(Ok(Ok(found))) = self.lookup.take_if(|lookup| lookup.is_finished()).map(JoinHandle::join)
-        {
-            self.address = found;
-        }
-        self.address
-    }
-
-    /// Begins another lookup, unless one is under way or was begun lately.
-    fn renew(&mut self, now: Time, look_up: impl FnOnce() -> io::Result<SocketAddr> + Send + 'static) {
-        if self.lookup.is_none() && self.asked_at + LOOKUP_PAUSE <= now {
-            (self.lookup, self.asked_at) = (thread::Builder::new().spawn(look_up).ok(), now);
-        }
-    }
-}
-
-fn look_up(address: &Address) -> io::Result<SocketAddr> {
-    let resolved = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-    resolved.ok_or_else(|| io::Error::other(format!("{address} has no address")))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::net::{IpAddr, Ipv4Addr};
-    use std::sync::mpsc;
-
-    use super::*;
-
-    const OLD: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
-
-    fn await_lookup(resolved: &mut Resolved) -> SocketAddr {
-        while resolved.lookup.as_ref().is_some_and(|lookup| !lookup.is_finished()) {
-            thread::yield_now();
-        }
-        resolved.latest()
-    }
-
-    #[test]
-    fn a_name_that_no_longer_resolves_is_not_looked_up_by_every_dial() {
-        let mut resolved = Resolved { address: OLD, asked_at: Time::ZERO, lookup: None };
-        // Without a port its lookup fails, and asks no name server.
-        let fail = || look_up(&Address::from("gone"));
-        resolved.renew(Time::ZERO + LOOKUP_PAUSE, fail);
-        assert_eq!(await_lookup(&mut resolved), OLD);
-        resolved.renew(Time::ZERO + LOOKUP_PAUSE, fail);
-        assert!(resolved.lookup.is_none());
-    }
-
-    #[test]
-    fn dials_do_not_wait_for_a_slow_name_server() {
-        let mut resolved = Resolved { address: OLD, asked_at: Time::ZERO, lookup: None };
-        let (new, (answer, answered)) = (SocketAddr::new(OLD.ip(), 2), mpsc::channel());
-        let slow = move || answered.recv_timeout(Duration::from_secs(60)).map_err(io::Error::other);
-        resolved.renew(Time::ZERO + LOOKUP_PAUSE, slow);
-        assert_eq!(resolved.latest(), OLD);
-        answer.send(new).expect("the lookup is still waiting");
-        assert_eq!(await_lookup(&mut resolved), new);
-    }
+    let (sender, answer) = mpsc::channel();
+    rightlink_resolver::resolve_then(address, move |found| _ = sender.send(found));
+    answer.try_recv().map_err(|_| io::Error::other("its name is still being looked up"))?
 }

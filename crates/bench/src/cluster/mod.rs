@@ -202,7 +202,7 @@ impl ClusterDriver {
     fn drop_link(&mut self, now: Time, owner: Owner) {
         self.introduce_fallbacks(owner.client);
         self.stir(owner.client).router.handle_closed(now, owner.connection);
-        self.links.close(now, owner);
+        self.links.close(owner);
     }
 
     fn handle_events(&mut self, now: Time) {

@@ -92,9 +92,12 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
         }
         Action::Show => {
             let missing = || Exit::BadInput.because("which certificate? Give --tls DIR.");
-            let certificate = target.credentials()?.ok_or_else(missing)?.certificate();
-            let expires = humantime::format_rfc3339_seconds(certificate.expires);
-            output::line(format!("{}, until {expires}", certificate.identity))?;
+            let credentials = target.credentials()?.ok_or_else(missing)?;
+            let (identity, expiry) = (credentials.certificate().identity, credentials.expiry());
+            output::line(format!("{identity}, until {}", humantime::format_rfc3339_seconds(expiry.at)))?;
+            if expiry.authority.is_some() {
+                note(format!("That is when {expiry} expires."));
+            }
         }
         Action::Revoke { name, force } => revoke(target, &dir, name, force).await?,
         Action::Reinstate { name } => reinstate(target, name).await?,

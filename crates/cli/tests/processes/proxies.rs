@@ -97,3 +97,13 @@ async fn a_proxy_does_not_serve_another_cluster_that_takes_over_its_machines_add
         .fails(3, "behind this proxy");
     cluster.run("get hello").fails(1, "");
 }
+
+#[tokio::test]
+async fn a_node_and_a_proxy_live_through_sighup() {
+    let cluster = Cluster::up(1, "");
+    let mut proxy = cluster.proxy(0, None).await;
+    assert!(cluster.local.signal(0, Signal::HangUp) && proxy.signal(Signal::HangUp));
+    let logs = || [std::fs::read_to_string(cluster.local.log_path(0)).unwrap(), proxy.log()];
+    until("both have heard it", || logs().iter().all(|log| log.contains("SIGHUP"))).await;
+    cluster.client_of(&[proxy.address().to_owned()]).await.put(key(1), "served").await.unwrap();
+}

@@ -46,7 +46,7 @@ pub async fn serve(
     State(store): State<Store>,
     Extension(lookout): Extension<Lookout>,
 ) -> Result<impl IntoResponse, Problem> {
-    let certificate_expires = store.client.credentials().map(|own| own.certificate().expires);
+    let certificate_expires = store.client.credentials().map(|own| own.expiry().at);
     let member = Member::ask(&store).await?;
     let census = member.as_ref().filter(|member| member.leads_roster()).and_then(|_| lookout.latest());
     Ok(render(Scrape { member, census, certificate_expires }))
@@ -107,7 +107,11 @@ impl Page<'_> {
     pub fn certificate(&mut self, expires: Option<SystemTime>) -> fmt::Result {
         let Some(expires) = expires else { return Ok(()) };
         let seconds = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
-        self.gauge("certificate_expiry_seconds", "When its certificate expires, since 1970", seconds)
+        self.gauge(
+            "certificate_expiry_seconds",
+            "When its certificate or one of its authorities expires, since 1970",
+            seconds,
+        )
     }
 
     fn machine(&mut self, Member { status, roster }: &Member) -> fmt::Result {

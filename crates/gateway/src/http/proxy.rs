@@ -23,7 +23,7 @@ const NOT_SERVED: &str =
 pub fn routes(monitor: &ProxyMonitor, tls: Option<&Credentials>) -> Router {
     let tls = tls.cloned();
     let scrape = async move |State(monitor): State<ProxyMonitor>| {
-        metrics::render(Scrape { monitor, certificate_expires: tls.map(|own| own.certificate().expires) })
+        metrics::render(Scrape { monitor, certificate_expires: tls.map(|own| own.expiry().at) })
     };
     Router::new()
         .route("/metrics", get(scrape))

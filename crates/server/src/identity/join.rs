@@ -104,7 +104,7 @@ impl Joiner {
 
     /// Calls the seed's addresses one after another, as the result is read.
     fn call_seed(&self, seed: &Address) -> impl Iterator<Item = io::Result<Call>> {
-        let sockets: Vec<_> = match seeds::resolve(seed) {
+        let sockets: Vec<_> = match rightlink_resolver::sample(seed) {
             Ok(sockets) => sockets.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error)],
         };

@@ -1,10 +1,10 @@
 //! Asking the *seeds*, which are the machines that `--join` names. A name stands for all of its IP addresses.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use rightlink_access::{Credentials, Guard};
 use rightlink_protocol::ClusterId;
@@ -16,22 +16,12 @@ use crate::net::call::Call;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::notice::Notice;
 
-/// This bounds the calls of one round if a name, or the list, has all the machines of a large cluster.
+/// This bounds the calls of one round if the list has all the machines of a large cluster.
 const MAX_ASKED: usize = 16;
 /// All that a restart will wait for machines that neither answer nor refuse.
 const RESTART_PATIENCE: Duration = Duration::from_millis(200);
 /// Once one seed has named its cluster, how long the others have to name a different one.
 const DISSENT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Returns the addresses of a seed to call in one round. Of many it draws a few, so that repeated rounds reach them all.
-pub fn resolve(seed: &str) -> io::Result<Vec<SocketAddr>> {
-    let mut sockets: Vec<_> = seed.to_socket_addrs()?.collect();
-    sockets.sort_by_cached_key(|_| getrandom::u32().ok());
-    sockets.truncate(MAX_ASKED);
-    // A machine listens on IPv4 if its name has both kinds, so the others may only cost a timeout each.
-    sockets.sort_by_key(SocketAddr::is_ipv6);
-    Ok(sockets)
-}
 
 /// Greets all the seeds at once, and hands each call to `converse` on a thread of its own. It does not wait for them.
 fn call_all(
@@ -46,7 +36,7 @@ fn call_all(
     for seed in seeds {
         let (seed, tls, converse) = (seed.clone(), tls.cloned(), converse.clone());
         spawn(move || {
-            for socket in resolve(&seed).unwrap_or_default() {
+            for socket in rightlink_resolver::sample(&seed).unwrap_or_default() {
                 let (seed, tls, converse) = (seed.clone(), tls.clone(), converse.clone());
                 spawn(move || {
                     converse(socket, Call::open_at(&seed, socket, tls.as_ref(), &Hello::new(None)).ok()?)

@@ -9,11 +9,8 @@ use rightlink_wire::{Address, parse_address};
 use crate::ServerError;
 use crate::net::listener;
 
-/// May block on a name server, so no event loop calls it.
-///
-/// Of a name's several addresses, listener and dialler both take the first IPv4 one. So they agree, and a
-/// refused connection says something about the machine and not about our choice.
-pub fn resolve(address: &str) -> io::Result<SocketAddr> {
+/// Returns where to listen. Of a name's several addresses it takes one of IPv4, since those are dialled first.
+fn resolve(address: &str) -> io::Result<SocketAddr> {
     let found = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
     found.ok_or_else(|| io::Error::other("the name has no address"))
 }

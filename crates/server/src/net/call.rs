@@ -10,7 +10,6 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::{ClusterId, codec};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, Op, Outcome, Request, Response, frame};
 
-use crate::net::address;
 use crate::net::stream::Stream;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,7 +30,7 @@ impl Call {
     }
 
     pub fn open_with(address: &str, tls: Option<&Credentials>, greeting: &Hello) -> io::Result<Call> {
-        Call::open_at(address, address::resolve(address)?, tls, greeting)
+        Call::open_at(address, rightlink_resolver::resolve(address)?, tls, greeting)
     }
 
     /// Calls one particular IP address of those that `address` stands for.

@@ -27,22 +27,23 @@ impl Sentry {
         let (mut edition, mut complaint, mut warn_at) = (credentials.edition(), None, Instant::now());
         let watched = guard.clone();
         let worker = EventLoop::new()?.spawn("sentry".to_owned(), move |events| {
-            events.wait(Some(ROUND)).for_each(drop);
             let problem = credentials.refresh().err();
             if let Some(problem) = problem.as_ref().filter(|_| problem != complaint) {
                 tracing::warn!("keeping the earlier certificates: {problem}");
             }
             complaint = problem;
-            let (own, now) = (credentials.certificate(), SystemTime::now());
+            let (expiry, now) = (credentials.expiry(), SystemTime::now());
             if std::mem::replace(&mut edition, credentials.edition()) != edition {
-                tracing::info!("took up new certificates, as {}", own.identity);
+                tracing::info!("took up new certificates, as {}", credentials.certificate().identity);
+                warn_at = Instant::now();
             }
-            if own.expires < now + WARN_OF_EXPIRY && warn_at <= Instant::now() {
+            if expiry.at < now + WARN_OF_EXPIRY && warn_at <= Instant::now() {
                 warn_at = Instant::now() + WARN_EVERY;
-                let hours = own.expires.duration_since(now).unwrap_or_default().as_secs() / 3600;
-                tracing::warn!("this machine's certificate has {hours} hours left. Issue it again");
+                let hours = expiry.at.duration_since(now).unwrap_or_default().as_secs() / 3600;
+                tracing::warn!("this machine has {hours} hours left until {expiry} expires. Issue it again");
             }
             watched.review(now);
+            events.wait(Some(ROUND)).for_each(drop);
         })?;
         Ok(Sentry { guard, _worker: worker })
     }

@@ -8,7 +8,7 @@ use rightlink_access::{Pass, Session};
 use rightlink_protocol::ClusterId;
 
 use crate::meter::Readings;
-use crate::net::listener::Share;
+use crate::net::listener::{InProcess, Share};
 use crate::net::naming::Naming;
 
 /// A connection that speaks HTTP or gRPC.
@@ -21,6 +21,8 @@ pub struct WebCaller {
     /// The machine's cluster, which is filled in when it enters one.
     pub cluster: Arc<OnceLock<ClusterId>>,
     pub naming: Arc<Naming>,
+    /// Connects to the machine or the proxy whose port this caller came to.
+    pub in_process: InProcess,
     /// Where to count the requests that are denied, which never reach the machine.
     pub readings: Readings,
 }

@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::{env, mem, panic, thread};
 
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -56,17 +56,27 @@ pub fn run_proxy(options: ProxyOptions, log: LogFormat) -> Result<(), ServerErro
     Ok(())
 }
 
-/// Sets up the log and the handling of panics, and begins to hold back the signals that mean "stop".
+/// Sets up the log and the handling of panics, and begins to hold back signals.
 fn take_over_process(log: LogFormat) -> Result<(WorkerGuard, Signals), ServerError> {
     let flush_on_drop = log_to_stderr(log, log_level()?);
     exit_on_panic();
-    let signals =
-        Signals::new([SIGTERM, SIGINT]).map_err(ServerError::while_trying_to("listen for signals"))?;
+    let signals = Signals::new([SIGTERM, SIGINT, SIGHUP])
+        .map_err(ServerError::while_trying_to("listen for signals"))?;
     Ok((flush_on_drop, signals))
 }
 
 fn stop_on_signal(mut signals: Signals, stopper: Stopper) -> Result<(), ServerError> {
-    let stop = move || signals.forever().for_each(|_| stopper.stop());
+    let stop = move || {
+        for signal in signals.forever() {
+            match signal {
+                // Tools send it after rotating a log or a certificate, and systemd does not restart a process that it has ended.
+                SIGHUP => tracing::info!(
+                    "SIGHUP changes nothing: certificates are read every second, and settings at a start"
+                ),
+                _ => stopper.stop(),
+            }
+        }
+    };
     let thread = thread::Builder::new().name("signals".to_owned()).spawn(stop);
     thread.map(drop).map_err(ServerError::while_trying_to("listen for signals"))
 }

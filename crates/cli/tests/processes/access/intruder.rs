@@ -156,6 +156,18 @@ impl WebLine {
         Ok(self.0.clone().ready().await?.send_request(request, true)?.0.await?.status().as_u16())
     }
 
+    /// Returns the body of a successful answer.
+    pub async fn page(&self, path: &str) -> Option<String> {
+        let request = http::Request::get(format!("https://machine{path}")).body(()).unwrap();
+        let response = self.0.clone().ready().await.ok()?.send_request(request, true).ok()?.0.await.ok()?;
+        let (mut body, mut bytes) =
+            (response.status().is_success().then_some(response)?.into_body(), Vec::new());
+        while let Some(data) = body.data().await {
+            bytes.extend(data.ok()?);
+        }
+        String::from_utf8(bytes).ok()
+    }
+
     /// Begins a gRPC call. Unless it is `whole`, the last byte is never sent.
     pub async fn begin(
         &self,

@@ -5,6 +5,7 @@ mod floods;
 mod forging_proxy;
 mod frames;
 mod intruder;
+mod own_authority;
 mod proxies;
 mod renewal;
 mod revocation;

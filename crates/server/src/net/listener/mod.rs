@@ -6,19 +6,20 @@
 mod budget;
 mod call_back;
 mod handshakes;
+mod in_process;
 mod lobby;
 mod quota;
 mod reception;
 
 use std::io::{self, ErrorKind};
 use std::mem;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use mio::event::Event;
-use mio::net::TcpListener;
+use mio::net::{TcpListener, TcpStream};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rightlink_access::{Guard, Session};
@@ -28,6 +29,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 pub use self::budget::{Budget, UNIT_BYTES};
 use self::handshakes::{Handshake, Handshakes, Progress};
+pub use self::in_process::InProcess;
 use self::lobby::Lobby;
 #[cfg(test)]
 pub use self::quota::Quota;
@@ -105,7 +107,12 @@ impl Door {
             lobby: Lobby::new(),
             handshakes: handshakes.transpose()?,
             early: Vec::new(),
-            reception: Reception::new(cluster, tls.map(|(guard, _)| guard), rooms),
+            reception: Reception::new(
+                cluster,
+                tls.map(|(guard, _)| guard),
+                rooms,
+                InProcess(events.mailbox()),
+            ),
             last_token: LISTENER,
             accept_at: None,
         };
@@ -129,6 +136,9 @@ impl Door {
         self.begin_handshakes();
 
         let now = Instant::now();
+        for socket in self.reception.in_process.accept_all() {
+            self.take_in(now, TcpStream::from_std(socket), Ipv4Addr::LOCALHOST.into());
+        }
         if self.accept_at.is_some_and(|at| at <= now) {
             self.accept_at = self.accept(now);
         }
@@ -141,22 +151,7 @@ impl Door {
     fn accept(&mut self, now: Instant) -> Option<Instant> {
         for _ in 0..ACCEPTS_PER_TURN {
             match self.listener.accept() {
-                Ok((socket, from)) => {
-                    let mut stream = Stream::new(socket);
-                    self.last_token.0 += 1;
-                    if stream.watch(&self.registry, self.last_token).is_ok() {
-                        self.lobby.insert(
-                            self.last_token,
-                            lobby::source_of(from.ip()),
-                            now + HELLO_TIMEOUT,
-                            Stranger::Awaited(stream),
-                        );
-                    }
-                    // Turning the newcomer away instead would let whoever came first and said nothing keep all out.
-                    if !self.reception.quota.has_room_for_strangers(self.lobby.len()) {
-                        self.make_room();
-                    }
-                }
+                Ok((socket, from)) => self.take_in(now, socket, from.ip()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return None,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 // Out of files or memory. The connection keeps its place in the kernel's queue.
@@ -168,6 +163,19 @@ impl Door {
             }
         }
         Some(now)
+    }
+
+    fn take_in(&mut self, now: Instant, socket: TcpStream, from: IpAddr) {
+        let mut stream = Stream::new(socket);
+        self.last_token.0 += 1;
+        if stream.watch(&self.registry, self.last_token).is_ok() {
+            let (source, deadline) = (lobby::source_of(from), now + HELLO_TIMEOUT);
+            self.lobby.insert(self.last_token, source, deadline, Stranger::Awaited(stream));
+        }
+        // Turning the newcomer away instead would let whoever came first and said nothing keep all out.
+        if !self.reception.quota.has_room_for_strangers(self.lobby.len()) {
+            self.make_room();
+        }
     }
 
     fn make_room(&mut self) {

@@ -10,6 +10,7 @@ use rightlink_protocol::ClusterId;
 use rightlink_wire::{Hello, Versions};
 
 use super::call_back::CallBacks;
+use super::in_process::InProcess;
 use super::quota::{Party, Quota, Share};
 use crate::meter::Readings;
 use crate::net::clients::Arrival;
@@ -46,14 +47,20 @@ pub struct Reception {
     rooms: Rooms,
     next_room: usize,
     pub quota: Quota,
+    pub in_process: InProcess,
     has_warned: bool,
 }
 
 impl Reception {
-    pub fn new(cluster: Arc<OnceLock<ClusterId>>, guard: Option<&Arc<Guard>>, rooms: Rooms) -> Reception {
+    pub fn new(
+        cluster: Arc<OnceLock<ClusterId>>,
+        guard: Option<&Arc<Guard>>,
+        rooms: Rooms,
+        in_process: InProcess,
+    ) -> Reception {
         let quota = Quota::of_this_process();
         let call_backs = guard.map(|guard| CallBacks::new(guard.clone(), rooms.driver.clone()));
-        Reception { cluster, call_backs, rooms, next_room: 0, quota, has_warned: false }
+        Reception { cluster, call_backs, rooms, next_room: 0, quota, in_process, has_warned: false }
     }
 
     fn requires_tls(&self) -> bool {
@@ -144,6 +151,7 @@ impl Reception {
                 share,
                 cluster,
                 naming: self.rooms.naming.clone(),
+                in_process: self.in_process.clone(),
                 readings,
             });
         }

@@ -1,13 +1,11 @@
 //! What we know of one other machine: where it is, how to reach it now, and when to dial it next.
 
 use std::net::SocketAddr;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use rightlink_protocol::MachineId;
 use rightlink_wire::Address;
 
-use crate::net::address;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::notice::Notice;
 
@@ -68,13 +66,15 @@ impl Peer {
         self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
     }
 
-    /// Looks the name up on a thread of its own, unless it is no name or that is under way.
+    /// Has the name looked up, unless it is no name or that is under way.
     pub fn resolve(&mut self, id: MachineId, driver: &Mailbox<Notice>) {
         if self.is_resolving || self.address.parse::<SocketAddr>().is_ok() {
             return;
         }
-        let (name, driver) = (self.address.clone(), driver.clone());
-        let look_up = move || driver.post(Notice::Resolved(id, address::resolve(&name).ok()));
-        self.is_resolving = thread::Builder::new().name("resolve".to_owned()).spawn(look_up).is_ok();
+        self.is_resolving = true;
+        let driver = driver.clone();
+        rightlink_resolver::resolve_then(&self.address, move |found| {
+            driver.post(Notice::Resolved(id, found.ok()))
+        });
     }
 }
