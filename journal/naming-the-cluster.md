@@ -28,6 +28,7 @@ A mistaken `init` now makes a cluster that nobody can stray into. A cluster of o
 - **Machines do not see a proxy's callers.** In format 7 a proxy reports its unnamed callers to a machine twice a second, so that `upgrade finalize` can list them, and learns from the answer when to stop serving them. A proxy of `53923e61` reports nothing, and is listed itself.
 - **A name in `--join` may have many addresses.** Only the first was called, which could be the node's own.
 - **`admissions.rs` and the file `applications` do not go with this change.** They guard the restart check against a loss that is accepted on a newcomer, which has nothing to do with naming.
+  Quorums replace them in format 8. In format 7 a newcomer may run `53923e61`, which accepts a loss alone, so they stay for as long as a cluster can run in that format. That is by reading.
 
 ## Costs
 
