@@ -30,7 +30,7 @@ Keeping the old planner for old entries, or having the leader log its whole rost
 `a_directory_of_format_6_is_refused_untouched_with_the_way_to_bring_its_data_over`, in `cli/tests/processes/versions.rs`, fails if format 6 is read. It also tries the directory without its identity and without its stamp.
 Its neighbour opens a directory in which only the identity is still of format 6.
 
-`no_entry_changes_its_effect_while_an_older_log_is_read`, in `protocol/src/roster/effects.rs`, pins [the effect of the roster's entries](../docs/design/formats.md#the-machines-format) to the format's number.
+`no_entry_changes_its_effect_while_an_older_log_is_read`, in `core/src/roster/effects.rs`, pins [the effect of the roster's entries](../docs/design/formats.md#the-machines-format) to the format's number.
 It failed for eight of nine changes that we planted in the planner. It missed one that lets a machine which is short of room give up its seat in a retiring group, so it does not replace review.
 
 On real nodes:

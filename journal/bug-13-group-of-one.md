@@ -20,7 +20,7 @@ machine claims to have room. `status` counts it as under-replicated, and says so
 
 ## Test
 
-In `protocol/src/roster/tests.rs`, `a_group_that_is_short_of_members_takes_no_records` found the group of one open without the fix, and
+In `core/src/roster/tests.rs`, `a_group_that_is_short_of_members_takes_no_records` found the group of one open without the fix, and
 `a_group_that_is_short_of_members_is_completed_although_no_machine_has_room` found it still short. In `census/src/diagnosis/tests.rs`,
 `a_group_with_fewer_than_three_voters_is_a_problem_although_all_its_members_are_sound` found no problem reported.
 

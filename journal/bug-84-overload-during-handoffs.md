@@ -68,7 +68,7 @@ halved the goodput in `a_machine_whose_queue_is_full_is_kept_busy_and_spared_mos
 An independent reader found that **an overloaded range slowed down the retries of a healthy one**. Any refusal cut the reward of every retry, so after an election had emptied the budget, the healthy range's retries no longer doubled.
 Of 10,000 puts that met 300 ms of `BUSY`, with a round trip of 50 ms, 4,083 failed at their deadline while another key was refused a hundred times a second.
 
-The reward is now cut only for an operation that has itself been refused as overload. `an_overloaded_range_does_not_slow_down_the_retries_for_a_healthy_one`, in `protocol/src/client/tests/retries.rs`, failed as described without that.
+The reward is now cut only for an operation that has itself been refused as overload. `an_overloaded_range_does_not_slow_down_the_retries_for_a_healthy_one`, in `core/src/client/tests/retries.rs`, failed as described without that.
 The sweep of 256 seeds was not repeated after this change. Seeds 0 to 14, 78 and 118 were, and pass with under 1.13 hops.
 
 By reading, a brief overload starves nobody. The cut applies only to a retry that was under way at a refusal, so the doubling resumes one round trip after the last, and a retry that succeeds always pays for itself.

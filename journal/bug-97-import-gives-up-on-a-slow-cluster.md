@@ -24,7 +24,7 @@ For an import, that call's timeout begins anew whenever a write is acknowledged 
 ## Test
 
 `import_and_restore_outlast_an_overload`, in `cli/tests/processes/back_pressure.rs`, refuses each write three times. Without the fix the import exits with 3. Its neighbour shows that an unavailable range is not waited for.
-A unit test in `patience.rs` covers the limits, and `a_patient_write_in_doubt_outlasts_an_overload_under_one_id_but_not_an_outage`, in `protocol/src/client/tests/retries.rs`, covers the write in doubt.
+A unit test in `patience.rs` covers the limits, and `a_patient_write_in_doubt_outlasts_an_overload_under_one_id_but_not_an_outage`, in `core/src/client/tests/retries.rs`, covers the write in doubt.
 
 On real nodes the import that failed now stores every record: in 6 s with syncs of 5 ms, in 25 and 28 s with 30 ms, and in 80 s with 100 ms. When two of the three nodes were killed, it ended 5 s later and named the range.
 `restore --merge` succeeded with syncs of 30 ms.

@@ -7,7 +7,7 @@ client must ask elsewhere soon. An overloaded cluster must not get extra request
 without a majority should be refused within 2 s, although one machine's "unavailable" proves nothing (it may be
 the one that is cut off) and a search can take 1.2 s to say it.
 
-The figures below are counts on a virtual clock, from the tests in `crates/protocol/src/client/tests/`. The
+The figures below are counts on a virtual clock, from the tests in `crates/core/src/client/tests/`. The
 machines there are scripted, so these are not measurements of a cluster. Each loser is the code as it stands
 with one constant changed. The rules were reasoned out first and the losers run afterwards, to see whether each
 rule earns its place.

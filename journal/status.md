@@ -16,7 +16,7 @@ moments, and the review counted 10 to 20 handoffs a second on 300 machines. So n
 | The same, corrected by a running checksum of what each pair of groups has handed over | Not built. It is exact in one look, but it adds to the replicated state, and the report grows with a group's partners |
 | The same sum in 128 buckets, and several looks | Chosen. A move spoils two buckets for one look, and a gap spoils the same two for ever |
 
-A range adds the hash of its high key and subtracts that of its low key (`protocol/src/base/coverage.rs`). That costs two hashes when a leaf comes or goes, and nothing for an
+A range adds the hash of its high key and subtracts that of its low key (`core/src/base/coverage.rs`). That costs two hashes when a leaf comes or goes, and nothing for an
 insert. The census is satisfied once it has seen each bucket balance, in any look, so noise can delay its verdict but can hardly hide a gap. By arithmetic, a false
 alarm needs one bucket to be spoilt in ten looks running. With 2 moves caught in each look that is one census in 10^13, with 10 it is one in 2 million, and with 30 it is one in 150.
 

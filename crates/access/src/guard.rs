@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::SystemTime;
 
-use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::codec;
+use rightlink_core::admin::AdminRequest;
+use rightlink_core::codec;
 use rightlink_wire::Op;
 use rustls::pki_types::CertificateDer;
 

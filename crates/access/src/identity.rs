@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use rightlink_protocol::proxy_id;
+use rightlink_core::proxy_id;
 use rightlink_wire::{Caller, Op, SessionId};
 use ring::digest;
 

@@ -3,8 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use rightlink_protocol::admin::{AdminRequest, NamingRequest};
-use rightlink_protocol::{Depots, codec, id_depot};
+use rightlink_core::admin::{AdminRequest, NamingRequest};
+use rightlink_core::{Depots, codec, id_depot};
 use rightlink_wire::{Op, Scan, Write};
 
 /// The ending of a scanner's or a proxy's role that adds the right to erase.

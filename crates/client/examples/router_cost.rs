@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rightlink_protocol::Time;
-use rightlink_protocol::client::{Effect, Router};
+use rightlink_core::Time;
+use rightlink_core::client::{Effect, Router};
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Address, Op, Outcome, Response, Route, Stamp, Write};
 

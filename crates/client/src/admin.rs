@@ -8,9 +8,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rightlink_access::Credentials;
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::client::not_after;
-use rightlink_protocol::{ClusterId, Format, codec, compat};
+use rightlink_core::admin::{AdminReply, AdminRequest};
+use rightlink_core::client::not_after;
+use rightlink_core::{ClusterId, Format, codec, compat};
 use rightlink_wire::{FailureKind, Outcome, Request, Response, Validity, parse_address};
 use tokio::time::{Instant, sleep, timeout_at};
 

@@ -11,7 +11,7 @@ use std::{fmt, io};
 
 use futures_util::{StreamExt, stream};
 use rightlink_access::Credentials;
-use rightlink_protocol::ClusterId;
+use rightlink_core::ClusterId;
 use rightlink_wire::{Address, Hello};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_access::Credentials;
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::client::Router;
+use rightlink_core::admin::{AdminReply, AdminRequest};
+use rightlink_core::client::Router;
 use rightlink_tree::{Fact, Fences};
 use rightlink_wire::{Op, Outcome, Page, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
 use tokio::sync::{mpsc, oneshot};

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use rightlink_protocol::ClusterId;
+use rightlink_core::ClusterId;
 use rightlink_wire::{Address, parse_address, split_list};
 
 /// Says which cluster is meant, and where to find it. `rightlink init` prints it.

@@ -1,6 +1,6 @@
 //! Errors that say what happened, whether anything was changed, and what to do next.
 
-use rightlink_protocol::client::{self as routing, Cause};
+use rightlink_core::client::{self as routing, Cause};
 use rightlink_wire::{EXPIRED, Failure, FailureKind, NAMES_NO_CLUSTER};
 
 use crate::ScanKey;

@@ -5,8 +5,8 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use rightlink_protocol::Time;
-use rightlink_protocol::client::{BACKLOG_REFUSAL, Backlog, Turn};
+use rightlink_core::Time;
+use rightlink_core::client::{BACKLOG_REFUSAL, Backlog, Turn};
 use rightlink_wire::FailureKind;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};

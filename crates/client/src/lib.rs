@@ -28,7 +28,7 @@
 //! ```
 //!
 //! To pipeline, have many calls under way at once, from one task or from many: they share one connection
-//! to each machine. Routing and retries are [`rightlink_protocol::client`], which the simulator runs too.
+//! to each machine. Routing and retries are [`rightlink_core::client`], which the simulator runs too.
 //! This crate only gives it sockets and a clock.
 
 mod admin;
@@ -53,7 +53,7 @@ pub use cluster_address::ClusterAddress;
 pub use error::Error;
 pub use principal::Principal;
 pub use rightlink_access::Credentials;
-pub use rightlink_protocol::ClusterId;
+pub use rightlink_core::ClusterId;
 pub use rightlink_tree::Rows;
 pub use rightlink_wire::{FailureKind, Page, Route, Scan};
 pub use scan::{Pages, ScanError, ScanRange};

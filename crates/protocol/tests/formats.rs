@@ -15,8 +15,8 @@ use rightlink_wire::FORMAT;
 use syn::parse::ParseStream;
 use syn::{Attribute, Fields, Ident, Item, LitInt, Token, Visibility};
 
-const SOURCES: [&str; 6] =
-    ["tree/src", "wire/src", "protocol/src", "disk/src", "server/src", "cli/src/archive"];
+const SOURCES: [&str; 7] =
+    ["tree/src", "wire/src", "core/src", "protocol/src", "disk/src", "server/src", "cli/src/archive"];
 const PINNED: &str = "tests/formats";
 
 #[test]
@@ -50,7 +50,7 @@ fn every_type_of_format_7_keeps_its_encoding() {
     assert!(
         changed.is_empty(),
         "These types of format 7 are gone, or have changed by more than a variant at the end or a tagged field: {changed:?}.\n\
-         If their bytes are the same all the same, as after a change of name, edit src/base/compat/format-7.txt to match."
+         If their bytes are the same all the same, as after a change of name, edit crates/core/src/base/compat/format-7.txt to match."
     );
 }
 
@@ -110,6 +110,8 @@ fn listings() -> BTreeMap<PathBuf, String> {
     )]);
     for source in SOURCES {
         let (root, owner) = (Path::new("..").join(source), source.split('/').next().unwrap());
+        // Format 7 knows the two as one crate.
+        let owner = if owner == "core" { "protocol" } else { owner };
         for file in files_in(&root) {
             let module = Path::new(file.strip_prefix(&root).unwrap().iter().next().unwrap());
             let subject = match owner {

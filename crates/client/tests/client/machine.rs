@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{Bytes, BytesMut};
-use rightlink_protocol::admin::AdminReply;
-use rightlink_protocol::codec;
+use rightlink_core::admin::AdminReply;
+use rightlink_core::codec;
 use rightlink_tree::{Fences, GroupId, RowsBuilder};
 use rightlink_wire::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

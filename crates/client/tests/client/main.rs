@@ -9,7 +9,7 @@ use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use machine::Machine;
 use rightlink_client::*;
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_core::admin::{AdminReply, AdminRequest};
 use rightlink_tree::Fences;
 
 /// For calls that should succeed, however busy the computer is.

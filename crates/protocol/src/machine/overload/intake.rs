@@ -9,36 +9,10 @@ use std::time::Duration;
 use rightlink_wire::{FailureKind, Outcome, Response};
 
 use crate::base::limits::MODEST_REQUESTS;
-use crate::{MachineId, Time};
+use crate::{MachineId, RequestQueue, Time};
 
 /// From this delay on, the machine's answers say that its queue is long.
 const LONG_DELAY: Duration = Duration::from_secs(1);
-
-/// The state of the queue in which the driver keeps clients' requests until the machine takes them.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RequestQueue {
-    /// How long the requests that leave it now have waited.
-    pub delay: Duration,
-    /// The driver is refusing clients' requests for want of room.
-    pub is_full: bool,
-}
-
-impl RequestQueue {
-    /// Whether a request with so much time left would be answered too late to be of use.
-    pub fn is_too_slow_for(&self, time_left: Option<Duration>) -> bool {
-        time_left.is_some_and(|time_left| time_left <= self.delay)
-    }
-
-    /// The answer to a client's request that finds the queue full.
-    pub fn response_when_full(id: u64) -> Response {
-        Response { queue_is_full: true, ..Response::plain(id, RequestQueue::refusal_when_full()) }
-    }
-
-    fn refusal_when_full() -> Outcome {
-        let message = "this machine has more requests than it can serve. Nothing was changed. Slow down.";
-        Outcome::failed(FailureKind::Overloaded, message)
-    }
-}
 
 /// Admits or refuses requests, by the state of the queue.
 #[derive(Default)]

@@ -3,14 +3,11 @@
 //! The last machines of a zone may be asked to hold a replica of every group between them. Their own replicas need not
 //! show how large those are, so they go by the largest group that gossip has told them of.
 
-use std::collections::BTreeSet;
-
 use rightlink_tree::GroupId;
 
-use crate::MachineId;
 use crate::env::Env;
 use crate::message::load::Load;
-use crate::roster::{REPLICAS, Room, Roster, is_roster_group};
+use crate::roster::surplus::risks_taking_every_group;
 
 /// The room that is asked for, in replicas of the largest group: one to take, and the margin that any machine keeps.
 const NEEDED: f32 = 2.5;
@@ -43,39 +40,6 @@ impl Surplus {
             && metadata.limit_bytes.saturating_sub(metadata.bytes) >= memory_needed
             && !risks_taking_every_group(&env.roster, env.me)
     }
-}
-
-/// Whether seats beyond its share could leave `me` with a copy of the whole database, so that it must not offer to take
-/// any. That is so if it is alone in its zone, or is in half of the groups and the rest of its zone has no room to spare.
-///
-/// The planner would ask that of it once only three zones were up. It declines from four, so that the roster knows before
-/// the next is lost. So at most four machines decline, and none does where each is a zone of its own. Declining moves no
-/// seat and changes no machine's answer here, so it cannot flap.
-///
-/// The rule is not the planner's, since every build that shares a format must plan alike from the same log.
-pub fn risks_taking_every_group(roster: &Roster, me: MachineId) -> bool {
-    let Some(own) = roster.machines.get(&me).filter(|entry| entry.is_usable()) else { return false };
-    let usable = || roster.machines.iter().filter(|(_, entry)| entry.is_usable());
-    let mut zones = BTreeSet::new();
-    for (id, entry) in usable() {
-        zones.insert((&entry.zone, entry.zone.is_empty().then_some(id)));
-        if zones.len() > REPLICAS + 1 {
-            return false;
-        }
-    }
-    if zones.len() == usable().count() {
-        return false;
-    }
-    let mates =
-        || usable().filter(|&(&id, entry)| id != me && !own.zone.is_empty() && entry.zone == own.zone);
-    let groups = || roster.groups.iter().filter(|&(&group, _)| !is_roster_group(group));
-    let has_half =
-        |id| 2 * groups().filter(|(_, entry)| entry.members.contains(&id)).count() >= groups().count();
-    // A mate that is in half of the groups has done its part. One that is in fewer never declines by this rule.
-    mates().next().is_none()
-        || (mates().all(|(_, entry)| entry.room != Room::Enough)
-            && has_half(me)
-            && mates().all(|(&id, entry)| !entry.room.takes_replicas() || !has_half(id)))
 }
 
 impl Largest {

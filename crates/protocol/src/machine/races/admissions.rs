@@ -33,7 +33,11 @@ fn a_newcomer_waits_for_the_disk_although_an_earlier_era_gave_out_higher_numbers
         });
         trio.run_ms(10);
         trio.disk(SEED).is_stalled = true;
-        edit_roster(&mut trio, |roster| roster.apply_all([Change::Join(applicant(address))]));
+        edit_roster(&mut trio, |roster| {
+            let mut draft = crate::roster::Draft::default();
+            draft.apply(Change::Join(applicant(address)), roster);
+            draft.publish(roster);
+        });
         assert!(!is_given_roster(&mut trio, address), "no disk lists {address}");
         trio.disk(SEED).is_stalled = false;
         assert!(is_given_roster(&mut trio, address));

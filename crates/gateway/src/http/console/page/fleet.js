@@ -7,7 +7,7 @@ const MOST_ZONES = 12;
 /** In pixels: what the squares of one kind may cover, and the least side on which a number fits. */
 const AREA = 100_000;
 const NAMED_SIDE = 30;
-/** The roster's group has the first number of each era. See `protocol/src/roster/identity/era.rs`. */
+/** The roster's group has the first number of each era. See `core/src/roster/identity/era.rs`. */
 const holdsRoster = (id) => id % 1_000_000 === 0;
 const TROUBLES = {
   down: "down",

@@ -1,0 +1,238 @@
+//! What operators' tools ask of a machine, inside [`Op::Admin`].
+//!
+//! Most requests concern only the machine that receives them. Tools such as `status` and `check` ask every
+//! machine themselves, so that what they report does not depend on any one.
+
+mod counters;
+mod naming;
+mod nodes;
+mod receipts;
+pub mod recovery;
+mod status;
+pub mod traffic;
+mod upgrade;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rightlink_tree::{Fences, GroupId, Key, Level};
+use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome};
+use serde::{Deserialize, Serialize};
+
+pub use self::counters::{Counters, CountersExt};
+pub use self::naming::{NamingReply, NamingRequest, UnnamedCaller};
+pub use self::nodes::{ContentsReport, CopyReport, NodeReport};
+pub use self::receipts::ReceiptAlarms;
+pub use self::status::*;
+pub use self::upgrade::{UpgradeRequest, UpgradeStatus};
+use crate::admin::recovery::{GroupRequest, Listing, RecoveryReply, RecoveryRequest};
+use crate::base::codec;
+pub use crate::base::coverage::Coverage;
+pub use crate::base::identity::history::Ending;
+pub use crate::base::raft::Position;
+pub use crate::roster::change::Setting;
+use crate::roster::{Applicant, Epoch, RecoveryNumber, Roster};
+use crate::{ClusterId, Index, MachineId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// This machine's copy of the roster, or [`AdminReply::Waiting`] if it is in no cluster yet.
+    Roster,
+    /// Makes a waiting machine a founder of this cluster.
+    Found(Box<Roster>),
+    /// Answered with a roster that lists the applicant.
+    Join(Applicant),
+    /// Changes a setting of the whole cluster.
+    Set(Setting),
+    Status,
+    /// A page of one replica's nodes on one level, of those that overlap `keys`.
+    Nodes {
+        group: GroupId,
+        level: Level,
+        keys: Fences,
+    },
+    /// A page of this machine's copies of the interior nodes on one level, likewise.
+    Copies {
+        level: Level,
+        keys: Fences,
+    },
+    /// Suspends one kind of background work on this machine for so long. Zero resumes it.
+    Hold(Chore, Duration),
+    /// The operator's word that this machine's disk has forgotten nothing, for its unproven groups. It does not
+    /// cover a replica that knows better. It is also the word that the machine has missed no recovery.
+    Vouch,
+    /// One step of a recovery from a lost majority.
+    Recover(RecoveryRequest),
+    /// Begins to move everything off a machine. The roster removes it when that is done.
+    Drain(MachineId),
+    CancelDrain(MachineId),
+    /// Done once the move has been offered. The receiver may still decline it.
+    Move(Move),
+    /// These keys are about to be loaded in bulk. If they are still within one leaf, they go to a group that has
+    /// room for them. Any machine will do, and it is harmless to ask twice.
+    Scatter(Fences),
+    /// A page of the ranges of keys that one replica's group serves, beginning with the first that reaches `from`.
+    Extents {
+        group: GroupId,
+        from: Key,
+    },
+    /// Gives up the records of leaves that this group has let go of and cannot read, so that their handoff can end.
+    /// Any machine will do.
+    EmptyLeaving {
+        group: GroupId,
+        keys: Fences,
+    },
+    /// The revoked names, for a proxy that was last given the version `known` of them. Any machine will do.
+    Revocations {
+        known: Option<RevocationsVersion>,
+    },
+    /// The machines that a waiting machine was told to join.
+    Seeds,
+    /// From the tool of an earlier release: the word that this machine has missed no recovery. Only format 7 heeds it.
+    VouchForRoster,
+    /// Has a waiting machine sync what it would begin with as a founder of this cluster. It stays free to enter another.
+    Draft(Box<Roster>),
+    /// No machine answers this. It keeps its place in the encoding.
+    Callers,
+    /// The clusters for which a waiting machine holds a [draft](AdminRequest::Draft), of those that it may still enter.
+    Drafts,
+    /// Done once a write quorum of the electorate has synced this epoch of the roster, or a later one of its era. Until then
+    /// it fails as busy, and must be repeated. Any machine will do.
+    AwaitQuorum(Epoch),
+    /// One step of an upgrade.
+    Upgrade(UpgradeRequest),
+    Naming(NamingRequest),
+}
+
+/// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
+/// from an older edition of the roster than a proxy has seen, so recoveries count first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RevocationsVersion {
+    pub recoveries: RecoveryNumber,
+    pub edition: u64,
+}
+
+/// A wish that some nodes live in another group, whatever the loads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub level: Level,
+    /// The run begins with the node that covers this key.
+    pub key: Key,
+    /// So many of its right neighbours go with it, as far as they share its home.
+    pub neighbours: u32,
+    pub to: GroupId,
+}
+
+/// What an operator can suspend: work that no answer depends on, though the number of hops may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Chore {
+    /// Sending and taking relays, and anti-entropy.
+    Relays,
+    Posts,
+    /// Beginning handoffs, merges and expiries.
+    Moves,
+    /// Only the handoffs that leaders begin for the sake of balance. An operator's still go ahead.
+    Balance,
+    /// Answering a misled search with a right link that leaves the group.
+    RightLinks,
+    /// Answering a misled search with the forwarding fact of a handoff.
+    Forwarding,
+    /// The same work as `Moves`. A check holds it under this name, so that it cannot shorten an operator's hold.
+    MovesDuringCheck,
+}
+
+/// A request that fails is answered with [`Outcome::Failed`](rightlink_wire::Outcome::Failed) instead.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminReply {
+    Done,
+    /// The machine is in no cluster. It lists itself first, then the waiting machines that asked to join it.
+    Waiting(Vec<Applicant>),
+    Roster(Box<Roster>),
+    Status(Box<MachineStatus>),
+    /// Read as of one log index. `next` is where the keys of the next page begin.
+    Nodes {
+        applied: Index,
+        nodes: Vec<NodeReport>,
+        next: Option<Key>,
+    },
+    Copies {
+        copy: CopyReport,
+        next: Option<Key>,
+    },
+    Extents {
+        extents: Vec<Fences>,
+        next: Option<Key>,
+    },
+    Recovery(RecoveryReply),
+    /// In place of a status: the machine has met a rival history, and serves nothing.
+    StandsAside,
+    /// The names are left out if their version is the one that was known.
+    Revocations {
+        version: RevocationsVersion,
+        names: Option<BTreeSet<String>>,
+    },
+    Seeds(Vec<Address>),
+    Callers(Vec<(Address, ClusterId)>),
+    Drafts(Vec<ClusterId>),
+    Upgrade(UpgradeStatus),
+    Naming(NamingReply),
+}
+
+impl AdminRequest {
+    pub fn only_reads(&self) -> bool {
+        use AdminRequest::{Copies, Drafts, Extents, Nodes, Revocations, Roster, Status};
+        matches!(
+            self,
+            Roster | Status | Drafts | Nodes { .. } | Copies { .. } | Extents { .. } | Revocations { .. }
+        ) || matches!(
+            self,
+            AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
+                | AdminRequest::AwaitQuorum(_)
+                | AdminRequest::Upgrade(UpgradeRequest::Status)
+                | AdminRequest::Naming(NamingRequest::ListUnnamed)
+        )
+    }
+
+    /// Whether it is a change that must not take effect once its sender has given up, or after a later one. The others
+    /// change nothing, are as good late as early, or are for a machine that is in no cluster. A fork's steps are ordered by
+    /// their eras.
+    pub fn is_command(&self) -> bool {
+        use AdminRequest::{Callers, Draft, Found, Join, Scatter, Seeds};
+        !self.only_reads()
+            && !self.is_for_fork()
+            && !matches!(self, Found(_) | Draft(_) | Seeds | Callers | Join(_) | Scatter(_))
+    }
+
+    /// Says whether `fork` makes this request before the machines are all in one cluster.
+    pub fn is_for_fork(&self) -> bool {
+        matches!(
+            self,
+            AdminRequest::Roster | AdminRequest::Status | AdminRequest::Recover(RecoveryRequest::Fork(_))
+        )
+    }
+
+    /// A linearizable read that any machine passes on to the group. It succeeds only if the group serves that machine.
+    pub fn try_group(group: GroupId) -> AdminRequest {
+        let listing = GroupRequest::List(Listing::Extents(Level::LEAF, Fences::all()));
+        AdminRequest::Recover(RecoveryRequest::Live(group, listing))
+    }
+}
+
+impl From<&AdminRequest> for Op {
+    fn from(request: &AdminRequest) -> Op {
+        Op::Admin(codec::encode(request).into())
+    }
+}
+
+impl From<AdminReply> for Outcome {
+    fn from(reply: AdminReply) -> Outcome {
+        let encoded = codec::encode(&reply);
+        // The tool would refuse the frame, which harms nobody else. So only tests stop for it.
+        debug_assert!(
+            encoded.len() < MAX_PEER_FRAME,
+            "a reply of {} bytes should come in pages",
+            encoded.len()
+        );
+        Outcome::Admin(encoded.into())
+    }
+}

@@ -1,0 +1,120 @@
+//! A set of depots, as a scanner's role and a retention name them, and the depot whose ids a write uses.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use rightlink_tree::first_bytes;
+use rightlink_wire::Write;
+use serde::{Deserialize, Serialize};
+
+/// A scan's key has a depot and a time, and then its parcel.
+const DEPOT_BYTES: usize = size_of::<u32>();
+const SCAN_BYTES: usize = DEPOT_BYTES + size_of::<u64>();
+/// In microseconds, this is in the year 2112. One random key in 4,096 seems to have an earlier time.
+const END_OF_TIMES: u64 = 1 << 52;
+
+/// Returns the depot whose write ids this write uses, or `None` if it uses those that all other keys share.
+///
+/// Each of the first 65,536 depots has ids of its own for all its keys, and each of the others has them for its scans. Text and
+/// hashes begin with so many different bytes that a group would otherwise keep a session for nearly every write of one.
+pub fn id_depot(write: &Write) -> Option<u32> {
+    match write {
+        Write::Clear { from, .. } => id_depot_of_key(&bound_as_key(from)),
+        _ => id_depot_of_key(write.key()),
+    }
+}
+
+pub fn id_depot_of_key(key: &[u8]) -> Option<u32> {
+    let (depot, rest) = key.split_first_chunk()?;
+    let is_scan = rest.first_chunk().is_some_and(|time| u64::from_be_bytes(*time) < END_OF_TIMES);
+    Some(u32::from_be_bytes(*depot)).filter(|&depot| depot <= u16::MAX.into() || is_scan)
+}
+
+/// Returns the key by which a range delete's id is kept. Its bound may have only part of a time, or only part of a depot.
+pub fn bound_as_key(from: &[u8]) -> Cow<'_, [u8]> {
+    let Some(depot) = depot_of_bound(from).filter(|_| from.len() < SCAN_BYTES) else { return from.into() };
+    let mut key = [&depot.to_be_bytes(), from.get(DEPOT_BYTES..).unwrap_or_default()].concat();
+    key.resize(SCAN_BYTES, 0);
+    key.into()
+}
+
+/// Returns the last depot that begins at or before this bound.
+///
+/// Fences are as short as they can be, and cursors are fences. The one between depots 255 and 256 has three bytes.
+fn depot_of_bound(bound: &[u8]) -> Option<u32> {
+    u32::from_be_bytes(first_bytes(bound)).checked_sub((bound.len() < DEPOT_BYTES).into())
+}
+
+/// Written as `3,17,40-49`. A key is in the depot that its first four bytes name.
+///
+/// The runs ascend and never touch, so a range of keys that is covered at all is covered by one of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Depots(Vec<RangeInclusive<u32>>);
+
+impl Depots {
+    /// The run of depots that holds this key, if any does.
+    pub fn run_around(&self, key: &[u8]) -> Option<&RangeInclusive<u32>> {
+        self.run_around_bound(key).filter(|_| key.len() >= DEPOT_BYTES)
+    }
+
+    /// Likewise for the low bound of a range, which may be too short to name a depot.
+    pub fn run_around_bound(&self, bound: &[u8]) -> Option<&RangeInclusive<u32>> {
+        let depot = depot_of_bound(bound)?;
+        self.0.iter().find(|run| run.contains(&depot))
+    }
+
+    /// The first of these depots that is not below `depot`.
+    pub fn first_from(&self, depot: u32) -> Option<u32> {
+        self.0.iter().find(|run| depot <= *run.end()).map(|run| depot.max(*run.start()))
+    }
+
+    /// How many runs it takes to write them down.
+    pub fn runs(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether every key in `[from, to)` is in one of these depots.
+    pub fn cover(&self, from: &[u8], to: Option<&[u8]>) -> bool {
+        self.run_around_bound(from).is_some_and(|run| match run.end().checked_add(1) {
+            Some(next) => to.is_some_and(|to| to <= &next.to_be_bytes()[..]),
+            None => true,
+        })
+    }
+}
+
+impl fmt::Display for Depots {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let show = |run: &RangeInclusive<u32>| match (run.start(), run.end()) {
+            (first, last) if first == last => first.to_string(),
+            (first, last) => format!("{first}-{last}"),
+        };
+        f.write_str(&self.0.iter().map(show).collect::<Vec<_>>().join(","))
+    }
+}
+
+impl FromStr for Depots {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Depots, String> {
+        let parse = |run: &str| {
+            let (first, last) = run.split_once('-').unwrap_or((run, run));
+            Some((first.parse::<u32>().ok()?, last.parse::<u32>().ok()?))
+                .filter(|(first, last)| first <= last)
+        };
+        let mut given: Vec<_> = (text.split(',').map(parse).collect::<Option<_>>())
+            .ok_or_else(|| format!("`{text}` is not a list of depots: write one such as 3,17,40-49"))?;
+        given.sort_unstable();
+        let mut runs: Vec<RangeInclusive<u32>> = Vec::new();
+        for (first, last) in given {
+            match runs.last_mut() {
+                Some(run) if first <= run.end().saturating_add(1) => {
+                    *run = *run.start()..=last.max(*run.end())
+                }
+                _ => runs.push(first..=last),
+            }
+        }
+        Ok(Depots(runs))
+    }
+}

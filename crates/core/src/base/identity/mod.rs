@@ -1,0 +1,4 @@
+//! The types by which replicas tell histories and processes apart.
+
+pub mod history;
+pub mod incarnation;

@@ -1,0 +1,6 @@
+//! Budgets and rate limits.
+
+pub(crate) mod request_queue;
+pub mod retry_budget;
+pub mod throttle;
+pub mod value_budget;

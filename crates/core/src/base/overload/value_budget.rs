@@ -1,0 +1,119 @@
+//! The rule by which a machine admits the values of writes to its memory.
+//!
+//! Values wait in three places: in the driver's queue, in searches, and with leaders. Each place has a budget in bytes, and
+//! counts a value as it takes it on. The readings of the process's memory come too seldom for that. What passes through
+//! the links to other machines and through a leader's log is a copy of what waits in one of those places.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// What each place may hold of values. It may hold twice as much for the sake of those that ask for little.
+pub const VALUE_BUDGET_BYTES: usize = 16 << 20;
+/// A group gets more only while it has less than this many bytes for each that is still free. So one alone can have seven
+/// eighths of a budget.
+const HELD_PER_FREE: usize = 7;
+/// A group that holds less than one part in so many of a budget asks for little.
+const MODEST_PARTS: usize = 32;
+/// A leader does not count a value of up to this size. The limits on the number of its queries bound those.
+const PETTY_VALUE_BYTES: usize = 256;
+
+/// Whether a group that holds `own` bytes may have another value, in a place that holds `total`. Groups that serve nobody
+/// can fill the budget, but cannot keep writes from the others by that (Rule 5).
+pub fn admits(own: usize, total: usize, budget: usize) -> bool {
+    own / HELD_PER_FREE < budget.saturating_sub(total) || admits_as_modest(own, total, budget)
+}
+
+/// Whether a holder of `own` bytes asks for so little that it may have a value beyond the budget.
+pub fn admits_as_modest(own: usize, total: usize, budget: usize) -> bool {
+    own < budget / MODEST_PARTS && total < 2 * budget
+}
+
+/// The most that one party or one group may hold. Either can ask for little many times over, on many connections, for many
+/// groups or for many parties, and must still leave some of the doubled budget to the others.
+pub const fn largest_share(budget: usize) -> usize {
+    2 * budget / (HELD_PER_FREE + 1) * HELD_PER_FREE
+}
+
+/// The size of the values that some queries hold. Its clones share the count.
+#[derive(Clone, Debug, Default)]
+pub struct HeldBytes(Arc<AtomicUsize>);
+
+impl HeldBytes {
+    pub fn get(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+}
+
+/// Keeps a query's value counted, for its leader and for the whole machine, until it is dropped.
+#[derive(Debug)]
+pub struct Charge {
+    accounts: [HeldBytes; 2],
+    bytes: usize,
+}
+
+/// Whether a query's value has been admitted by a leader.
+#[derive(Debug, Default)]
+pub enum Claim {
+    /// It has not asked yet, or needs no admission.
+    #[default]
+    None,
+    Granted(Box<Charge>),
+    /// The query must be answered without waiting.
+    Denied,
+}
+
+impl Claim {
+    /// Asks for room for so many bytes, unless that has been granted already.
+    #[inline]
+    pub fn make(&mut self, bytes: usize, leader: &HeldBytes, machine: &HeldBytes) {
+        if bytes <= PETTY_VALUE_BYTES || matches!(self, Claim::Granted(_)) {
+            return;
+        }
+        *self = if admits(leader.get(), machine.get(), VALUE_BUDGET_BYTES) {
+            let accounts = [leader.clone(), machine.clone()];
+            accounts.iter().for_each(|account| _ = account.0.fetch_add(bytes, Relaxed));
+            Claim::Granted(Box::new(Charge { accounts, bytes }))
+        } else {
+            Claim::Denied
+        };
+    }
+
+    pub fn is_denied(&self) -> bool {
+        matches!(self, Claim::Denied)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.accounts.iter().for_each(|account| _ = account.0.fetch_sub(self.bytes, Relaxed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VALUE_BYTES: usize = 64 << 10;
+
+    /// Returns the claims that a new leader is granted before the first is denied.
+    fn take_all(machine: &HeldBytes) -> Vec<Claim> {
+        let leader = HeldBytes::default();
+        let claims = std::iter::repeat_with(|| {
+            let mut claim = Claim::None;
+            claim.make(VALUE_BYTES, &leader, machine);
+            claim
+        });
+        claims.take_while(|claim| !claim.is_denied()).collect()
+    }
+
+    #[test]
+    fn groups_that_answer_nothing_leave_room_for_the_next_and_together_keep_to_twice_the_budget() {
+        let machine = HeldBytes::default();
+        let stuck: Vec<_> = (0..100).map(|_| take_all(&machine)).collect();
+        assert!(stuck[..32].iter().all(|claims| claims.len() >= 8));
+        assert_eq!(stuck.iter().map(Vec::len).sum::<usize>() * VALUE_BYTES, 2 * VALUE_BUDGET_BYTES);
+        drop(stuck);
+        assert_eq!(take_all(&machine).len() * VALUE_BYTES, VALUE_BUDGET_BYTES / 8 * 7);
+    }
+}

@@ -1,0 +1,110 @@
+//! Bugs that the tests plant on purpose, to prove that they would notice.
+//!
+//! Each is one `planted!(Name)` at the line where the mistake would be made. Without `debug_assertions` that
+//! is the constant `false`, and the rest of this module does not exist. It is not a cargo feature, since a
+//! feature that one crate of a workspace asks for is built into all of them.
+
+#[cfg(debug_assertions)]
+pub use self::switch::Bug;
+
+#[cfg(debug_assertions)]
+#[macro_export]
+macro_rules! planted {
+    ($bug:ident) => {
+        $crate::base::planted::Bug::$bug.is_planted()
+    };
+}
+
+#[cfg(not(debug_assertions))]
+#[macro_export]
+macro_rules! planted {
+    ($bug:ident) => {
+        false
+    };
+}
+
+pub use planted;
+
+#[cfg(debug_assertions)]
+mod switch {
+    use std::cell::Cell;
+
+    #[derive(Debug, enumset::EnumSetType)]
+    pub enum Bug {
+        AcknowledgeOnOneDisk,
+        AcknowledgeBeforeSync,
+        WriteIgnoresFences,
+        ReadIgnoresFences,
+        ReadWithoutRound,
+        SpareFollowerConfirms,
+        FollowerReadsUnasked,
+        FollowerReadsUnapplied,
+        ReceiptIgnoresHistory,
+        FollowerIgnoresReceipt,
+        UnconfirmedLeaderJudgesReceipt,
+        TrustUncheckedRead,
+        IgnoreRecoveryNumber,
+        TellRecoveryEarly,
+        ScanRepeatsLastRow,
+        ScanSkipsFenceKey,
+        ForgetPost,
+        GrowsFromOne,
+        DropRestOfFact,
+        LastFactWins,
+        ApplyRetryAgain,
+        ForgetWriteIdsOnMove,
+        TakeAnyHandoff,
+        ReceiptCoversEveryHandoff,
+        SnapshotLacksWriteIds,
+        SnapshotSkipsFirstChange,
+        CallUnknownRefused,
+        VoteWithoutProof,
+        VoteForOlderLog,
+        VouchCoversACopy,
+        ClaimsGoByTheClock,
+        EqualClaimWins,
+        StaleMarkCounts,
+        UnmarkedDiskIsSound,
+        WatermarkExcusesLostDisk,
+        WatermarkExcusesSilence,
+        ClaimBeforeMark,
+        HeedReplacedProcess,
+        ActivateEarly,
+        FreePageEarly,
+        ServeDamagedPage,
+        SickLeaderStays,
+        RaftDuringInstall,
+        TakeBackFromLostGroup,
+        RecoveryWithoutQuorum,
+        ForkVouchesForLostDisk,
+        ForkMergesHistories,
+        HalfIsReadQuorum,
+        MajorityIsWriteQuorum,
+        QuorumOfOldListOnly,
+        QuorumOfNewListOnly,
+        ElectorateChangesAtOnce,
+        ElectorsAreAddresses,
+        ElectorForgetsPledge,
+        OldAnswersCount,
+        OneVoterClears,
+        KeepWriteIdsAfterLoss,
+    }
+
+    thread_local! {
+        static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
+    }
+
+    impl Bug {
+        /// Every machine and client that `work` runs on this thread has the bug.
+        pub fn plant_during<T>(self, work: impl FnOnce() -> T) -> T {
+            let before = PLANTED.replace(Some(self));
+            let result = work();
+            PLANTED.set(before);
+            result
+        }
+
+        pub fn is_planted(self) -> bool {
+            PLANTED.get() == Some(self)
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Taking a machine out of the cluster, alive or dead.
+//!
+//! A smaller cluster needs fewer groups, so some of the machine's groups retire (see `ops::tree::retire` in the protocol). The
+//! others get a new member in its place. It is removed once no group can be counting on it, and it has left the electorate.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use super::{FIRST_GROUP, GROUPS_LED_BY_EACH, REPLICAS, Roster, Stage};
+use crate::MachineId;
+
+const DEPARTED_KEPT: usize = 8;
+/// A machine that never runs again never says farewell, so the oldest must be given up at some point.
+const UNTOLD_KEPT: usize = 256;
+
+pub fn begin(roster: &mut Roster, machine: MachineId) -> Result<(), String> {
+    roster.recoveries.remains.forget_keepers(|keeper, _| keeper == machine);
+    let left =
+        roster.machines.iter().filter(|(other, entry)| **other != machine && entry.is_usable()).count();
+    let Some(entry) = roster.machines.get_mut(&machine).filter(|entry| !entry.draining) else {
+        return Ok(());
+    };
+    if left < REPLICAS {
+        return Err(format!(
+            "without {}, only {left} machines could hold the {REPLICAS} copies",
+            entry.address
+        ));
+    }
+    entry.draining = true;
+    Ok(())
+}
+
+/// Moves that have begun run their course. The machine then gets seats back as a new one would.
+pub fn cancel(roster: &mut Roster, machine: MachineId) {
+    roster.machines.entry(machine).and_modify(|entry| entry.draining = false);
+}
+
+/// Cancels the drains of the machines that answer, if too few others are left to hold the copies. [`begin`] would
+/// have refused them, and a machine that is being drained takes no seat in the successor of a lost group. It is
+/// called at every change while a recovery is open, since machines go missing and return meanwhile.
+pub fn cancel_if_too_few_remain(roster: &mut Roster) {
+    if roster.machines.keys().filter(|&&machine| roster.may_seat(machine)).count() < REPLICAS {
+        roster.machines.values_mut().filter(|entry| !entry.missing).for_each(|entry| entry.draining = false);
+    }
+}
+
+/// Retires the groups that would otherwise need the most copying. The first group stays, since a machine that
+/// has yet to hear of any fact begins its searches there.
+pub fn retire_surplus(roster: &mut Roster) {
+    let surplus = roster.lasting_groups().saturating_sub(GROUPS_LED_BY_EACH * roster.staying());
+    let open =
+        roster.tree_groups().filter(|&(group, entry)| group != FIRST_GROUP && entry.stage == Stage::Open);
+    let mut ranked: Vec<_> = open
+        .take_while(|_| surplus > 0)
+        .map(|(group, entry)| {
+            let draining = entry.members.iter().filter(|&&member| roster.is_draining(member)).count();
+            Reverse((draining, roster.is_draining(entry.members[0]), group))
+        })
+        .collect();
+    ranked.sort_unstable();
+    for Reverse((.., group)) in ranked.into_iter().take(surplus) {
+        roster.groups.entry(group).and_modify(|entry| entry.stage = Stage::Retiring);
+    }
+}
+
+impl Roster {
+    /// Returns the machines that are being drained, and on which no group depends any more.
+    pub fn vacated_machines(&self) -> BTreeSet<MachineId> {
+        let mut vacated: BTreeSet<_> =
+            self.machines.keys().copied().filter(|&id| self.is_draining(id)).collect();
+        if !vacated.is_empty() {
+            self.groups
+                .values()
+                .flat_map(|entry| entry.holders())
+                .for_each(|holder| _ = vacated.remove(&holder));
+        }
+        vacated
+    }
+}
+
+pub fn remove_vacant(roster: &mut Roster) {
+    let mut vacant = roster.vacated_machines();
+    vacant.retain(|&machine| !roster.is_elector(machine));
+    roster.machines.retain(|machine, entry| {
+        let is_vacant = vacant.contains(machine);
+        roster.departed.extend(is_vacant.then_some(entry.joined_as));
+        roster.untold.extend(is_vacant.then(|| (*machine, entry.address.clone())));
+        !is_vacant
+    });
+    roster.departed.drain(..roster.departed.len().saturating_sub(DEPARTED_KEPT));
+    while roster.untold.len() > UNTOLD_KEPT {
+        roster.untold.pop_first();
+    }
+}

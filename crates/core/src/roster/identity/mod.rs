@@ -1,0 +1,10 @@
+//! What the roster remembers of recoveries and of removed groups.
+
+pub mod ancestry;
+pub(crate) mod electorate;
+pub(crate) mod endings;
+pub(crate) mod era;
+pub(crate) mod findings;
+pub mod loss;
+pub(crate) mod origin;
+mod remains;
