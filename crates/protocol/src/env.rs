@@ -18,6 +18,7 @@ use crate::cluster::identity::elector::Elector;
 use crate::cluster::identity::roster_check::RosterCheck;
 use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Twins;
+use crate::cluster::identity::witness::Witness;
 use crate::cluster::leader_cache::{LeaderCache, Target};
 use crate::cluster::liveness_reports::LivenessReports;
 use crate::cluster::load::offload::Offload;
@@ -87,6 +88,7 @@ pub struct Identity {
     pub rounds: Rounds,
     pub twins: Twins,
     pub alarms: Alarms,
+    pub witness: Witness,
 }
 
 /// How busy this machine and its peers are, and what it does about that.

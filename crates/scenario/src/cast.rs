@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_protocol::MachineId;
+use rightlink_protocol::{MachineId, witnesses_of};
 use rightlink_sim::world::{ClientKind, ClientNo, Party, World};
 use rightlink_tree::{GroupId, Level};
 
@@ -54,6 +54,7 @@ impl Cast {
                 "paused" => machines.retain(|&id| world.is_paused(id)),
                 "leader-of" => machines = replicas_of(line.word()?, world)?[..1].to_vec(),
                 "replicas-of" => machines = replicas_of(line.word()?, world)?,
+                "witnesses-of" => machines = witnesses_of(group(line.word()?, world)?, world.roster()),
                 name => machines = vec![self.machine(name, world)?],
             }
             parties.extend(machines.into_iter().map(Party::Machine));

@@ -50,6 +50,11 @@ mod hunt {
             Bug::TrustUncheckedRead => "receipts-key-without-a-route",
             Bug::IgnoreRecoveryNumber => "receipts-majority-that-runs-on",
             Bug::TellRecoveryEarly => "receipts-live-group-before-its-fence",
+            Bug::ProofIgnoresWitnesses | Bug::CheckpointLacksReceipts => {
+                "receipts-witnesses-give-images-away"
+            }
+            Bug::VoteIgnoresWitnesses | Bug::WitnessLogsNothing => "receipts-witnesses-outrank-a-vouch",
+            Bug::LostReceiptIsKept => "receipts-witnesses-that-come-late",
             Bug::ScanRepeatsLastRow => "shipped-splits-disturb-clients",
             Bug::ScanSkipsFenceKey => "brief-split-storm-with-moves",
             Bug::ForgetPost => "brief-half-done-split",

@@ -92,7 +92,7 @@ fn note_alarms(before: &ReceiptAlarms, after: &ReceiptAlarms) {
         error!(
             event = "rolled_back",
             group = group.0,
-            "the group lacks changes for which a client has a receipt. See `rightlink status`"
+            "the group lacks changes for which there is a receipt. See `rightlink status`"
         );
     }
     if let (None, Some((group, _))) = (before.missed_recovery, after.missed_recovery) {

@@ -11,7 +11,7 @@ use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
 
-use super::{LostLeaves, addresses, fork, partition, some_ranges};
+use super::{LostLeaves, addresses, fork, partition, receipts, some_ranges};
 use crate::words::list;
 use crate::{Census, Group, Presence};
 
@@ -126,6 +126,9 @@ impl Remedy {
         let (mut unaided, mut unsure, mut disks) = (0, Vec::new(), Vec::new());
         let voters = group.replicas.iter().filter(|(machine, _)| group.voters().contains(machine));
         for &(machine, replica) in voters.filter(|&&(machine, _)| is_present(machine)) {
+            if receipts::lacks_for_good(replica, group, is_present) {
+                continue;
+            }
             match is_stuck(&replica.proof, is_present) {
                 None if census.lacks_roster_proof(machine) => unsure.push(machine),
                 None => unaided += 1,

@@ -88,7 +88,9 @@ fn outage(census: &Census, group: &Group) -> String {
     };
     let down: Vec<_> = group.voters().iter().copied().filter(|&member| !census.is_up(member)).collect();
     let has_restarted = group.sound().any(|(machine, _)| census.lacks_roster_proof(machine));
-    let advice = if has_restarted && group.is_electing() {
+    let advice = if let Some(loss) = receipts::witnessed_loss(census, group, &down) {
+        loss
+    } else if has_restarted && group.is_electing() {
         "They have restarted, and wait for more machines.".into()
     } else if let Some(partition) =
         partition::describe(census, group).filter(|_| down.is_empty() || group.is_electing())

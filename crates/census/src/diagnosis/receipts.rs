@@ -2,17 +2,46 @@
 
 use std::collections::BTreeSet;
 
-use super::addresses;
-use crate::Census;
-use crate::words::{count, list};
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::ReplicaStatus;
 
-/// The problem, if a client has lately presented a receipt that its group lacks.
+use super::addresses;
+use crate::words::{count, list};
+use crate::{Census, Group};
+
+/// Whether the replica needs an entry for which an outside witness has a receipt, and no replica that is present has it.
+pub fn lacks_for_good(
+    replica: &ReplicaStatus,
+    group: &Group,
+    is_present: impl Fn(MachineId) -> bool,
+) -> bool {
+    replica.ext.lacks_witnessed.is_some_and(|entry| {
+        let mut present = group.replicas.iter().filter(|&&(machine, _)| is_present(machine));
+        !present.any(|(_, other)| other.ext.lacks_witnessed.is_none() && other.last_logged >= entry)
+    })
+}
+
+/// Says why the group has stopped, if that is for want of such an entry. The voters that are `down` may still have it.
+pub fn witnessed_loss(census: &Census, group: &Group, down: &[MachineId]) -> Option<String> {
+    group.replicas.iter().any(|(_, replica)| lacks_for_good(replica, group, |_| true)).then(|| {
+        let remedy = match down {
+            [] => "The group has lost data, unless a newer disk of one of them can be brought back".into(),
+            _ => format!("Bring back {}, which may have them", addresses(census, down.iter().copied())),
+        };
+        format!(
+            "Other machines have receipts for changes that none of these replicas has, so some disk has gone back to an \
+             older image, and no `vouch` can help. {remedy}."
+        )
+    })
+}
+
+/// The problem, if a client or a witness has lately presented a receipt that its group lacks.
 pub fn rolled_back(census: &Census) -> Option<String> {
     let groups: BTreeSet<_> = census.up().flat_map(|status| &status.ext.alarms.rolled_back).collect();
     (!groups.is_empty()).then(|| {
         format!(
-            "Rolled back: {} ({}). Clients have receipts for changes that are no longer there, so confirmed writes may \
-             be lost, as when two members are restored from images. Those clients are refused, and others are served \
+            "Rolled back: {} ({}). There are receipts for changes that are no longer there, so confirmed writes may \
+             be lost, as when two members are restored from images. Clients that have such a receipt are refused, and others are served \
              the older data. Keep any newer disks of those members. Once the lost writes have been made again or \
              given up, restart the clients and proxies that are refused.",
             count(groups.len(), "group"),

@@ -1,10 +1,12 @@
 //! Machines that are restored from images, and the receipts that give them away.
 
 use std::fs;
+use std::time::Duration;
 
 use rightlink_client::{Client, Error, FailureKind};
 
 use crate::reboots::{rebooter, replace_with_copy, write_over};
+use crate::recovery::advised_command;
 use crate::support::*;
 
 /// Kills the nodes, copies their disks and watermarks, and starts them again.
@@ -72,4 +74,27 @@ async fn clients_that_saw_a_write_are_refused_once_it_is_rolled_back_and_the_ala
     assert!(all.into_iter().any(has_metric));
     let has_logged = |node| fs::read_to_string(cluster.local.log_path(node)).unwrap().contains("rolled_back");
     until("the event is logged", || all.into_iter().any(has_logged)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn witnesses_keep_a_group_that_was_rolled_back_from_serving_until_its_loss_is_accepted() {
+    let cluster = Cluster::up(6, "--cache-mb 8");
+    cluster.run("put k old").succeeds();
+    let replicas = cluster.client().await.locate("k").await.unwrap().route.replicas;
+    let members: Vec<_> = replicas.iter().map(|address| cluster.node_at(address)).collect();
+    take_images(&cluster, &members);
+    // No write waits for the witnesses, so only a series of them is sure to be heard of.
+    for _ in 0..20 {
+        put(&cluster.client().await, "new").await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    restore_images(&cluster, &members).await;
+
+    until("status reports the loss", || cluster.run("status").stdout.contains("The group has lost data"))
+        .await;
+    cluster.run("get k --timeout 2s").fails(3, "refused");
+    let accepts_loss =
+        || advised_command(&cluster).is_some_and(|command| cluster.run(&command).code == Some(0));
+    until("the advised command succeeds", accepts_loss).await;
+    assert_eq!(cluster.run("get k").succeeds().trim(), "old");
 }

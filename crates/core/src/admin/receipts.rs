@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::roster::RecoveryNumber;
 
-/// What clients have shown a machine's leaders in the last hour. It rests on their word alone.
+/// What clients and witnesses have shown a machine's leaders in the last hour. It rests on their word alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptAlarms {
-    /// The groups that lack entries for which a client has a receipt.
+    /// The groups that lack entries for which there is a receipt.
     pub rolled_back: Vec<GroupId>,
     /// A group that has not heard of a recovery of which a client has been told.
     pub missed_recovery: Option<(GroupId, RecoveryNumber)>,

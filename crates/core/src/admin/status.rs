@@ -174,6 +174,8 @@ pub struct ReplicaStatus {
 
 extension! {
     pub struct ReplicaStatusExt for ReplicaStatus {
+        /// A committed entry that it must get before it is proven, since a machine outside the group has its receipt.
+        50 => pub lacks_witnessed: Option<Position>,
     }
 }
 

@@ -160,8 +160,7 @@ impl Page<'_> {
             "Whether a group that it leads expires nothing, because the time of day has jumped",
             status.expiry_stopped.into(),
         )?;
-        let help =
-            "Groups that it has found in the last hour to lack changes for which a client has a receipt";
+        let help = "Groups that it has found in the last hour to lack changes for which there is a receipt";
         self.gauge("groups_rolled_back", help, status.ext.alarms.rolled_back.len() as f64)?;
         let help = "Whether a client has been told of a recovery that it has not heard of";
         self.gauge("recovery_missed", help, status.ext.alarms.missed_recovery.is_some().into())?;

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::codec;
 use crate::base::identity::incarnation::IncarnationMap;
+use crate::base::identity::receipt::HeldReceipts;
 use crate::base::raft::{Position, Saved};
 use crate::env::Env;
 use crate::persist::Lineage;
@@ -76,6 +77,7 @@ pub enum Row<'a> {
         group: GroupId,
         witnessed: Witnessed,
     },
+    Receipts(HeldReceipts),
 }
 
 /// The changes of one checkpoint, as they are gathered.
@@ -92,6 +94,7 @@ impl Checkpoint {
             Row::Group { group, .. } => group_key(*group),
             Row::Node { group, node } => node_key(*group, &node.key()),
             Row::Witnessed { group, .. } => witnessed_key(*group),
+            Row::Receipts(_) => b"c".to_vec(),
         };
         self.rows.insert(key, Some(codec::encode(row)));
     }
@@ -257,6 +260,9 @@ impl Checkpoints {
     /// `add_groups` adds each replica's changes.
     pub fn take(&mut self, env: &mut Env, add_groups: impl FnOnce(&mut Checkpoint, &mut Env)) -> DiskRequest {
         let mut checkpoint = std::mem::take(&mut self.pending);
+        if let Some(held) = env.identity.witness.take_unsaved() {
+            checkpoint.put(&Row::Receipts(held));
+        }
         checkpoint.put(&Row::Machine { lineage: self.lineage.clone(), clock: env.clock.read(env.now) });
         if std::mem::replace(&mut self.saved_edition, env.roster.edition) != env.roster.edition {
             checkpoint.put(&Row::Roster(Cow::Borrowed(&env.roster)));

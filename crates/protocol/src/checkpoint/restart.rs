@@ -9,6 +9,7 @@ use super::Row;
 use crate::Start;
 use crate::base::codec;
 use crate::base::identity::incarnation::IncarnationMap;
+use crate::base::identity::receipt::HeldReceipts;
 use crate::base::planted::planted;
 use crate::base::raft::{Membership, Position, Saved};
 use crate::persist::wal::Witnessed;
@@ -24,6 +25,7 @@ pub struct Recovery {
     pub clock: Stamp,
     pub log: Log,
     pub pages: Pages,
+    pub receipts: HeldReceipts,
 }
 
 pub struct RecoveredReplica {
@@ -87,6 +89,7 @@ impl Recovery {
             clock: Stamp::default(),
             log: Log::new(last, &disk.log),
             pages: Pages::default(),
+            receipts: HeldReceipts::new(),
         };
         recovery.load_checkpoint(disk.rows, disk.pages);
         let mut misfits = BTreeSet::new();
@@ -123,6 +126,7 @@ impl Recovery {
                     self.roster = roster.into_owned()
                 }
                 Row::Roster(_) => {}
+                Row::Receipts(held) => self.receipts = held,
                 Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at } => {
                     let replica = self.replica(group);
                     (replica.has_token, replica.incarnations, replica.kept_at) =
@@ -180,6 +184,7 @@ impl Recovery {
                 LogRecord::Dropped { group } => self.replica(group).reset(),
                 LogRecord::Roster(roster) if roster.edition > self.roster.edition => self.roster = *roster,
                 LogRecord::Roster(_) => {}
+                LogRecord::Receipts(held) => self.receipts = held,
             }
         }
     }

@@ -13,6 +13,7 @@ use crate::cluster::gossip::Gossiper;
 use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Eviction;
 use crate::cluster::identity::unanimous_check::UnanimousCheck;
+use crate::cluster::identity::witness::Witness;
 use crate::cluster::peers::{Echo, Fit, Verdict};
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, LeaderStatus, Origin, Query};
@@ -145,6 +146,14 @@ impl Machine {
             Message::Piece(piece) => {
                 if let Some(envelope) = self.large_envelopes.handle_piece(from, piece, env) {
                     self.handle_envelope(self.env.now, envelope);
+                }
+            }
+            // The sender has heard of the end of an upgrade sooner.
+            Message::Receipts(..) if !env.has_receipts() => {}
+            Message::Receipts(group, message) => {
+                Witness::handle(from, group, message, env);
+                if let Some(replica) = self.replicas.active_mut(group) {
+                    replica.handle_receipts(from, message, env);
                 }
             }
             Message::Pull(pull) => self.large_envelopes.handle_pull(from, pull, env),

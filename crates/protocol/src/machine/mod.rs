@@ -52,6 +52,7 @@ use crate::cluster::identity::elector::Elector;
 use crate::cluster::identity::roster_check::RosterCheck;
 use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Eviction;
+use crate::cluster::identity::witness::Witness;
 use crate::cluster::large_envelopes::LargeEnvelopes;
 use crate::cluster::liveness_reports::LivenessReports;
 use crate::env::{self, Env};
@@ -126,7 +127,7 @@ impl Machine {
         let address = roster.address_of(me).cloned();
         let (watermark, guards_set_aside) = (recovered.watermark_place, recovered.has_set_aside);
         let sealed = upgrade::format_of_marks(&recovered);
-        let Recovery { replicas, lineage, roster, clock, log, pages } =
+        let Recovery { replicas, lineage, roster, clock, log, pages, receipts } =
             Recovery::new(recovered, roster, start);
         let pledge = log.found_pledge();
         let elector = Elector::new(pledge, (me, start), &roster);
@@ -159,6 +160,7 @@ impl Machine {
                 rounds: Default::default(),
                 twins: Default::default(),
                 alarms: Default::default(),
+                witness: Witness::new(receipts),
             },
             load: env::Load {
                 loads: Default::default(),
@@ -401,6 +403,7 @@ impl Machine {
         self.upkeep.tick(&self.replicas, env);
         LivenessReports::tick(env);
         Alarms::tick(env);
+        Witness::tick(env);
         self.relays.tick(&mut self.copies, env);
         self.survey.tick(&self.replicas.current_states(env), env);
         let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.digest());

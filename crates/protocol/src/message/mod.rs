@@ -6,6 +6,7 @@ pub(crate) mod leaves;
 pub(crate) mod load;
 pub(crate) mod query;
 pub(crate) mod quorum;
+pub(crate) mod receipts;
 pub(crate) mod replica;
 pub(crate) mod routing;
 
@@ -21,6 +22,7 @@ use crate::message::leaves::HandoffMessage;
 use crate::message::load::Gossip;
 use crate::message::query::{Answer, Ask, Author, LeaderStatus, Ticket};
 use crate::message::quorum::QuorumMessage;
+use crate::message::receipts::ReceiptMessage;
 use crate::message::replica::ReplicaMessage;
 use crate::message::routing::{RelayMessage, SurveyMessage};
 use crate::roster::{Change, Roster, RosterDelta, RunId};
@@ -109,6 +111,8 @@ pub(crate) enum Message {
     /// The sender is of a rival history and has run for longer, so the receiver must stop serving.
     StandAside,
     Quorum(Box<QuorumMessage>),
+    /// Between a group and its outside witnesses.
+    Receipts(GroupId, ReceiptMessage),
 }
 
 impl Envelope {
@@ -143,6 +147,7 @@ impl Message {
                 | Message::Ping
                 | Message::Here
                 | Message::Survey(_)
+                | Message::Receipts(_, ReceiptMessage::Keep(_))
         )
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::wal_space::LogRoom;
 use crate::base::codec;
 use crate::base::identity::incarnation::IncarnationMap;
+use crate::base::identity::receipt::HeldReceipts;
 use crate::base::ids::MachineId;
 use crate::base::raft::{Ballot, Entry, Membership, Position};
 use crate::persist::identity::Token;
@@ -93,6 +94,8 @@ pub enum LogRecord<'a> {
         group: GroupId,
         format: Format,
     },
+    /// All the receipts that the machine keeps for other groups.
+    Receipts(HeldReceipts),
 }
 
 /// With syncs this slow, a handoff or a change of leader would stop its keys for half a second.

@@ -4,6 +4,7 @@ use rightlink_tree::VISITS;
 
 use super::Core;
 use super::leader::Leader;
+use crate::base::identity::receipt::CommitReceipt;
 use crate::base::raft::Payload;
 use crate::env::Env;
 use crate::message::query::Query;
@@ -39,7 +40,11 @@ pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, env: &mut
 fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut Leader>, env: &mut Env) {
     let mut waiters =
         leader.as_mut().and_then(|leader| leader.take_waiters(index, encoded.len())).map(Vec::into_iter);
-    core.state.draft.signature = core.consensus.applied_prefix().signature();
+    let (position, prefix) = (core.consensus.applied(), core.consensus.applied_prefix());
+    core.state.draft.signature = prefix.signature();
+    if !encoded.is_empty() {
+        core.last_change = Some(CommitReceipt { position, prefix });
+    }
     let (mut undecoded, mut commands) = (ops::commands(encoded), Vec::with_capacity(VISITS));
     loop {
         // So many can have their leaves fetched side by side.

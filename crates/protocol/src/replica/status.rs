@@ -27,6 +27,7 @@ impl Replica {
         runs.filter(|run| leads && run.level == Level::LEAF).for_each(|run| leaving.insert(&run.fences));
         let voters = consensus.membership().voters.iter().copied();
         let silent = voters.filter(|&voter| voter != env.me && !env.hears(voter));
+        let unmet = self.receipt_check.unmet(&self.core).filter(|_| !self.is_proven());
         ReplicaStatus {
             group: state.group(),
             term: consensus.term(),
@@ -64,7 +65,7 @@ impl Replica {
             unreadable: self.mender.first_unreadable_run(&self.core, env),
             load: env.load.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
             repair: self.repair_status(env),
-            ext: Default::default(),
+            ext: crate::admin::ReplicaStatusExt { lacks_witnessed: unmet.map(|receipt| receipt.position) },
         }
     }
 

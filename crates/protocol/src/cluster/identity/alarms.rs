@@ -25,7 +25,7 @@ pub struct Alarms {
 }
 
 impl Alarms {
-    /// Notes that `group` lacks entries for which a client has a receipt.
+    /// Notes that `group` lacks entries for which a client or a witness has a receipt.
     pub fn raise_rollback(&mut self, group: GroupId, now: Time) {
         self.rolled_back.insert(group, now);
     }

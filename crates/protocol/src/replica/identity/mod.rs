@@ -7,3 +7,4 @@ pub(crate) mod incarnation;
 pub(crate) mod receipts;
 pub(crate) mod rejoin;
 pub(crate) mod trust;
+pub(crate) mod witnesses;

@@ -1,0 +1,19 @@
+//! What a group and its [outside witnesses](crate::cluster::identity::witness) say to each other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Start;
+use crate::base::identity::receipt::CommitReceipt;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ReceiptMessage {
+    /// From the leader to a witness, which is to keep it.
+    Keep(CommitReceipt),
+    /// From a replica that is not proven to a witness. The answer echoes the asker's start, since only a new one is of use.
+    Ask(Start),
+    Held(Start, Option<CommitReceipt>),
+    /// To the leader, from a machine that cannot tell whether the group still has this entry.
+    Check(CommitReceipt),
+    /// From a leader that has confirmed its lead and lacks the entry. The group has gone on without it, and the alarm is raised.
+    Lost(CommitReceipt),
+}

@@ -1,0 +1,146 @@
+//! A group's dealings with its [outside witnesses](crate::cluster::identity::witness).
+//!
+//! The leader sends them receipts. A replica that starts without a mark asks for them back, and is proven only once its log
+//! has what they name, whatever its peers or an operator have said. Nor does it vote for a log that lacks it, since that
+//! leader would overwrite the last copy when its holder returns.
+//!
+//! A group whose witnesses were all silent may have gone on without a write. Its members could then never be proven
+//! again. So a leader that is shown such a receipt raises the alarm, and has everyone drop it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::base::identity::receipt::CommitReceipt;
+use crate::base::planted::planted;
+use crate::base::raft::{Kind, RaftMessage};
+use crate::cluster::identity::witness::witnesses_of;
+use crate::env::Env;
+use crate::message::Message;
+use crate::message::receipts::ReceiptMessage;
+use crate::ops::{Probe, Proposals};
+use crate::replica::{Core, Replica};
+use crate::{MachineId, Time};
+
+const SEND_EVERY: Duration = Duration::from_millis(200);
+/// How long a replica waits for a silent witness, once most machines are back or its group has a leader.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Core {
+    fn covers(&self, receipt: &CommitReceipt) -> bool {
+        self.consensus.compare(receipt.prefix).is_covered()
+    }
+
+    fn tell(&self, machines: impl IntoIterator<Item = MachineId>, message: ReceiptMessage, env: &mut Env) {
+        machines.into_iter().for_each(|to| env.send(to, Message::Receipts(self.state.group(), message)));
+    }
+}
+
+/// The leader's half.
+#[derive(Default)]
+pub struct ReceiptSender {
+    sent: Option<CommitReceipt>,
+    may_send_at: Time,
+    /// A receipt that this log lacks, and the command that will show whether this replica still leads.
+    lacking: Option<(CommitReceipt, Option<Probe>)>,
+}
+
+impl ReceiptSender {
+    /// Sends the receipt of the last change if it is new, so an idle group sends nothing.
+    pub fn tick(&mut self, proposals: &mut Proposals, core: &Core, env: &mut Env) {
+        let group = core.state.group();
+        if let Some((receipt, probe)) = &mut self.lacking {
+            let probe = *probe.get_or_insert_with(|| proposals.probe());
+            if proposals.has_applied(probe) {
+                env.identity.alarms.raise_rollback(group, env.now);
+                let holders = witnesses_of(group, &env.roster).into_iter().chain(core.mates.all(core, env));
+                core.tell(holders, ReceiptMessage::Lost(*receipt), env);
+                (self.lacking, self.sent) = (None, None);
+            }
+        }
+        if let Some(receipt) = core.last_change.filter(|&last| Some(last) != self.sent)
+            && env.now >= self.may_send_at
+            && env.has_receipts()
+        {
+            core.tell(witnesses_of(group, &env.roster), ReceiptMessage::Keep(receipt), env);
+            (self.sent, self.may_send_at) = (Some(receipt), env.now + SEND_EVERY);
+        }
+    }
+}
+
+/// The half of a replica that is not proven.
+#[derive(Default)]
+pub struct ReceiptCheck {
+    answers: BTreeMap<MachineId, Option<CommitReceipt>>,
+    deadline: Option<Time>,
+    /// Every witness has answered, or has had its time.
+    is_settled: bool,
+}
+
+impl ReceiptCheck {
+    /// Asks the witnesses that have not answered. A late answer counts for as long as the replica is not proven.
+    pub fn tick(&mut self, core: &Core, env: &mut Env) {
+        let mut silent = witnesses_of(core.state.group(), &env.roster);
+        silent.retain(|witness| !self.answers.contains_key(witness));
+        let leader = core.consensus.leader();
+        if leader.is_some() || !env.identity.roster_check.is_pending() {
+            self.deadline.get_or_insert(env.now + ANSWER_TIMEOUT);
+        }
+        self.is_settled = silent.is_empty() || self.deadline.is_some_and(|deadline| env.now >= deadline);
+        core.tell(silent, ReceiptMessage::Ask(env.start), env);
+        if let Some(receipt) = self.unmet(core) {
+            core.tell(leader, ReceiptMessage::Check(receipt), env);
+        }
+    }
+
+    fn handle_answer(&mut self, from: MachineId, held: Option<CommitReceipt>, core: &Core, env: &Env) {
+        // Under load, a goal that moved with every answer might never be reached.
+        self.answers.entry(from).or_insert(held);
+        let witnesses = witnesses_of(core.state.group(), &env.roster);
+        self.is_settled |= witnesses.iter().all(|witness| self.answers.contains_key(witness));
+    }
+
+    fn receipts(&self) -> impl Iterator<Item = CommitReceipt> {
+        self.answers.values().flatten().copied()
+    }
+
+    /// Returns the latest receipt whose entry this log lacks.
+    pub fn unmet(&self, core: &Core) -> Option<CommitReceipt> {
+        self.receipts().filter(|receipt| !core.covers(receipt)).max_by_key(|receipt| receipt.position)
+    }
+
+    /// Whether the replica may be proven, as far as the witnesses are concerned. A learner need not wait for them, since
+    /// only a majority of proven voters can promote it.
+    pub fn allows_proof(&self, core: &Core, env: &Env) -> bool {
+        let is_synced = |receipt| core.covers(&receipt) && receipt.position <= core.consensus.last_synced();
+        core.consensus.membership().learners.contains(&env.me)
+            || (self.is_settled && (self.receipts().all(is_synced) || planted!(ProofIgnoresWitnesses)))
+    }
+
+    /// Whether the replica may act on this message, which it may not if that asks for a vote for too old a log.
+    pub fn admits(&self, message: &RaftMessage) -> bool {
+        let is_new_enough = |receipt: CommitReceipt| message.position >= receipt.position;
+        !matches!(message.kind, Kind::PreVote | Kind::Vote | Kind::SuccessorVote)
+            || (self.is_settled && (self.receipts().all(is_new_enough) || planted!(VoteIgnoresWitnesses)))
+    }
+}
+
+impl Replica {
+    pub fn handle_receipts(&mut self, from: MachineId, message: ReceiptMessage, env: &Env) {
+        match message {
+            ReceiptMessage::Held(start, held) if start == env.start => {
+                self.receipt_check.handle_answer(from, held, &self.core, env)
+            }
+            ReceiptMessage::Check(receipt) if !self.core.covers(&receipt) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.receipts.lacking.get_or_insert((receipt, None));
+                }
+            }
+            ReceiptMessage::Lost(lost) if !planted!(LostReceiptIsKept) => self
+                .receipt_check
+                .answers
+                .values_mut()
+                .for_each(|held| _ = held.take_if(|held| *held == lost)),
+            _ => {}
+        }
+    }
+}
