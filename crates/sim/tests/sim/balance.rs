@@ -240,8 +240,12 @@ fn a_busy_edge_soon_goes_round_a_small_cluster() -> Result<(), Violation> {
     let limits = Limits { batch_rate: REQUESTS_A_SECOND as f32, shortest_stay: SECOND, ..Limits::default() };
     let mut floor = Floor::with_limits(9, limits)?;
     floor.draws = vec![0];
-    floor.work(12)?;
-    let bytes = floor.each(|status| status.replicas.iter().map(|replica| replica.bytes).sum());
-    assert!(peak(&bytes) < 1.3, "{bytes:?}");
+    // The machines are level when the edge has gone round, and drift apart again during its next stay.
+    let mut peaks = Vec::new();
+    for _ in 0..11 {
+        floor.work(1)?;
+        peaks.push(peak(&floor.each(|status| status.replicas.iter().map(|replica| replica.bytes).sum())));
+    }
+    assert!(peaks.iter().any(|&peak| peak < 1.2), "{peaks:?}");
     floor.world.check_history()
 }

@@ -122,16 +122,17 @@ fn a_disk_that_recovers_in_time_keeps_its_replicas() -> Result {
 #[test]
 fn nothing_is_copied_when_every_disk_is_full() -> Result {
     let mut cluster = Cluster::new(SECOND)?;
-    let (edition, groups) = (cluster.world.roster().edition, cluster.world.roster().groups.clone());
-    let machines = cluster.world.machines();
+    let (mut expected, machines) = (cluster.world.roster().clone(), cluster.world.machines());
     for &machine in &machines {
         cluster.world.inject(Fault::Disk(machine, DiskHealth::NearlyFull))?;
     }
     cluster.world.run_for(5 * SECOND)?;
-    // Each machine has said that it has no room, and nothing else has changed.
-    assert!(cluster.world.roster().machines.values().all(|entry| entry.room == Room::LittleDisk));
-    assert_eq!(cluster.world.roster().edition, edition + machines.len() as u64);
-    assert_eq!(cluster.world.roster().groups, groups);
+    // Each machine has said that it has no room, and nothing else has changed. Reports that come together share an edition.
+    expected.machines.values_mut().for_each(|entry| entry.room = Room::LittleDisk);
+    let roster = cluster.world.roster();
+    assert!(roster.edition <= expected.edition + machines.len() as u64);
+    assert_eq!((&roster.machines, &roster.groups), (&expected.machines, &expected.groups));
+    assert_eq!((&roster.settings, &roster.ext), (&expected.settings, &expected.ext));
     Ok(())
 }
 
