@@ -25,6 +25,7 @@ mod overload;
 mod packets;
 mod proxies;
 mod read_errors;
+mod receipts;
 mod recovery_quorums;
 mod recovery_reports;
 mod removal;
