@@ -54,6 +54,8 @@ mod hunt {
                 "receipts-witnesses-give-images-away"
             }
             Bug::VoteIgnoresWitnesses | Bug::WitnessLogsNothing => "receipts-witnesses-outrank-a-vouch",
+            Bug::ReceiptIsSentOnce => "receipts-witnesses-that-missed-the-last-write",
+            Bug::DeposedLeaderReportsLoss => "receipts-witnesses-of-a-deposed-leader",
             Bug::LostReceiptIsKept => "receipts-witnesses-that-come-late",
             Bug::ScanRepeatsLastRow => "shipped-splits-disturb-clients",
             Bug::ScanSkipsFenceKey => "brief-split-storm-with-moves",

@@ -50,6 +50,8 @@ mod switch {
         WitnessLogsNothing,
         CheckpointLacksReceipts,
         LostReceiptIsKept,
+        ReceiptIsSentOnce,
+        DeposedLeaderReportsLoss,
         ScanRepeatsLastRow,
         ScanSkipsFenceKey,
         ForgetPost,

@@ -147,7 +147,7 @@ impl Message {
                 | Message::Ping
                 | Message::Here
                 | Message::Survey(_)
-                | Message::Receipts(_, ReceiptMessage::Keep(_))
+                | Message::Receipts(..)
         )
     }
 

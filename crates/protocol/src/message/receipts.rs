@@ -9,10 +9,10 @@ use crate::base::identity::receipt::CommitReceipt;
 pub enum ReceiptMessage {
     /// From the leader to a witness, which is to keep it.
     Keep(CommitReceipt),
-    /// From a replica that is not proven to a witness. The answer echoes the asker's start, since only a new one is of use.
+    /// From the leader or an unproven replica to a witness. The answer echoes the asker's start, since only a new one is of use.
     Ask(Start),
     Held(Start, Option<CommitReceipt>),
-    /// To the leader, from a machine that cannot tell whether the group still has this entry.
+    /// To the leader, from an unproven replica that cannot tell whether the group still has this entry.
     Check(CommitReceipt),
     /// From a leader that has confirmed its lead and lacks the entry. The group has gone on without it, and the alarm is raised.
     Lost(CommitReceipt),

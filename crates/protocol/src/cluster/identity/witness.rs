@@ -56,21 +56,14 @@ impl Witness {
     pub fn handle(from: MachineId, group: GroupId, message: ReceiptMessage, env: &mut Env) {
         let held = env.identity.witness.held.get(&group).copied();
         match message {
-            ReceiptMessage::Keep(receipt) => {
-                // Only the leader can tell whether its history continues that of another term.
-                if let Some(held) = held.filter(|held| held.prefix.signature() != receipt.prefix.signature())
-                {
-                    env.send(from, Message::Receipts(group, ReceiptMessage::Check(held)));
-                }
-                if held.is_none_or(|held| held.position < receipt.position) {
-                    env.identity.witness.set(group, Some(receipt));
-                }
+            ReceiptMessage::Keep(receipt) if held.is_none_or(|held| held.position < receipt.position) => {
+                env.identity.witness.set(group, Some(receipt))
             }
             ReceiptMessage::Ask(start) => {
                 env.send(from, Message::Receipts(group, ReceiptMessage::Held(start, held)))
             }
             ReceiptMessage::Lost(receipt) if held == Some(receipt) => env.identity.witness.set(group, None),
-            ReceiptMessage::Lost(_) | ReceiptMessage::Held(..) | ReceiptMessage::Check(_) => {}
+            _ => {}
         }
     }
 

@@ -5,14 +5,15 @@
 //! leader would overwrite the last copy when its holder returns.
 //!
 //! A group whose witnesses were all silent may have gone on without a write. Its members could then never be proven
-//! again. So a leader that is shown such a receipt raises the alarm, and has everyone drop it.
+//! again. So each new leader asks every witness what it holds, however long that takes. If the leader's log lacks that
+//! entry, it raises the alarm and has everyone drop the receipt.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::base::identity::receipt::CommitReceipt;
 use crate::base::planted::planted;
-use crate::base::raft::{Kind, RaftMessage};
+use crate::base::raft::{Kind, Position, RaftMessage};
 use crate::cluster::identity::witness::witnesses_of;
 use crate::env::Env;
 use crate::message::Message;
@@ -38,31 +39,65 @@ impl Core {
 /// The leader's half.
 #[derive(Default)]
 pub struct ReceiptSender {
-    sent: Option<CommitReceipt>,
+    /// What each witness last said that it holds, if this log has that. Others get no receipt, which would replace theirs.
+    held: BTreeMap<MachineId, Option<Position>>,
+    /// The group's last change at the time of the previous round.
+    previous: Option<CommitReceipt>,
     may_send_at: Time,
     /// A receipt that this log lacks, and the command that will show whether this replica still leads.
     lacking: Option<(CommitReceipt, Option<Probe>)>,
 }
 
 impl ReceiptSender {
-    /// Sends the receipt of the last change if it is new, so an idle group sends nothing.
+    /// Sends the receipt of the last change. Once the group is idle and each witness has confirmed that, it sends nothing.
     pub fn tick(&mut self, proposals: &mut Proposals, core: &Core, env: &mut Env) {
-        let group = core.state.group();
-        if let Some((receipt, probe)) = &mut self.lacking {
-            let probe = *probe.get_or_insert_with(|| proposals.probe());
-            if proposals.has_applied(probe) {
-                env.identity.alarms.raise_rollback(group, env.now);
-                let holders = witnesses_of(group, &env.roster).into_iter().chain(core.mates.all(core, env));
-                core.tell(holders, ReceiptMessage::Lost(*receipt), env);
-                (self.lacking, self.sent) = (None, None);
+        self.report_loss(proposals, core, env);
+        if env.now < self.may_send_at || !env.has_receipts() {
+            return;
+        }
+        self.may_send_at = env.now + SEND_EVERY;
+        let is_idle = std::mem::replace(&mut self.previous, core.last_change) == core.last_change;
+        for witness in witnesses_of(core.state.group(), &env.roster) {
+            let Some(&held) = self.held.get(&witness) else {
+                core.tell([witness], ReceiptMessage::Ask(env.start), env);
+                continue;
+            };
+            if let Some(receipt) = core.last_change.filter(|last| held < Some(last.position)) {
+                if !(is_idle && planted!(ReceiptIsSentOnce)) {
+                    core.tell([witness], ReceiptMessage::Keep(receipt), env);
+                }
+                // While the group is busy, the next receipt makes up for a lost one.
+                if is_idle {
+                    core.tell([witness], ReceiptMessage::Ask(env.start), env);
+                }
             }
         }
-        if let Some(receipt) = core.last_change.filter(|&last| Some(last) != self.sent)
-            && env.now >= self.may_send_at
-            && env.has_receipts()
-        {
-            core.tell(witnesses_of(group, &env.roster), ReceiptMessage::Keep(receipt), env);
-            (self.sent, self.may_send_at) = (Some(receipt), env.now + SEND_EVERY);
+    }
+
+    /// Raises the alarm for a receipt that this log lacks, once the group has committed something since it was shown.
+    fn report_loss(&mut self, proposals: &mut Proposals, core: &Core, env: &mut Env) {
+        let Some((receipt, probe)) = &mut self.lacking else { return };
+        let (group, probe) = (core.state.group(), *probe.get_or_insert_with(|| proposals.probe()));
+        if proposals.has_applied(probe) || planted!(DeposedLeaderReportsLoss) {
+            env.identity.alarms.raise_rollback(group, env.now);
+            let holders = witnesses_of(group, &env.roster).into_iter().chain(core.mates.all(core, env));
+            core.tell(holders, ReceiptMessage::Lost(*receipt), env);
+            self.lacking = None;
+        }
+    }
+
+    /// Says whether this log has the receipt's entry, and begins to report the loss if not.
+    fn check(&mut self, receipt: CommitReceipt, core: &Core) -> bool {
+        let is_covered = core.covers(&receipt);
+        if !is_covered {
+            self.lacking.get_or_insert((receipt, None));
+        }
+        is_covered
+    }
+
+    fn handle_answer(&mut self, from: MachineId, held: Option<CommitReceipt>, core: &Core) {
+        if held.is_none_or(|receipt| self.check(receipt, core)) {
+            self.held.insert(from, held.map(|receipt| receipt.position));
         }
     }
 }
@@ -74,9 +109,15 @@ pub struct ReceiptCheck {
     deadline: Option<Time>,
     /// Every witness has answered, or has had its time.
     is_settled: bool,
+    /// The replica started with a watermark that fits, so an operator's word alone could prove it.
+    may_be_vouched_for: bool,
 }
 
 impl ReceiptCheck {
+    pub fn new(fits_watermark: bool) -> ReceiptCheck {
+        ReceiptCheck { may_be_vouched_for: fits_watermark, ..ReceiptCheck::default() }
+    }
+
     /// Asks the witnesses that have not answered. A late answer counts for as long as the replica is not proven.
     pub fn tick(&mut self, core: &Core, env: &mut Env) {
         let mut silent = witnesses_of(core.state.group(), &env.roster);
@@ -108,12 +149,13 @@ impl ReceiptCheck {
         self.receipts().filter(|receipt| !core.covers(receipt)).max_by_key(|receipt| receipt.position)
     }
 
-    /// Whether the replica may be proven, as far as the witnesses are concerned. A learner need not wait for them, since
-    /// only a majority of proven voters can promote it.
+    /// Whether the replica may be proven, as far as the witnesses are concerned. A newcomer needs its leader's word, and
+    /// waits for no silent witness. A learner that may be vouched for does, since it may be an old image of a voter.
     pub fn allows_proof(&self, core: &Core, env: &Env) -> bool {
+        let is_newcomer = !self.may_be_vouched_for && core.consensus.membership().learners.contains(&env.me);
         let is_synced = |receipt| core.covers(&receipt) && receipt.position <= core.consensus.last_synced();
-        core.consensus.membership().learners.contains(&env.me)
-            || (self.is_settled && (self.receipts().all(is_synced) || planted!(ProofIgnoresWitnesses)))
+        (self.is_settled || is_newcomer)
+            && (self.receipts().all(is_synced) || planted!(ProofIgnoresWitnesses))
     }
 
     /// Whether the replica may act on this message, which it may not if that asks for a vote for too old a log.
@@ -128,11 +170,14 @@ impl Replica {
     pub fn handle_receipts(&mut self, from: MachineId, message: ReceiptMessage, env: &Env) {
         match message {
             ReceiptMessage::Held(start, held) if start == env.start => {
-                self.receipt_check.handle_answer(from, held, &self.core, env)
-            }
-            ReceiptMessage::Check(receipt) if !self.core.covers(&receipt) => {
+                self.receipt_check.handle_answer(from, held, &self.core, env);
                 if let Some(leader) = &mut self.leader {
-                    leader.receipts.lacking.get_or_insert((receipt, None));
+                    leader.receipts.handle_answer(from, held, &self.core);
+                }
+            }
+            ReceiptMessage::Check(receipt) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.receipts.check(receipt, &self.core);
                 }
             }
             ReceiptMessage::Lost(lost) if !planted!(LostReceiptIsKept) => self
