@@ -1,5 +1,6 @@
 """Both holders of a write are restored from images that include their watermarks. That is bit for bit a power cut
-from which all return, so the group serves without the write.
+from which all return, so the group serves without the write. It is the first case that no protocol covers, with nobody
+left to hold a receipt: three machines have no outside witness, and each command is a new client.
 
 In the control, the watermarks are not restored.
 """

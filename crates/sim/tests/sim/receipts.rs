@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{AdminRequest, ProofStatus};
+use rightlink_protocol::admin::{AdminRequest, ProofStatus, Setting};
 use rightlink_protocol::roster::FIRST_GROUP;
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, Detail, Fault, Injury, Setup, World};
@@ -57,9 +57,12 @@ fn an_image_from_before_a_promotion_waits_for_the_witnesses_although_it_is_vouch
         id: None,
         write: Write::Put { key: "k".into(), value: value.into() },
     };
-    let [drained, holder, laggard] = [1, 2, 3].map(MachineId);
+    let [replaced, holder, laggard] = [1, 2, 3].map(MachineId);
     assert_eq!(call(&mut world, holder, put("old"))?, Some(Outcome::Written));
-    world.tell(holder, &AdminRequest::Drain(drained));
+    world.tell(holder, &AdminRequest::Set(Setting::RepairAfter(20 * SECOND)));
+    world.run_for(SECOND)?;
+    world.inject(Fault::Crash(replaced, Crash::Kill))?;
+    world.run_for(19 * SECOND)?;
     assert!(world.run_until(30 * SECOND, |world| proven_learner(world).is_some())?);
     let imaged = proven_learner(&world).unwrap();
     world.inject(Fault::Isolate(imaged))?;
@@ -67,7 +70,8 @@ fn an_image_from_before_a_promotion_waits_for_the_witnesses_although_it_is_vouch
     assert_eq!(proven_learner(&world), Some(imaged));
     world.inject(Fault::Backup(imaged))?;
     world.inject(Fault::Reconnect)?;
-    world.await_drains()?;
+    world.run_for(5 * SECOND)?;
+    assert!(!world.roster().members_of(FIRST_GROUP).contains(&replaced));
 
     world.inject(Fault::Isolate(laggard))?;
     world.run_for(2 * SECOND)?;
@@ -79,6 +83,8 @@ fn an_image_from_before_a_promotion_waits_for_the_witnesses_although_it_is_vouch
     world.inject(Fault::Injure(imaged, Injury::RestoreWithWatermark))?;
     world.inject(Fault::Reconnect)?;
     world.inject(Fault::Restart(imaged))?;
+    // The image takes this machine for a voter, and needs its report.
+    world.inject(Fault::Restart(replaced))?;
     world.run_for(SECOND)?;
     world.tell(imaged, &AdminRequest::Vouch);
     world.run_for(5 * SECOND)?;
