@@ -15,10 +15,8 @@ pub fn lacks_for_good(
     group: &Group,
     is_present: impl Fn(MachineId) -> bool,
 ) -> bool {
-    replica.ext.lacks_witnessed.is_some_and(|entry| {
-        let mut present = group.replicas.iter().filter(|&&(machine, _)| is_present(machine));
-        !present.any(|(_, other)| other.ext.lacks_witnessed.is_none() && other.last_logged >= entry)
-    })
+    let present = group.replicas.iter().filter(|&&(machine, _)| is_present(machine));
+    replica.lacks_for_good(present.map(|&(_, other)| other))
 }
 
 /// Says why the group has stopped, if that is for want of such an entry. The voters that are `down` may still have it.

@@ -232,7 +232,11 @@ impl View {
 
     /// Returns the groups of the tree that lack a majority even if every disk counts that is not known to have lost data.
     pub fn groups_without_intact_majority(&self) -> BTreeSet<GroupId> {
-        let intact = |group| self.intact_replicas(group).count();
+        let intact = |group| {
+            self.intact_replicas(group)
+                .filter(|replica| !replica.lacks_for_good(self.intact_replicas(group)))
+                .count()
+        };
         let is_lost =
             |&group: &GroupId| !is_roster_group(group) && 2 * intact(group) <= self.voters(group).len();
         self.roster.groups.keys().copied().filter(is_lost).collect()

@@ -23,7 +23,7 @@ use crate::replica::{Core, Replica};
 use crate::{MachineId, Time};
 
 const SEND_EVERY: Duration = Duration::from_millis(200);
-/// How long a replica waits for a silent witness, once most machines are back or its group has a leader.
+/// How long a replica waits for a silent witness, once it has been [cleared](super::clearance). Until then most machines may be away.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Core {
@@ -119,17 +119,16 @@ impl ReceiptCheck {
     }
 
     /// Asks the witnesses that have not answered. A late answer counts for as long as the replica is not proven.
-    pub fn tick(&mut self, core: &Core, env: &mut Env) {
+    pub fn tick(&mut self, is_cleared: bool, core: &Core, env: &mut Env) {
         let mut silent = witnesses_of(core.state.group(), &env.roster);
         silent.retain(|witness| !self.answers.contains_key(witness));
-        let leader = core.consensus.leader();
-        if leader.is_some() || !env.identity.roster_check.is_pending() {
+        if is_cleared {
             self.deadline.get_or_insert(env.now + ANSWER_TIMEOUT);
         }
         self.is_settled = silent.is_empty() || self.deadline.is_some_and(|deadline| env.now >= deadline);
         core.tell(silent, ReceiptMessage::Ask(env.start), env);
         if let Some(receipt) = self.unmet(core) {
-            core.tell(leader, ReceiptMessage::Check(receipt), env);
+            core.tell(core.consensus.leader(), ReceiptMessage::Check(receipt), env);
         }
     }
 
