@@ -210,7 +210,7 @@ def forgotten_disk(r):
     sleep(8)
     r.expect("D59", not any("--accept-loss" in command for command in advice(r)), "no loss can be accepted there")
     fork(r, [0], (spare,), lossless=True)
-    r.cluster_id = real_id
+    r.use_cluster(real_id)
     for i in real:
         r.start(i, join=[0, *real], more=["--cluster-id", real_id])
         sleep(4)
