@@ -42,6 +42,19 @@ The list of runs stays in the roster, and its head in every envelope. Entries an
   survivors, and neither counts nor votes for less. A plain `vouch` would have depended on which report arrived first.
 - **An edition does not say what a roster holds.** The claim of an abandoned run has a high edition, and may lack a later revocation. So rosters are compared by epoch first, an elector refuses such a claim, and the next run begins an era above it.
 
+## Measurements
+
+Each is one run of a debug build on a busy box. All nodes were killed, their marks and watermarks were removed, and the command that `status` printed was run. Depots were of very uneven size.
+
+| Survivors | Records | Kept | Of those, salvaged | `fork` took |
+|---|---|---|---|---|
+| 1 of 3 | 1,000 | 1,000 | 1,000 | 5.6 s |
+| 4 of 9 | 200,000 | 140,324, which is all that their disks had | 65,750 | 8.0 s |
+| 24 of 24 | 200,000 | 200,000 | 0 | 5.6 s |
+
+The first two include five seconds of waiting for the absent machines. The clusters that lose a majority in seeds 0 to 770 broke no promise. Seed 180 failed at first, because the simulated operator left `--leave-cluster` on a machine
+that was then restored to the old cluster, and still waited for it.
+
 ## What is left
 
 Two members that were named as `--stopped` and run on behind a partition still serve clients that have not heard of the recovery. That is the second case of [the fault model](../docs/fault-model.md#what-no-protocol-can-cover).
