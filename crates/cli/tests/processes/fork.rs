@@ -112,11 +112,8 @@ async fn two_sides_that_each_fork_keep_their_own_writes_although_one_was_interru
 
     // Each side still lists the other's addresses, and calls them.
     cluster.local.start(&[0, 1]).unwrap();
-    until("the first side serves again", || {
-        on(&cluster, &sides[0].0, &format!("vouch --roster-only {}", cluster.local.address(0)));
-        on(&cluster, &sides[0].0, "get k --timeout 1s").code == Some(0)
-    })
-    .await;
+    until("the first side serves again", || on(&cluster, &sides[0].0, "get k --timeout 1s").code == Some(0))
+        .await;
     for (address, value) in &sides {
         assert_eq!(on(&cluster, address, "get k").succeeds().trim(), *value);
         assert_eq!(on(&cluster, address, "check --json").json()["ok"], true);

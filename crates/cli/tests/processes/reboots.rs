@@ -120,6 +120,24 @@ async fn with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless
     until("the write is back", || cluster.run("get 1/1/later").stdout.trim() == "x").await;
 }
 
+/// With so many electors, the nodes share their rounds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_power_cut_a_dead_machine_holds_up_only_its_own_groups() {
+    let cluster = Cluster::up(18, SMALL_NODES);
+    let reboot = rebooter(&cluster).await;
+    cluster.run("put hello world").succeeds();
+    cluster.local.kill(&Vec::from_iter(0..18)).unwrap();
+
+    (0..9).for_each(&reboot);
+    let says_why = |said: String| said.contains("only 9 of 18 did (waiting for: ");
+    until("a refusal says why", || says_why(cluster.run("get hello --timeout 2s").stderr)).await;
+    until("a log says why", || cluster.local.end_of_log(0, 50).contains("awaiting_machines")).await;
+    reboot(9);
+    until("a majority serves", || cluster.run("get hello").stdout.trim_end() == "world").await;
+    (10..17).for_each(&reboot);
+    until("only six groups wait", || cluster.status()["groups_unavailable"] == 6).await;
+}
+
 /// Kills every founder, and starts them again without the marks that they had for `cluster`.
 fn cut_power(founders: &Cluster, cluster: ClusterId) {
     founders.local.kill(&[0, 1, 2]).unwrap();
