@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -93,6 +94,19 @@ func TestOutdatedWrites(t *testing.T) {
 		refusal + recovery:                                             blamed,
 	} {
 		expectVerdict(t, record, want, "none")
+	}
+}
+
+// While every range must serve, a put may be refused only if a retention has already let its key go, and only promptly.
+func TestExpiredPuts(t *testing.T) {
+	const dated = 1_700_000_000_000_000
+	record := func(depot, age, wait int) string {
+		return fmt.Sprintf("retention 0 %[1]d ok 0 00000001 00000002 15000000;serve 0 %[1]d ok 0 B7 well;put %d %d refused 1 %08x%016x70 x",
+			2*dated, dated+age, dated+age+wait, depot, dated)
+	}
+	expectVerdict(t, record(1, 16e6, 1), "", "none")
+	for _, blamed := range []string{record(1, 14e6, 1), record(2, 16e6, 1), record(1, 16e6, 6e6)} {
+		expectVerdict(t, blamed, "not served: well", "none")
 	}
 }
 
