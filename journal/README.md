@@ -35,6 +35,7 @@ that the work began from.
 | [slow-machines](slow-machines.md) | Peers judge a machine by its latency, and a faulty disk counts as lost |
 | [recovery](recovery.md) | Giving up groups that have lost their majority |
 | [fork](fork.md) | Why a recovery needs a quorum, and how fewer survivors make a new cluster |
+| [restart-quorums](restart-quorums.md) | Why a restart needs a majority of the machines, and no longer all |
 | [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
 | [two-proofs](two-proofs.md) | Deleting tokens, a `vouch` that covers only a reboot, and claims that tie |
 | [incarnations](incarnations.md) | One process for a machine, whatever wakes, is copied or starts without its volume |
@@ -130,7 +131,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [42](bug-42-python-close-hides-a-write.md) | Closing a Python client turned a stored put into `ValueError` | fixed |
 | [43](bug-43-plain-grpc-changes-cluster.md) | A gRPC caller that names no cluster passes into another | fixed |
 | [44](bug-44-small-false-reports.md) | Small false reports | fixed |
-| [45](bug-45-revoked-caller-at-start.md) | A revoked certificate wrote whenever a node started | partly fixed |
+| [45](bug-45-revoked-caller-at-start.md) | A revoked certificate wrote whenever a node started | fixed, but for what no protocol covers |
 | [46](bug-46-pipelined-scans.md) | A burst of scans took gigabytes, and deposed the leader | partly fixed |
 | [47](bug-47-grpc-escapes-the-allowance.md) | gRPC and HTTP/2 escaped a party's 256 MiB | fixed |
 | [48](bug-48-invented-sessions.md) | Invented sessions filled all three replicas, or collided in their hash table | partly fixed |
@@ -164,7 +165,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [76](bug-76-tests-miss-planted-bugs.md) | The tests missed planted bugs | fixed |
 | [77](bug-77-loosened-tests.md) | Tests that were loosened, or expected a fault | fixed |
 | [78](bug-78-python-hangs-after-an-interruption.md) | An interrupted call could make a Python client hang for ever | fixed |
-| [79](bug-79-half-of-the-machines-wait.md) | After a restart of the whole cluster, a group that is whole waits for other machines | no fix is possible |
+| [79](bug-79-half-of-the-machines-wait.md) | After a restart of the whole cluster, a group that is whole waits for other machines | fixed, but for what the fault model refuses |
 | [80](bug-80-short-cursor-is-denied.md) | A scanner was denied the cursor of its own scan | fixed |
 | [81](bug-81-unreadable-index-is-not-reported.md) | `status` says that all is well of a node whose index is unreadable | fixed |
 | [82](bug-82-founders-lose-power.md) | Founders that lose power before their first sync need an operator | fixed |

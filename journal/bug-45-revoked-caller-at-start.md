@@ -1,6 +1,6 @@
 # Bug 45: a revoked certificate wrote whenever a node started
 
-Status: partly fixed
+Status: fixed by [quorums](restart-quorums.md), except at a node that the revocation cannot reach, as the fault model says. What follows is from before that.
 
 ## How it showed
 

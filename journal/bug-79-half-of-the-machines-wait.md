@@ -1,6 +1,6 @@
 # Bug 79: after a restart of the whole cluster, a group that is whole waits for other machines
 
-Status: no fix is possible
+Status: fixed by [quorums](restart-quorums.md). A restart while half of the machines are away is still refused, as the fault model says. What follows is from before that.
 
 ## How it showed
 
