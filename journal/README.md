@@ -32,6 +32,7 @@ that the work began from.
 | A cluster that looks after itself | |
 |---|---|
 | [repair](repair.md), [drain](drain.md), [planner](planner.md) | Replacing, adding and removing machines |
+| [resumable-repair](resumable-repair.md) | Copying a group in passes from two replicas, at a rate that follows latency |
 | [slow-machines](slow-machines.md) | Peers judge a machine by its latency, and a faulty disk counts as lost |
 | [recovery](recovery.md) | Giving up groups that have lost their majority |
 | [fork](fork.md) | Why a recovery needs a quorum, and how fewer survivors make a new cluster |

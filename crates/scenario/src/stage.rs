@@ -52,6 +52,7 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         tail_bytes: line.option_or("tail-bytes", usual.limits.tail_bytes)?,
         stage_bytes: line.option_or("stage-bytes", usual.limits.stage_bytes)?,
         piece_bytes: line.option_or("chunk-bytes", usual.limits.piece_bytes)?,
+        copy_batch_bytes: line.option_or("copy-bytes", usual.limits.copy_batch_bytes)?,
         forwarding_facts_kept: line.option_or("forwarding-facts", usual.limits.forwarding_facts_kept)?,
         electors_polled_by_each: line.option_or("polled-by-each", usual.limits.electors_polled_by_each)?,
         ..usual.limits

@@ -68,6 +68,7 @@ mod hunt {
             Bug::TakeAnyHandoff => "rule10-late-parcel",
             Bug::ReceiptCoversEveryHandoff => "rule10-receipt-for-one-of-two",
             Bug::SnapshotLacksWriteIds => "rule8-retry-after-snapshot",
+            Bug::PassForgetsItsOldestState => "rule6-write-behind-a-copy",
             Bug::SnapshotSkipsFirstChange => "rule6-snapshot-begins-at-the-gap",
             Bug::CallUnknownRefused => "shipped-committed-write-called-failed",
             Bug::VoteWithoutProof => "rule9-old-disk",

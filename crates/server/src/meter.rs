@@ -5,6 +5,7 @@
 //! sampled one stands for the others, and only it reads a clock or takes a lock.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -22,7 +23,11 @@ const MAX_TIMED: usize = 16 * 1024;
 
 /// What all of a machine's meters have measured.
 #[derive(Clone, Default)]
-pub struct Readings(Arc<Mutex<Totals>>);
+pub struct Readings {
+    totals: Arc<Mutex<Totals>>,
+    /// The microseconds of the slowest sample since this was last read.
+    slowest: Arc<AtomicU64>,
+}
 
 #[derive(Default)]
 struct Totals {
@@ -65,13 +70,18 @@ impl Readings {
         traffic
     }
 
+    /// Returns the latency of the slowest sample since the last call.
+    pub fn take_slowest(&self) -> Duration {
+        Duration::from_micros(self.slowest.swap(0, Ordering::Relaxed))
+    }
+
     /// Counts a request that failed.
     pub fn note_failure(&self, kind: FailureKind) {
         *self.lock().traffic.failures.entry(kind).or_default() += 1;
     }
 
     fn lock(&self) -> MutexGuard<'_, Totals> {
-        self.0.lock().expect("a panic ends the process")
+        self.totals.lock().expect("a panic ends the process")
     }
 }
 
@@ -145,8 +155,10 @@ impl Meter {
     #[cold]
     fn finish(&mut self, hash: u64, response: &Response) {
         let Some(Timed { kind, arrived, zeros }) = self.timed.remove(&hash) else { return };
+        let latency = arrived.elapsed();
+        self.readings.slowest.fetch_max(latency.as_micros() as u64, Ordering::Relaxed);
         let traffic = &mut self.readings.lock().traffic;
-        traffic.latencies[kind as usize].add(arrived.elapsed(), 1 << zeros);
+        traffic.latencies[kind as usize].add(latency, 1 << zeros);
         traffic.hops[MOST_HOPS.min(response.forwards as usize)] += 1 << zeros;
     }
 }

@@ -32,7 +32,11 @@ pub(crate) const CRASH_POINTS: EnumSet<Moment> = enum_set!(
         | Moment::TakenOver
         | Moment::HandoffConfirmed
         | Moment::ChunkReceived
+        | Moment::CopiedFromFollower
+        | Moment::PassOver
         | Moment::SnapshotInMemory
+        | Moment::PartlyInstalled
+        | Moment::PartlyDropped
         | Moment::CheckpointTaken
 );
 

@@ -29,6 +29,11 @@ pub struct Limits {
     pub frame_bytes: usize,
     /// The largest piece of a snapshot, a handoff or a page repair. It should be at most half a frame.
     pub piece_bytes: usize,
+    /// A machine saves the progress of its copies each time that they have fetched this much. A snapshot that is larger
+    /// is completed from two replicas, and followed by another.
+    pub copy_batch_bytes: usize,
+    /// How many nodes of a copy are staged or installed in one poll.
+    pub nodes_a_step: usize,
     /// A run is out of service while it moves, so runs are kept small and a large move is many of them.
     pub run_bytes: usize,
     /// A search that finds no forwarding fact asks the level above, which by then has long been told.
@@ -101,6 +106,8 @@ impl Default for Limits {
             quiet_entries: 16,
             frame_bytes: 1 << 20,
             piece_bytes: 128 << 10,
+            copy_batch_bytes: 16 << 20,
+            nodes_a_step: 128,
             run_bytes: 2 << 20,
             forwarding_facts_kept: 512,
             facts_a_post: 256,

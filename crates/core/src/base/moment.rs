@@ -102,7 +102,13 @@ pub enum Moment {
     ChunkReceived,
     /// A node changed before a snapshot had reached it, so the snapshot read the copy that was kept for it.
     SnapshotReadCopy,
+    CopiedFromFollower,
+    /// A copy has looked at every key, and goes on to what has changed meanwhile.
+    PassOver,
+    /// A process has found a copy on its disk that was not fetched or installed to the end.
+    CopyResumed,
     SnapshotInMemory,
+    PartlyInstalled,
     SnapshotInstalled,
     /// A piece of the answer to a page repair has arrived, and more are to come.
     RepairInPieces,
@@ -133,6 +139,7 @@ pub enum Moment {
     ClearedByVoters,
     ReplacementAsked,
     ReplicaDropped,
+    PartlyDropped,
     GroupAbandoned,
     Sealed,
     GroupForgotten,

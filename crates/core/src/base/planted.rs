@@ -64,6 +64,7 @@ mod switch {
         ReceiptCoversEveryHandoff,
         SnapshotLacksWriteIds,
         SnapshotSkipsFirstChange,
+        PassForgetsItsOldestState,
         CallUnknownRefused,
         VoteWithoutProof,
         VoteForOlderLog,

@@ -20,13 +20,13 @@ use crate::base::identity::incarnation::IncarnationMap;
 use crate::base::identity::receipt::HeldReceipts;
 use crate::base::raft::{Position, Saved};
 use crate::env::Env;
-use crate::persist::Lineage;
 use crate::persist::identity::Token;
 use crate::persist::wal::Witnessed;
+use crate::persist::{Lineage, Pages};
 use crate::roster::Roster;
-use crate::state::{Body, GroupMeta, LeafRow, Node, NodeKey, Nodes};
+use crate::state::{Body, GroupMeta, GroupState, LeafRow, Node, NodeKey, Nodes, Phase, Staging, everything};
 use crate::storage::{DiskRequest, StoreWrite};
-use crate::{Moment, Start, Time};
+use crate::{Format, Moment, Start, Time};
 
 /// Bounds the pause that taking a checkpoint causes, when leaves are tiny or writes are scattered.
 const CHANGED_NODES: usize = 16_384;
@@ -34,6 +34,8 @@ const CHANGED_NODES: usize = 16_384;
 const CROWDED: f32 = 2048.0;
 /// Bounds the memory of a checkpoint, likewise.
 const ROWS: usize = 32_768;
+/// Saving a row is taken to cost as much as copying this many bytes of records.
+const ROW_WEIGHT_BYTES: usize = 1024;
 /// For each group and poll, so that no request waits long behind them.
 const QUIET_NODES_A_POLL: usize = 16;
 /// Just after a checkpoint there is no hurry, and a node must have been quiet this many times as long.
@@ -78,6 +80,16 @@ pub enum Row<'a> {
         witnessed: Witnessed,
     },
     Receipts(HeldReceipts),
+    /// This and the next need format 8.
+    Copy {
+        group: GroupId,
+        phase: Cow<'a, Phase>,
+    },
+    Staged {
+        group: GroupId,
+        key: NodeKey,
+        entry: Staging<LeafRow>,
+    },
 }
 
 /// The changes of one checkpoint, as they are gathered.
@@ -95,6 +107,8 @@ impl Checkpoint {
             Row::Node { group, node } => node_key(*group, &node.key()),
             Row::Witnessed { group, .. } => witnessed_key(*group),
             Row::Receipts(_) => b"c".to_vec(),
+            Row::Copy { group, .. } => copy_key(*group),
+            Row::Staged { group, key, .. } => staged_key(*group, key),
         };
         self.rows.insert(key, Some(codec::encode(row)));
     }
@@ -115,37 +129,67 @@ impl Checkpoint {
         env: &mut Env,
     ) {
         let Some(node) = node else { return self.remove(node_key(group, key)) };
-        let body = match &mut node.body {
-            Body::Interior(children) => Body::Interior(children.clone()),
-            Body::Leaf(leaf) => {
-                let row = leaf.save(node.changed_at, &mut env.storage.pages);
-                if let Some(memory) = leaf.offer_to_cache() {
-                    env.storage.cache.admit(group, key.1.clone(), memory);
-                }
-                untidy.extend(leaf.is_untidy().then(|| key.clone()));
-                Body::Leaf(row)
+        self.put(&Row::Node { group, node: save(node, &mut env.storage.pages) });
+        if let Body::Leaf(leaf) = &mut node.body {
+            if let Some(memory) = leaf.offer_to_cache() {
+                env.storage.cache.admit(group, key.1.clone(), memory);
             }
-        };
-        let Node { duties, leaving, changed_at, ext, .. } = *node;
-        let (header, undated) = (node.header.clone(), node.undated.clone());
-        self.put(&Row::Node {
-            group,
-            node: Node { header, duties, leaving, changed_at, undated, body, ext },
+            untidy.extend(leaf.is_untidy().then(|| key.clone()));
+        }
+    }
+
+    /// Adds what has changed in a replica's copy, and returns the weight in bytes of the entries that are new.
+    fn put_staged(&mut self, state: &mut GroupState, pages: &mut Pages) -> usize {
+        let (group, mut bytes) = (state.group(), 0);
+        let phase = state.staged.take_unsaved(|key, entry| {
+            let entry = match entry {
+                None => return self.remove(staged_key(group, &key)),
+                Some(Staging::Gap(end)) => Staging::Gap(end.clone()),
+                Some(Staging::Node(node)) => {
+                    bytes += node.bytes() + ROW_WEIGHT_BYTES;
+                    Staging::Node(Box::new(save(node, pages)))
+                }
+            };
+            self.put(&Row::Staged { group, key, entry });
         });
+        match phase {
+            Some(Phase::Unused) => self.remove(copy_key(group)),
+            Some(phase) => self.put(&Row::Copy { group, phase: Cow::Borrowed(phase) }),
+            None => {}
+        }
+        bytes
     }
 
     fn remove(&mut self, key: Vec<u8>) {
         self.rows.insert(key, None);
     }
+}
 
-    /// Removes every row of a replica.
-    pub fn remove_group(&mut self, mut nodes: Nodes) {
-        let group = nodes.group();
-        self.remove(group_key(group));
-        self.remove(witnessed_key(group));
-        nodes.iter().for_each(|node| self.remove(node_key(group, &node.key())));
-        nodes.take_unsaved(|key, _| self.remove(node_key(group, key)));
+/// Returns the node as its row has it, and puts any records that are only in memory into a page.
+fn save(node: &mut Node, pages: &mut Pages) -> Node<LeafRow> {
+    let body = match &mut node.body {
+        Body::Interior(children) => Body::Interior(children.clone()),
+        Body::Leaf(leaf) => Body::Leaf(leaf.save(node.changed_at, pages)),
+    };
+    let Node { duties, leaving, changed_at, ext, .. } = *node;
+    Node {
+        header: node.header.clone(),
+        duties,
+        leaving,
+        changed_at,
+        undated: node.undated.clone(),
+        body,
+        ext,
     }
+}
+
+/// Every row of a copy has a key that begins with this one.
+fn copy_key(group: GroupId) -> Vec<u8> {
+    [&b"s"[..], &group.0.to_be_bytes()].concat()
+}
+
+fn staged_key(group: GroupId, (level, low): &NodeKey) -> Vec<u8> {
+    [&b"s"[..], &group.0.to_be_bytes(), &[level.0], low].concat()
 }
 
 fn group_key(group: GroupId) -> Vec<u8> {
@@ -169,10 +213,14 @@ pub struct Checkpoints {
     /// How much of its allowance the next checkpoint uses. It varies, or a group's replicas would all be slow at once.
     share: f32,
     pending: Checkpoint,
+    /// How much of what copies have fetched a crash would lose, because its rows are pending.
+    staged_bytes: usize,
+    /// What is left of the replicas that were dropped.
+    dropped: BTreeMap<GroupId, GroupState>,
 }
 
 impl Checkpoints {
-    pub fn new(now: Time, lineage: Lineage) -> Checkpoints {
+    pub fn new(now: Time, lineage: Lineage, dropped: BTreeMap<GroupId, GroupState>) -> Checkpoints {
         Checkpoints {
             lineage,
             saved_edition: 0,
@@ -180,6 +228,8 @@ impl Checkpoints {
             writing: false,
             share: 1.0,
             pending: Checkpoint::default(),
+            staged_bytes: 0,
+            dropped,
         }
     }
 
@@ -187,8 +237,65 @@ impl Checkpoints {
         self.lineage.contains(start)
     }
 
-    pub fn remove_group(&mut self, nodes: Nodes) {
-        self.pending.remove_group(nodes);
+    /// Begins to remove every row of a replica.
+    pub fn remove_group(&mut self, mut state: GroupState, env: &mut Env) {
+        let group = state.group();
+        self.pending.remove(group_key(group));
+        self.pending.remove(witnessed_key(group));
+        state.staged.begin_dropping(env.format() < Format::V8);
+        self.dropped.insert(group, state);
+        self.remove_nodes(group, env.limits.nodes_a_step, env);
+    }
+
+    /// Removes at most so many nodes of the dropped replica of `group`, if there is one.
+    pub fn remove_nodes(&mut self, group: GroupId, most: usize, env: &mut Env) {
+        let Some(state) = self.dropped.get_mut(&group) else { return };
+        state.staged.step(&mut state.nodes, most);
+        self.pending.put_staged(state, &mut env.storage.pages);
+        state.nodes.take_unsaved(|key, _| self.pending.remove(node_key(group, key)));
+        if state.staged.is_clear() {
+            self.dropped.remove(&group);
+        } else {
+            env.moments |= Moment::PartlyDropped;
+        }
+    }
+
+    /// Takes the next step in removing the replicas that were dropped.
+    pub fn gather_dropped(&mut self, env: &mut Env) {
+        if let Some(&group) = self.dropped.keys().next().filter(|_| !self.is_full()) {
+            self.remove_nodes(group, env.limits.nodes_a_step, env);
+            env.wake_at(env.now);
+        }
+    }
+
+    /// Says whether the next checkpoint has so many rows that work which can wait should add none.
+    pub fn is_full(&self) -> bool {
+        self.pending.rows.len() >= ROWS
+    }
+
+    /// Adds what has changed in a replica's copy to the next checkpoint. This must precede every checkpoint.
+    pub fn gather_staged(&mut self, state: &mut GroupState, env: &mut Env) {
+        self.staged_bytes += self.pending.put_staged(state, &mut env.storage.pages);
+        if !state.is_whole() {
+            self.pending.put_nodes(&mut state.nodes, env);
+        }
+    }
+
+    /// Says whether copies have fetched so much that their progress should be saved now.
+    pub fn are_copies_due(&self, env: &Env) -> bool {
+        self.staged_bytes >= env.limits.copy_batch_bytes
+    }
+
+    /// Saves the copies of these groups without a checkpoint, which would also write every busy leaf of the machine.
+    pub fn save_copies(&mut self, groups: impl Iterator<Item = GroupId>, env: &mut Env) -> DiskRequest {
+        let mut rows = Vec::new();
+        for group in groups {
+            let keys = copy_key(group)..staged_key(group, &everything().end);
+            let keys: Vec<_> = self.pending.rows.range(keys).map(|(key, _)| key.clone()).collect();
+            rows.extend(keys.iter().filter_map(|key| self.pending.rows.remove_entry(key)));
+        }
+        self.staged_bytes = 0;
+        env.storage.pages.submit(StoreWrite { rows, ..StoreWrite::default() })
     }
 
     /// Adds some nodes that have gone quiet to the next checkpoint, and returns those that are untidy.
@@ -269,6 +376,7 @@ impl Checkpoints {
         }
         add_groups(&mut checkpoint, env);
         (self.writing, self.last_at, self.share) = (true, env.now, 1.0 - env.rng.f32() / 4.0);
+        self.staged_bytes = 0;
         env.counters.checkpoints += 1;
         env.moments |= Moment::CheckpointTaken;
         let covers = Some(env.storage.log.cover());

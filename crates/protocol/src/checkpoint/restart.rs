@@ -15,11 +15,13 @@ use crate::base::raft::{Membership, Position, Saved};
 use crate::persist::wal::Witnessed;
 use crate::persist::{Lineage, Log, LogRecord, Page, Pages};
 use crate::roster::{Roster, Settings};
-use crate::state::{GroupState, Leaf};
+use crate::state::{GroupState, Leaf, LeafRow, Node, Phase, Staging};
 use crate::storage::{GroupMark, LogSeq, Mark, PageId, Recovered};
 
 pub struct Recovery {
     pub replicas: BTreeMap<GroupId, RecoveredReplica>,
+    /// What is left of replicas that were dropped. The log may have begun another replica of the same group.
+    pub dropped: BTreeMap<GroupId, GroupState>,
     pub lineage: Lineage,
     pub roster: Roster,
     pub clock: Stamp,
@@ -74,6 +76,7 @@ impl RecoveredReplica {
     /// Empties a replica that was dropped, in such a way that the next checkpoint removes its rows.
     fn reset(&mut self) {
         self.state.nodes.retain(|_| false);
+        self.state.staged.abandon();
         (self.has_token, self.kept_at, self.witnessed) = Default::default();
         (self.saved, self.forgetful, self.state.ledger) = (Saved::default(), true, Default::default());
     }
@@ -84,6 +87,7 @@ impl Recovery {
         let last = LogSeq(disk.covered.0 + disk.log.len() as u64);
         let mut recovery = Recovery {
             replicas: BTreeMap::new(),
+            dropped: BTreeMap::new(),
             lineage: Lineage::default(),
             roster,
             clock: Stamp::default(),
@@ -119,6 +123,11 @@ impl Recovery {
         // The claims on pages that no leaf turns out to name are dropped with this map, which frees them.
         let mut claims: BTreeMap<PageId, Page> =
             stored.into_iter().map(|id| (id, self.pages.adopt(id))).collect();
+        let mut load = |node: Node<LeafRow>, pages: &mut Pages| {
+            node.map_leaf(|row| {
+                Leaf::from_row(row, |id| claims.entry(id).or_insert_with(|| pages.adopt(id)).clone())
+            })
+        };
         for (_, row) in rows {
             match codec::decode(&row).expect("the store checks its rows and their format") {
                 Row::Machine { lineage, clock } => (self.lineage, self.clock) = (lineage, clock),
@@ -136,13 +145,25 @@ impl Recovery {
                 }
                 Row::Witnessed { group, witnessed } => self.replica(group).witnessed = witnessed,
                 Row::Node { group, node } => {
-                    let mut claim = |id| claims.entry(id).or_insert_with(|| self.pages.adopt(id)).clone();
-                    let node = node.map_leaf(|row| Leaf::from_row(row, &mut claim));
+                    let node = load(node, &mut self.pages);
                     self.replica(group).state.nodes.insert(node);
+                }
+                Row::Copy { group, phase } => self.replica(group).state.staged.set_phase(phase.into_owned()),
+                Row::Staged { group, key, entry } => {
+                    let entry = match entry {
+                        Staging::Node(node) => Staging::Node(Box::new(load(*node, &mut self.pages))),
+                        Staging::Gap(end) => Staging::Gap(end),
+                    };
+                    self.replica(group).state.staged.restore(key, entry);
                 }
             }
         }
         self.replicas.values_mut().for_each(|replica| replica.state.nodes.take_unsaved(|_, _| {}));
+        let is_dropped =
+            |(_, replica): &(_, RecoveredReplica)| matches!(replica.state.staged.phase(), Phase::Dropping);
+        let dropped: BTreeMap<_, _>;
+        (dropped, self.replicas) = std::mem::take(&mut self.replicas).into_iter().partition(is_dropped);
+        self.dropped = dropped.into_iter().map(|(group, replica)| (group, replica.state)).collect();
     }
 
     /// `misfits` are the groups whose log does not follow on from the checkpoint, as when only one of the two

@@ -127,7 +127,7 @@ impl Machine {
         let address = roster.address_of(me).cloned();
         let (watermark, guards_set_aside) = (recovered.watermark_place, recovered.has_set_aside);
         let sealed = upgrade::format_of_marks(&recovered);
-        let Recovery { replicas, lineage, roster, clock, log, pages, receipts } =
+        let Recovery { replicas, dropped, lineage, roster, clock, log, pages, receipts } =
             Recovery::new(recovered, roster, start);
         let pledge = log.found_pledge();
         let elector = Elector::new(pledge, (me, start), &roster);
@@ -184,7 +184,7 @@ impl Machine {
             env.clock.hear(now, clock);
         }
         Machine {
-            replicas: Replicas::new(replicas, Checkpoints::new(now, lineage), &mut env),
+            replicas: Replicas::new(replicas, Checkpoints::new(now, lineage, dropped), &mut env),
             intake: Intake::default(),
             searches: Searches::new(&mut env.rng),
             copies: Copies::default(),
@@ -217,6 +217,7 @@ impl Machine {
         env.set_time(now);
         match event {
             DiskEvent::Logged(seq) => {
+                env.load.throttle.note_wait(env.storage.log.lag(now));
                 env.storage.log.handle_logged(seq, now);
                 env.identity.elector.handle_logged(seq);
                 self.replicas.handle_logged(env);
@@ -261,6 +262,11 @@ impl Machine {
     /// The driver's measure, about once a second, of how long the thread waited for a core each time that it had work.
     pub fn handle_core_wait(&mut self, wait: std::time::Duration) {
         self.env.load.gauge.handle_core_wait(wait);
+    }
+
+    /// Takes the longest time that a client's request has spent in this machine since the last call. Copies are paced by it.
+    pub fn handle_latency(&mut self, longest: std::time::Duration) {
+        self.env.load.throttle.note_wait(longest);
     }
 
     /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.
@@ -392,6 +398,7 @@ impl Machine {
         env.heartbeat_now = true;
         env.peers.lateness.tick();
         env.storage.pages.tick(env.now);
+        env.load.throttle.tick(env.now, env.storage.pages.is_store_busy());
         env.counters.pages_damaged += env.storage.pages.give_up_stuck_reads();
         env.storage.pages.test_failing_disk(env.now);
         if env.health.tick(env.now, DiskProgress::measure(Checkpoints::is_falling_behind(env), env)) {
@@ -520,6 +527,7 @@ impl Machine {
     /// Every node of every replica as it stands, without reading the disk. A leaf that is not in memory
     /// is reported as unreadable.
     pub fn inspect(&self) -> Vec<(GroupId, Index, Vec<NodeReport>)> {
-        self.replicas.iter().map(|replica| inspection::inspect(replica.core())).collect()
+        let cores = self.replicas.iter().map(|replica| replica.core());
+        cores.filter(|core| core.state.is_whole()).map(inspection::inspect).collect()
     }
 }

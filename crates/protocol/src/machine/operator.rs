@@ -17,6 +17,7 @@ use crate::base::overload::value_budget::Claim;
 use crate::cluster::leader_cache::Target;
 use crate::message::query::{Ask, Origin, Query};
 use crate::recovery::RecoveryRequest;
+use crate::replica::Replica;
 use crate::roster::{Change, is_roster_group};
 use crate::routing::Owner;
 
@@ -231,7 +232,7 @@ impl Machine {
         level: Level,
         keys: &Fences,
     ) -> Result<Sequel, Outcome> {
-        let replica = self.replicas.get(group).ok_or_else(|| no_replica(group))?;
+        let replica = self.replicas.get(group).ok_or_else(|| no_replica(group)).and_then(readable)?;
         if self.inspections.is_full() {
             return Err(Outcome::failed(FailureKind::Overloaded, "too many checks are under way"));
         }
@@ -301,7 +302,7 @@ impl Machine {
     }
 
     fn extents_from(&self, group: GroupId, from: &[u8]) -> Result<AdminReply, Outcome> {
-        let replica = self.replicas.get(group).ok_or_else(|| no_replica(group))?;
+        let replica = self.replicas.get(group).ok_or_else(|| no_replica(group)).and_then(readable)?;
         let mut all = replica.core().state.nodes.leaf_extents(&Fences::new(from, None));
         let extents = all.by_ref().take(EXTENTS_PER_PAGE).collect();
         Ok(AdminReply::Extents { extents, next: all.next().map(|extent| extent.low) })
@@ -322,6 +323,12 @@ fn check_range(keys: &Fences) -> Result<(), Outcome> {
         return Err(invalid("the range is empty, or has a bound that is longer than any key"));
     }
     Ok(())
+}
+
+/// Refuses a replica whose nodes cannot be read just now.
+pub(super) fn readable(replica: &Replica) -> Result<&Replica, Outcome> {
+    let busy = || Outcome::failed(FailureKind::Busy, "the machine is installing a new copy of the group");
+    replica.core().state.is_whole().then_some(replica).ok_or_else(busy)
 }
 
 fn no_replica(group: GroupId) -> Outcome {

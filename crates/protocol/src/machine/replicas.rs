@@ -36,9 +36,10 @@ pub struct Replicas {
 impl Replicas {
     pub fn new(
         recovered: BTreeMap<GroupId, RecoveredReplica>,
-        checkpoints: Checkpoints,
+        mut checkpoints: Checkpoints,
         env: &mut Env,
     ) -> Replicas {
+        recovered.keys().for_each(|&group| checkpoints.remove_nodes(group, usize::MAX, env));
         let by_group: BTreeMap<_, _> =
             recovered.into_iter().map(|(group, replica)| (group, Replica::new(replica, env))).collect();
         by_group.values().for_each(|replica| replica.spare_mark(env));
@@ -194,6 +195,8 @@ impl Replicas {
         if self.by_group.contains_key(&group) {
             return;
         }
+        // The rows of a new replica have the same keys as those of one that was dropped.
+        self.checkpoints.remove_nodes(group, usize::MAX, env);
         let mut replica = RecoveredReplica::empty(group, &env.roster.settings);
         let founders = env.roster.groups.get(&group).map_or(&[][..], |entry| &entry.founders);
         let founded_as = founders.iter().find(|(founder, _)| *founder == env.me).map(|&(_, start)| start);
@@ -299,7 +302,7 @@ impl Replicas {
     pub fn drop_replica(&mut self, group: GroupId, env: &mut Env) {
         let replica = self.by_group.remove(&group).expect("the machine has the replica");
         env.storage.log.append(&LogRecord::Dropped { group });
-        self.checkpoints.remove_group(replica.into_state().nodes);
+        self.checkpoints.remove_group(replica.into_state(), env);
         env.moments |= Moment::ReplicaDropped;
         self.dropped.insert(group);
         self.dropped.retain(|&group| !env.roster.has_removed_group(group));
@@ -367,8 +370,19 @@ impl Replicas {
             request(DiskRequest::Append(batch));
         }
         self.by_group.values_mut().for_each(|replica| replica.gather(&mut self.checkpoints, env));
+        self.checkpoints.gather_dropped(env);
+        let mut is_awaited = self.iter().any(Replica::awaits_checkpoint);
+        if self.checkpoints.are_copies_due(env) {
+            let states = self.by_group.values().map(|replica| &replica.core().state);
+            let copies = states.filter(|state| state.staged.progress().is_some());
+            if copies.clone().all(|state| state.staged.may_save_alone()) {
+                request(self.checkpoints.save_copies(copies.map(GroupState::group), env));
+            } else {
+                is_awaited = true;
+            }
+        }
         let changed_nodes = self.iter().map(|replica| replica.core().state.nodes.unsaved_count()).sum();
-        if self.checkpoints.is_due(changed_nodes, self.iter().any(Replica::awaits_checkpoint), env) {
+        if self.checkpoints.is_due(changed_nodes, is_awaited, env) {
             request(self.checkpoints.take(env, |checkpoint, env| {
                 self.by_group.values_mut().for_each(|replica| replica.checkpoint(checkpoint, env));
             }));

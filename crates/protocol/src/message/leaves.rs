@@ -1,6 +1,8 @@
 //! Messages that carry leaves: repairs, snapshots and handoffs.
 
-use rightlink_tree::{Fences, Level};
+use std::ops::Range;
+
+use rightlink_tree::{Fences, Key, Level};
 use serde::{Deserialize, Serialize};
 
 use crate::base::identity::history::Prefix;
@@ -35,6 +37,18 @@ pub enum SnapshotMessage {
     Behind(Term, Position),
     Fetch(Request, Pull),
     Piece(Request, Piece),
+    /// Asks for those nodes of a part that have changed since this entry. It needs format 8.
+    FetchPart(Request, Box<(Index, Part)>, Pull),
+}
+
+/// What one stream of a copy holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Part {
+    /// The leader's whole state as of one entry.
+    Snapshot,
+    /// The nodes between two levels and keys, each as it is when its turn comes.
+    Ascending(Range<(Level, Key)>),
+    Descending(Range<(Level, Key)>),
 }
 
 /// One attempt of a replica to fetch a snapshot.

@@ -4,6 +4,7 @@ use rightlink_tree::VISITS;
 
 use super::Core;
 use super::leader::Leader;
+use super::snapshot::Snapshots;
 use crate::base::identity::receipt::CommitReceipt;
 use crate::base::raft::Payload;
 use crate::env::Env;
@@ -14,7 +15,7 @@ use crate::{Index, ops};
 /// A start applies a long log in one poll. It lets go of the entries at this interval, or it would hold all of it twice.
 const TRIM_INTERVAL_BYTES: usize = 4 << 20;
 
-pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, env: &mut Env) {
+pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, snapshots: &Snapshots, env: &mut Env) {
     let mut untrimmed_bytes = 0;
     while let Some((index, payload)) = core.consensus.next_committed() {
         match payload {
@@ -29,7 +30,7 @@ pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, env: &mut
             }
         }
         if untrimmed_bytes >= TRIM_INTERVAL_BYTES {
-            core.trim_log(leader.as_deref(), env);
+            core.trim_log(snapshots, env);
             untrimmed_bytes = 0;
         }
     }

@@ -98,7 +98,7 @@ impl Replica {
         codec::truncate_to(&mut stranded, RUN_BYTES_SHOWN);
         RepairStatus {
             silences: self.watch.silences(),
-            fetched_bytes: self.intake.fetched_bytes(),
+            fetched_bytes: self.core.state.staged.progress().map_or(0, |progress| progress.bytes()),
             stranded_runs,
             stranded,
         }

@@ -6,7 +6,9 @@
 pub(crate) mod handoffs;
 mod incoming;
 pub(crate) mod leaves;
+mod progress;
 mod sessions;
+mod staged;
 
 use rightlink_tree::{GroupId, Header, Level, Revision};
 use serde::{Deserialize, Serialize};
@@ -14,10 +16,12 @@ use serde::{Deserialize, Serialize};
 pub use self::handoffs::{Handoffs, Outgoing, Tally};
 pub use self::incoming::Incoming;
 pub use self::leaves::leaf::{Leaf, LeafRow, Size};
-pub use self::leaves::node::{Body, Duties, Node, NodeImage, read_ahead};
+pub use self::leaves::node::{Body, Duties, Node, NodeImage, Span, everything, read_ahead, span_of};
 pub use self::leaves::nodes::{NodeKey, Nodes};
 pub use self::leaves::view::{Source, View};
+pub use self::progress::Progress;
 pub use self::sessions::{Attempt, Ending, Growth, Revoked, Scope, Sessions, Verdict};
+pub use self::staged::{Phase, Staged, Staging};
 use crate::base::extension::extension;
 use crate::recovery::Reversion;
 use crate::roster::{Draft, FIRST_GROUP, Roster, Settings};
@@ -28,6 +32,8 @@ pub struct GroupState {
     pub ledger: GroupMeta,
     /// Empty between log entries.
     pub draft: Draft,
+    /// What this replica alone has copied of a newer state.
+    pub staged: Staged,
 }
 
 /// All that a group replicates besides its nodes. A checkpoint saves it whole.
@@ -92,7 +98,13 @@ impl GroupState {
             nodes: Nodes::new(group, settings),
             ledger: GroupMeta::default(),
             draft: Draft::default(),
+            staged: Staged::default(),
         }
+    }
+
+    /// Says whether the nodes belong with the ledger. They do not while a copy is being installed.
+    pub fn is_whole(&self) -> bool {
+        !self.staged.is_installing()
     }
 
     /// All the commands of a log entry have been applied.

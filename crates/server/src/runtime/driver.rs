@@ -32,6 +32,8 @@ use crate::runtime::pacer::{Pacer, Tempo};
 
 /// Keeps a turn to a millisecond or two, so that a flood of requests cannot delay heartbeats and commits.
 const REQUESTS_PER_TURN: usize = 2048;
+/// A turn that takes this long is logged, at the level `debug`.
+const LONG_TURN: Duration = Duration::from_millis(10);
 /// How long a planned stop waits for other machines to take over its groups.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long it then goes on answering, for the requests that were under way.
@@ -224,6 +226,13 @@ impl Driver {
     /// Ends a turn that began at `began` and took in so many requests.
     fn pace(&mut self, began: Instant, taken: usize) {
         let (clients, now) = (&mut self.host.clients, Instant::now());
+        if now - began >= LONG_TURN {
+            tracing::debug!(
+                event = "long_turn",
+                ms = (now - began).as_millis(),
+                "requests waited for one turn"
+            );
+        }
         if let Some(share) = self.saturation.note_turn(began, now, clients.io_work_time())
             && let Phase::Member(member) = &mut self.phase
         {

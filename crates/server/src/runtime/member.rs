@@ -340,6 +340,7 @@ impl Member {
         if let Some(bytes) = (self.memory.take_reading)() {
             self.machine.handle_memory(bytes);
         }
+        self.machine.handle_latency(self.readings.take_slowest());
         self.machine.handle_congestion(self.peers.congested());
         let due = self.machine.poll(self.time(now), &mut self.effects);
         self.follow_format(now)?;

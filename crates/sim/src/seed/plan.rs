@@ -180,5 +180,8 @@ fn draw_limits(rng: &mut Rng) -> Limits {
     };
     // A seed has some hundreds of requests a second, which makes leaders overloaded, idle or neither.
     let batch_rate = pick(&[20.0, 100.0, real.batch_rate], &mut rng.clone());
-    Limits { batch_rate, shortest_stay: limits.balance_window, ..limits }
+    let copying = &mut rng.clone().fork();
+    let copy_batch_bytes = pick(&[1, 300, 3000, real.copy_batch_bytes], copying);
+    let nodes_a_step = pick(&[1, 3, real.nodes_a_step], copying);
+    Limits { batch_rate, copy_batch_bytes, nodes_a_step, shortest_stay: limits.balance_window, ..limits }
 }

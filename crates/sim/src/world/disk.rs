@@ -159,6 +159,9 @@ impl Image {
             replaced.log =
                 self.log.drain(..self.log.len().min((covers.0 - self.covered.0) as usize)).collect();
             (self.covered, self.replaced) = (covers, Some(replaced));
+        } else if let Some(earlier) = &mut self.replaced {
+            // A store that goes back loses all that followed the checkpoint too.
+            earlier.rows.splice(..0, replaced.rows);
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod balance;
 mod bounds;
+mod copies;
 mod cut_off_witness;
 mod damage;
 mod dead_ranges;

@@ -1,24 +1,137 @@
 //! The pace at which a machine copies data in the background, however many transfers share it.
+//!
+//! The rate follows what copying does to clients. In each tick the machine notes the longest wait of a request, or of a sync
+//! of the log, on which the writes of other machines' clients depend. Ticks without copying show what is usual, and the rate
+//! rises or falls until the other ticks are a little worse than that. Load changes, not least when a machine has failed, so
+//! a long copy rests now and then to measure again. `journal/resumable-repair.md` has the measurements.
 
 use std::time::Duration;
 
 use crate::Time;
 
-/// Sent and received together. The 5 GB of a dead machine come from two others and go to three, so this is about
-/// five times what it takes to restore them in five minutes.
-const BYTES_A_SECOND: u64 = 40 << 20;
+/// Sent and received together. Below this, a missing copy is the greater harm.
+const LEAST_BYTES_A_SECOND: f64 = (40 << 20) as f64;
+/// Waits may be so many times the usual, and this much longer.
+const TOLERANCE: (f64, Duration) = (1.15, Duration::from_micros(200));
+/// The share by which one tick raises the rate if nobody waits at all.
+const GAIN: f64 = 0.25;
+/// The rate stays within so many times what is being copied, so that lowering it soon has an effect.
+const MOST_UNUSED: f64 = 3.0;
+/// Transfers may make up for this much time in which they copied nothing.
+const CREDIT: Duration = Duration::from_millis(5);
+/// After so many ticks of copying, the transfers rest for two ticks. The first lets the work under way end.
+const REST: (u32, Duration) = (30, Duration::from_millis(105));
 
-#[derive(Default)]
 pub struct Throttle {
-    free_at: Time,
+    bytes_a_second: f64,
+    /// When all that has been copied is paid for, plus [`CREDIT`].
+    paid_at: Time,
+    /// When the present tick began, what has been copied in it, and its longest wait.
+    ticked_at: Time,
+    bytes: usize,
+    longest_wait: Duration,
+    /// A moving average of the longest waits of ticks without copying.
+    usual_wait: Option<Duration>,
+    ticks_since_rest: u32,
+}
+
+impl Default for Throttle {
+    fn default() -> Throttle {
+        Throttle {
+            bytes_a_second: LEAST_BYTES_A_SECOND,
+            paid_at: Time::ZERO,
+            ticked_at: Time::ZERO,
+            bytes: 0,
+            longest_wait: Duration::ZERO,
+            usual_wait: None,
+            ticks_since_rest: 0,
+        }
+    }
 }
 
 impl Throttle {
     /// Pays for bytes that were just copied, and returns when their transfer may go on. Transfers queue behind one
     /// another, so none starves.
     pub fn spend(&mut self, now: Time, bytes: usize) -> Time {
-        self.free_at =
-            self.free_at.max(now) + Duration::from_micros(bytes as u64 * 1_000_000 / BYTES_A_SECOND);
-        self.free_at
+        self.bytes += bytes;
+        self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / self.bytes_a_second);
+        now + (self.paid_at - now).saturating_sub(CREDIT)
+    }
+
+    /// Notes how long a client's request or a sync of the log has taken.
+    pub fn note_wait(&mut self, wait: Duration) {
+        self.longest_wait = self.longest_wait.max(wait);
+    }
+
+    /// Adjusts the rate. `is_storing` says that the disk still has much to write.
+    pub fn tick(&mut self, now: Time, is_storing: bool) {
+        let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+        let (bytes, wait) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.longest_wait));
+        let usual = self.usual_wait.unwrap_or(wait);
+        if bytes == 0 && !is_storing {
+            self.ticks_since_rest = 0;
+            if !wait.is_zero() {
+                // One election must not pass for the usual state of things.
+                self.usual_wait = Some((7 * usual + wait.min(4 * usual)) / 8);
+            }
+            return;
+        }
+        let strain = wait.div_duration_f64(usual.mul_f64(TOLERANCE.0) + TOLERANCE.1);
+        let factor = (1.0 + GAIN * (1.0 - strain)).max(0.5);
+        let is_used = self.bytes_a_second * elapsed.as_secs_f64() < MOST_UNUSED * bytes as f64;
+        if is_used || factor < 1.0 {
+            self.bytes_a_second = (self.bytes_a_second * factor).max(LEAST_BYTES_A_SECOND);
+        }
+        self.ticks_since_rest += 1;
+        if self.ticks_since_rest >= REST.0 && !wait.is_zero() {
+            (self.paid_at, self.ticks_since_rest) = (self.paid_at.max(now + REST.1 + CREDIT), 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(50);
+
+    /// Copies for a minute on a disk of 1,000 MB/s, after an idle spell with waits of 2 ms. `wait_ms` gives a tick's longest
+    /// wait from its rate in MB/s. Returns the rate of the last ten seconds.
+    fn settled_rate(wait_ms: impl Fn(f64) -> f64) -> f64 {
+        let (mut throttle, mut now, mut next, mut rates) =
+            (Throttle::default(), Time::ZERO, Time::ZERO, vec![]);
+        throttle.note_wait(Duration::from_millis(2));
+        throttle.tick(now, false);
+        for _ in 0..1200 {
+            now = now + TICK;
+            let mut rate = 0.0;
+            while next < now {
+                next = throttle.spend(next, 1_000_000).max(next + Duration::from_millis(1));
+                rate += 1.0 / TICK.as_secs_f64();
+            }
+            throttle.note_wait(Duration::from_secs_f64(wait_ms(rate) / 1000.0));
+            throttle.tick(now, false);
+            rates.push(rate);
+        }
+        rates[1000..].iter().sum::<f64>() / 200.0
+    }
+
+    #[test]
+    fn the_rate_settles_where_waits_begin_to_grow() {
+        for knee in [100.0, 500.0] {
+            let rate = settled_rate(|rate| 2.0 + (rate - knee).max(0.0) / 50.0);
+            assert!((0.8 * knee..knee + 50.0).contains(&rate), "{rate} MB/s for a knee at {knee}");
+        }
+    }
+
+    #[test]
+    fn waits_that_copying_does_not_cause_do_not_slow_it() {
+        assert!(settled_rate(|_| 0.0) > 990.0);
+        assert!(settled_rate(|_| 10.0) > 850.0);
+    }
+
+    #[test]
+    fn a_copy_that_always_hurts_still_ends() {
+        assert!((35.0..50.0).contains(&settled_rate(|rate| 2.0 + rate)));
     }
 }

@@ -6,8 +6,8 @@ use rightlink_tree::GroupId;
 
 use super::shares::Zone;
 use super::{Move, shares};
-use crate::MachineId;
 use crate::roster::{REPLICAS, ROSTER_REPLICAS, Room, Roster, Stage, is_roster_group};
+use crate::{Format, MachineId};
 
 /// A machine that is receiving this many replicas is offered no more for the sake of an improvement.
 const ARRIVALS_A_MACHINE: usize = 2;
@@ -167,7 +167,8 @@ impl<'a> Layout<'a> {
     /// The machine to take the seat of `old`, or a new seat.
     ///
     /// Among those that have room, which an empty group does not need, these are wanted in this order: that it stays within
-    /// its limit; a zone that the other members are not in; a copy that it has already; the fewest seats; and the fewest
+    /// its limit; a zone that the other members are not in; a copy that it has already; in a repair in format 8, the fewest
+    /// replicas on their way to it, so that many disks share the work; the fewest seats; and the fewest
     /// new pairs of machines that share a group, since two failures stop a range only in such a pair.
     ///
     /// Room is judged by a machine's largest replica, and with a margin. So if none has it, the seat goes to a machine
@@ -181,12 +182,20 @@ impl<'a> Layout<'a> {
         let usable =
             || self.machines.iter().filter(|(id, machine)| machine.is_usable && !members.contains(id));
         let candidates = usable().filter(|(_, machine)| machine.has_room() || !needs_room);
+        let lacks_a_copy = old.is_none_or(|old| self.roster.is_missing(old));
+        let spreads = lacks_a_copy && needs_room && self.roster.format() >= Format::V8;
         let rank = |&(&id, machine): &(&MachineId, &Machine)| {
             let fit = (self.excess_with(id, group), self.zone_mates(id, &mates), !machine.has_room());
             let has_copy = entry.leaving().contains(&id);
-            (fit, !has_copy, machine.groups.len(), self.strangers(id, mates.iter().copied(), group))
+            let copies_under_way = if spreads { machine.arrivals } else { 0 };
+            (
+                fit,
+                !has_copy,
+                copies_under_way,
+                machine.groups.len(),
+                self.strangers(id, mates.iter().copied(), group),
+            )
         };
-        let lacks_a_copy = old.is_none_or(|old| self.roster.is_missing(old));
         let by_memory = || {
             let ranked = usable().filter_map(|(&id, machine)| {
                 let (percent, has_copy) =

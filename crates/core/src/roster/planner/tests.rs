@@ -653,3 +653,23 @@ fn no_improvement_moves_a_member_of_a_group_that_has_one_missing() {
         }
     }
 }
+
+/// The spare has no seat at all, as a machine that has just come back has none.
+#[test]
+fn each_group_of_a_dead_machine_goes_to_another_receiver() {
+    let mut history = History::new(0, 3);
+    let applicants: Vec<_> = (0..12).map(|_| applicant(&[String::new()], &mut history.rng)).collect();
+    history.roster = Roster::found(ClusterId(1), Settings::default(), &applicants);
+    let [spare, dead] = [1, 12].map(MachineId);
+    history.lose(&[spare]);
+    history.roster.finish_moves();
+    history.roster.machines.get_mut(&spare).unwrap().missing = false;
+    history.lose(&[dead]);
+
+    let repaired = history.roster.tree_groups().filter(|(_, entry)| entry.leaving().contains(&dead));
+    let receivers: Vec<_> = repaired.map(|(_, entry)| entry.arriving()[0]).collect();
+    assert!(
+        receivers.len() >= 6 && BTreeSet::from_iter(&receivers).len() == receivers.len(),
+        "{receivers:?}"
+    );
+}

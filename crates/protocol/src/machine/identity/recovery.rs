@@ -7,7 +7,7 @@ use crate::admin::{AdminReply, Position};
 use crate::base::identity::history::History;
 use crate::env::Env;
 use crate::machine::Machine;
-use crate::machine::operator::{Sequel, invalid};
+use crate::machine::operator::{Sequel, invalid, readable};
 use crate::machine::replicas::Replicas;
 use crate::message::query::Ask;
 use crate::ops::identity::recover;
@@ -147,5 +147,5 @@ fn replica_to_read<'a>(group: GroupId, replicas: &'a Replicas, env: &Env) -> Res
              ask `rightlink status` again"
         )));
     }
-    Ok(replica)
+    readable(replica)
 }

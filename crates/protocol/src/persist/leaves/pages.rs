@@ -231,6 +231,11 @@ impl Pages {
         self.unstored_bytes > BEHIND_BYTES
     }
 
+    /// Says whether some write is waiting for the store to finish another.
+    pub fn has_queued_write(&self) -> bool {
+        self.submitted.len() > 1
+    }
+
     /// Whether work that can wait should, to leave the store to snapshots and repairs.
     pub fn is_store_busy(&self) -> bool {
         self.unstored_bytes > BEHIND_BYTES / 2

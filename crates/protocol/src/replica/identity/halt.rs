@@ -16,6 +16,7 @@ impl Replica {
     /// Makes the replica step down, and from now on neither send nor hear anything.
     pub fn halt(&mut self, env: &mut Env) {
         self.is_halted = true;
+        self.intake.halt(&mut self.core);
         self.committed_at_halt.get_or_insert_with(|| self.core.consensus.committed_prefix());
         // This disk may stand in for one that was not mounted. The mark must no longer prove that one for this group.
         env.storage.log.touch(self.core.state.group());
@@ -30,7 +31,8 @@ impl Replica {
     /// Whether it has a leaf, or log entries that may give it one.
     pub fn may_hold_records(&self) -> bool {
         let Core { consensus, state, .. } = &self.core;
-        let has_leaf = state.nodes.overlapping(Level::LEAF, &Fences::all()).next().is_some();
+        let has_leaf =
+            !state.is_whole() || state.nodes.overlapping(Level::LEAF, &Fences::all()).next().is_some();
         !is_roster_group(state.group()) && (has_leaf || consensus.last().index > consensus.applied().index)
     }
 
@@ -87,7 +89,7 @@ impl Replica {
         assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
         let last = self.core.consensus.last();
         self.core.consensus.learn_committed(last);
-        apply::all_committed(&mut self.core, None, env);
+        apply::all_committed(&mut self.core, None, &self.snapshots, env);
         self.core.consensus.applied().index >= last.index
     }
 }

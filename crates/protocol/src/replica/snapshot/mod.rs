@@ -1,14 +1,19 @@
-//! Catching up a replica that needs more of the log than its leader has kept.
+//! Catching up a replica that needs more of the log than its leader has kept. Repairs, growth and drains all do this.
 //!
 //! Every node knows the entry that last changed it, so only those that changed since the replica's own last
 //! entry are sent. With keys that arrive in time order that is a small part of a group, and a machine that
 //! was down for a minute does not copy gigabytes. That takes proof that the replica has applied the same entries as
-//! the leader, and not merely as many: see [`History`].
+//! the source, and not merely as many: see [`History`].
 //!
-//! A snapshot is a [stream](crate::transfer) of [`SnapshotItem`]s. The leader writes it from a copy-on-write view of
-//! its nodes ([`sender`]). The replica writes the leaves to its disk as they come. Its old state stays whole until
-//! the last piece has arrived, and a checkpoint then makes the change in one step ([`receiver`]).
+//! The replica asks its leader for a *snapshot*, which is a [stream](crate::transfer) of [`SnapshotItem`]s, written from a
+//! copy-on-write view. If that turns out to be large, or is interrupted, the replica keeps what it has and completes the
+//! [pass](crate::state::Progress) from the live nodes of two replicas: the leader ascends, and another voter descends until
+//! they meet. It then asks for a snapshot of what has changed meanwhile, as in the pre-copy migration of a virtual machine.
+//!
+//! All that arrives is [staged](crate::state::Staged) on disk. The old state stays whole until one snapshot has arrived to its
+//! end. From then on the replica installs the staged nodes in steps, and says nothing until a checkpoint holds them all.
 
+mod incoming;
 mod receiver;
 mod sender;
 
@@ -17,19 +22,25 @@ use serde::{Deserialize, Serialize};
 
 pub use self::receiver::Intake;
 pub use self::sender::Snapshots;
-use crate::base::identity::history::History;
+use crate::Term;
+use crate::base::identity::history::{History, Prefix};
 use crate::base::raft::{Membership, Position};
 use crate::state::{GroupMeta, NodeImage, Sessions};
 
-/// The items of a snapshot. The header comes first.
+/// The items of a stream. The group has no node between two that follow each other.
 #[derive(Debug, Serialize, Deserialize)]
 enum SnapshotItem {
+    /// Opens a snapshot.
     Header(Box<SnapshotHeader>),
-    /// A node that has changed since the replica's last entry.
+    /// A node that has changed since the entry that the replica named.
     Changed(NodeImage),
     /// A run of nodes that the replica already has as they are.
     Unchanged(Level, Fences),
     Sessions(Sessions),
+    /// Opens a stream of live nodes, and says what their replica has applied.
+    Origin(Position, History),
+    /// The next live nodes are of this state, whose last entry is of this term.
+    At(Term, Prefix),
 }
 
 /// All of a snapshot that grows neither with the nodes nor with the clients.

@@ -1,88 +1,84 @@
-//! The side of the replica that takes a snapshot.
+//! The side of the replica that catches up: when it copies, from whom, and how it installs the result.
 
-use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
-use rightlink_tree::{Level, RangeSet};
-
-use super::{SnapshotHeader, SnapshotItem};
+use super::SnapshotHeader;
+use super::incoming::{End, Incoming};
 use crate::base::planted::planted;
+use crate::checkpoint::Checkpoints;
 use crate::consensus::Consensus;
 use crate::env::Env;
-use crate::message::leaves::{Request, SnapshotMessage};
-use crate::message::replica::ReplicaMessage;
+use crate::message::heartbeat::RejoinPhase;
+use crate::message::leaves::{Part, SnapshotMessage};
 use crate::persist::LogRecord;
 use crate::replica::Core;
-use crate::state::{Leaf, Node, Sessions};
+use crate::state::{GroupState, Phase, Progress, Sessions, Staged, everything};
 use crate::storage::STORE_RESERVE_BYTES;
-use crate::transfer::{Decoder, Piece, Receiver};
-use crate::{MachineId, Moment};
+use crate::{Format, MachineId, Moment, Time};
 
-/// How far a replica has come with a snapshot.
-#[derive(Default)]
+/// The throttle counts the installing of one node like the copying of so many bytes.
+const INSTALL_WEIGHT_BYTES: usize = 256;
+
+/// How far a replica has come with catching up.
 pub enum Intake {
-    #[default]
     Idle,
-    Fetching(Box<IncomingSnapshot>),
-    /// The new state is in memory only. The replica says nothing until a checkpoint holds it.
+    Fetching(Fetch),
+    /// The new state is not all on disk. The replica says nothing until a checkpoint holds it.
     Installing {
+        next_step_at: Time,
         checkpoint_taken: bool,
     },
 }
 
-/// A snapshot that is being fetched, and the state that it has brought so far.
-pub struct IncomingSnapshot {
-    leader: MachineId,
-    request: Request,
-    receiver: Receiver,
-    decoder: Decoder,
-    header: Option<Box<SnapshotHeader>>,
-    /// Their records are already on their way to disk.
-    changed: Vec<Node>,
-    unchanged: BTreeMap<Level, RangeSet>,
-    sessions: Sessions,
-    /// How much of it may be fetched although the disk is full.
+/// The streams of a copy. They can be lost at any time, since its [`Progress`] says how to go on.
+#[derive(Default)]
+pub struct Fetch {
+    streams: Vec<Incoming>,
+    /// A source was unfit, so no stream is opened before the next tick.
+    is_resting: bool,
+    /// How much more may be fetched although the disk is full.
     allowance_bytes: u64,
 }
 
 impl Intake {
+    /// Goes on from where the last process left off.
+    pub fn resume(staged: &Staged, env: &mut Env) -> Intake {
+        match staged.phase() {
+            Phase::Unused | Phase::Dropping => Intake::Idle,
+            Phase::Copying(_) => {
+                env.moments |= Moment::CopyResumed;
+                Intake::Fetching(Fetch::default())
+            }
+            Phase::Installing => {
+                env.moments |= Moment::CopyResumed;
+                Intake::Installing { next_step_at: env.now, checkpoint_taken: false }
+            }
+        }
+    }
+
     pub fn is_installing(&self) -> bool {
         matches!(self, Intake::Installing { .. })
     }
 
-    pub fn fetched_bytes(&self) -> u64 {
-        if let Intake::Fetching(snapshot) = self { snapshot.receiver.received_bytes() } else { 0 }
-    }
-
-    pub fn awaits_checkpoint(&self) -> bool {
-        matches!(self, Intake::Installing { checkpoint_taken: false })
+    pub fn awaits_checkpoint(&self, core: &Core) -> bool {
+        matches!(self, Intake::Installing { checkpoint_taken: false, .. }) && core.state.is_whole()
     }
 
     pub fn handle(&mut self, from: MachineId, message: SnapshotMessage, core: &mut Core, env: &mut Env) {
         match (message, &mut *self) {
-            (SnapshotMessage::Behind(term, base), Intake::Idle) if term == core.consensus.term() => {
+            (SnapshotMessage::Behind(term, base), Intake::Idle | Intake::Fetching(_))
+                if term == core.consensus.term() =>
+            {
                 // An unproven replica acknowledges only what it knows to be committed, and may have far more.
                 core.consensus.learn_committed(base);
                 if core.consensus.committed() >= base.index {
                     return core.consensus.acknowledge_committed(from);
                 }
-                *self = Intake::Fetching(Box::new(IncomingSnapshot::new(from, core, env)));
+                self.begin(from, core, env);
             }
-            (SnapshotMessage::Piece(request, piece), Intake::Fetching(snapshot))
-                if request == snapshot.request && snapshot.has_room(env) =>
-            {
-                let pieces = snapshot.receiver.accept(piece, env.now);
-                pieces.iter().for_each(|piece| snapshot.take(piece, env));
-                let Some(piece) = pieces.last() else { return };
-                let committed = core.consensus.committed();
-                if snapshot.header.as_ref().is_some_and(|header| header.as_of.index <= committed) {
-                    // The log has brought the replica this far after all.
-                    *self = Intake::Idle;
-                } else if piece.is_last {
-                    env.moments |= Moment::SnapshotInMemory;
-                    snapshot.install(core, env);
-                    *self = Intake::Installing { checkpoint_taken: false };
-                } else {
-                    env.moments |= Moment::ChunkReceived;
+            (SnapshotMessage::Piece(request, piece), Intake::Fetching(fetch)) if fetch.has_room(env) => {
+                if let Some(stream) = fetch.streams.iter_mut().find(|stream| stream.request == request) {
+                    fetch.allowance_bytes = fetch.allowance_bytes.saturating_sub(stream.accept(piece, env));
                 }
             }
             _ => {}
@@ -90,47 +86,163 @@ impl Intake {
     }
 
     /// The disk has no room for the next entries of the log. If later ones have deleted records, a snapshot skips both.
-    pub fn skip_ahead(&mut self, leader: MachineId, core: &Core, env: &mut Env) {
-        if matches!(self, Intake::Idle) && allowance_when_full(leader, core, env) > 0 {
-            *self = Intake::Fetching(Box::new(IncomingSnapshot::new(leader, core, env)));
+    pub fn skip_ahead(&mut self, leader: MachineId, core: &mut Core, env: &mut Env) {
+        if allowance_when_full(leader, core, env) > 0 {
+            self.begin(leader, core, env);
         }
     }
 
-    pub fn tick(&mut self, core: &Core, env: &Env) {
-        if let Intake::Fetching(snapshot) = self
-            && (snapshot.receiver.has_timed_out(env.now) || core.consensus.leader() != Some(snapshot.leader))
+    /// Begins a copy, unless one is under way or is still being removed.
+    fn begin(&mut self, leader: MachineId, core: &mut Core, env: &mut Env) {
+        if matches!(self, Intake::Idle) && core.state.staged.is_clear() {
+            let base = core.consensus.applied_prefix();
+            core.state.staged.begin(Progress::new(base), env.format() < Format::V8);
+            *self = Intake::Fetching(Fetch {
+                streams: vec![Incoming::new(leader, Part::Snapshot, base.index, core, env)],
+                is_resting: false,
+                allowance_bytes: allowance_when_full(leader, core, env),
+            });
+        }
+    }
+
+    fn abandon(&mut self, core: &mut Core) {
+        core.state.staged.abandon();
+        *self = Intake::Idle;
+    }
+
+    /// Ends the copy of a group that is gone. One that is complete is installed at once, since a recovery may read it.
+    pub fn halt(&mut self, core: &mut Core) {
+        match self {
+            Intake::Fetching(_) => self.abandon(core),
+            Intake::Installing { .. } => core.state.staged.step(&mut core.state.nodes, usize::MAX),
+            Intake::Idle => {}
+        }
+    }
+
+    /// Drops the streams that have stalled, or whose source has another role now.
+    pub fn tick(&mut self, core: &mut Core, env: &Env) {
+        let Intake::Fetching(fetch) = self else { return };
+        let (leader, had) = (core.consensus.leader(), fetch.streams.len());
+        fetch.streams.retain(|stream| {
+            !stream.receiver.has_timed_out(env.now) && stream.descends() != (leader == Some(stream.source))
+        });
+        fetch.is_resting = false;
+        // A disk that stays full needs the room that the copy takes.
+        let staged = &core.state.staged;
+        let is_worth_keeping = !staged.is_volatile()
+            && staged.progress().is_some_and(Progress::has_begun)
+            && fetch.has_room(env);
+        if fetch.streams.len() < had && !is_worth_keeping {
+            self.abandon(core);
+        }
+    }
+
+    /// Stages what has arrived, and asks for more.
+    pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
+        let Intake::Fetching(fetch) = self else { return };
+        let ended = fetch.streams.iter_mut().enumerate().find_map(|(place, stream)| {
+            if let ControlFlow::Break(end) = stream.stage(core, env) { Some((place, end)) } else { None }
+        });
+        if core.state.staged.progress().is_some_and(|copy| copy.is_overtaken_at(core.consensus.committed())) {
+            return self.abandon(core);
+        }
+        match ended {
+            Some((_, End::Complete(header, sessions))) => {
+                commit(*header, sessions, core, env);
+                return *self = Intake::Installing { next_step_at: env.now, checkpoint_taken: false };
+            }
+            Some((_, End::Forked)) => return self.abandon(core),
+            Some((_, End::PassOver)) => {
+                core.state.staged.progress_mut().begin_next_pass();
+                env.moments |= Moment::PassOver;
+                fetch.streams.clear();
+            }
+            Some((place, End::Unfit)) => {
+                fetch.streams.remove(place);
+                fetch.is_resting = true;
+            }
+            None => {}
+        }
+        fetch.choose_sources(core, env);
+        if fetch.has_room(env) {
+            fetch.streams.iter_mut().for_each(|stream| stream.pull(core, env));
+        }
+    }
+
+    /// Installs a part of a complete copy, or removes a part of an abandoned one, if the checkpoints keep up.
+    pub fn step(&mut self, state: &mut GroupState, checkpoints: &Checkpoints, env: &mut Env) {
+        let GroupState { staged, nodes, .. } = state;
+        let must_wait = checkpoints.is_full() && !staged.is_volatile();
+        if staged.is_clear() || staged.progress().is_some() || must_wait {
+            return;
+        }
+        if let Intake::Installing { next_step_at, .. } = *self
+            && env.now < next_step_at
         {
-            *self = Intake::Idle;
+            return env.wake_at(next_step_at);
         }
+        staged.step(nodes, env.limits.nodes_a_step);
+        if let Intake::Installing { next_step_at, .. } = self
+            && staged.is_installing()
+        {
+            *next_step_at = env.load.throttle.spend(env.now, env.limits.nodes_a_step * INSTALL_WEIGHT_BYTES);
+            env.moments |= Moment::PartlyInstalled;
+        }
+        env.wake_at(env.now);
     }
 
-    /// Pulls the next window, if the disk keeps up.
-    pub fn poll(&mut self, core: &Core, env: &mut Env) {
-        let Intake::Fetching(snapshot) = self else { return };
-        if !snapshot.has_room(env) {
-            // The snapshot will time out, which frees the pages that it has written.
-        } else if env.storage.pages.is_store_behind() {
-            snapshot.receiver.hold_back(env.now);
-        } else if let Some(pull) = snapshot.receiver.poll_pull(env.now, &mut env.wake) {
-            let fetch = SnapshotMessage::Fetch(snapshot.request, pull);
-            core.send(snapshot.leader, ReplicaMessage::Snapshot(fetch), env);
-        }
-    }
-
-    pub fn handle_checkpoint_taken(&mut self) {
-        if let Intake::Installing { checkpoint_taken } = self {
-            *checkpoint_taken = true;
+    pub fn handle_checkpoint_taken(&mut self, state: &mut GroupState) {
+        state.staged.handle_checkpoint_taken();
+        if let Intake::Installing { checkpoint_taken, .. } = self {
+            *checkpoint_taken = state.is_whole();
         }
     }
 
     pub fn handle_checkpoint_durable(&mut self, core: &mut Core, env: &mut Env) {
-        if let Intake::Installing { checkpoint_taken: true } = self {
+        if let Intake::Installing { checkpoint_taken: true, .. } = self {
             let record =
                 LogRecord::Installed { group: core.state.group(), index: core.consensus.applied().index };
             core.consensus.record(&record, &mut env.storage.log);
             env.counters.snapshots_installed += 1;
             env.moments |= Moment::SnapshotInstalled;
             *self = Intake::Idle;
+        }
+    }
+}
+
+impl Fetch {
+    fn has_room(&self, env: &Env) -> bool {
+        !env.health.disk_full || self.allowance_bytes > 0
+    }
+
+    /// Opens the streams that are missing. Every pass begins as a snapshot, in the hope that it is the last.
+    fn choose_sources(&mut self, core: &Core, env: &mut Env) {
+        let staged = &core.state.staged;
+        let Some(progress) = staged.progress().filter(|_| !staged.is_volatile() && !self.is_resting) else {
+            return;
+        };
+        if progress.wants_another_pass(env.limits.copy_batch_bytes) {
+            self.streams.retain(|stream| !matches!(stream.part, Part::Snapshot));
+        }
+        let (leader, remaining) = (core.consensus.leader(), &progress.remaining);
+        let has_begun = *remaining != everything();
+        if let Some(leader) = leader.filter(|_| self.streams.iter().all(Incoming::descends)) {
+            let part = if has_begun { Part::Ascending(remaining.clone()) } else { Part::Snapshot };
+            self.streams.retain(|stream| stream.source != leader);
+            self.streams.push(Incoming::new(leader, part, progress.since(), core, env));
+        }
+        let can_help = |&voter: &MachineId| {
+            let mate = core.mates.live(voter, env).filter(|mate| mate.ability == RejoinPhase::Proven);
+            mate.is_some_and(|mate| mate.applied.index >= progress.least_applied())
+                && self.streams.iter().all(|stream| stream.source != voter)
+        };
+        if has_begun
+            && self.streams.iter().all(|stream| matches!(stream.part, Part::Ascending(_)))
+            && let Some(helper) = (core.mates.all(core, env).into_iter().filter(can_help))
+                .max_by_key(|&voter| core.mates.live(voter, env).map(|mate| mate.applied.index))
+        {
+            let part = Part::Descending(remaining.clone());
+            self.streams.push(Incoming::new(helper, part, progress.since(), core, env));
         }
     }
 }
@@ -144,62 +256,21 @@ fn allowance_when_full(leader: MachineId, core: &Core, env: &Env) -> u64 {
     room.saturating_sub(env.storage.pages.unstored_bytes() as u64 + STORE_RESERVE_BYTES / 4) / 2
 }
 
-impl IncomingSnapshot {
-    fn new(leader: MachineId, core: &Core, env: &mut Env) -> IncomingSnapshot {
-        IncomingSnapshot {
-            leader,
-            request: Request { id: env.rng.u64(..), since: core.consensus.applied_prefix() },
-            receiver: Receiver::new(env.limits.piece_bytes, env.now),
-            decoder: Decoder::default(),
-            header: None,
-            changed: Vec::new(),
-            unchanged: BTreeMap::new(),
-            sessions: Sessions::default(),
-            allowance_bytes: allowance_when_full(leader, core, env),
-        }
-    }
-
-    fn has_room(&self, env: &Env) -> bool {
-        !env.health.disk_full || self.receiver.received_bytes() < self.allowance_bytes
-    }
-
-    /// Takes in the items that `piece` completes, and pays the machine's throttle for it.
-    fn take(&mut self, piece: &Piece, env: &mut Env) {
-        self.receiver.pause_until(env.load.throttle.spend(env.now, piece.len()));
-        for item in self.decoder.decode(piece) {
-            match item {
-                SnapshotItem::Header(header) => self.header = Some(header),
-                SnapshotItem::Changed(image) => {
-                    let changed_at = image.changed_at;
-                    self.changed.push(
-                        image.map_leaf(|records| Leaf::spilled(records, changed_at, &mut env.storage.pages)),
-                    );
-                }
-                SnapshotItem::Unchanged(level, run) => self.unchanged.entry(level).or_default().insert(&run),
-                SnapshotItem::Sessions(batch) => self.sessions.extend(batch),
-            }
-        }
-    }
-
-    /// Replaces the replica's state in memory with the snapshot, which must be complete.
-    fn install(&mut self, core: &mut Core, env: &mut Env) {
-        let SnapshotHeader { as_of, membership, history, mut ledger } =
-            *self.header.take().expect("it comes first");
-        let is_unchanged = |node: &Node| {
-            self.unchanged.get(&node.header.level).is_some_and(|runs| runs.encloses(node.fences()))
-        };
-        core.state.nodes.retain(is_unchanged);
-        self.changed.drain(..).for_each(|node| core.state.nodes.insert(node));
-        let sessions = if planted!(SnapshotLacksWriteIds) {
-            &mut core.state.ledger.sessions
-        } else {
-            &mut self.sessions
-        };
-        ledger.sessions.put_back(std::mem::take(sessions));
-        core.state.ledger = ledger;
-        // What the old Raft had yet to write must not be lost with it.
-        core.consensus.flush(&mut env.storage.log, |_, _| {});
-        let saved = core.consensus.save_from(as_of, membership, history);
-        core.consensus = Consensus::new(core.state.group(), env.me, env.start, saved, &env.limits);
-    }
+/// Replaces all of the replica's state but its nodes with a snapshot's. There is then no way back to the old one.
+fn commit(header: SnapshotHeader, sessions: Sessions, core: &mut Core, env: &mut Env) {
+    let SnapshotHeader { as_of, membership, history, mut ledger } = header;
+    assert!(as_of.index > core.consensus.committed(), "a snapshot must not take a replica back");
+    let sessions = if planted!(SnapshotLacksWriteIds) {
+        std::mem::take(&mut core.state.ledger.sessions)
+    } else {
+        sessions
+    };
+    ledger.sessions.put_back(sessions);
+    core.state.ledger = ledger;
+    core.state.staged.set_phase(Phase::Installing);
+    // What the old Raft had yet to write must not be lost with it.
+    core.consensus.flush(&mut env.storage.log, |_, _| {});
+    let saved = core.consensus.save_from(as_of, membership, history);
+    core.consensus = Consensus::new(core.state.group(), env.me, env.start, saved, &env.limits);
+    env.moments |= Moment::SnapshotInMemory;
 }

@@ -1,7 +1,7 @@
-//! The leader's side of a snapshot.
+//! The side of a replica that another one copies from. Only a leader sends snapshots, and any replica sends live nodes.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
 use rightlink_tree::{Fences, Level};
@@ -9,45 +9,65 @@ use rightlink_tree::{Fences, Level};
 use super::{SnapshotHeader, SnapshotItem};
 use crate::base::planted::planted;
 use crate::env::Env;
-use crate::message::leaves::{Request, SnapshotMessage};
+use crate::message::leaves::{Part, Request, SnapshotMessage};
 use crate::message::replica::ReplicaMessage;
-use crate::persist::Unread;
+use crate::persist::{Pages, Unread};
 use crate::replica::Core;
-use crate::state::{Node, Nodes, Sessions, Source, View, read_ahead};
+use crate::state::{Node, Nodes, Sessions, Source, Span, View, read_ahead};
 use crate::transfer::{Pull, Sender};
 use crate::{Index, MachineId, Moment, Time, transfer};
 
 /// A replica asks for nothing while its disk takes in a part of a snapshot, or the whole. If the leader gave up
-/// meanwhile, the replica would have to begin again.
+/// meanwhile, the replica would need another.
 const LONGEST_SAVING: Duration = Duration::from_secs(30);
 /// Bounds the work of one poll, when most nodes are unchanged or tiny.
-const NODES_PER_POLL: usize = 1024;
+const NODES_PER_POLL: usize = 256;
 
-/// The snapshots that a leader is sending, at most one to each member.
+/// The streams that a replica is sending, at most one to each member.
 #[derive(Default)]
 pub struct Snapshots {
-    outgoing: BTreeMap<MachineId, OutgoingSnapshot>,
+    outgoing: BTreeMap<MachineId, Outgoing>,
 }
 
-struct OutgoingSnapshot {
+struct Outgoing {
     request: Request,
-    /// The replica has the nodes that last changed at this entry or before.
-    since: Index,
+    /// What the replica had applied when the stream was opened.
     as_of: Index,
-    sender: Sender<SnapshotItem>,
-    /// The nodes that are still to be written.
-    nodes: Option<View>,
-    /// A copy of the sessions as of `as_of`. Those before this position are still to be written.
-    sessions: (Sessions, usize),
+    writer: Writer,
+    rest: Rest,
     /// The machine's throttle allows the next window at this time.
     send_at: Time,
 }
 
+/// What is still to be written to a stream.
+enum Rest {
+    Snapshot {
+        nodes: Option<View>,
+        /// A copy of the sessions. Those before this position are still to be written.
+        sessions: (Box<Sessions>, usize),
+    },
+    Live {
+        span: Span,
+        descends: bool,
+        /// The state that the stream has last named.
+        named: Option<Index>,
+    },
+}
+
+/// Turns nodes into items: those that changed in full, and of the others only their runs.
+struct Writer {
+    sender: Sender<SnapshotItem>,
+    /// The receiver has the nodes that last changed at this entry or before.
+    since: Index,
+    /// The unchanged neighbours that were written last.
+    run: Option<(Level, Fences)>,
+}
+
 /// Why no more nodes can be written for now.
+#[derive(PartialEq, Eq)]
 enum Pause {
     StreamIsFull,
-    /// The leaf is being read or repaired.
-    Unread,
+    Unread(Unread),
     /// The leaf has a damaged page, and has changed since the view was opened. Only the live leaf will be repaired.
     Unrecoverable,
 }
@@ -55,22 +75,25 @@ enum Pause {
 impl Snapshots {
     /// Where the members that are taking a snapshot, or have just taken one, will go on from.
     pub fn needs_log_after(&self, core: &Core) -> Option<Index> {
-        self.outgoing
-            .iter()
-            .map(|(&member, snapshot)| snapshot.as_of.max(core.consensus.matched(member)))
-            .min()
+        let snapshots = self.outgoing.iter().filter(|(_, stream)| stream.is_snapshot());
+        snapshots.map(|(&member, snapshot)| snapshot.as_of.max(core.consensus.matched(member))).min()
     }
 
-    /// Drops the snapshots that nobody pulls, and tells each member that needs one.
+    /// Drops the snapshots of a replica that no longer leads.
+    pub fn handle_resignation(&mut self) {
+        self.outgoing.retain(|_, stream| !stream.is_snapshot());
+    }
+
+    /// Drops the streams that nobody pulls. A leader also tells each member that needs a snapshot.
     pub fn tick(&mut self, core: &Core, env: &mut Env) {
         let consensus = &core.consensus;
         // One that is finished stays, which gives its member the time to save it and fetch the log that followed.
-        self.outgoing.retain(|&member, snapshot| {
-            let is_in_use = snapshot.sender.has_sent_last() || core.mates.live(member, env).is_some();
-            let is_saving = is_in_use && consensus.matched(member) <= snapshot.as_of;
-            snapshot.sender.idle_for(env.now) < if is_saving { LONGEST_SAVING } else { transfer::TIMEOUT }
+        self.outgoing.retain(|&member, Outgoing { writer: Writer { sender, .. }, as_of, .. }| {
+            let is_in_use = sender.has_sent_last() || core.mates.live(member, env).is_some();
+            let is_saving = is_in_use && consensus.matched(member) <= *as_of;
+            sender.idle_for(env.now) < if is_saving { LONGEST_SAVING } else { transfer::TIMEOUT }
         });
-        for member in consensus.membership().members() {
+        for member in consensus.membership().members().filter(|_| consensus.leads()) {
             if consensus.needs_snapshot(member) && core.mates.live(member, env).is_some() {
                 let behind = SnapshotMessage::Behind(consensus.term(), consensus.base());
                 core.send(member, ReplicaMessage::Snapshot(behind), env);
@@ -78,41 +101,43 @@ impl Snapshots {
         }
     }
 
+    /// Answers a pull. A request of format 7 names no `part`, and wants a snapshot of all that its sender has not applied.
     pub fn handle_fetch(
         &mut self,
-        from: MachineId,
-        request: Request,
+        (from, request): (MachineId, Request),
+        part: Option<(Index, Part)>,
         pull: Pull,
         core: &mut Core,
         env: &mut Env,
     ) {
-        match self.outgoing.get_mut(&from).filter(|snapshot| snapshot.request == request) {
-            Some(snapshot) => snapshot.sender.handle_pull(pull, env.now),
-            // A replica with another history must empty itself first, if it may.
-            None if pull.stream.is_none() && !core.consensus.has_forked_from(request.since) => {
-                self.outgoing.insert(from, OutgoingSnapshot::new(request, pull, core, env));
-            }
-            None => {}
+        if let Some(stream) = self.outgoing.get_mut(&from).filter(|stream| stream.request == request) {
+            return stream.writer.sender.handle_pull(pull, env.now);
+        }
+        let shared = if core.consensus.has_applied(request.since) { request.since.index } else { Index(0) };
+        let (since, part) = part.unwrap_or((shared, Part::Snapshot));
+        let may_send = core.consensus.leads() || !matches!(part, Part::Snapshot);
+        // A replica with another history must empty itself first, if it may.
+        if may_send && pull.stream.is_none() && !core.consensus.has_forked_from(request.since) {
+            self.outgoing.insert(from, Outgoing::new(request, since, part, pull, core, env));
         }
     }
 
-    /// Reads on for each snapshot, and sends the pieces that are due.
+    /// Reads on for each stream, and sends the pieces that are due.
     pub fn poll(&mut self, core: &Core, env: &mut Env) {
-        self.outgoing.retain(|&member, snapshot| {
-            if let ControlFlow::Break(Pause::Unrecoverable) = snapshot.write_nodes(&core.state.nodes, env) {
-                // The replica will time out, and begin again.
+        self.outgoing.retain(|&member, stream| {
+            if stream.write(core, env) == Break(Pause::Unrecoverable) {
+                // The replica will time out, and ask again.
                 return false;
             }
-            snapshot.write_sessions(env);
-            if env.now < snapshot.send_at {
-                env.wake_at(snapshot.send_at);
+            if env.now < stream.send_at {
+                env.wake_at(stream.send_at);
                 return true;
             }
-            for piece in snapshot.sender.poll_pieces(env.now) {
-                snapshot.send_at = env.load.throttle.spend(env.now, piece.len());
+            for piece in stream.writer.sender.poll_pieces(env.now) {
+                stream.send_at = env.load.throttle.spend(env.now, piece.len());
                 core.send(
                     member,
-                    ReplicaMessage::Snapshot(SnapshotMessage::Piece(snapshot.request, piece)),
+                    ReplicaMessage::Snapshot(SnapshotMessage::Piece(stream.request, piece)),
                     env,
                 );
             }
@@ -121,93 +146,163 @@ impl Snapshots {
     }
 }
 
-impl OutgoingSnapshot {
-    fn new(request: Request, pull: Pull, core: &mut Core, env: &mut Env) -> OutgoingSnapshot {
-        let (as_of, membership) = (core.consensus.applied(), core.consensus.membership().clone());
-        let mut ledger = core.state.ledger.clone();
-        let sessions = (ledger.sessions.take_for_batches(), usize::MAX);
+impl Outgoing {
+    fn new(
+        request: Request,
+        since: Index,
+        part: Part,
+        pull: Pull,
+        core: &mut Core,
+        env: &mut Env,
+    ) -> Outgoing {
+        let (as_of, history) = (core.consensus.applied(), core.consensus.history().clone());
         let mut sender = Sender::answering(pull, env.limits.piece_bytes, env.now, &mut env.rng);
-        let history = core.consensus.history().clone();
-        sender.push(&SnapshotItem::Header(Box::new(SnapshotHeader { as_of, membership, history, ledger })));
-        let since = if core.consensus.has_applied(request.since) { request.since.index } else { Index(0) };
-        let nodes = Some(core.state.nodes.view(as_of.index));
-        OutgoingSnapshot { request, since, as_of: as_of.index, sender, nodes, sessions, send_at: env.now }
+        let descends = matches!(part, Part::Descending(_));
+        let rest = match part {
+            Part::Snapshot => {
+                let (membership, mut ledger) =
+                    (core.consensus.membership().clone(), core.state.ledger.clone());
+                let sessions = (Box::new(ledger.sessions.take_for_batches()), usize::MAX);
+                sender.push(&SnapshotItem::Header(Box::new(SnapshotHeader {
+                    as_of,
+                    membership,
+                    history,
+                    ledger,
+                })));
+                Rest::Snapshot { nodes: Some(core.state.nodes.view(as_of.index)), sessions }
+            }
+            Part::Ascending(span) | Part::Descending(span) => {
+                sender.push(&SnapshotItem::Origin(as_of, history));
+                Rest::Live { span, descends, named: None }
+            }
+        };
+        let since = if planted!(SnapshotSkipsFirstChange) { since.next() } else { since };
+        let writer = Writer { sender, since, run: None };
+        Outgoing { request, as_of: as_of.index, writer, rest, send_at: env.now }
     }
 
-    /// Writes the next nodes to the stream: those that changed in full, and of the others only their runs.
-    fn write_nodes(&mut self, nodes: &Nodes, env: &mut Env) -> ControlFlow<Pause> {
-        let OutgoingSnapshot { nodes: Some(view), sender, since, .. } = self else {
-            return ControlFlow::Continue(());
-        };
-        let since = if planted!(SnapshotSkipsFirstChange) { since.next() } else { *since };
-        let mut unchanged = UnchangedRun::default();
-        let progress = view.advance(nodes, NODES_PER_POLL, |node, source| {
-            if !sender.has_room() {
-                return ControlFlow::Break(Pause::StreamIsFull);
-            }
-            if node.changed_at <= since {
-                unchanged.extend(node, sender);
-            } else {
-                match node.image(&mut env.storage.pages) {
-                    Ok(image) => sender.push(&SnapshotItem::Changed(image)),
-                    Err(Unread::Damaged(_)) if source == Source::Copy => {
-                        return ControlFlow::Break(Pause::Unrecoverable);
-                    }
-                    Err(_) => {
-                        let coming = nodes.iter_from(&node.key()).take(NODES_PER_POLL / 8);
-                        read_ahead(coming.filter(|node| node.changed_at > since), &mut env.storage.pages);
-                        return ControlFlow::Break(Pause::Unread);
+    fn is_snapshot(&self) -> bool {
+        matches!(self.rest, Rest::Snapshot { .. })
+    }
+
+    /// Writes the next items, and closes the stream after the last.
+    fn write(&mut self, core: &Core, env: &mut Env) -> ControlFlow<Pause> {
+        let (writer, nodes) = (&mut self.writer, &core.state.nodes);
+        if !writer.sender.has_room() {
+            return Break(Pause::StreamIsFull);
+        }
+        match &mut self.rest {
+            Rest::Snapshot { nodes: view, sessions: (sessions, end) } => {
+                if let Some(unwritten) = view
+                    && writer.write_view(unwritten, nodes, env)?
+                {
+                    *view = None;
+                }
+                while view.is_none() && writer.sender.has_room() {
+                    let (batch, start) = sessions.batch_before(*end, &Fences::all(), &env.limits);
+                    writer.sender.push(&SnapshotItem::Sessions(batch));
+                    *end = start;
+                    if start == 0 {
+                        **sessions = Sessions::default();
+                        writer.sender.close();
                     }
                 }
             }
-            if source == Source::Copy {
-                env.moments |= Moment::SnapshotReadCopy;
-            }
-            ControlFlow::Continue(())
-        });
-        unchanged.finish(sender);
-        match progress? {
-            true => self.nodes = None,
-            false => env.wake_at(env.now),
-        }
-        ControlFlow::Continue(())
-    }
-
-    /// Writes the next sessions once the nodes are done, and closes the stream after the last.
-    fn write_sessions(&mut self, env: &Env) {
-        while self.nodes.is_none() && self.sender.has_room() {
-            let (sessions, end) = &mut self.sessions;
-            let (batch, start) = sessions.batch_before(*end, &Fences::all(), &env.limits);
-            self.sender.push(&SnapshotItem::Sessions(batch));
-            *end = start;
-            if start == 0 {
-                *sessions = Sessions::default();
-                self.sender.close();
+            Rest::Live { span, descends, named } => {
+                let applied = core.consensus.applied();
+                if named.replace(applied.index) != Some(applied.index) {
+                    writer.sender.push(&SnapshotItem::At(applied.term, core.consensus.applied_prefix()));
+                }
+                if writer.write_live(span, *descends, nodes, env)? {
+                    writer.sender.close();
+                }
             }
         }
+        if writer.sender.has_room() {
+            env.wake_at(env.now);
+        }
+        Continue(())
     }
 }
 
-/// Joins neighbouring nodes that are unchanged into one item.
-#[derive(Default)]
-struct UnchangedRun(Option<(Level, Fences)>);
+impl Writer {
+    /// Writes the next nodes of a view, and says whether those were the last.
+    fn write_view(&mut self, view: &mut View, nodes: &Nodes, env: &mut Env) -> ControlFlow<Pause, bool> {
+        let progress = view.advance(nodes, NODES_PER_POLL, |node, source| {
+            let written = self.write_node(node, &mut env.storage.pages);
+            match (&written, source) {
+                (Break(Pause::Unread(Unread::Damaged(_))), Source::Copy) => {
+                    return Break(Pause::Unrecoverable);
+                }
+                (Break(Pause::Unread(_)), _) => self.read_ahead(nodes.iter_from(&node.key()), env),
+                (Continue(()), Source::Copy) => env.moments |= Moment::SnapshotReadCopy,
+                _ => {}
+            }
+            written
+        });
+        self.end_run();
+        progress
+    }
 
-impl UnchangedRun {
-    fn extend(&mut self, node: &Node, sender: &mut Sender<SnapshotItem>) {
-        match &mut self.0 {
-            Some((level, run)) if *level == node.header.level && run.high.is(&node.fences().low) => {
-                run.high = node.fences().high.clone();
+    /// Writes the next nodes from one end of `span` as they are now, and says whether those were the last.
+    fn write_live(
+        &mut self,
+        span: &mut Span,
+        descends: bool,
+        nodes: &Nodes,
+        env: &mut Env,
+    ) -> ControlFlow<Pause, bool> {
+        let mut within = nodes.within(span);
+        let mut coming = std::iter::from_fn(|| if descends { within.next_back() } else { within.next() });
+        let progress = (0..NODES_PER_POLL).try_for_each(|_| {
+            let Some(node) = coming.next() else { return Break(None) };
+            let written = self.write_node(node, &mut env.storage.pages);
+            match written {
+                Break(Pause::Unread(_)) => self.read_ahead(coming.by_ref(), env),
+                Break(_) => {}
+                Continue(()) if descends => span.end = node.key(),
+                Continue(()) => span.start = node.span().end,
             }
-            _ => {
-                self.finish(sender);
-                self.0 = Some((node.header.level, node.fences().clone()));
-            }
+            written.map_break(Some)
+        });
+        self.end_run();
+        match progress {
+            Break(Some(pause)) => Break(pause),
+            ended => Continue(ended.is_break()),
         }
     }
 
-    fn finish(&mut self, sender: &mut Sender<SnapshotItem>) {
-        if let Some((level, run)) = self.0.take() {
-            sender.push(&SnapshotItem::Unchanged(level, run));
+    fn write_node(&mut self, node: &Node, pages: &mut Pages) -> ControlFlow<Pause> {
+        if !self.sender.has_room() {
+            return Break(Pause::StreamIsFull);
         }
+        let (level, fences) = (node.header.level, node.fences());
+        match &mut self.run {
+            _ if node.changed_at > self.since => {
+                self.end_run();
+                match node.image(pages) {
+                    Ok(image) => self.sender.push(&SnapshotItem::Changed(image)),
+                    Err(unread) => return Break(Pause::Unread(unread)),
+                }
+            }
+            Some((of, run)) if *of == level && run.high.is(&fences.low) => run.high = fences.high.clone(),
+            Some((of, run)) if *of == level && fences.high.is(&run.low) => run.low = fences.low.clone(),
+            _ => {
+                self.end_run();
+                self.run = Some((level, fences.clone()));
+            }
+        }
+        Continue(())
+    }
+
+    fn end_run(&mut self) {
+        if let Some((level, run)) = self.run.take() {
+            self.sender.push(&SnapshotItem::Unchanged(level, run));
+        }
+    }
+
+    fn read_ahead<'a>(&self, coming: impl Iterator<Item = &'a Node>, env: &mut Env) {
+        let changed = coming.take(NODES_PER_POLL / 2).filter(|node| node.changed_at > self.since);
+        read_ahead(changed, &mut env.storage.pages);
     }
 }

@@ -1,8 +1,9 @@
 //! The primary copy of one node of the tree.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use rightlink_tree::{FactMap, Fences, Header, Key, LeafRevisions, Records};
+use rightlink_tree::{FactMap, Fences, Header, Key, LeafRevisions, Level, Records};
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
@@ -17,6 +18,19 @@ const READ_AHEAD: usize = 32;
 const METADATA_BYTES: usize = 432;
 /// A node's fences are also in its parent, and at a start in its row.
 const COPIES_OF_A_FENCE: usize = 3;
+
+/// A stretch of the tree's keys, with the levels laid end to end from the leaves up.
+pub type Span = Range<NodeKey>;
+
+/// Returns the span of all keys of all levels.
+pub fn everything() -> Span {
+    (Level::LEAF, Key::first())..(Level(u8::MAX), Key::first())
+}
+
+pub fn span_of(level: Level, fences: &Fences) -> Span {
+    let end = fences.high.key().map_or((level.above(), Key::first()), |high| (level, high.clone()));
+    (level, fences.low.clone())..end
+}
 
 /// `L` is the form that a leaf's records take: live, written out whole, or as the names of pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +102,10 @@ impl<L> Node<L> {
 
     pub fn key(&self) -> NodeKey {
         (self.header.level, self.header.fences.low.clone())
+    }
+
+    pub fn span(&self) -> Span {
+        span_of(self.header.level, self.fences())
     }
 
     pub fn leaf(&self) -> Option<&L> {

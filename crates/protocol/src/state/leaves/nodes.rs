@@ -10,7 +10,7 @@ use super::view::{View, Views};
 use crate::base::coverage::Coverage;
 use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
-use crate::state::{Body, Leaf, Node, Size};
+use crate::state::{Body, Leaf, Node, Size, Span};
 use crate::{Index, Moment, Moments};
 
 /// An interior node is sparse when it is down to this part of the fan-out, or to one child.
@@ -127,6 +127,16 @@ impl Nodes {
             .get(level.index())
             .map(|shelf| shelf.slots.overlapping(fences, |s| &s.node.fences().high));
         slots.into_iter().flatten().map(|(_, slot)| &slot.node)
+    }
+
+    /// Returns the nodes that overlap `span`, in order.
+    pub fn within<'a>(&'a self, span: &Span) -> impl DoubleEndedIterator<Item = &'a Node> + use<'a> {
+        let Span { start: (first, low), end: (last, high) } = span.clone();
+        let levels = (first.0..self.levels.len() as u8).map(Level).filter(move |&level| level <= last);
+        let parts = levels.map(move |level| {
+            (level, Fences::new(if level == first { &low } else { &[] }, (level == last).then_some(&high)))
+        });
+        parts.filter(|(_, keys)| !keys.is_empty()).flat_map(|(level, keys)| self.overlapping(level, &keys))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Node> {

@@ -1,0 +1,221 @@
+//! What a replica has copied of a newer state, and keeps beside its own until the copy is complete.
+//!
+//! The entries cover disjoint [spans](Span). The new state consists of the nodes among them, and of those old nodes that no
+//! entry overlaps. So the copy can be installed one entry at a time, and any step may be repeated after a crash.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::state::progress::Progress;
+use crate::state::{Leaf, Node, NodeKey, Nodes, Span};
+
+/// Installing an interior node is as much work as one leaf for every so many children.
+const CHILDREN_LIKE_A_LEAF: usize = 16;
+
+/// What a span is to hold.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(bound(serialize = "Node<L>: Serialize", deserialize = "Node<L>: Deserialize<'de>"))]
+pub enum Staging<L = Leaf> {
+    Node(Box<Node<L>>),
+    /// The group has no node from the entry's key up to this one.
+    Gap(NodeKey),
+}
+
+/// What the entries are for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Phase {
+    /// There is no copy. Any entries are left from one that was abandoned.
+    #[default]
+    Unused,
+    Copying(Box<Progress>),
+    /// The ledger is the new one, and the nodes are partly old. Nothing may read them.
+    Installing,
+    /// The replica was dropped, and its entries and nodes are being removed.
+    Dropping,
+}
+
+#[derive(Default)]
+pub struct Staged {
+    phase: Phase,
+    entries: BTreeMap<NodeKey, Staging>,
+    /// Format 7 has no rows for a copy.
+    is_volatile: bool,
+    /// No checkpoint has been taken since the copy began, so the old state that it builds on may not be on disk.
+    lacks_base: bool,
+    /// The entries that have been changed or removed since they were last saved, and whether the phase has.
+    unsaved: BTreeSet<NodeKey>,
+    is_phase_unsaved: bool,
+}
+
+impl Staging {
+    fn end(&self) -> NodeKey {
+        match self {
+            Staging::Node(node) => node.span().end,
+            Staging::Gap(end) => end.clone(),
+        }
+    }
+}
+
+impl Staged {
+    pub fn phase(&self) -> &Phase {
+        &self.phase
+    }
+
+    pub fn set_phase(&mut self, phase: Phase) {
+        (self.phase, self.is_phase_unsaved) = (phase, true);
+    }
+
+    /// Says whether a new copy may begin.
+    pub fn is_clear(&self) -> bool {
+        matches!(self.phase, Phase::Unused) && self.entries.is_empty()
+    }
+
+    pub fn is_installing(&self) -> bool {
+        matches!(self.phase, Phase::Installing)
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.is_volatile
+    }
+
+    /// Says whether the rows may be written ahead of the next checkpoint.
+    pub fn may_save_alone(&self) -> bool {
+        self.progress().is_some() && !self.lacks_base
+    }
+
+    pub fn handle_checkpoint_taken(&mut self) {
+        self.lacks_base = false;
+    }
+
+    pub fn begin(&mut self, progress: Progress, is_volatile: bool) {
+        assert!(self.is_clear(), "the entries of two copies must not mix");
+        (self.is_volatile, self.lacks_base) = (is_volatile, true);
+        self.set_phase(Phase::Copying(Box::new(progress)));
+    }
+
+    /// Has [`Staged::step`] remove all the entries and nodes of a replica that was dropped.
+    pub fn begin_dropping(&mut self, is_volatile: bool) {
+        self.is_volatile = is_volatile;
+        self.set_phase(Phase::Dropping);
+    }
+
+    /// Gives the copy up, if there is one. [`Staged::step`] then removes its entries.
+    pub fn abandon(&mut self) {
+        if !matches!(self.phase, Phase::Unused) {
+            self.set_phase(Phase::Unused);
+        }
+    }
+
+    pub fn progress(&self) -> Option<&Progress> {
+        if let Phase::Copying(progress) = &self.phase { Some(progress) } else { None }
+    }
+
+    /// Returns the progress of the copy, which must be under way.
+    pub fn progress_mut(&mut self) -> &mut Progress {
+        let Phase::Copying(progress) = &mut self.phase else { panic!("no copy is under way") };
+        self.is_phase_unsaved = true;
+        progress
+    }
+
+    /// Removes one entry that overlaps `span`, and says whether there was any.
+    pub fn displace(&mut self, span: &Span) -> bool {
+        let last = self.entries.range(..&span.end).next_back().filter(|(_, entry)| entry.end() > span.start);
+        last.map(|(key, _)| key.clone()).map(|key| self.remove(key)).is_some()
+    }
+
+    /// Adds an entry, which must overlap no other.
+    pub fn insert(&mut self, key: NodeKey, entry: Staging) {
+        assert!(!self.displace(&(key.clone()..entry.end())), "two staged entries overlap at {key:?}");
+        self.unsaved.insert(key.clone());
+        self.restore(key, entry);
+    }
+
+    /// Adds an entry that was read from the store.
+    pub fn restore(&mut self, key: NodeKey, entry: Staging) {
+        self.entries.insert(key, entry);
+    }
+
+    fn remove(&mut self, key: NodeKey) -> Staging {
+        let entry = self.entries.remove(&key).expect("the entry is here");
+        self.unsaved.insert(key);
+        entry
+    }
+
+    /// Cuts `span` out of the gap that encloses it, so that the old nodes there stay.
+    pub fn spare(&mut self, span: Span) {
+        let (start, _) = self.entries.range(..=&span.start).next_back().expect("a gap was staged");
+        let start = start.clone();
+        let Staging::Gap(end) = self.remove(start.clone()) else {
+            panic!("a changed node is called unchanged")
+        };
+        for rest in [start..span.start, span.end..end].into_iter().filter(|rest| !rest.is_empty()) {
+            self.insert(rest.start, Staging::Gap(rest.end));
+        }
+    }
+
+    /// Installs some entries, or removes some of what is unwanted, with about as much work as `budget` leaves take. A
+    /// volatile copy is dealt with at once, since no checkpoint could hold half of it.
+    pub fn step(&mut self, nodes: &mut Nodes, budget: usize) {
+        let mut budget = if self.is_volatile { usize::MAX } else { budget };
+        while budget > 0 && self.progress().is_none() {
+            budget -= 1;
+            let Some((key, entry)) = self.entries.first_key_value() else {
+                let doomed = nodes.iter().next().filter(|_| matches!(self.phase, Phase::Dropping));
+                let Some(key) = doomed.map(Node::key) else { return self.abandon() };
+                nodes.remove(&key);
+                continue;
+            };
+            let span = key.clone()..entry.end();
+            let old = nodes.within(&span).next().map(Node::key);
+            if !self.is_installing() {
+                self.remove(span.start);
+            } else if let Some(old) = old {
+                nodes.remove(&old);
+            } else if let Staging::Node(node) = self.remove(span.start) {
+                let children = node.children().map_or(0, |children| children.len());
+                budget = budget.saturating_sub(children / CHILDREN_LIKE_A_LEAF);
+                nodes.insert(*node);
+            }
+        }
+    }
+
+    /// Visits each entry that changed since it was last visited, with `None` for one that was removed. Returns the phase
+    /// if that has changed.
+    pub fn take_unsaved(&mut self, mut visit: impl FnMut(NodeKey, Option<&mut Staging>)) -> Option<&Phase> {
+        for key in std::mem::take(&mut self.unsaved).into_iter().filter(|_| !self.is_volatile) {
+            let entry = self.entries.get_mut(&key);
+            visit(key, entry);
+        }
+        (std::mem::take(&mut self.is_phase_unsaved) && !self.is_volatile).then_some(&self.phase)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_tree::Level;
+
+    use super::*;
+    use crate::Index;
+    use crate::ops::tree::split;
+    use crate::roster::{FIRST_GROUP, Settings};
+    use crate::state::{GroupState, everything};
+
+    #[test]
+    fn a_gap_removes_the_old_nodes_that_were_not_spared_and_few_at_a_step() {
+        let mut state = GroupState::empty(FIRST_GROUP, &Settings::default());
+        state.found(None);
+        let GroupState { nodes, staged, .. } = &mut state;
+        let key = |byte: u8| (Level::LEAF, [byte][..].into());
+        (1..10).for_each(|byte| drop(split::cut(&key(byte).1, Index(9), nodes)));
+        staged.insert(everything().start, Staging::Gap(everything().end));
+        staged.spare(key(3)..key(5));
+        staged.set_phase(Phase::Installing);
+        while staged.is_installing() {
+            let before = nodes.iter().count();
+            staged.step(nodes, 2);
+            assert!(before - nodes.iter().count() <= 2);
+        }
+        assert_eq!(nodes.iter().map(Node::key).collect::<Vec<_>>(), [key(3), key(4)]);
+    }
+}

@@ -1,0 +1,64 @@
+# A copy that resumes
+
+## The problem
+
+With a month of scans a machine holds 500 GB, and a group 83 GB. A replica was filled by one snapshot, and measurements of `53923e61` showed four faults of that.
+
+- It ran at a constant 40 MiB/s, so a wiped disk would take 3.4 hours. Lifting the constant gave 380 MB/s with files in memory, and raised clients' p99 3.6 times.
+- It began again after any interruption. A pause of 4 s made 1,110 MB be sent for 680.
+- It was installed in one turn, which took 2.0 s with 3 million leaves. Dropping a replica was one turn too.
+- The leader kept a view and the log for as long as it lasted, and it keeps at most 128 MB of log.
+
+## Options
+
+[copying.md](../docs/design/copying.md) has the design. Only the chosen ones were built; the others were argued.
+
+| To resume | Verdict |
+|---|---|
+| Resume the snapshot's stream at an offset | The view dies with its leader's term, no second source has it, and it pins pages for the whole copy |
+| Log an entry at which every replica keeps a view | It needs durable views, and the log from then on |
+| **Passes over live nodes, and a small snapshot at the end** | Chosen. Every node already knew the entry that last changed it. Sources keep nothing, and format 7 is the same code without the passes |
+
+| To use two sources | Verdict |
+|---|---|
+| Divide the keys into ranges | The receiver does not know where the data lies, and a slow source needs its ranges taken away |
+| **One ascends, and the other descends** | Chosen. It balances itself, and progress is two keys. It cannot use a third source |
+
+| To install in steps | Verdict |
+|---|---|
+| Copy over the old nodes | The simplest, but the old state may be the last copy, and a recovery must find it whole |
+| Build a second tree, and swap | Every short absence would cost as much as the whole tree |
+| **Stage the changes, commit, and roll forward** | Chosen. Each row is written twice, and no page is |
+
+| To save progress | Verdict |
+|---|---|
+| In ordinary checkpoints | Five seconds are 1.5 GB |
+| A checkpoint after every 16 MiB | Twenty a second, each with every busy leaf and all sessions |
+| **A write of the copy's rows alone** | Chosen. The first must be a checkpoint, so that the state on which the copy builds is on disk |
+
+The pace compares waits during copying with waits during short rests. A baseline from before the copy would not do: a failure raises latency by itself, and the rate would stay at its floor.
+
+## Measurements
+
+`tools/measure-repair`, on an idle machine with 32 EPYC cores. All nodes shared one disk, which took 2 GB from `dd` at 300 MB/s. Each row is one run. No request failed, and no answer was wrong.
+Times run from the start of the node until `status` shows three copies, and include the interruption.
+
+In the first version, waits were allowed to grow by 30%, a whole window was decoded at once, and a step had 256 nodes.
+
+| Run | Copied | Time | Sent beyond the data | p99 before, and in the first 10 s | Longest turn |
+|---|---|---|---|---|---|
+| A wiped disk of three, at half the peak (329,000 a second) | 3,344 MB | 19.6 s, 170 MB/s | | 9.7 and 19.8 ms | 34 ms |
+| A dead machine of nine, at half the peak (550,000) | 2,351 MB | 9.4 s, 251 MB/s | | 49 and 34 ms | 28 ms |
+| No load; the receiver is paused for 4 s | 3,743 MB | 18.6 s | 37 MB | | 25 ms |
+| No load; the receiver is killed | 3,743 MB | 15.2 s | 71 MB | | 18 ms |
+| No load; a source is killed | 3,743 MB | 15.3 s | 29 MB | | 22 ms |
+| 3 million records with `--leaf-records 2`, at 20,000 a second | 408 MB | 46 s | | 4.8 and 12.8 ms | **91 ms** |
+
+The bytes sent are those of the loopback device, so about 29 MB of each figure are headers and `status`.
+
+## What went wrong
+
+- The first version stopped pulling only when 16 MiB of pages were unwritten. In the simulator, whose leaves are small, the writes of progress queued up, and a crash lost half of the copy. It now also stops while any write is queued.
+- Timers around each step showed two causes of the long turns with tiny leaves. The receiver decoded twelve windows of 5,000 leaves in one turn, and now decodes one piece of a stream at a time.
+  The other is no part of a copy: an ordinary checkpoint of a source took up to 77 ms on a busy machine.
+- A gap was at first to be staged only where the old state had nodes. But the old state can still apply entries, and so gain a node there. This was found by reading.
