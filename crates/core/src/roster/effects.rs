@@ -59,7 +59,7 @@ fn no_entry_changes_its_effect_while_an_older_log_is_read() {
          apply one entry with different builds would silently have different rosters.\nKeep the old effect, and let a new kind \
          of entry turn the new one on (rule 3 of docs/design/formats.md). If no release has written format {since}, you may instead \
          raise all of FORMAT's numbers, so that its directories and machines are refused. Only then, or to add a history, does \
-         this rewrite {PINNED}:\n\n    REWRITE=1 cargo test -p rightlink-protocol --lib effects\n\nPinned:\n{digests}\nFound:\n{found}"
+         this rewrite {PINNED}:\n\n    REWRITE=1 cargo test --workspace --lib effects\n\nPinned:\n{digests}\nFound:\n{found}"
     );
 }
 
