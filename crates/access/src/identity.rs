@@ -31,6 +31,7 @@ impl Identity {
         if self.name.is_empty() {
             return Ok(());
         }
+        self.role.restrict(op);
         self.role.permits(op).map_err(|limit| Denied(format!("{self} {limit}")))?;
         // A machine or a proxy passes on writes that have been through here already. Moving their ids again would
         // make a retry that takes another way look like a second write.

@@ -29,5 +29,5 @@ pub use error::AccessError;
 pub use expiry::Expiry;
 pub use guard::{Guard, Pass, UNINFORMED};
 pub use identity::{Denied, Identity};
-pub use role::{Grant, Role};
+pub use role::{Grant, Role, WriteRights};
 pub use session::Session;

@@ -5,10 +5,12 @@ use std::str::FromStr;
 
 use rightlink_core::admin::{AdminRequest, NamingRequest};
 use rightlink_core::{Depots, codec, id_depot};
-use rightlink_wire::{Op, Scan, Write};
+use rightlink_wire::{Condition, Conditional, Op, Scan, Write};
 
 /// The ending of a scanner's or a proxy's role that adds the right to erase.
 const ERASE: &str = "+erase";
+/// The ending that takes away the rights to overwrite and to delete.
+const ADD_ONLY: &str = "+add-only";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -30,8 +32,29 @@ pub enum Role {
 pub struct Grant {
     /// The depots whose keys it may use. `None` stands for any key.
     pub depots: Option<Depots>,
-    /// Whether it may delete whole ranges of them. One such request can erase a depot.
-    pub may_erase: bool,
+    pub rights: WriteRights,
+}
+
+/// Which changes a scanner or a proxy may make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteRights {
+    /// It may put a record only where that replaces no other value.
+    AddOnly,
+    /// It may put and delete single keys.
+    SingleKeys,
+    /// It may also delete whole ranges. One such request can erase a depot.
+    Erase,
+}
+
+impl WriteRights {
+    /// Returns how the name of a role with these rights ends.
+    fn ending(self) -> &'static str {
+        match self {
+            WriteRights::AddOnly => ADD_ONLY,
+            WriteRights::SingleKeys => "",
+            WriteRights::Erase => ERASE,
+        }
+    }
 }
 
 impl Role {
@@ -39,6 +62,25 @@ impl Role {
     /// it passes on.
     pub fn serves_clients(&self) -> bool {
         matches!(self, Role::Machine | Role::Proxy(_))
+    }
+
+    fn is_add_only(&self) -> bool {
+        matches!(self, Role::Scanner(grant) | Role::Proxy(grant) if grant.rights == WriteRights::AddOnly)
+    }
+
+    /// Gives a put without a condition the one under which an add-only role may make it. So its program needs no change.
+    pub(crate) fn restrict(&self, op: &mut Op) {
+        if let Op::Write { write, .. } = op
+            && self.is_add_only()
+            && let (Some(value), None) = (write.value(), write.condition())
+        {
+            *write = Write::Conditional(Conditional {
+                key: write.key().clone(),
+                value: Some(value.clone()),
+                condition: Some(Condition::AddsOnly),
+                wants_revision: write.wants_revision(),
+            });
+        }
     }
 
     /// The error says where the role ends, as the rest of a sentence about the caller.
@@ -52,7 +94,7 @@ impl Role {
             ),
             (Role::Admin, _) => Ok(()),
 
-            (Role::Reader, Op::Get { .. } | Op::Scan(_) | Op::Locate { .. }) => Ok(()),
+            (Role::Reader, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Locate { .. }) => Ok(()),
             (Role::Reader, Op::Admin(request)) => require(
                 codec::decode(request).is_ok_and(|request: AdminRequest| request.only_reads()),
                 "may not operate the cluster",
@@ -72,11 +114,14 @@ impl Role {
             },
             (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),
 
+            (_, Op::Write { write, .. }) if self.is_add_only() && !destroys_nothing(write) => {
+                Err("may only add records, and not overwrite or delete them")
+            }
             // A machine cannot tell whom a proxy speaks for, so the proxy needs the right as well as its caller.
-            (Role::Proxy(Grant { may_erase: false, .. }), _) if op.deletes_range() => {
+            (Role::Proxy(Grant { rights: WriteRights::SingleKeys, .. }), _) if op.deletes_range() => {
                 Err("may not pass on a range delete, which takes a role that ends in +erase")
             }
-            (Role::Scanner(Grant { may_erase: false, .. }), _) if op.deletes_range() => Err(
+            (Role::Scanner(Grant { rights: WriteRights::SingleKeys, .. }), _) if op.deletes_range() => Err(
                 "may not delete a range or expire records, which takes an admin or a role that ends in +erase",
             ),
 
@@ -94,6 +139,12 @@ impl Role {
     }
 }
 
+/// Whether the write leaves every value that it finds in place.
+fn destroys_nothing(write: &Write) -> bool {
+    matches!(write, Write::Reserve { .. })
+        || matches!(write.condition(), Some(Condition::Absent | Condition::AddsOnly))
+}
+
 /// Checks that an operation uses only keys of these depots.
 fn stays_within(depots: &Depots, op: &Op) -> Result<(), &'static str> {
     const OUTSIDE: &str = "may not use a key outside its depots";
@@ -103,12 +154,14 @@ fn stays_within(depots: &Depots, op: &Op) -> Result<(), &'static str> {
         }
         Op::Locate { key } => (depots.run_around_bound(key).is_some(), OUTSIDE),
         Op::Get { key }
+        | Op::Lookup { key }
         | Op::Write {
             write:
                 Write::Put { key, .. }
                 | Write::PutIfAbsent { key, .. }
                 | Write::Delete { key }
-                | Write::Reserve { key },
+                | Write::Reserve { key }
+                | Write::Conditional(Conditional { key, .. }),
             ..
         } => (depots.run_around(key).is_some(), OUTSIDE),
         Op::Admin(_) | Op::Ping => (false, OUTSIDE),
@@ -132,7 +185,7 @@ impl fmt::Display for Grant {
     /// Writes what follows the name of the role.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.depots.iter().try_for_each(|depots| write!(f, ":{depots}"))?;
-        f.write_str(if self.may_erase { ERASE } else { "" })
+        f.write_str(self.rights.ending())
     }
 }
 
@@ -140,10 +193,12 @@ impl FromStr for Role {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Role, String> {
-        let stem = text.strip_suffix(ERASE).unwrap_or(text);
+        let strip = |rights: WriteRights| Some((text.strip_suffix(rights.ending())?, rights));
+        let (stem, rights) = strip(WriteRights::Erase)
+            .or(strip(WriteRights::AddOnly))
+            .unwrap_or((text, WriteRights::SingleKeys));
         let (name, depots) = stem.split_once(':').map_or((stem, None), |(name, depots)| (name, Some(depots)));
-        let grant =
-            || depots.map(str::parse).transpose().map(|depots| Grant { depots, may_erase: stem != text });
+        let grant = || depots.map(str::parse).transpose().map(|depots| Grant { depots, rights });
         match (text, name) {
             ("machine", _) => Ok(Role::Machine),
             ("admin", _) => Ok(Role::Admin),
@@ -152,7 +207,7 @@ impl FromStr for Role {
             (_, "proxy") => grant().map(Role::Proxy),
             _ => Err(format!(
                 "`{text}` is not a role: write machine, admin, reader, scanner:DEPOTS, proxy or proxy:DEPOTS. \
-                 Add {ERASE} to one of the last three if it is to delete ranges"
+                 Add {ERASE} to one of the last three if it is to delete ranges, or {ADD_ONLY} if it is only to add records"
             )),
         }
     }

@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use rightlink_client::ScanKey;
+use rightlink_client::{Revision, ScanKey};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -21,6 +21,9 @@ pub struct JsonRecord<'a> {
     key_hex: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value_hex: Option<String>,
+    /// It is text, since many readers of JSON would round so large a number.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    revision: Option<String>,
 }
 
 impl<'a> JsonRecord<'a> {
@@ -36,7 +39,12 @@ impl<'a> JsonRecord<'a> {
             value: Some(String::from_utf8_lossy(value)),
             key_hex: (hex || !is_exact).then(|| hex::encode(key)),
             value_hex: (hex || str::from_utf8(value).is_err()).then(|| hex::encode(value)),
+            revision: None,
         }
+    }
+
+    pub fn with_revision(self, revision: Revision) -> JsonRecord<'a> {
+        JsonRecord { revision: Some(revision.to_string()), ..self }
     }
 }
 

@@ -143,7 +143,7 @@ impl Client {
 
     /// The value of the latest write that was acknowledged before this call, or of a later one.
     pub async fn get(&self, key: impl Into<Bytes>) -> Result<Option<Bytes>, Error> {
-        Ok(self.pass_on(Op::Get { key: key.into() }, Seen::default()).await?.0)
+        Ok(self.pass_on(Op::Get { key: key.into() }, Seen::default()).await?.value)
     }
 
     /// Returns once the record is on two disks. However often it is retried inside, it applies at most once.
@@ -259,23 +259,6 @@ impl Client {
         }
     }
 
-    /// Does a lookup, a put or a delete for somebody who keeps receipts, and has `seen` these. They are checked beside this
-    /// client's own, and are not kept. Returns what a lookup found, and the answer's receipt.
-    pub async fn pass_on(&self, op: Op, seen: Seen) -> Result<(Option<Bytes>, Option<Receipt>), Error> {
-        let writes = match op {
-            Op::Get { .. } => false,
-            Op::Write { write: Write::Put { .. } | Write::Delete { .. }, .. } => true,
-            _ => return Err(Error::Invalid { reason: "the operation is no lookup, put or delete".into() }),
-        };
-        let Answer { outcome, receipt, .. } = self.call_presenting(op, seen).await?;
-        match outcome {
-            // A slice would keep the connection's whole read buffer alive for as long as the caller likes.
-            Outcome::Value(value) if !writes => Ok((value.as_deref().map(Bytes::copy_from_slice), receipt)),
-            Outcome::Written if writes => Ok((None, receipt)),
-            _ => Err(mismatch(writes)),
-        }
-    }
-
     /// Uses up `id` in the group of `key`, and changes no record. It exists for `rightlink import`.
     #[doc(hidden)]
     pub async fn reserve(&self, id: WriteId, key: Bytes) -> Result<(), Error> {
@@ -293,7 +276,7 @@ impl Client {
         self.call_presenting(op, Seen::default())
     }
 
-    async fn call_presenting(&self, op: Op, seen: Seen) -> Result<Answer, Error> {
+    pub(crate) async fn call_presenting(&self, op: Op, seen: Seen) -> Result<Answer, Error> {
         const STOPPED: &str = "the runtime on which this client was made has stopped";
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
@@ -310,6 +293,6 @@ impl Client {
     }
 }
 
-fn mismatch(writes: bool) -> Error {
+pub(crate) fn mismatch(writes: bool) -> Error {
     Error::lost(writes, "a machine's answer does not fit the request")
 }

@@ -3,24 +3,29 @@
 //! [`History::record`] takes each operation once it has ended, in any order, and [`History::check`] gives
 //! the verdict. The store is assumed to start empty, and no two puts of one key may carry the same value.
 //!
-//! The promises come down to two checks:
+//! The promises come down to three checks:
 //!
 //! - Each page of a scan is in order and inside its bounds, and its cursor skips no row of its own (`page`).
 //! - Each key is a linearizable register (`register`). A page counts as a read of every key in the span that
 //!   it covers, whether it returned that key or left it out (`by_key`). So a lost write, a skipped row and
 //!   a refused write that took effect are all found here.
+//! - The revisions of each key rise with its writes, and each condition was judged rightly (`revisions`).
 //!
-//! The cost is O(n log n) in the number of such reads and writes, however many overlap on one key.
+//! The cost is O(n log n) in the number of such reads and writes, however many overlap on one key. The last check is
+//! quadratic in the accesses to a key, and is made only where some operation has a revision or a condition.
 
 mod by_key;
+mod contender;
 mod export;
 mod loss;
 mod page;
 mod record;
 mod register;
+mod revisions;
 mod shrink;
 mod violation;
 
+pub use contender::Contender;
 pub use record::{Ending, History, Timing};
 pub use violation::{Violation, ViolationKind};
 
@@ -42,9 +47,10 @@ impl History {
             page::check(self, operation).map_err(|problem| Violation::of_page(self, id, problem))?;
         }
         let mut summary = Summary { operations: self.len(), ..Summary::default() };
-        for (key, accesses) in ByKey::of(self).registers() {
+        for (key, mut accesses) in ByKey::of(self).registers() {
             summary.keys += usize::from(!accesses.is_empty());
             summary.accesses += accesses.len();
+            revisions::check(self, key, &mut accesses)?;
             for accesses in self.between_losses(key, accesses) {
                 if let Err(kind) = register::check(&accesses) {
                     return Err(Violation::of_key(self, key, kind, shrink::shrink(accesses, kind)));

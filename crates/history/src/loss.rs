@@ -35,7 +35,7 @@ impl History {
     }
 
     /// When the key may have gone back, on the scale of an [`Interval`].
-    fn losses_of(&self, key: &[u8]) -> impl Iterator<Item = u64> {
+    pub(crate) fn losses_of(&self, key: &[u8]) -> impl Iterator<Item = u64> {
         let covers = move |loss: &&Loss| *loss.from <= *key && loss.to.as_deref().is_none_or(|to| key < to);
         self.losses.iter().filter(covers).map(|loss| 2 * loss.at)
     }

@@ -1,12 +1,15 @@
 //! The record itself, kept small enough for tens of millions of operations: each key is stored once, and
 //! values only as digests.
 
+use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
 use foldhash::quality::FixedState;
 use indexmap::IndexSet;
-use rightlink_wire::{Op, Outcome, Page, Scan, Write};
+use rightlink_wire::{Conditional, Op, Outcome, Page, Scan, Write};
+
+use crate::revisions::Note;
 
 /// Who ran an operation, and when, on one clock that all clients share. Any unit will do. Operations that
 /// touch at one instant count as concurrent.
@@ -36,6 +39,8 @@ pub struct History {
     keys: IndexSet<Box<[u8]>, FixedState>,
     operations: Vec<Operation>,
     rows: Vec<Row>,
+    /// Only operations with a revision or a condition have one.
+    pub(crate) notes: HashMap<OperationId, Note, FixedState>,
     pub(crate) losses: Vec<crate::loss::Loss>,
 }
 
@@ -43,7 +48,7 @@ pub struct History {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct KeyId(pub u32);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct OperationId(pub u32);
 
 /// Stands for a value.
@@ -111,21 +116,28 @@ impl History {
     /// unknown, it may remove any key of its range once.
     pub fn record(&mut self, timing: Timing, op: &Op, ending: Ending<'_>) {
         assert!(timing.invoked <= timing.completed, "an operation ended before it began: {timing:?}");
+        let note = Note::of(op, ending);
         let (status, outcome) = match ending {
+            Ending::Ok(_) if note.is_some_and(|note| note.is_unmet) => (Status::Refused, None),
             Ending::Ok(outcome) => (Status::Ok, Some(outcome)),
             Ending::Refused => (Status::Refused, None),
             Ending::Unknown => (Status::Unknown, None),
         };
         let action = match (op, outcome) {
-            (Op::Locate { .. } | Op::Admin(_) | Op::Ping, _) | (Op::Get { .. } | Op::Scan(_), None) => return,
+            (Op::Locate { .. } | Op::Admin(_) | Op::Ping, _)
+            | (Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_), None) => return,
             (Op::Write { write: Write::PutIfAbsent { .. }, .. }, Some(Outcome::Kept)) => return,
-            (Op::Get { key }, Some(Outcome::Value(value))) => {
+            (Op::Lookup { key }, Some(Outcome::Found { value, .. })) => {
+                Action::Get { key: self.intern(key), value: Some(Digest::of(value)) }
+            }
+            (Op::Get { key } | Op::Lookup { key }, Some(Outcome::Value(value))) => {
                 Action::Get { key: self.intern(key), value: value.as_deref().map(Digest::of) }
             }
             (Op::Scan(scan), Some(Outcome::Page(page))) => Action::Scan(Box::new(self.page(scan, page))),
             (Op::Write { write, .. }, _) => self.write(write, outcome),
             _ => Action::misanswered(op, outcome),
         };
+        self.notes.extend(note.map(|note| (OperationId(self.operations.len() as u32), note)));
         self.operations.push(Operation { timing, status, action });
     }
 
@@ -154,6 +166,15 @@ impl History {
             ) => Action::Put { key: self.intern(key), value: Digest::of(value) },
             (Write::Delete { key }, None | Some(Outcome::Written)) => {
                 Action::Delete { key: self.intern(key) }
+            }
+            (
+                Write::Conditional(Conditional { key, value, .. }),
+                None | Some(Outcome::Written | Outcome::Revised(_)),
+            ) => {
+                let key = self.intern(key);
+                value
+                    .as_ref()
+                    .map_or(Action::Delete { key }, |value| Action::Put { key, value: Digest::of(value) })
             }
             (Write::Clear { from, to }, None) => {
                 Action::Clear { from: self.intern(from), to: self.bound(to.as_deref()), cursor: None }

@@ -25,6 +25,10 @@ pub enum ViolationKind {
     ReadBeforeWrite,
     StaleRead,
     LostWrite,
+    RevisionReused,
+    RevisionsOutOfOrder,
+    ConditionIgnored,
+    ConditionFailedWrongly,
     /// The fault is the workload's, not the store's.
     ValueNotUnique,
 }
@@ -43,7 +47,8 @@ impl Violation {
                 (Effect::Missed, Action::Scan(_)) => ", which lacks the key".to_owned(),
                 _ => String::new(),
             };
-            line(history, operation) + &effect
+            let note = history.notes.get(&access.operation).map_or(String::new(), ToString::to_string);
+            line(history, operation) + &effect + &note
         };
         Violation {
             kind,
@@ -114,6 +119,10 @@ impl fmt::Display for ViolationKind {
             ViolationKind::ReadBeforeWrite => "a read returned a value before it was put",
             ViolationKind::StaleRead => "a read returned a value that had been replaced or deleted",
             ViolationKind::LostWrite => "a read missed the key, and no delete explains it",
+            ViolationKind::RevisionReused => "two writes have one revision, or one has two",
+            ViolationKind::RevisionsOutOfOrder => "a later operation has an earlier revision",
+            ViolationKind::ConditionIgnored => "a write was made although its condition did not hold",
+            ViolationKind::ConditionFailedWrongly => "a condition failed although it held all along",
             ViolationKind::ValueNotUnique => {
                 "two puts carry the same value, so the history cannot be checked"
             }

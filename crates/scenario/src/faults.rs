@@ -30,6 +30,14 @@ pub fn parse(verb: &str, line: &mut Line<'_>, cast: &Cast, world: &mut World) ->
             let steps = |id| [Fault::Crash(id, Crash::PowerCut), Fault::Restart(id)];
             return Ok(cast.machines(line, world)?.into_iter().flat_map(steps).collect());
         }
+        "wall-clock" => {
+            let ahead = 1_000_000 * line.option_or("ahead-s", 0)?;
+            return Ok(cast
+                .machines(line, world)?
+                .into_iter()
+                .map(|id| Fault::WallClock(id, ahead))
+                .collect());
+        }
         "twin" => {
             let fault = of_one_machine(line.word()?)?;
             let on_twin = |id| Fault::OnTwin(id, Box::new(fault(id)));

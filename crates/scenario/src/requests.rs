@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_sim::world::{ClientNo, Ended, Ticket};
-use rightlink_wire::{FailureKind, Op, Outcome, Scan, Write};
+use rightlink_wire::{Condition, Conditional, FailureKind, Op, Outcome, Scan, Write};
 
 use crate::cast::Who;
 use crate::keys::{ScriptKey, spell};
@@ -19,18 +19,29 @@ const TIMEOUT_S: u64 = 10;
 pub struct OpenScan(ClientNo, Scan);
 
 impl Stage {
-    /// `put`, `get` or `delete`: one key after the other, or, after `begin`, all at once and without waiting.
+    /// `put`, `get`, `lookup` or `delete`: one key after the other, or, after `begin`, all at once and without waiting.
     pub fn request(&mut self, verb: &str, line: &mut Line<'_>, waits: bool) -> Result<Option<String>> {
         let (who, value) = (Who::parse(line), line.option("value"));
         let timeout = Duration::from_secs(line.option_or("timeout-s", TIMEOUT_S)?);
         let padded_len: usize = line.option_or("value-bytes", 0)?;
         let presents = line.option_or("last-receipt", false)?;
+        let condition = match line.option("if") {
+            None => None,
+            Some("absent") => Some(Condition::Absent),
+            Some("unchanged") => Some(Condition::Revision(self.looked_up)),
+            Some(other) => return Err(malformed(format!("`{other}` is no condition"))),
+        };
         let mut ended = Vec::new();
         for key in ScriptKey::parse_all(line)?.into_iter().map(ScriptKey::bytes) {
             self.puts += 1;
             let value = value.map_or(format!("put {}", self.puts), String::from);
             let value = format!("{value:padded_len$}").into();
             let op = match verb {
+                "put" | "delete" if condition.is_some() => {
+                    let write = Conditional::new(key, (verb == "put").then_some(value), condition);
+                    Op::Write { id: None, write: Write::Conditional(write) }
+                }
+                "lookup" => Op::Lookup { key },
                 "put" => Op::Write { id: None, write: Write::Put { key, value } },
                 "delete" => Op::Write { id: None, write: Write::Delete { key } },
                 "get" => Op::Get { key },
@@ -43,7 +54,7 @@ impl Stage {
             let ticket = self.world.submit(client, op, timeout);
             if waits { ended.push(self.wait(ticket)?) } else { self.begun.push(ticket) }
         }
-        let usual = if verb == "get" { "found" } else { "written" };
+        let usual = if matches!(verb, "get" | "lookup") { "found" } else { "written" };
         waits.then(|| judge(&ended, line.expectation().unwrap_or(usual))).transpose()
     }
 
@@ -95,6 +106,9 @@ impl Stage {
         loop {
             if let Some(ended) = self.world.take_ended(ticket) {
                 self.mark.most_hops = self.mark.most_hops.max(ended.hops.into());
+                if let Ok(Outcome::Found { revision, .. }) = ended.result {
+                    self.looked_up = revision;
+                }
                 return Ok(ended);
             }
             self.step()?;
@@ -113,8 +127,11 @@ fn judge(ended: &[Ended], expected: &str) -> Result<String> {
 /// All that a script may truly say of an outcome.
 fn words(ended: &Ended) -> Vec<String> {
     let words: &[&str] = match &ended.result {
-        Ok(Outcome::Written) => &["written"],
-        Ok(Outcome::Value(Some(value))) => &["found", &String::from_utf8_lossy(value)],
+        Ok(Outcome::Written | Outcome::Revised(_)) => &["written", "judged"],
+        Ok(Outcome::Kept) => &["kept", "judged"],
+        Ok(Outcome::Value(Some(value)) | Outcome::Found { value, .. }) => {
+            &["found", &String::from_utf8_lossy(value)]
+        }
         Ok(Outcome::Value(None)) => &["absent"],
         Err(Error::Refused(Cause::Failed(failure))) if failure.kind == FailureKind::DiskFull => {
             &["refused", "failed", "refused, disks full"]

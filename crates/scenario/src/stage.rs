@@ -35,6 +35,8 @@ pub struct Stage {
     pub advised: Option<(Vec<GroupId>, Vec<MachineId>, Waivers)>,
     /// Makes each value different.
     pub puts: u64,
+    /// The revision that the last `lookup` found.
+    pub looked_up: rightlink_wire::Revision,
     /// A machine forgets these when it restarts.
     holds: BTreeSet<Chore>,
 }
@@ -82,11 +84,21 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
 
 impl Stage {
     pub fn new(setup: Setup) -> Stage {
-        let (cast, mark, load, begun, open_scan, advised, puts) = Default::default();
+        let (cast, mark, load, begun, open_scan, advised, puts, looked_up) = Default::default();
         // Nodes live where the script puts them, or it could not know whom to kill.
         let holds = BTreeSet::from([Chore::Balance]);
-        let mut stage =
-            Stage { world: World::new(setup), cast, mark, load, begun, open_scan, advised, puts, holds };
+        let mut stage = Stage {
+            world: World::new(setup),
+            cast,
+            mark,
+            load,
+            begun,
+            open_scan,
+            advised,
+            puts,
+            looked_up,
+            holds,
+        };
         stage.renew_holds();
         stage
     }
@@ -95,7 +107,7 @@ impl Stage {
     pub fn perform(&mut self, text: &str) -> Result<Option<String>> {
         let (mut line, mut seen) = (Line::new(text), None);
         match line.word()? {
-            verb @ ("put" | "get" | "delete") => seen = self.request(verb, &mut line, true)?,
+            verb @ ("put" | "get" | "lookup" | "delete") => seen = self.request(verb, &mut line, true)?,
             "begin" => seen = self.request(line.word()?, &mut line, false)?,
             "finish" => seen = Some(self.finish(&mut line)?),
             verb @ ("scan" | "scan-back") => seen = Some(self.scan(verb == "scan-back", &mut line)?),

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_bench::{Driver, Ticket};
+use rightlink_history::Contender;
 use rightlink_wire::{Op, Scan, Write};
 use slab::Slab;
 
@@ -24,8 +25,9 @@ const GENERATIONS_KEPT: u64 = 4;
 /// Generations are dated far ahead, so that only these clients remove them.
 const BEYOND_RETENTION: u64 = 1 << 60;
 
-pub fn run(mut driver: impl Driver, seed: u64, rate: u32, duration: Duration) {
-    let mut rng = Rng::with_seed(seed);
+/// Runs some clients. If they are `conditional`, their operations on single keys deal in revisions.
+pub fn run(mut driver: impl Driver, seed: u64, rate: u32, duration: Duration, conditional: bool) {
+    let (mut rng, mut contender) = (Rng::with_seed(seed), Contender::default());
     let (start, gap) = (Instant::now(), Duration::from_secs(1) / rate.max(1));
     let (mut due, mut under_way, mut completions) = (start, Slab::new(), Vec::new());
     while due < start + duration || !under_way.is_empty() {
@@ -33,14 +35,23 @@ pub fn run(mut driver: impl Driver, seed: u64, rate: u32, duration: Duration) {
         while due <= now {
             let elapsed = due - start;
             // Drawn even if it is not sent, so that a seed means the same operations.
-            let (client, op) = (rng.usize(..CLIENTS), draw(&mut rng, elapsed, seed));
+            let (client, mut op) = (rng.usize(..CLIENTS), draw(&mut rng, elapsed, seed));
+            // They have keys of their own among the others', where their deletes excuse no lost write of those.
+            let key = op.key().filter(|_| conditional).map(|key| Bytes::from([key, &b"c"[..]].concat()));
+            if let Some(key) = key.clone() {
+                op = contender.draw(key, value(seed, elapsed), &mut rng);
+            }
             if elapsed < duration && under_way.len() < MAX_UNDER_WAY {
-                driver.submit(now, client, Ticket(under_way.insert(())), op);
+                driver.submit(now, client, Ticket(under_way.insert(key)), op);
             }
             due += gap;
         }
         driver.wait(due, &mut completions);
-        completions.drain(..).for_each(|completion| under_way.remove(completion.ticket.0));
+        for completion in completions.drain(..) {
+            if let (Some(key), Ok(outcome)) = (under_way.remove(completion.ticket.0), &completion.result) {
+                contender.note(&key, outcome);
+            }
+        }
     }
 }
 
@@ -58,13 +69,17 @@ fn draw(rng: &mut Rng, elapsed: Duration, seed: u64) -> Op {
         }
         2..15 if clears => write(Write::Clear { from, to }),
         15..100 if deletes => write(Write::Delete { key: from }),
-        0..400 => write(Write::Put { key: from, value: format!("{seed}-{}", elapsed.as_nanos()).into() }),
+        0..400 => write(Write::Put { key: from, value: value(seed, elapsed) }),
         400..800 => Op::Get { key: from },
         _ => {
             let to = to.filter(|_| rng.u8(..4) > 0);
             Op::Scan(Scan { from, to, reverse: rng.bool(), max_rows: rng.u32(1..30), max_bytes: 0 })
         }
     }
+}
+
+fn value(seed: u64, elapsed: Duration) -> Bytes {
+    format!("{seed}-{}", elapsed.as_nanos()).into()
 }
 
 fn key(depot: u32, generation: u64, number: u8) -> Bytes {

@@ -34,10 +34,12 @@ impl Load {
         });
 
         let mut contended = Vec::new();
-        for (index, timeout) in (1..).zip(CONTENDED_TIMEOUTS) {
+        let kinds = [false, true].map(|conditional| CONTENDED_TIMEOUTS.map(|timeout| (timeout, conditional)));
+        for (index, &(timeout, conditional)) in (1..).zip(kinds.as_flattened()) {
+            let rate = if conditional { rate / 16 } else { rate / 4 };
             let driver = recorder.connect(timeout, Share { clients: contention::CLIENTS, threads: 1 })?;
             contended.push(thread::spawn(move || {
-                contention::run(driver, seed.wrapping_add(index), rate / 4, duration)
+                contention::run(driver, seed.wrapping_add(index), rate, duration, conditional)
             }));
         }
         let share = Share { clients: turnover::CLIENTS, threads: 1 };

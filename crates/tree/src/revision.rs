@@ -15,6 +15,10 @@ impl Revision {
     pub const NONE: Revision = Revision(0);
     /// What clients are shown for a record that was written in format 7. No write is given it.
     pub const OF_FORMAT_7: Revision = Revision(1);
+
+    pub fn next(self) -> Revision {
+        Revision(self.0 + 1)
+    }
 }
 
 impl fmt::Display for Revision {

@@ -6,6 +6,7 @@
 
 mod address;
 mod caller;
+mod conditional;
 mod convert;
 mod error;
 pub mod frame;
@@ -18,12 +19,14 @@ mod version;
 
 pub use address::{is_host, parse_address, split_list};
 pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
+pub use conditional::{Condition, Conditional};
 pub use error::WireError;
 pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};
 pub use hello::{Hello, NAMES_NO_CLUSTER, PeerHello};
 pub use receipt::{Receipt, Seen};
 pub use request::{Address, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
 pub use response::{EXPIRED, Failure, FailureKind, Outcome, Page, Response, Route};
+pub use rightlink_tree::Revision;
 pub use validity::Validity;
 pub use version::{FILE_FORMATS, FORMAT, Format, VERSIONS, Versions};
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, Seen, Validity};
+use crate::{Caller, Condition, Conditional, Seen, Validity};
 
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
@@ -50,6 +50,10 @@ pub enum Op {
     Admin(Bytes),
     /// Asks whether the connection works. It is answered as soon as it is read, ahead of any queue.
     Ping,
+    /// A `Get` that also asks for the record's revision. In format 7 it is answered as a `Get`.
+    Lookup {
+        key: Bytes,
+    },
 }
 
 /// One page of the keys in `[from, to)`.
@@ -111,6 +115,8 @@ pub enum Write {
     Reserve {
         key: Bytes,
     },
+    /// In format 7 it is refused if it has a condition, and is otherwise made as a plain write.
+    Conditional(Conditional),
 }
 
 impl Write {
@@ -119,6 +125,7 @@ impl Write {
         match self {
             Write::Put { key, .. } | Write::PutIfAbsent { key, .. } => key,
             Write::Delete { key } | Write::Reserve { key } | Write::Clear { from: key, .. } => key,
+            Write::Conditional(write) => &write.key,
         }
     }
 
@@ -127,7 +134,24 @@ impl Write {
         match self {
             Write::Put { value, .. } | Write::PutIfAbsent { value, .. } => Some(value),
             Write::Delete { .. } | Write::Clear { .. } | Write::Reserve { .. } => None,
+            Write::Conditional(write) => write.value.as_ref(),
         }
+    }
+
+    /// Returns what the key must have for the write to be made.
+    #[inline]
+    pub fn condition(&self) -> Option<Condition> {
+        match self {
+            Write::PutIfAbsent { .. } => Some(Condition::Absent),
+            Write::Conditional(write) => write.condition,
+            _ => None,
+        }
+    }
+
+    /// Whether the write asks for its revision.
+    #[inline]
+    pub fn wants_revision(&self) -> bool {
+        matches!(self, Write::Conditional(Conditional { wants_revision: true, .. }))
     }
 }
 
@@ -172,11 +196,20 @@ impl Op {
     /// The place in the key space where the operation begins.
     pub fn point(&self) -> Option<Point<'_>> {
         match self {
-            Op::Get { key } | Op::Locate { key } => Some(Point::At(key)),
+            Op::Get { key } | Op::Lookup { key } | Op::Locate { key } => Some(Point::At(key)),
             Op::Write { write, .. } => Some(Point::At(write.key())),
             Op::Scan(scan) if scan.reverse => Some(Point::below(scan.to.as_deref())),
             Op::Scan(scan) => Some(Point::At(&scan.from)),
             Op::Admin(_) | Op::Ping => None,
+        }
+    }
+
+    /// Returns the key of a lookup, or that by which a write is routed.
+    pub fn key(&self) -> Option<&Bytes> {
+        match self {
+            Op::Get { key } | Op::Lookup { key } => Some(key),
+            Op::Write { write, .. } => Some(write.key()),
+            _ => None,
         }
     }
 
@@ -192,12 +225,18 @@ impl Op {
             to.iter().chain([from]).try_for_each(|bound| fits("bound", bound, MAX_KEY_BYTES + 1))
         };
         match self {
-            Op::Get { key } | Op::Write { write: Write::Delete { key } | Write::Reserve { key }, .. } => {
+            Op::Get { key }
+            | Op::Lookup { key }
+            | Op::Write { write: Write::Delete { key } | Write::Reserve { key }, .. } => {
                 fits("key", key, MAX_KEY_BYTES)
             }
             Op::Locate { key } => fits("key", key, MAX_KEY_BYTES + 1),
             Op::Write { write: Write::Put { key, value } | Write::PutIfAbsent { key, value }, .. } => {
                 fits("key", key, MAX_KEY_BYTES).and_then(|()| fits("value", value, MAX_VALUE_BYTES))
+            }
+            Op::Write { write: Write::Conditional(Conditional { key, value, .. }), .. } => {
+                fits("key", key, MAX_KEY_BYTES)?;
+                fits("value", value.as_deref().unwrap_or_default(), MAX_VALUE_BYTES)
             }
             Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. } => {
                 bounds(from, to)

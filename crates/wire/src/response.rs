@@ -1,7 +1,7 @@
 //! What a machine answers.
 
 use bytes::Bytes;
-use rightlink_tree::{Fact, Fences, GroupId, Rows};
+use rightlink_tree::{Fact, Fences, GroupId, Revision, Rows};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Receipt, Stamp};
@@ -92,8 +92,15 @@ pub enum Outcome {
     Failed(Failure),
     /// Answers a ping.
     Pong,
-    /// The key of a [`PutIfAbsent`](crate::Write::PutIfAbsent) had a record, which stays.
+    /// The write's [condition](crate::Write::condition) did not hold, so it changed nothing and never will.
     Kept,
+    /// The same as `Written`, for a write that asked for its revision.
+    Revised(Revision),
+    /// The record that a [`Lookup`](crate::Op::Lookup) found.
+    Found {
+        value: Bytes,
+        revision: Revision,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,7 +156,9 @@ impl Outcome {
     /// Returns the size of the part that can be large, and that a small request can ask for.
     pub fn payload_bytes(&self) -> usize {
         match self {
-            Outcome::Value(Some(bytes)) | Outcome::Admin(bytes) => bytes.len(),
+            Outcome::Value(Some(bytes)) | Outcome::Found { value: bytes, .. } | Outcome::Admin(bytes) => {
+                bytes.len()
+            }
             Outcome::Page(page) => page.rows.packed_len(),
             _ => 0,
         }

@@ -24,7 +24,21 @@ fn write_op() -> impl Strategy<Value = Op> {
     let id = [number(), number(), number(), number()].prop_map(|[session, number, stamp, settled_below]| {
         WriteId { session: SessionId(session), number, stamp: Stamp(stamp), settled_below }
     });
+    let condition = prop_oneof![
+        Just(Condition::Absent),
+        Just(Condition::AddsOnly),
+        number().prop_map(|n| Condition::Revision(Revision(n)))
+    ];
+    let conditional = (bytes(), option::of(bytes()), option::of(condition), any::<bool>());
     let write = prop_oneof![
+        conditional.prop_map(|(key, value, condition, asks)| {
+            Write::Conditional(Conditional {
+                key,
+                value,
+                condition,
+                wants_revision: asks || condition.is_none(),
+            })
+        }),
         (bytes(), bytes()).prop_map(|(key, value)| Write::Put { key, value }),
         (bytes(), bytes()).prop_map(|(key, value)| Write::PutIfAbsent { key, value }),
         bytes().prop_map(|key| Write::Delete { key }),
@@ -40,6 +54,7 @@ fn request() -> impl Strategy<Value = Request> {
     let op = prop_oneof![
         bytes().prop_map(|key| Op::Get { key }),
         bytes().prop_map(|key| Op::Locate { key }),
+        bytes().prop_map(|key| Op::Lookup { key }),
         Just(Op::Ping),
         bytes().prop_map(Op::Admin),
         scan.prop_map(Op::Scan),
@@ -94,6 +109,8 @@ fn outcome() -> impl Strategy<Value = Outcome> {
     prop_oneof![
         Just(Outcome::Written),
         Just(Outcome::Kept),
+        (1u64..).prop_map(|n| Outcome::Revised(Revision(n))),
+        (bytes(), 1u64..).prop_map(|(value, n)| Outcome::Found { value, revision: Revision(n) }),
         option::of(bytes()).prop_map(|cursor| Outcome::Cleared { cursor }),
         option::of(bytes()).prop_map(Outcome::Value),
         page.prop_map(Outcome::Page),

@@ -9,14 +9,16 @@
             print(key.time, key.parcel, value)
 """
 
-from ._client import Client
-from ._errors import Denied, Error, Expired, Incomplete, Invalid, OutcomeUnknown, Refused, RolledBack
+from ._client import Client, Entry
+from ._errors import ConditionFailed, Denied, Error, Expired, Incomplete, Invalid, OutcomeUnknown, Refused, RolledBack
 from ._key import Key
 from ._scan import Scan
 
 __all__ = [
     "Client",
+    "ConditionFailed",
     "Denied",
+    "Entry",
     "Error",
     "Expired",
     "Incomplete",

@@ -14,7 +14,7 @@ from ._shield import shielded
 MAX_OPERATIONS = 1000
 MAX_BYTES = 1 << 20
 
-Outcome = bytes | None | Error
+Outcome = pb.OperationResult | Error
 
 
 def split(operations: Iterable[pb.Operation]) -> Iterator[list[pb.Operation]]:
@@ -33,7 +33,7 @@ def split(operations: Iterable[pb.Operation]) -> Iterator[list[pb.Operation]]:
 
 def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) -> list[Outcome]:
     """Writes must have their ids, since those that fail are sent again, to other machines."""
-    outcomes: list[Outcome] = [None] * len(batch)
+    outcomes: list[Outcome] = [pb.OperationResult()] * len(batch)
     pending = {place: Setbacks(writes=not operation.HasField("get")) for place, operation in enumerate(batch)}
     trouble, owner = Trouble(), b""
     for retries, (machine, patience) in enumerate(machines.attempts(deadline, trouble)):
@@ -46,7 +46,7 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
             machines.budget.refund()
         for (place, setbacks), result in zip(list(pending.items()), results, strict=True):
             if not result.HasField("failure"):
-                outcomes[place] = result.value if result.HasField("value") else None
+                outcomes[place] = result
                 del pending[place]
                 continue
             setbacks.note(result.failure)

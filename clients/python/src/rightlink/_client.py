@@ -6,12 +6,12 @@ import time
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from . import _batch
 from . import store_pb2 as pb
 from ._binding import Binding, parse_address
-from ._errors import Error, Incomplete, Refused
+from ._errors import ConditionFailed, Error, Incomplete, Invalid, Refused
 from ._key import Key
 from ._machines import Machines
 from ._scan import Scan
@@ -24,6 +24,13 @@ AnyKey = TypeVar("AnyKey", bound=bytes)
 MAX_TIMEOUT_S = 8 * 60
 # So many of the largest values fit one response.
 LOOKUPS_AT_ONCE = 48
+
+
+class Entry(NamedTuple):
+    """A key's value, with the revision of the write that stored it."""
+
+    value: bytes
+    revision: int
 
 
 class NoStamp(Exception):
@@ -67,13 +74,38 @@ class Client:
         """The value of the latest write that was acknowledged before this call, or of a later one."""
         return self.get_many([key])[0]
 
-    def put(self, key: bytes, value: bytes) -> None:
-        """Returns once the record is on two disks."""
-        value_of(*self._write([put_of(key, value)]))
+    def lookup(self, key: bytes) -> Entry | None:
+        """Reads a record as `get` does, together with its revision. The cluster must be in format 8."""
+        result = result_of(*_batch.perform(self._machines, [lookup_of(key)], time.monotonic() + self._timeout))
+        if not result.HasField("value"):
+            return None
+        if not result.revision:
+            raise Invalid("records have revisions only after `rightlink upgrade finalize`, and through upgraded proxies")
+        return Entry(result.value, result.revision)
 
-    def delete(self, key: bytes) -> None:
-        """Succeeds whether or not the key was there."""
-        value_of(*self._write([pb.Operation(delete=pb.DeleteRequest(key=required(key)))]))
+    def put(self, key: bytes, value: bytes, *, if_absent: bool = False, if_revision: int | None = None) -> int:
+        """Returns the record's new revision once it is on two disks. That is 0 until the cluster is in format 8.
+
+        With `if_absent` the key must have no record, and with `if_revision` its record must have that revision.
+        Otherwise this raises `ConditionFailed`, and changes nothing.
+        """
+        if if_absent and if_revision is not None:
+            raise TypeError("give `if_absent` or `if_revision`, not both. Nothing was changed.")
+        if if_absent or if_revision is not None:
+            condition = pb.Condition(absent=True) if if_absent else pb.Condition(revision=if_revision)
+            request = pb.PutIfRequest(key=required(key), value=required(value), condition=condition)
+            return self._write_if(pb.Operation(put_if=request), condition)
+        operation = put_of(key, value)
+        operation.put.wants_revision = True
+        return result_of(*self._write([operation])).revision
+
+    def delete(self, key: bytes, *, if_revision: int | None = None) -> None:
+        """Succeeds whether or not the key was there. With `if_revision` it raises `ConditionFailed` as `put` does."""
+        if if_revision is None:
+            result_of(*self._write([pb.Operation(delete=pb.DeleteRequest(key=required(key)))]))
+        else:
+            request = pb.DeleteIfRequest(key=required(key), condition=pb.Condition(revision=if_revision))
+            self._write_if(pb.Operation(delete_if=request), request.condition)
 
     def scan(
         self, start: bytes = b"", end: bytes | None = None, *, reverse: bool = False, limit: int | None = None
@@ -105,6 +137,13 @@ class Client:
         if failures:
             raise Incomplete(failures)
 
+    def _write_if(self, operation: pb.Operation, condition: pb.Condition) -> int:
+        result = result_of(*self._write([operation]))
+        if not result.written:
+            finding = "a record" if condition.absent else f"no record with revision {condition.revision}"
+            raise ConditionFailed(f"the key has {finding}. Nothing was changed.")
+        return result.revision
+
     def _write(self, batch: list[pb.Operation]) -> list[_batch.Outcome]:
         deadline = time.monotonic() + self._timeout
         outcomes = self._write_with_new_ids(batch, deadline)
@@ -117,14 +156,14 @@ class Client:
         return outcomes
 
     def _write_with_new_ids(self, batch: list[pb.Operation], deadline: float) -> list[_batch.Outcome]:
-        writes = [operation.put if operation.HasField("put") else operation.delete for operation in batch]
+        writes = [getattr(operation, str(operation.WhichOneof("request"))) for operation in batch]
         try:
             stamp = self._session.stamp(lambda: self._fetch_stamp([write.key for write in writes], deadline))
         except NoStamp as failure:
             return list(failure.refusals)
         ids = [write.id for write in writes]
         outcomes = self._session.identify(ids, stamp, lambda: _batch.perform(self._machines, batch, deadline))
-        if any(outcomes):
+        if any(isinstance(outcome, Error) for outcome in outcomes):
             self._session.doubt_stamp()
         return outcomes
 
@@ -156,10 +195,15 @@ class Client:
         self.close()
 
 
-def value_of(outcome: _batch.Outcome) -> bytes | None:
+def result_of(outcome: _batch.Outcome) -> pb.OperationResult:
     if isinstance(outcome, Error):
         raise outcome
     return outcome
+
+
+def value_of(outcome: _batch.Outcome) -> bytes | None:
+    result = result_of(outcome)
+    return result.value if result.HasField("value") else None
 
 
 def put_of(key: bytes, value: bytes) -> pb.Operation:

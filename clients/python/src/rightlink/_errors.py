@@ -23,6 +23,10 @@ class Denied(Refused):
     """The client's certificate does not allow this."""
 
 
+class ConditionFailed(Refused):
+    """The key had a record although the write required none, or did not have the required revision."""
+
+
 class RolledBack(Refused):
     """The key's group lacks changes that it had confirmed to this client, or to the machine or proxy that it asked."""
 

@@ -14,30 +14,36 @@ class GetRequest(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class GetResponse(_message.Message):
-    __slots__ = ("value", "receipt")
+    __slots__ = ("value", "revision", "receipt")
     VALUE_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
     value: bytes
+    revision: int
     receipt: bytes
-    def __init__(self, value: _Optional[bytes] = ..., receipt: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, value: _Optional[bytes] = ..., revision: _Optional[int] = ..., receipt: _Optional[bytes] = ...) -> None: ...
 
 class PutRequest(_message.Message):
-    __slots__ = ("key", "value", "id", "receipts")
+    __slots__ = ("key", "value", "id", "wants_revision", "receipts")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    WANTS_REVISION_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     id: WriteId
+    wants_revision: bool
     receipts: bytes
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., wants_revision: bool = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class PutResponse(_message.Message):
-    __slots__ = ("receipt",)
+    __slots__ = ("revision", "receipt")
+    REVISION_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    revision: int
     receipt: bytes
-    def __init__(self, receipt: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, revision: _Optional[int] = ..., receipt: _Optional[bytes] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
     __slots__ = ("key", "id", "receipts")
@@ -54,6 +60,58 @@ class DeleteResponse(_message.Message):
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
     receipt: bytes
     def __init__(self, receipt: _Optional[bytes] = ...) -> None: ...
+
+class Condition(_message.Message):
+    __slots__ = ("absent", "revision")
+    ABSENT_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    absent: bool
+    revision: int
+    def __init__(self, absent: bool = ..., revision: _Optional[int] = ...) -> None: ...
+
+class PutIfRequest(_message.Message):
+    __slots__ = ("key", "value", "id", "condition", "receipts")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    CONDITION_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    value: bytes
+    id: WriteId
+    condition: Condition
+    receipts: bytes
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., condition: _Optional[_Union[Condition, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+
+class DeleteIfRequest(_message.Message):
+    __slots__ = ("key", "id", "condition", "receipts")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    CONDITION_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    id: WriteId
+    condition: Condition
+    receipts: bytes
+    def __init__(self, key: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., condition: _Optional[_Union[Condition, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+
+class PutIfResponse(_message.Message):
+    __slots__ = ("written", "revision", "receipt")
+    WRITTEN_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    written: bool
+    revision: int
+    receipt: bytes
+    def __init__(self, written: bool = ..., revision: _Optional[int] = ..., receipt: _Optional[bytes] = ...) -> None: ...
+
+class DeleteIfResponse(_message.Message):
+    __slots__ = ("written", "receipt")
+    WRITTEN_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    written: bool
+    receipt: bytes
+    def __init__(self, written: bool = ..., receipt: _Optional[bytes] = ...) -> None: ...
 
 class WriteId(_message.Message):
     __slots__ = ("session", "number", "stamp", "settled_below")
@@ -120,14 +178,18 @@ class BatchRequest(_message.Message):
     def __init__(self, operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ("get", "put", "delete")
+    __slots__ = ("get", "put", "delete", "put_if", "delete_if")
     GET_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
+    PUT_IF_FIELD_NUMBER: _ClassVar[int]
+    DELETE_IF_FIELD_NUMBER: _ClassVar[int]
     get: GetRequest
     put: PutRequest
     delete: DeleteRequest
-    def __init__(self, get: _Optional[_Union[GetRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ...) -> None: ...
+    put_if: PutIfRequest
+    delete_if: DeleteIfRequest
+    def __init__(self, get: _Optional[_Union[GetRequest, _Mapping]] = ..., put: _Optional[_Union[PutRequest, _Mapping]] = ..., delete: _Optional[_Union[DeleteRequest, _Mapping]] = ..., put_if: _Optional[_Union[PutIfRequest, _Mapping]] = ..., delete_if: _Optional[_Union[DeleteIfRequest, _Mapping]] = ...) -> None: ...
 
 class BatchResponse(_message.Message):
     __slots__ = ("results",)
@@ -136,14 +198,18 @@ class BatchResponse(_message.Message):
     def __init__(self, results: _Optional[_Iterable[_Union[OperationResult, _Mapping]]] = ...) -> None: ...
 
 class OperationResult(_message.Message):
-    __slots__ = ("failure", "value", "receipt")
+    __slots__ = ("failure", "value", "revision", "written", "receipt")
     FAILURE_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
     failure: Failure
     value: bytes
+    revision: int
+    written: bool
     receipt: bytes
-    def __init__(self, failure: _Optional[_Union[Failure, _Mapping]] = ..., value: _Optional[bytes] = ..., receipt: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, failure: _Optional[_Union[Failure, _Mapping]] = ..., value: _Optional[bytes] = ..., revision: _Optional[int] = ..., written: bool = ..., receipt: _Optional[bytes] = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ("code", "message", "refused")

@@ -43,7 +43,8 @@ enum Action {
         #[arg(value_parser = name)]
         name: String,
         /// machine, admin, reader, scanner:DEPOTS such as scanner:17,40-49, proxy:DEPOTS, or proxy for any key. A scanner
-        /// or a proxy may delete ranges only if +erase is added, as in scanner:17+erase
+        /// or a proxy may delete ranges only if +erase is added, as in scanner:17+erase. With +add-only it may neither overwrite
+        /// nor delete a record
         #[arg(long)]
         role: Role,
         /// For a machine or a proxy: the host of its address, and any other by which it is called

@@ -2,6 +2,7 @@
 
 use rightlink_census::Census;
 use rightlink_census::diagnosis::{Copies, LostLeaves};
+use rightlink_client::{Condition, Revision};
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{self, Doubtful, Procedure};
 use rightlink_tree::{Fences, GroupId};
@@ -22,6 +23,9 @@ pub struct Args {
     /// DEPOT/TIME/PARCEL, such as 17/2027-01-01T08:00:00Z/1Z9, or plain text with no slash
     #[arg(conflicts_with_all = ["from", "to"], required_unless_present_any = ["from", "to", "unreadable", "in_handoff"])]
     key: Option<String>,
+    /// Remove the key's record only if it has this revision, from `get --json`. If not, exit with 1
+    #[arg(long, value_name = "R", conflicts_with_all = ["from", "to", "unreadable", "in_handoff"])]
+    if_revision: Option<Revision>,
     /// Remove a range, from this key on: DEPOT, DEPOT/TIME, DEPOT/TIME/PARCEL or plain text [default: the beginning]
     // An empty bound is most likely a script's variable that was never set.
     #[arg(long, value_name = "K", value_parser = clap::builder::NonEmptyStringValueParser::new())]
@@ -60,10 +64,27 @@ enum Choice {
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
-    let Args { key, from, to, unreadable, without, doubtful, in_handoff, consent, notation, unit } = args;
+    let Args {
+        key,
+        if_revision,
+        from,
+        to,
+        unreadable,
+        without,
+        doubtful,
+        in_handoff,
+        consent,
+        notation,
+        unit,
+    } = args;
     if let Some(key) = key {
         let key = notation.key(&key)?;
-        return Ok(target.client().await?.delete(key).await?);
+        let client = target.client().await?;
+        return match if_revision.map(Condition::Revision) {
+            None => Ok(client.delete(key).await?),
+            Some(condition) if client.delete_if(key.clone(), condition).await? => Ok(()),
+            Some(condition) => Err(super::put::unmet(condition, &notation.show_key(&key))),
+        };
     }
     let from = notation.bound(&unit.settle(&from.unwrap_or_default())?)?;
     let to = to.map(|to| notation.bound(&unit.settle(&to)?)).transpose()?;

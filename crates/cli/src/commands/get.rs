@@ -5,21 +5,30 @@ use std::io::{IsTerminal, stdout};
 use crate::failure::{Exit, Result};
 use crate::notation::Notation;
 use crate::output;
+use crate::record::JsonRecord;
 use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// DEPOT/TIME/PARCEL, such as 17/2027-01-01T08:00:00Z/1Z9, or plain text with no slash
     key: String,
+    /// Print the record as JSON, with its revision
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     notation: Notation,
 }
 
-pub async fn run(target: &Target, Args { key, notation }: Args) -> Result {
+pub async fn run(target: &Target, Args { key, json, notation }: Args) -> Result {
     let key = notation.key(&key)?;
-    let value = target.client().await?.get(key.clone()).await?;
-    let value =
-        value.ok_or_else(|| Exit::Negative.because(format!("not found: {}", notation.show_key(&key))))?;
+    let client = target.client().await?;
+    let not_found = || Exit::Negative.because(format!("not found: {}", notation.show_key(&key)));
+    if json {
+        let entry = client.lookup(key.clone()).await?.ok_or_else(not_found)?;
+        let record = JsonRecord::new(&key, &entry.value, notation.hex).with_revision(entry.revision);
+        return output::line(serde_json::to_string(&record).expect("a record is plain data"));
+    }
+    let value = client.get(key.clone()).await?.ok_or_else(not_found)?;
     // A program gets the exact bytes. A terminal would obey the commands among them.
     match notation.hex || stdout().is_terminal() {
         true => output::line(notation.show_value(&value)),

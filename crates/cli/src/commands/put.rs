@@ -2,8 +2,11 @@
 
 use std::ffi::OsString;
 
-use crate::failure::Result;
+use rightlink_client::{Condition, Revision};
+
+use crate::failure::{Exit, Failure, Result};
 use crate::notation::Notation;
+use crate::output;
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -13,11 +16,44 @@ pub struct Args {
     /// Up to 64 KiB. Put -- before a value that begins with a hyphen
     #[arg(allow_negative_numbers = true)]
     value: OsString,
+    /// Store it only if the key has no record. If it has one, exit with 1
+    #[arg(long, conflicts_with = "if_revision")]
+    if_absent: bool,
+    /// Store it only if the key's record has this revision, from `get --json`. If not, exit with 1
+    #[arg(long, value_name = "R")]
+    if_revision: Option<Revision>,
+    /// Print the new revision as JSON
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     notation: Notation,
 }
 
-pub async fn run(target: &Target, Args { key, value, notation }: Args) -> Result {
+pub async fn run(
+    target: &Target,
+    Args { key, value, if_absent, if_revision, json, notation }: Args,
+) -> Result {
     let (key, value) = (notation.key(&key)?, notation.value(value)?);
-    Ok(target.client().await?.put(key, value).await?)
+    let client = target.client().await?;
+    let revision = match if_revision.map(Condition::Revision).or(if_absent.then_some(Condition::Absent)) {
+        Some(condition) => {
+            let revision = client.put_if(key.clone(), value, condition).await?;
+            Some(revision.ok_or_else(|| unmet(condition, &notation.show_key(&key)))?)
+        }
+        None if json => client.put_returning_revision(key, value).await?,
+        None => return Ok(client.put(key, value).await?),
+    };
+    if json {
+        output::line(serde_json::json!({ "revision": revision.map(|revision| revision.to_string()) }))?;
+    }
+    Ok(())
+}
+
+/// Returns the failure of a write whose condition did not hold for `key`.
+pub fn unmet(condition: Condition, key: &str) -> Failure {
+    let finding = match condition {
+        Condition::Revision(revision) => format!("has no record with revision {revision}"),
+        _ => "has a record".into(),
+    };
+    Exit::Negative.because(format!("condition failed: {key} {finding}. Nothing was changed."))
 }

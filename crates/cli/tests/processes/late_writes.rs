@@ -122,7 +122,7 @@ async fn the_puts_of_a_failed_import_do_not_undo_its_repeat_after_the_64th_recov
             let Op::Write { id: Some(id), write } = op else { return true };
             id.stamp.0 -= EARLIER_RECOVERIES;
             let delayer = delay_puts.as_ref().filter(|_| matches!(write, Write::Put { .. }));
-            delayer.map(|sender| sender.send(op.clone())).is_none()
+            delayer.map(|sender| sender.send(op.clone()).ok()).is_none()
         };
         let add =
             |response: &mut Response| response.stamp.iter_mut().for_each(|it| it.0 += EARLIER_RECOVERIES);

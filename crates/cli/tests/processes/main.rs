@@ -12,6 +12,7 @@ mod balance;
 mod browsers;
 mod check_gaps;
 mod commands;
+mod conditions;
 mod damaged_files;
 mod dead_neighbours;
 mod demo;

@@ -38,6 +38,11 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     let status = cluster.status();
     assert_eq!(json!([status["repair_after_ms"], status["retention_depots"]]), json!([420_000, "9"]));
 
+    let old =
+        cluster.run("scan --json --hex --from 00 --limit 1").json()["key_hex"].as_str().unwrap().to_owned();
+    cluster.run(&format!("get --hex {old} --json")).fails(2, "upgrade finalize");
+    cluster.run(&format!("delete --hex {old} --if-revision 1")).fails(2, "upgrade finalize");
+
     cluster.run("upgrade finalize").fails(2, "add --yes");
     cluster.local.kill(&[2]).unwrap();
     cluster.run("upgrade finalize --yes").fails(3, &format!("{} gives no report", cluster.local.address(2)));
@@ -58,6 +63,9 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     assert_eq!(cluster.run("upgrade status --json").json()["finalized"], true);
     assert!(cluster.run("upgrade finalize").stderr.contains("in format 8 already"));
     assert_outlasts_a_crash(&cluster, 8, false);
+    assert_eq!(cluster.run(&format!("get --hex {old} --json")).json()["revision"], "1");
+    cluster.run(&format!("put --hex {old} 00 --if-revision 1")).succeeds();
+    cluster.run(&format!("put --hex {old} 00 --if-revision 1")).fails(1, "condition failed");
     cluster.run("put key value").succeeds();
     assert_eq!(cluster.run("get key").succeeds().trim(), "value");
     cluster.check();

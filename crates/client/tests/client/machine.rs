@@ -103,7 +103,7 @@ impl State {
             return Outcome::Failed(Failure { range: self.dead.clone(), ..failure });
         }
         match op {
-            Op::Get { key } => Outcome::Value(self.records.get(&key).cloned()),
+            Op::Get { key } | Op::Lookup { key } => Outcome::Value(self.records.get(&key).cloned()),
             Op::Locate { .. } => Outcome::Located { path: Vec::new() },
             Op::Ping => Outcome::Pong,
             Op::Admin(_) => Outcome::Admin(codec::encode(&AdminReply::Done).into()),
@@ -116,7 +116,9 @@ impl State {
         match write {
             _ if !self.applied.insert((id.session, id.number)) => self.repeats += 1,
             Write::Put { key, value } => drop(self.records.insert(key, value)),
-            Write::PutIfAbsent { .. } | Write::Reserve { .. } => unreachable!("no test sends one"),
+            Write::PutIfAbsent { .. } | Write::Reserve { .. } | Write::Conditional(_) => {
+                unreachable!("no test sends one")
+            }
             Write::Delete { key } => drop(self.records.remove(&key)),
             Write::Clear { from, to } => {
                 let page = self.page(&Scan { from, to, reverse: false, max_rows: 0, max_bytes: 0 });

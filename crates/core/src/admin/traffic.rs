@@ -66,7 +66,7 @@ impl Kind {
     /// Operators' requests are no part of the traffic, or watching a machine would change what is seen.
     pub fn of(op: &Op) -> Option<Kind> {
         match op {
-            Op::Get { .. } => Some(Kind::Lookup),
+            Op::Get { .. } | Op::Lookup { .. } => Some(Kind::Lookup),
             Op::Scan(_) => Some(Kind::Scan),
             Op::Write { .. } => Some(Kind::Write),
             _ => None,

@@ -74,6 +74,8 @@ pub enum Moment {
     RetryAbsorbed,
     /// The first attempt was applied by another group, whose ids came here with a leaf.
     RetryAcrossMove,
+    /// A condition held, but a write of its key was still in the log.
+    ConditionAwaitedWrite,
     SessionsForgotten,
     WriteTooOld,
     /// The leaf left while the write waited in the log.

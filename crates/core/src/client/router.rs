@@ -279,7 +279,7 @@ impl<T> Router<T> {
         }
         let (was_silent, had_stamp) = (!self.connections.is_open(peer), self.session.has_stamp(now));
         let served = !matches!(response.outcome, Outcome::Failed(_));
-        if matches!(response.outcome, Outcome::Written) {
+        if matches!(response.outcome, Outcome::Written | Outcome::Revised(_)) {
             self.at_work = now;
         }
         let led = served && response.route.is_none() && response.forwards == 0;

@@ -7,17 +7,18 @@ use rightlink_disk::log::frame::{self, RunId, SECTOR_BYTES};
 use rightlink_disk::log::scan::{Run, Scanner, scan};
 use rightlink_disk::store::page;
 use rightlink_protocol::storage::LogSeq;
-use rightlink_tree::{Record, Records};
+use rightlink_tree::{Record, Records, Revision};
 
 use crate::rig::batches;
 
 fn records() -> impl Strategy<Value = Records> {
     // Pages of the second kind of value get compressed.
     let value = prop_oneof![vec(any::<u8>(), 0..140), vec(0..2u8, 0..140)];
-    vec((vec(0..3u8, 0..6), proptest::option::of(value)), 0..12).prop_map(|pairs| {
+    let revision = prop_oneof![4 => Just(0), 1 => 0..300u64, 1 => any::<u64>()];
+    vec((vec(0..3u8, 0..6), proptest::option::of(value), revision), 0..12).prop_map(|drawn| {
         let mut records = Records::default();
-        for (key, value) in &pairs {
-            records.insert(Record::new(key, value.as_deref()));
+        for (key, value, revision) in &drawn {
+            records.insert(Record { key, value: value.as_deref(), revision: Revision(*revision) });
         }
         records
     })

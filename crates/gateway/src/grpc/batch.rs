@@ -18,13 +18,14 @@ pub async fn perform(caller: &Caller, request: BatchRequest) -> Result<BatchResp
     let found_bytes = AtomicUsize::new(0);
     let perform = async |operation| {
         let (op, own) = operation::any(operation)?;
-        let (value, receipt) = caller.perform(op, if own.is_empty() { shared.clone() } else { own }).await?;
-        Ok((value.map(|value| fit(value, &found_bytes, caller)).transpose()?, receipt))
+        let result = caller.perform(op, if own.is_empty() { shared.clone() } else { own }).await?;
+        let value = result.value.map(|value| fit(value, &found_bytes, caller)).transpose()?;
+        Ok(OperationResult { value, ..result })
     };
     // All at once, so that those for a dead range hold up no others.
     let results = join_all(request.operations.into_iter().map(perform)).await;
     let results = results.into_iter().map(|result| match result {
-        Ok((value, receipt)) => OperationResult { value, receipt, failure: None },
+        Ok(result) => result,
         Err(failure) => OperationResult { failure: Some(failure), ..Default::default() },
     });
     Ok(BatchResponse { results: results.collect() })

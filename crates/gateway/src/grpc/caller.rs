@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rightlink_access::{Identity, UNINFORMED};
 use rightlink_client::{Client, Error, FailureKind};
 use rightlink_wire::{Op, Seen};
 use tonic::Request;
 
-use super::proto::Failure;
+use super::proto::{Failure, OperationResult};
 use super::receipts;
 use crate::visitor::Visitor;
 
@@ -55,10 +54,16 @@ impl Caller {
         self.visitor.bill.admit(bytes).then_some(()).ok_or_else(Failure::over_allowance)
     }
 
-    /// Does a lookup, a put or a delete, and returns what a lookup found and the encoded receipt.
-    pub async fn perform(&self, mut op: Op, seen: Seen) -> Result<(Option<Bytes>, Bytes), Failure> {
-        let (value, receipt) = self.admit(&mut op)?.pass_on(op, seen).await?;
-        Ok((value, receipts::encode(receipt)))
+    /// Does a lookup, a put or a delete.
+    pub async fn perform(&self, mut op: Op, seen: Seen) -> Result<OperationResult, Failure> {
+        let answer = self.admit(&mut op)?.pass_on(op, seen).await?;
+        Ok(OperationResult {
+            failure: None,
+            value: answer.value,
+            revision: answer.revision.unwrap_or_default().0,
+            written: answer.is_written,
+            receipt: receipts::encode(answer.receipt),
+        })
     }
 }
 

@@ -1,17 +1,26 @@
 //! Requests for one key, as operations of the store, each with the receipts that it presents.
 
-use rightlink_wire::{Op, Seen, SessionId, Stamp, Write, WriteId};
+use rightlink_wire::{Condition, Conditional, Op, Revision, Seen, SessionId, Stamp, Write, WriteId};
 
+use super::proto::condition::Test;
 use super::proto::operation::Request;
-use super::proto::{self, DeleteRequest, Failure, GetRequest, Operation, PutRequest};
+use super::proto::{
+    self, DeleteIfRequest, DeleteRequest, Failure, GetRequest, Operation, PutIfRequest, PutRequest,
+};
 use super::receipts;
 
 pub fn get(GetRequest { key, receipts }: GetRequest) -> Result<(Op, Seen), Failure> {
-    Ok((Op::Get { key }, receipts::decode(&receipts)?))
+    Ok((Op::Lookup { key }, receipts::decode(&receipts)?))
 }
 
-pub fn put(PutRequest { key, value, id, receipts }: PutRequest) -> Result<(Op, Seen), Failure> {
-    let op = Op::Write { id: id.map(write_id).transpose()?, write: Write::Put { key, value } };
+pub fn put(
+    PutRequest { key, value, id, wants_revision, receipts }: PutRequest,
+) -> Result<(Op, Seen), Failure> {
+    let write = match wants_revision {
+        true => Write::Conditional(Conditional::new(key, Some(value), None)),
+        false => Write::Put { key, value },
+    };
+    let op = Op::Write { id: id.map(write_id).transpose()?, write };
     Ok((op, receipts::decode(&receipts)?))
 }
 
@@ -20,11 +29,37 @@ pub fn delete(DeleteRequest { key, id, receipts }: DeleteRequest) -> Result<(Op,
     Ok((op, receipts::decode(&receipts)?))
 }
 
+pub fn put_if(
+    PutIfRequest { key, value, id, condition, receipts }: PutIfRequest,
+) -> Result<(Op, Seen), Failure> {
+    let write = Write::Conditional(Conditional::new(key, Some(value), Some(required(condition)?)));
+    Ok((Op::Write { id: id.map(write_id).transpose()?, write }, receipts::decode(&receipts)?))
+}
+
+pub fn delete_if(
+    DeleteIfRequest { key, id, condition, receipts }: DeleteIfRequest,
+) -> Result<(Op, Seen), Failure> {
+    let condition = Some(required(condition)?);
+    let write = Write::Conditional(Conditional { key, value: None, condition, wants_revision: false });
+    Ok((Op::Write { id: id.map(write_id).transpose()?, write }, receipts::decode(&receipts)?))
+}
+
+/// Reads a condition. One that was left out must not pass for none.
+fn required(condition: Option<proto::Condition>) -> Result<Condition, Failure> {
+    match condition.and_then(|condition| condition.test) {
+        Some(Test::Absent(true)) => Ok(Condition::Absent),
+        Some(Test::Revision(revision @ 1..)) => Ok(Condition::Revision(Revision(revision))),
+        _ => Err(Failure::invalid("the condition needs `absent` to be true, or a `revision` above zero")),
+    }
+}
+
 pub fn any(operation: Operation) -> Result<(Op, Seen), Failure> {
     match operation.request {
         Some(Request::Get(request)) => get(request),
         Some(Request::Put(request)) => put(request),
         Some(Request::Delete(request)) => delete(request),
+        Some(Request::PutIf(request)) => put_if(request),
+        Some(Request::DeleteIf(request)) => delete_if(request),
         None => Err(Failure::invalid("the operation is none that this machine knows")),
     }
 }

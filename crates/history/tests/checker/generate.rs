@@ -82,7 +82,8 @@ fn apply(map: &mut Map, op: &Op) -> Outcome {
         }
         Op::Write { write: Write::PutIfAbsent { .. }, .. }
         | Op::Locate { .. }
-        | Op::Write { write: Write::Reserve { .. }, .. }
+        | Op::Write { write: Write::Reserve { .. } | Write::Conditional(_), .. }
+        | Op::Lookup { .. }
         | Op::Admin(_)
         | Op::Ping => {
             unreachable!("never drawn")

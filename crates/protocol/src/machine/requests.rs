@@ -38,8 +38,9 @@ impl Machine {
         if self.stands_aside() {
             return self.env.reply(client, id, refusal_while_aside());
         }
-        if let Op::Write { write: Write::Reserve { .. }, .. } = op
-            && let Err(problem) = self.env.roster.require(Format::V8, "reserving a write id")
+        if self.env.format() < Format::V8
+            && let Some(feature) = reduce_to_format_7(&mut op)
+            && let Err(problem) = self.env.roster.require(Format::V8, feature)
         {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
@@ -64,7 +65,7 @@ impl Machine {
             claim: Claim::None,
             seen,
         };
-        let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Scan(_));
+        let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_));
         // It is a search that gives a write its id, and that knows the path to a key.
         let needs_search = matches!(op, Op::Write { id: None, .. } | Op::Locate { .. });
         if is_shared_read && let Some(replica) = group.and_then(|group| self.replicas.get_mut(group)) {
@@ -164,4 +165,19 @@ pub(super) fn introduction(group: GroupId, machines: &[MachineId], env: &Env) ->
     let replicas: Vec<_> =
         machines.iter().filter_map(|&machine| env.roster.address_of(machine).cloned()).collect();
     Some(Route { fences: Fences::new(&[], Some(&[])), group, leader: replicas.first()?.clone(), replicas })
+}
+
+/// Drops an operation's wish for a revision. Returns the feature that it needs, if it cannot be done in format 7 at all.
+#[cold]
+fn reduce_to_format_7(op: &mut Op) -> Option<&'static str> {
+    match op {
+        Op::Lookup { key } => *op = Op::Get { key: key.clone() },
+        Op::Write { id, write: Write::Conditional(write) } if write.condition.is_none() => {
+            *op = Op::Write { id: *id, write: write.clone().into_plain() }
+        }
+        Op::Write { write: Write::Conditional(_), .. } => return Some("a conditional or add-only write"),
+        Op::Write { write: Write::Reserve { .. }, .. } => return Some("reserving a write id"),
+        _ => {}
+    }
+    None
 }

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+
 use super::Command;
 use crate::base::codec;
 use crate::base::raft::Payload;
@@ -17,7 +19,7 @@ pub struct Proposals {
     entry_bytes: usize,
     queue_bytes: usize,
     unsent: VecDeque<Batch>,
-    sent: VecDeque<(Index, usize, Waiters)>,
+    sent: VecDeque<(Index, Bytes, Waiters)>,
     bytes: usize,
     /// How many commands have been accepted, and how many of those applied.
     accepted: u64,
@@ -98,6 +100,12 @@ impl Proposals {
         self.sent.iter().flat_map(|(_, _, waiters)| waiters).chain(unsent).flatten()
     }
 
+    /// Decodes the commands that are not applied yet.
+    pub fn pending_commands(&self) -> impl Iterator<Item = Command<'_>> {
+        let unsent = self.unsent.iter().map(|batch| &batch.commands[..]);
+        self.sent.iter().map(|(_, commands, _)| &commands[..]).chain(unsent).flat_map(super::commands)
+    }
+
     pub fn is_backlog(&self) -> bool {
         self.bytes > self.queue_bytes
     }
@@ -114,9 +122,9 @@ impl Proposals {
             let Batch { mut commands, waiters } = self.unsent.pop_front().expect("just seen");
             // The log's limits count an entry by its length, and a buffer that has grown may be twice as large.
             commands.shrink_to_fit();
-            let bytes = commands.len();
-            let index = consensus.propose(Payload::Commands(commands.into())).expect("a leader may propose");
-            self.sent.push_back((index, bytes, waiters));
+            let commands = Bytes::from(commands);
+            let index = consensus.propose(Payload::Commands(commands.clone())).expect("a leader may propose");
+            self.sent.push_back((index, commands, waiters));
         }
     }
 
@@ -125,8 +133,12 @@ impl Proposals {
         if self.sent.front().is_none_or(|&(sent, ..)| index < sent) {
             return None;
         }
-        let (sent, sent_bytes, waiters) = self.sent.pop_front().expect("just seen");
-        assert_eq!((sent, sent_bytes), (index, bytes), "the entry to apply is not the one that was proposed");
+        let (sent, commands, waiters) = self.sent.pop_front().expect("just seen");
+        assert_eq!(
+            (sent, commands.len()),
+            (index, bytes),
+            "the entry to apply is not the one that was proposed"
+        );
         self.bytes -= bytes;
         self.applied += waiters.len() as u64;
         Some(waiters)

@@ -23,7 +23,10 @@ pub fn command(query: &Query, format: Format) -> Command<'_> {
                 Write::Put { key, value } => WriteEffect::Put { key, value },
                 Write::Delete { key } => WriteEffect::Delete { key },
                 Write::Reserve { key } => WriteEffect::Keep { key },
-                Write::Clear { .. } | Write::PutIfAbsent { .. } => {
+                Write::Conditional(conditional) if conditional.condition.is_none() => {
+                    WriteEffect::of_one_key(write)
+                }
+                Write::Clear { .. } | Write::PutIfAbsent { .. } | Write::Conditional(_) => {
                     unreachable!("its command depends on the key's leaf")
                 }
             };
@@ -61,7 +64,7 @@ pub fn each_read(reads: Vec<Query>, core: &mut Core, mut read: impl FnMut(Query,
 
 fn visit(query: &Query) -> Option<(&[u8], Visit)> {
     match &query.ask {
-        Ask::Op(Op::Get { key }) => Some((key, Visit::Read(1))),
+        Ask::Op(Op::Get { key } | Op::Lookup { key }) => Some((key, Visit::Read(1))),
         Ask::Op(Op::Scan(scan)) if scan.reverse => Some((scan.to.as_ref()?, Visit::Read(1))),
         Ask::Op(Op::Scan(scan)) => Some((&scan.from, Visit::Read(scan.max_rows.max(1) as usize))),
         _ => None,
@@ -80,7 +83,9 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
         limits: &env.limits,
     };
     match &query.ask {
-        Ask::Op(Op::Get { key }) => reader.get(key),
+        // In format 7, a record could change and keep its revision.
+        Ask::Op(Op::Lookup { key }) if state.ledger.format() >= Format::V8 => reader.lookup(key),
+        Ask::Op(Op::Get { key } | Op::Lookup { key }) => reader.get(key),
         Ask::Op(Op::Scan(scan)) => reader.scan(scan, patient),
         Ask::Op(Op::Locate { key }) if reader.nodes.serves(Level::LEAF, Point::At(key)) => {
             Ok(Outcome::Located { path: Vec::new() })

@@ -72,7 +72,7 @@ impl GroupMeta {
     /// Takes the revision for a change that is being applied. In format 7 there is none.
     #[inline]
     pub fn next_revision(&mut self) -> Revision {
-        self.ext.advance_revisions(Revision(self.last_revision().0 + 1));
+        self.ext.advance_revisions(self.last_revision().next());
         self.ext.last_revision
     }
 }

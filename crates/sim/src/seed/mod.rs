@@ -1,6 +1,7 @@
 //! One seed's run: a cluster, a workload and faults are drawn, and then the cluster is healed and judged.
 
 mod ailment;
+mod conditions;
 mod contest;
 mod electorate;
 pub(crate) mod flood;
@@ -78,6 +79,7 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
         upgrade::draw,
         loss::draw_in_format_7,
         electorate::draw,
+        conditions::draw,
     ];
     let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));
     let (coverage, simulated, trace) = Default::default();
@@ -106,6 +108,14 @@ pub fn run_contested(seed: u64, detail: Detail) -> Run {
     let mut rng = Rng::with_seed(seed);
     let plan = Plan::draw_further(1, &mut rng, |_| true).expect("every seed has one");
     run_cluster(Plan { contests: true, mix: plan.mix.without_clears(), ..plan }, detail, &mut rng)
+}
+
+/// Runs one cluster whose clients mostly make conditional writes.
+pub fn run_conditional(seed: u64, detail: Detail) -> Run {
+    let mut seeds = Rng::with_seed(seed);
+    let drawn = std::iter::repeat_with(|| seeds.u64(..)).find_map(conditions::draw);
+    let (plan, mut rng) = drawn.expect("some seed has one");
+    run_cluster(plan, detail, &mut rng)
 }
 
 /// Runs one cluster with many range deletes, of which none adds a leaf. The leaves of other runs are never small enough.

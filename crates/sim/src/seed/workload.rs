@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_census::Census;
+use rightlink_history::Contender;
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::{AdminRequest, Move};
 use rightlink_protocol::roster::is_roster_group;
@@ -33,6 +34,8 @@ enum Kind {
     Get,
     Scan,
     Clear,
+    /// A lookup or a write that deals in revisions.
+    Conditional,
 }
 
 #[derive(Clone, Debug)]
@@ -62,6 +65,11 @@ impl Mix {
 
     pub(super) fn with_many_clears(mut self) -> Mix {
         self.kinds.extend(vec![Kind::Clear; self.kinds.len() / 6]);
+        self
+    }
+
+    pub(super) fn with_conditions(mut self) -> Mix {
+        self.kinds.extend(vec![Kind::Conditional; 2 * self.kinds.len()]);
         self
     }
 
@@ -103,6 +111,7 @@ pub struct Workload {
     /// Each depot's latest timestamp.
     edges: Vec<u32>,
     puts: u64,
+    contender: Contender,
     in_flight: Vec<(ClientNo, Ticket)>,
     move_at: Time,
 }
@@ -120,6 +129,7 @@ impl Workload {
             rng,
             clients,
             puts: 0,
+            contender: Contender::default(),
             in_flight: Vec::new(),
             move_at: Time::ZERO,
         }
@@ -172,7 +182,12 @@ impl Workload {
         for (client, ticket) in std::mem::take(&mut self.in_flight) {
             match world.take_ended(ticket) {
                 None => self.in_flight.push((client, ticket)),
-                Some(ended) => sequel(ended).into_iter().for_each(|op| self.submit(client, op, world)),
+                Some(ended) => {
+                    if let (Some(key), Ok(outcome)) = (ended.op.key(), &ended.result) {
+                        self.contender.note(key, outcome);
+                    }
+                    sequel(ended).into_iter().for_each(|op| self.submit(client, op, world))
+                }
             }
         }
     }
@@ -225,12 +240,16 @@ impl Workload {
 
     /// With a value that no other put has.
     pub fn put(&mut self, key: Bytes) -> Op {
+        Op::Write { id: None, write: Write::Put { key, value: self.new_value() } }
+    }
+
+    fn new_value(&mut self) -> Bytes {
         self.puts += 1;
         let mut value = format!("v{}", self.puts).into_bytes();
         let usual = value.len() + pick(&[0, 0, 0, 10, 10, 120], &mut self.rng);
         let large = if self.rng.u8(..LARGE_VALUE_ONE_IN) == 0 { self.mix.sizes.value_bytes } else { 0 };
         value.resize(usual.max(large), b'.');
-        Op::Write { id: None, write: Write::Put { key, value: value.into() } }
+        value.into()
     }
 
     fn submit(&mut self, client: ClientNo, op: Op, world: &mut World) {
@@ -254,6 +273,10 @@ impl Workload {
             Kind::Insert | Kind::Overwrite => self.put(key),
             Kind::Delete => Op::Write { id: None, write: Write::Delete { key } },
             Kind::Get => Op::Get { key },
+            Kind::Conditional => {
+                let value = self.new_value();
+                self.contender.draw(key, value, &mut self.rng)
+            }
             Kind::Scan => {
                 let ((from, to), reverse) = (self.range_to(key), self.rng.bool());
                 let (max_rows, max_bytes) =

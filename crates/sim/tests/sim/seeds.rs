@@ -71,6 +71,12 @@ fn range_deletes_that_cut_no_leaf_remove_exactly_their_keys_through_faults_split
     assert_runs_pass("CLEAR_SEEDS", seed::run_clearing_in_place);
 }
 
+/// The same with `CONDITION_SEEDS`.
+#[test]
+fn conditions_are_judged_rightly_through_faults_moves_losses_and_the_upgrade() {
+    assert_runs_pass("CONDITION_SEEDS", seed::run_conditional);
+}
+
 fn assert_runs_pass(variable: &str, run: fn(u64, Detail) -> seed::Run) {
     let range = std::env::var(variable).unwrap_or("0..60".into());
     let (from, to) = range.split_once("..").unwrap();

@@ -7,9 +7,10 @@ use rightlink_tree::GroupId;
 
 use super::receipt;
 use crate::proto::request::Op as ProtoOp;
+use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
-    Caller, CallerNumber, Op, ProxyId, Request, Scan, SessionId, Stamp, Validity, Via, WireError, Write,
-    WriteId, frame, proto,
+    Caller, CallerNumber, Condition, Conditional, Op, ProxyId, Request, Revision, Scan, SessionId, Stamp,
+    Validity, Via, WireError, Write, WriteId, frame, proto,
 };
 
 impl Request {
@@ -21,6 +22,10 @@ impl Request {
         let group = self.group.map(|group| group.0);
         let time_left_ms = self.time_left.map_or(0, |left| left.as_millis().clamp(1, u32::MAX.into()) as u32);
         let Caller { number, via } = self.caller.unwrap_or_default();
+        let wants_revision = match &self.op {
+            Op::Write { write, .. } => write.wants_revision(),
+            op => matches!(op, Op::Lookup { .. }),
+        };
         let op = Some(op_to_proto(self.op.clone()));
         frame::write_message(
             out,
@@ -31,6 +36,7 @@ impl Request {
                 caller: number.map_or(0, |number| number.get().into()),
                 proxies: via.proxies.iter().map(|proxy| u32::from_le_bytes(proxy.0)).collect(),
                 is_confined: via.is_confined,
+                wants_revision,
                 time_left_ms,
                 not_after: self.validity.not_after.map(|stamp| stamp.0),
                 ticket: self.validity.ticket,
@@ -51,6 +57,7 @@ impl Request {
             caller,
             proxies,
             is_confined,
+            wants_revision,
             time_left_ms,
             not_after,
             ticket,
@@ -59,7 +66,8 @@ impl Request {
             recovery,
             op,
         } = frame::read_message(payload)?;
-        let op = op_from_proto(op.ok_or(WireError::UnknownOp { id })?, write_id.map(write_id_from_proto));
+        let op = op.and_then(|op| op_from_proto(op, write_id.map(write_id_from_proto), wants_revision));
+        let op = op.ok_or(WireError::UnknownOp { id })?;
         let time_left = (time_left_ms > 0).then(|| Duration::from_millis(time_left_ms.into()));
         let number = u16::try_from(caller).ok().and_then(CallerNumber::new);
         let proxies = proxies.into_iter().map(|proxy| ProxyId(proxy.to_le_bytes())).collect();
@@ -73,7 +81,7 @@ impl Request {
 
 fn op_to_proto(op: Op) -> ProtoOp {
     match op {
-        Op::Get { key } => ProtoOp::Get(key),
+        Op::Get { key } | Op::Lookup { key } => ProtoOp::Get(key),
         Op::Scan(Scan { from, to, reverse, max_rows, max_bytes }) => {
             ProtoOp::Scan(proto::Scan { from, to, reverse, max_rows, max_bytes })
         }
@@ -84,14 +92,39 @@ fn op_to_proto(op: Op) -> ProtoOp {
             ProtoOp::PutIfAbsent(proto::Put { key, value })
         }
         Op::Write { write: Write::Reserve { key }, .. } => ProtoOp::Reserve(key),
+        Op::Write { write: Write::Conditional(write), id } => {
+            let condition = Some(match write.condition {
+                None => return op_to_proto(Op::Write { id, write: write.into_plain() }),
+                Some(Condition::Absent) => ProtoCondition::Absent(proto::Empty {}),
+                Some(Condition::Revision(revision)) => ProtoCondition::Revision(revision.0),
+                Some(Condition::AddsOnly) => ProtoCondition::AddsOnly(proto::Empty {}),
+            });
+            ProtoOp::WriteIf(proto::WriteIf { key: write.key, value: write.value, condition })
+        }
         Op::Locate { key } => ProtoOp::Locate(key),
         Op::Admin(request) => ProtoOp::Admin(request),
         Op::Ping => ProtoOp::Ping(proto::Ping {}),
     }
 }
 
-fn op_from_proto(op: ProtoOp, id: Option<WriteId>) -> Op {
-    match op {
+/// Returns `None` for a condition that is missing, as one of a later release would seem to be.
+fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bool) -> Option<Op> {
+    let conditional = |key, value, condition| Op::Write {
+        id,
+        write: Write::Conditional(Conditional { key, value, condition, wants_revision }),
+    };
+    Some(match op {
+        ProtoOp::Get(key) if wants_revision => Op::Lookup { key },
+        ProtoOp::Put(proto::Put { key, value }) if wants_revision => conditional(key, Some(value), None),
+        ProtoOp::Delete(key) if wants_revision => conditional(key, None, None),
+        ProtoOp::WriteIf(proto::WriteIf { key, value, condition }) => {
+            let condition = match condition? {
+                ProtoCondition::Absent(_) => Condition::Absent,
+                ProtoCondition::Revision(revision) => Condition::Revision(Revision(revision)),
+                ProtoCondition::AddsOnly(_) => Condition::AddsOnly,
+            };
+            conditional(key, value, Some(condition))
+        }
         ProtoOp::Get(key) => Op::Get { key },
         ProtoOp::Scan(proto::Scan { from, to, reverse, max_rows, max_bytes }) => {
             Op::Scan(Scan { from, to, reverse, max_rows, max_bytes })
@@ -106,7 +139,7 @@ fn op_from_proto(op: ProtoOp, id: Option<WriteId>) -> Op {
         ProtoOp::Locate(key) => Op::Locate { key },
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,
-    }
+    })
 }
 
 fn write_id_to_proto(WriteId { session, number, stamp, settled_below }: WriteId) -> proto::WriteId {

@@ -1,7 +1,7 @@
 //! Responses to and from the wire.
 
 use bytes::Bytes;
-use rightlink_tree::{Fact, Fences, GroupId, Level, Rows, Version};
+use rightlink_tree::{Fact, Fences, GroupId, Level, Revision, Rows, Version};
 
 use super::receipt;
 use crate::proto::failure::Kind;
@@ -51,10 +51,14 @@ fn required<T>(field: Option<T>, name: &str) -> Result<T, WireError> {
 
 fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
     match outcome {
-        Outcome::Written => ProtoOutcome::Written(proto::Written {}),
+        Outcome::Written => ProtoOutcome::Written(proto::Written::default()),
+        Outcome::Revised(revision) => ProtoOutcome::Written(proto::Written { revision: revision.0 }),
         Outcome::Kept => ProtoOutcome::Kept(proto::Kept {}),
         Outcome::Cleared { cursor } => ProtoOutcome::Cleared(proto::Cleared { cursor }),
-        Outcome::Value(value) => ProtoOutcome::Value(proto::Value { value }),
+        Outcome::Value(value) => ProtoOutcome::Value(proto::Value { value, revision: 0 }),
+        Outcome::Found { value, revision } => {
+            ProtoOutcome::Value(proto::Value { value: Some(value), revision: revision.0 })
+        }
         Outcome::Page(Page { rows, cursor }) => ProtoOutcome::Page(proto::Page { rows: rows.into(), cursor }),
         Outcome::Located { path } => {
             ProtoOutcome::Located(proto::Located { path: path.iter().map(fact_to_proto).collect() })
@@ -74,10 +78,14 @@ fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
 
 fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireError> {
     Ok(match outcome {
-        ProtoOutcome::Written(_) => Outcome::Written,
+        ProtoOutcome::Written(proto::Written { revision: 0 }) => Outcome::Written,
+        ProtoOutcome::Written(proto::Written { revision }) => Outcome::Revised(Revision(revision)),
         ProtoOutcome::Kept(_) => Outcome::Kept,
         ProtoOutcome::Cleared(proto::Cleared { cursor }) => Outcome::Cleared { cursor },
-        ProtoOutcome::Value(proto::Value { value }) => Outcome::Value(value),
+        ProtoOutcome::Value(proto::Value { value: Some(value), revision: revision @ 1.. }) => {
+            Outcome::Found { value, revision: Revision(revision) }
+        }
+        ProtoOutcome::Value(proto::Value { value, .. }) => Outcome::Value(value),
         ProtoOutcome::Page(proto::Page { rows, cursor }) => {
             Outcome::Page(Page { rows: Rows::try_from(rows).map_err(WireError::malformed)?, cursor })
         }

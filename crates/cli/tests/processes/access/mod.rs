@@ -1,5 +1,6 @@
 //! Attacks on a cluster with TLS, by callers who skip every courtesy of the real clients.
 
+mod add_only;
 mod erasing;
 mod floods;
 mod forging_proxy;

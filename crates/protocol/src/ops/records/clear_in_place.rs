@@ -5,7 +5,7 @@
 //! already, the leader reads the one in question, and the step names the keys to delete from it.
 //!
 //! It names those of the leader's proposals too, which may be stored by then. As with a
-//! [put-if-absent](super::put_if_absent), Raft commits the step behind exactly those entries or not at all.
+//! [conditional write](super::conditions), Raft commits the step behind exactly those entries or not at all.
 
 use rightlink_tree::{Fences, Key, Level, Point, Record};
 use rightlink_wire::{FailureKind, Op, Outcome, Write};

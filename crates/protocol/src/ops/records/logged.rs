@@ -6,12 +6,13 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, Record};
-use rightlink_wire::{FailureKind, Outcome};
+use rightlink_wire::{FailureKind, Op, Outcome, Write};
 use serde::{Deserialize, Serialize};
 
 use super::clear_in_place::ClearInPlace;
 use super::{clear, write};
-use crate::message::query::Query;
+use crate::base::planted::planted;
+use crate::message::query::{Ask, Query};
 use crate::ops::{Applied, Command};
 use crate::state::{Attempt, Ending, GroupState, Verdict};
 use crate::{Format, Index, Limits, Moment};
@@ -49,13 +50,14 @@ pub enum WriteEffect<'a> {
 #[inline]
 pub fn attempt_of(query: &Query, format: Format) -> Attempt {
     let id = query.write_id().expect("the machine that took the write gave it an id");
-    Attempt { id, via: (format >= Format::V8).then(|| query.asker.via()) }
+    let wants_revision = matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.wants_revision());
+    Attempt { id, via: (format >= Format::V8).then(|| query.asker.via()), wants_revision }
 }
 
 /// Returns the command with which a group of this format gives the write in `query` this effect.
 #[inline]
 pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Command<'a> {
-    let attempt @ Attempt { id, via } = attempt_of(query, format);
+    let attempt @ Attempt { id, via, .. } = attempt_of(query, format);
     match effect {
         _ if via.is_some() => Command::Logged(LoggedWrite { attempt, effect }),
         WriteEffect::Put { key, value } => Command::Write { id, key, value: Some(value) },
@@ -78,7 +80,7 @@ pub fn from_format_7(command: Command<'_>) -> Command<'_> {
         Command::ClearInPlace(id, step) => (id, WriteEffect::ClearInPlace(step.into())),
         other => return other,
     };
-    Command::Logged(LoggedWrite { attempt: Attempt { id, via: None }, effect })
+    Command::Logged(LoggedWrite { attempt: Attempt::new(id, None), effect })
 }
 
 impl LoggedWrite<'_> {
@@ -106,6 +108,12 @@ pub enum Target<'a> {
 }
 
 impl WriteEffect<'_> {
+    /// Returns what a put or a delete does if it is made.
+    pub fn of_one_key(write: &Write) -> WriteEffect<'_> {
+        let key = write.key();
+        write.value().map_or(WriteEffect::Delete { key }, |value| WriteEffect::Put { key, value })
+    }
+
     #[inline]
     pub fn target(&self) -> Target<'_> {
         match self {
@@ -131,6 +139,7 @@ pub fn answer(
     let forgotten = |reason| Applied::Done(Outcome::failed(FailureKind::Forgotten, reason));
     let ending = match verdict {
         Verdict::New => ending,
+        Verdict::AlreadyApplied(_) if planted!(RetryIsJudgedAfresh) => ending,
         // The client goes on from the cursor under a new id, so any but the first attempt's would have it remove
         // some keys twice, or skip them.
         Verdict::AlreadyApplied(first) if is_step(&first) != is_step(&ending) => {
@@ -153,7 +162,8 @@ pub fn answer(
         }
     };
     Applied::Done(match ending {
-        Ending::Written => Outcome::Written,
+        Ending::Revised(revision) if attempt.wants_revision => Outcome::Revised(revision),
+        Ending::Written | Ending::Revised(_) => Outcome::Written,
         Ending::Kept => Outcome::Kept,
         Ending::Cleared(cursor) => {
             Outcome::Cleared { cursor: cursor.map(|key| Bytes::copy_from_slice(&key)) }

@@ -2,10 +2,10 @@
 
 pub mod clear;
 pub mod clear_in_place;
+pub mod conditions;
 pub mod expire;
 pub(crate) mod expired_puts;
 pub mod logged;
-pub mod put_if_absent;
 pub mod read;
 pub mod revisions;
 pub mod revocations;

@@ -37,6 +37,13 @@ impl Reader<'_> {
         Ok(Outcome::Value(records.get(key).and_then(|record| record.value).map(Bytes::copy_from_slice)))
     }
 
+    /// Reads a record with its revision.
+    pub fn lookup(&mut self, key: &[u8]) -> Result<Outcome, Miss> {
+        let Some(record) = self.leaf(Point::At(key))?.1.get(key) else { return Ok(Outcome::Value(None)) };
+        let value = Bytes::copy_from_slice(record.value.expect("an image holds no deletions"));
+        Ok(Outcome::Found { value, revision: record.public_revision() })
+    }
+
     /// One page, from as many of this group's neighbouring leaves as it takes. If `patient`, a leaf that is
     /// on disk makes the whole page wait; otherwise the page ends before it.
     pub fn scan(&mut self, scan: &Scan, patient: bool) -> Result<Outcome, Miss> {

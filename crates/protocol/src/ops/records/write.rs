@@ -30,7 +30,11 @@ pub fn apply(
             Applied::Elsewhere
         };
     };
-    let ending = if change.is_some() { Ending::Written } else { Ending::Kept };
+    let ending = match change {
+        None => Ending::Kept,
+        Some(_) if attempt.wants_revision => Ending::Revised(state.ledger.last_revision().next()),
+        Some(_) => Ending::Written,
+    };
     let verdict = state.ledger.sessions.admit(attempt, key, &ending);
     if let (Verdict::New, Some(change)) = (&verdict, change) {
         let revision = state.ledger.next_revision();
@@ -101,7 +105,7 @@ mod tests {
         for session in 0..400_000 {
             let stamp = Stamp(if session == 0 { now.0 - 200_000 } else { now.0 + session % 60_000 });
             let id = WriteId { session: SessionId(session), number: 1, stamp, settled_below: 1 };
-            sessions.admit(&Attempt { id, via: Some(Via::DIRECT) }, b"k", &Ending::Written);
+            sessions.admit(&Attempt::new(id, Some(Via::DIRECT)), b"k", &Ending::Written);
         }
         let command = forget_sessions(&sessions, sessions.total_bytes(), now, &Limits::default());
         let Some(Command::ForgetSessions { before }) = command else { panic!() };

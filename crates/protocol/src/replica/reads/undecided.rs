@@ -120,7 +120,9 @@ impl Undecided {
     /// Whether the read could have had another outcome, had more of the entries been applied.
     pub fn affects(&self, read: &Ask, outcome: &Outcome) -> bool {
         let covered = match (read, outcome) {
-            (Ask::Op(Op::Get { key } | Op::Locate { key }), _) => Fences::new(key, Some(&Key::after(key))),
+            (Ask::Op(Op::Get { key } | Op::Lookup { key } | Op::Locate { key }), _) => {
+                Fences::new(key, Some(&Key::after(key)))
+            }
             (Ask::Op(Op::Scan(scan)), Outcome::Page(page)) => covered_by(scan, page.cursor.as_deref()),
             _ => Fences::all(),
         };

@@ -13,19 +13,26 @@ use super::encoding::next;
 /// One sending of a write.
 ///
 /// It is encoded as the session in eight bytes, the number, the stamp, one integer, and four bytes for each proxy. From its
-/// lowest bit up, that integer holds whether the way is confined, the number of proxies in two bits, and how far
-/// `settled_below` is below the number. It usually takes one byte.
+/// lowest bit up, that integer holds whether the way is confined, the number of proxies in two bits, whether it wants its
+/// revision, and how far `settled_below` is below the number. It usually takes one byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Attempt {
     pub id: WriteId,
     /// An entry of format 7 has none, and has an encoding of its own.
     pub via: Option<Via>,
+    /// Its answer has the write's revision, which must then be remembered.
+    pub wants_revision: bool,
 }
 
 const MOST_FIELDS: usize = 4 + ProxyChain::MAX;
 const _: () = assert!(ProxyChain::MAX < 4);
 
 impl Attempt {
+    /// Returns an attempt that does not ask for its revision.
+    pub fn new(id: WriteId, via: Option<Via>) -> Attempt {
+        Attempt { id, via, wants_revision: false }
+    }
+
     /// Returns the scope in which it is recorded, if it writes to `depot`.
     #[inline]
     pub(super) fn scope(&self, depot: Option<u32>) -> Scope {
@@ -47,7 +54,10 @@ impl Serialize for Attempt {
         fields.serialize_element(&number)?;
         fields.serialize_element(&stamp)?;
         fields.serialize_element(
-            &(lag << 3 | (proxies.iter().count() as u128) << 1 | u128::from(is_confined)),
+            &(lag << 4
+                | u128::from(self.wants_revision) << 3
+                | (proxies.iter().count() as u128) << 1
+                | u128::from(is_confined)),
         )?;
         proxies.iter().try_for_each(|proxy| fields.serialize_element(&proxy))?;
         fields.end()
@@ -77,7 +87,8 @@ impl<'de> Visitor<'de> for AttemptVisitor {
         for _ in 0..packed >> 1 & 3 {
             via = via.through(next(fields)?, false);
         }
-        let settled_below = number.wrapping_sub((packed >> 3) as u64);
-        Ok(Attempt { id: WriteId { session, number, stamp, settled_below }, via: Some(via) })
+        let settled_below = number.wrapping_sub((packed >> 4) as u64);
+        let id = WriteId { session, number, stamp, settled_below };
+        Ok(Attempt { id, via: Some(via), wants_revision: packed >> 3 & 1 == 1 })
     }
 }

@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 
 use indexmap::IndexMap;
-use rightlink_tree::{Fences, Key, prefetch};
+use rightlink_tree::{Fences, Key, Revision, prefetch};
 use rightlink_wire::{ProxyChain, ProxyId, SessionId, Stamp, Via, WriteId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -95,6 +95,8 @@ pub struct Revoked {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Ending {
     Written,
+    /// It was written, and had asked for its revision.
+    Revised(Revision),
     /// It changed no record.
     Kept,
     /// It was a step of a range delete, with this cursor.

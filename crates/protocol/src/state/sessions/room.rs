@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rightlink_tree::MAX_KEY_BYTES;
 use rightlink_wire::{Stamp, Via, Write};
 
-use super::session::{BLOCK, BLOCK_BYTES, CURSOR_BYTES, SESSION_BYTES};
+use super::session::{BLOCK, BLOCK_BYTES, CURSOR_BYTES, REVISION_BYTES, SESSION_BYTES};
 use super::{Attempt, Parts, Scope, Sessions, Verdict};
 use crate::Limits;
 use crate::base::depots::{bound_as_key, id_depot};
@@ -43,6 +43,8 @@ pub struct Growth {
     /// Later writes of the scope with the same block add nothing more. A range delete has none, since each adds a cursor.
     pub block: Option<u64>,
     pub bytes: usize,
+    /// What its revision adds to that, whatever its block.
+    pub revision_bytes: usize,
 }
 
 impl Growth {
@@ -52,6 +54,7 @@ impl Growth {
             scope: attempt.scope(id_depot(write)),
             block: (!has_cursor).then_some(attempt.id.number / BLOCK),
             bytes: SESSION_BYTES + BLOCK_BYTES + if has_cursor { CURSOR_BYTES + MAX_KEY_BYTES } else { 0 },
+            revision_bytes: if attempt.wants_revision { REVISION_BYTES } else { 0 },
         }
     }
 }
@@ -66,7 +69,7 @@ impl Sessions {
         if is_within_allowance(self.bytes) || self.are_few(limits) {
             return true;
         }
-        let (id, depot) = (&attempt.id, id_depot(write));
+        let depot = id_depot(write);
         let (known, usage) =
             (self.by_id.get(&attempt.scope(depot)), self.usage.get_or_init(|| self.add_up()));
         let charged_to = known.map_or(depot, |parts| parts.charged_to);
@@ -84,7 +87,7 @@ impl Sessions {
         let own = own.and_then(|parts| Some(&parts.by_chain[parts.position_of(chain)?].1));
         is_within_allowance(held)
             || (is_modest && total < 2 * limits.session_bytes)
-            || own.is_some_and(|session| session.grows_little(id, may_grow))
+            || own.is_some_and(|session| session.grows_little(attempt, may_grow))
             || self.is_repeat(attempt, write, known)
     }
 

@@ -1,27 +1,34 @@
 //! What a group remembers of the writes that one client has sent it by one way.
 
-use rightlink_tree::{Fences, Key, first_bytes};
+use std::collections::VecDeque;
+
+use rightlink_tree::{Fences, Key, Revision, first_bytes};
 use rightlink_wire::{Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Ending, Verdict};
+use super::{Attempt, Ending, Verdict};
+use crate::base::extension::extension;
 use crate::base::planted::planted;
 
 /// A client that never settles its writes loses the oldest ids beyond this many blocks of them.
 const MAX_BLOCKS: usize = 1 << 14;
 /// The same for the cursors of its range deletes. A retry of a step whose cursor is lost ends as unknown.
 pub const MAX_CURSORS: usize = 32;
+/// The same for revisions. A retry of a write whose revision is lost is only told that it was written.
+pub const MAX_REVISIONS: usize = 1 << 15;
 pub const BLOCK: u64 = u64::BITS as u64;
 /// What a part counts for. It is about its size when encoded, if each number takes ten bytes.
 pub const SESSION_BYTES: usize = 60;
 pub const BLOCK_BYTES: usize = 30;
+pub const REVISION_BYTES: usize = 18;
 /// Without the cursor's key.
 pub const CURSOR_BYTES: usize = 13;
 /// A session that is known may have this many blocks unsettled, so that a client which is at work can go on.
 const MODEST_BLOCKS: usize = 4;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Session {
     pub newest: Stamp,
     settled_below: u64,
@@ -34,6 +41,15 @@ pub struct Session {
     /// The last number that came from another group. No verdict depends on it.
     #[serde(skip)]
     pub inherited: Option<u64>,
+    #[serde(skip)]
+    ext: SessionExt,
+}
+
+extension! {
+    pub struct SessionExt for Session {
+        /// The revisions of those unsettled writes that asked for theirs, by ascending number.
+        1 => revisions: VecDeque<(u64, Revision)>,
+    }
 }
 
 /// One bit for each of 64 numbers. While one write is stuck, a pipelined client leaves thousands unsettled.
@@ -98,7 +114,9 @@ impl Session {
             Some(block) => Verdict::AlreadyApplied(match self.cursors.iter().find(|(of, _)| *of == number) {
                 Some((_, cursor)) => Ending::Cleared(cursor.clone()),
                 None if block.no_effect & bit != 0 => Ending::Kept,
-                None => Ending::Written,
+                None => self
+                    .place_of_revision(number)
+                    .map_or(Ending::Written, |at| Ending::Revised(self.ext.revisions[at].1)),
             }),
         }
     }
@@ -126,6 +144,11 @@ impl Session {
             self.reach.widen(routed);
             match ending {
                 Ending::Written => {}
+                Ending::Revised(revision) => {
+                    let (Ok(place) | Err(place)) = self.place_of_revision(number);
+                    self.ext.revisions.insert(place, (number, *revision));
+                    self.trim_revisions();
+                }
                 Ending::Kept => _ = self.add(Block { no_effect: block.bits, ..block }),
                 Ending::Cleared(cursor) => self.add_cursors([(number, cursor.clone())]),
             }
@@ -145,6 +168,11 @@ impl Session {
         self.reach.widen(theirs.reach);
         self.settle_below(theirs.settled_below);
         self.add_cursors(theirs.cursors);
+        let mut revisions: Vec<_> = self.ext.revisions.drain(..).chain(theirs.ext.revisions).collect();
+        revisions.sort_by_key(|&(number, _)| number);
+        revisions.dedup_by_key(|(number, _)| *number);
+        self.ext.revisions = revisions.into();
+        self.trim_revisions();
         for block in theirs.applied {
             if let Some(highest) = self.add(block).checked_ilog2() {
                 self.inherited = Some(block.first + u64::from(highest));
@@ -157,18 +185,43 @@ impl Session {
     pub fn bytes(&self) -> usize {
         let cursors =
             self.cursors.iter().map(|(_, cursor)| CURSOR_BYTES + cursor.as_ref().map_or(0, |key| key.len()));
-        SESSION_BYTES + BLOCK_BYTES * self.applied.len() + cursors.sum::<usize>()
+        SESSION_BYTES
+            + BLOCK_BYTES * self.applied.len()
+            + REVISION_BYTES * self.ext.revisions.len()
+            + cursors.sum::<usize>()
     }
 
-    /// Whether a put or a delete with this id adds no block, or, if the part `may_grow`, one of only a few.
-    pub fn grows_little(&self, id: &WriteId, may_grow: bool) -> bool {
+    /// Whether a put or a delete adds nothing, or, if the part `may_grow`, only what fits in a few blocks.
+    pub fn grows_little(&self, attempt: &Attempt, may_grow: bool) -> bool {
+        let id = &attempt.id;
+        let frees_revision = self.ext.revisions.front().is_some_and(|&(number, _)| number < id.settled_below);
+        let adds_nothing =
+            self.block_around(id.number).is_some() && (frees_revision || !attempt.wants_revision);
         let settled = self.applied.partition_point(|block| block.first / BLOCK < id.settled_below / BLOCK);
-        self.block_around(id.number).is_some() || (may_grow && self.applied.len() - settled < MODEST_BLOCKS)
+        adds_nothing || (may_grow && self.applied.len() - settled < MODEST_BLOCKS)
     }
 
     fn block_around(&self, number: u64) -> Option<&Block> {
         let position = self.applied.binary_search_by_key(&Block::of(number).first, |known| known.first);
         position.ok().map(|position| &self.applied[position])
+    }
+
+    fn place_of_revision(&self, number: u64) -> Result<usize, usize> {
+        self.ext.revisions.binary_search_by_key(&number, |&(known, _)| known)
+    }
+
+    /// Drops the revisions that are settled or too many, and the memory that a burst has left.
+    #[inline]
+    fn trim_revisions(&mut self) {
+        let revisions = &mut self.ext.revisions;
+        while revisions.len() > MAX_REVISIONS
+            || revisions.front().is_some_and(|&(number, _)| number < self.settled_below)
+        {
+            revisions.pop_front();
+        }
+        if revisions.capacity() > 4 * (revisions.len() + 1) {
+            revisions.shrink_to_fit();
+        }
     }
 
     fn add_cursors(&mut self, cursors: impl IntoIterator<Item = (u64, Option<Key>)>) {
@@ -186,6 +239,7 @@ impl Session {
             self.applied.drain(..settled);
         }
         self.cursors.retain(|&(number, _)| number >= self.settled_below);
+        self.trim_revisions();
     }
 
     /// Returns the bits that were not set before.

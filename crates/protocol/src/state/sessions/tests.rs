@@ -8,7 +8,7 @@ const REPEAT: Verdict = Verdict::AlreadyApplied(Ending::Written);
 
 impl Attempt {
     pub fn direct(id: WriteId) -> Attempt {
-        Attempt { id, via: Some(Via::DIRECT) }
+        Attempt::new(id, Some(Via::DIRECT))
     }
 }
 
@@ -21,7 +21,7 @@ impl Sessions {
     /// Admits a put of a scan. With no way, it is an entry of format 7.
     fn put_via(&mut self, via: impl Into<Option<Via>>, id: WriteId, depot: u32) -> Verdict {
         self.admit(
-            &Attempt { id, via: via.into() },
+            &Attempt::new(id, via.into()),
             &[&depot.to_be_bytes()[..], &[0; 8]].concat(),
             &Ending::Written,
         )
@@ -114,7 +114,7 @@ fn the_depots_above_65535_together_leave_room_for_the_others() {
     let (mut sessions, limits) = (Sessions::default(), Limits::default());
     for depot in 70_000..1_000_000u32 {
         let write = Write::Delete { key: [&depot.to_be_bytes()[..], &[0; 8]].concat().into() };
-        if sessions.has_room_for(&Attempt { id: invented(0), via: Some(through(&[1])) }, &write, 0, &limits) {
+        if sessions.has_room_for(&Attempt::new(invented(0), Some(through(&[1]))), &write, 0, &limits) {
             sessions.put_via(through(&[1]), invented(0), depot);
         }
     }
@@ -254,7 +254,7 @@ fn a_retry_is_recognised_and_a_settled_write_shut_out_whichever_ways_they_take()
 #[test]
 fn entries_of_format_7_keep_their_effect_and_their_encoding() {
     let mut sessions = Sessions::default();
-    sessions.admit(&Attempt { id: id(5, 5, 10), via: None }, b"", &Ending::Kept);
+    sessions.admit(&Attempt::new(id(5, 5, 10), None), b"", &Ending::Kept);
     assert_eq!(sessions.put_via(None, id(1, 1, 11), 0), Verdict::New);
     // Each has its session and depot, the newest stamp, `settled_below`, one block, no cursor, and its reach.
     let (first, second) = ([7, 0, 10, 5, 1, 0, 32, 32, 0, 0, 0], [7, 1, 0, 11, 1, 1, 0, 2, 0, 0, 0, 0]);
@@ -305,11 +305,30 @@ fn an_attempt_is_logged_in_fewer_bytes_than_its_id_but_for_four_for_each_proxy()
     for (number, settled_below) in [(1, 1), (200, 200), (20_000, 19_000), (1 << 60, 1 << 60), (0, u64::MAX)] {
         for proxies in [&[][..], &[1], &[2], &[1, 2, 3]] {
             let id = WriteId { session: SessionId(1 << 62), ..id(number, settled_below, 1 << 30) };
-            let attempt = Attempt { id, via: Some(through(proxies)) };
+            let attempt = Attempt::new(id, Some(through(proxies)));
             assert_eq!(codec::decode(&codec::encode(&attempt)), Ok(attempt));
             assert!(codec::encoded_len(&attempt) < codec::encoded_len(&id) + 4 * proxies.len());
         }
     }
     let absurd = Attempt::direct(id(1, 2, 10));
     assert_eq!(codec::decode(&codec::encode(&absurd)), Ok(absurd));
+}
+
+#[test]
+fn revisions_are_kept_through_a_move_until_they_are_settled_and_are_bounded() {
+    use super::session::{MAX_REVISIONS, SESSION_BYTES};
+    let ending = |number| Ending::Revised(Revision(1000 + number));
+    let (mut giver, mut receiver, last) =
+        (Sessions::default(), Sessions::default(), MAX_REVISIONS as u64 + 1);
+    for number in 1..=last {
+        let sessions = if number % 2 == 0 { &mut giver } else { &mut receiver };
+        sessions.admit(&Attempt::direct(id(number, 1, 10)), b"k", &ending(number));
+    }
+    receiver.merge(codec::decode(&codec::encode(&giver)).unwrap());
+    for number in [2, 3, last] {
+        assert_eq!(receiver.put(&id(number, 1, 10), b"k"), Verdict::AlreadyApplied(ending(number)));
+    }
+    assert_eq!(receiver.put(&id(1, 1, 10), b"k"), REPEAT);
+    receiver.put(&id(last + 1, last + 1, 10), b"k");
+    assert_eq!(receiver.total_bytes(), SESSION_BYTES + BLOCK_BYTES);
 }

@@ -30,7 +30,7 @@ impl Forecast {
 
     pub fn note_request(&mut self, op: &Op) {
         self.bytes += match op {
-            Op::Get { .. } => self.typical_value_bytes.max(LEAST_REPLY_BYTES),
+            Op::Get { .. } | Op::Lookup { .. } => self.typical_value_bytes.max(LEAST_REPLY_BYTES),
             Op::Scan(_) => self.typical_page_bytes.max(LEAST_REPLY_BYTES),
             _ => LEAST_REPLY_BYTES,
         };
@@ -40,7 +40,7 @@ impl Forecast {
     pub fn note_reply(&mut self, outcome: &Outcome, in_flight: usize) {
         self.bytes -= self.bytes / in_flight;
         let typical = match outcome {
-            Outcome::Value(_) => &mut self.typical_value_bytes,
+            Outcome::Value(_) | Outcome::Found { .. } => &mut self.typical_value_bytes,
             Outcome::Page(_) => &mut self.typical_page_bytes,
             _ => return,
         };

@@ -185,7 +185,7 @@ impl Room {
             if let Some((client, response)) = responses.get(LOOK_AHEAD) {
                 self.seats.get(slot_of(*client)).inspect(|seat| prefetch(*seat));
                 match &response.outcome {
-                    Outcome::Value(Some(value)) => prefetch_bytes(value),
+                    Outcome::Value(Some(value)) | Outcome::Found { value, .. } => prefetch_bytes(value),
                     Outcome::Page(page) => page.rows.prefetch(),
                     _ => {}
                 }

@@ -118,6 +118,7 @@ pub fn take_piece(
     for item in payload.decoder.decode(piece) {
         match item {
             PayloadItem::Format(format) => ledger.ext.activate(format),
+            PayloadItem::LastRevision(_) if planted!(ForgetRevisionsOnMove) => {}
             PayloadItem::LastRevision(last) => ledger.ext.advance_revisions(last),
             PayloadItem::Node(node) => payload.nodes.push(node),
             PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}

@@ -1,0 +1,175 @@
+//! Writes that are made only if their key's record meets a condition.
+//!
+//! A replica applies its log without reading its disk, so it cannot tell what record a key has. The leader can: it has applied
+//! all of the log but its own proposals. A condition that fails in that state has failed, at this moment. One that holds still
+//! does at the end of the log, unless a proposal may change the key, and then the write waits for that to be applied. The command
+//! carries the finding, and Raft commits it behind exactly those entries or not at all.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_tree::{Fences, Point};
+use rightlink_wire::{Condition, FailureKind, Op, Outcome, Write};
+
+use super::expire::Expiry;
+use super::logged;
+use crate::Moment;
+use crate::base::planted::planted;
+use crate::env::Env;
+use crate::message::query::{Answer, Ask, Query};
+use crate::ops::{Command, Proposals, WriteEffect};
+use crate::state::GroupState;
+
+/// How long one waits for its leaf to be read, or for an earlier write of its key to be applied.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+/// The leader's half: the queries for which it has yet to propose a command.
+#[derive(Default)]
+pub struct ConditionalWrites {
+    waiting: Vec<Query>,
+    bytes: usize,
+}
+
+impl ConditionalWrites {
+    pub fn push(&mut self, query: Query, env: &mut Env) {
+        if self.bytes > env.limits.queue_bytes || env.now - query.arrived >= LONGEST_WAIT {
+            let reason = "the group's leader could not tell in time what record the key has";
+            return env.answer(query, Answer::failed(FailureKind::Busy, reason));
+        }
+        self.bytes += size_of::<Query>() + write_of(&query).key().len() + query.ask.value_bytes();
+        self.waiting.push(query);
+    }
+
+    /// Proposes what can be decided, and returns the queries whose keys have left the group. The leader must have applied
+    /// an entry of its own term, and all that it has committed.
+    pub fn poll(&mut self, state: &mut GroupState, proposals: &mut Proposals, env: &mut Env) -> Vec<Query> {
+        let mut elsewhere = Vec::new();
+        if self.waiting.is_empty() {
+            return elsewhere;
+        }
+        let (format, nodes) = (state.ledger.format(), &mut state.nodes);
+        let mut unapplied = Unapplied::among(&self.waiting, proposals);
+        for query in std::mem::take(self).waiting {
+            if env.is_too_late_for(&query) {
+                env.answer(query, Answer::lapsed());
+                continue;
+            }
+            let write = write_of(&query);
+            let (key, condition) = (write.key(), write.condition().expect("only these wait here"));
+            let holds = match nodes.fetch(Point::At(key), &mut env.storage.pages, &mut env.storage.cache) {
+                Some((leaf, Err(_))) if !leaf.leaving && planted!(ColdLeafIsEmpty) => {
+                    Some(condition.holds(None, None))
+                }
+                Some((leaf, records)) if !leaf.leaving => {
+                    let value = write.value().map(|value| &value[..]);
+                    records.ok().map(|records| condition.holds(records.get(key), value))
+                }
+                _ => {
+                    elsewhere.push(query);
+                    continue;
+                }
+            };
+            match holds {
+                Some(true) if unapplied.may_break(condition, key) && !planted!(ConditionIgnoresProposals) => {
+                    env.moments |= Moment::ConditionAwaitedWrite;
+                    self.push(query, env);
+                }
+                Some(holds) => proposals.push_for(query, |query| {
+                    let write = write_of(query);
+                    let effect = if holds {
+                        WriteEffect::of_one_key(write)
+                    } else {
+                        WriteEffect::Keep { key: write.key() }
+                    };
+                    unapplied.note_effect(&effect);
+                    logged::command(query, effect, format)
+                }),
+                None => self.push(query, env),
+            }
+        }
+        elsewhere
+    }
+
+    /// Returns the queries that it has yet to decide.
+    pub fn waiting(&self) -> &[Query] {
+        &self.waiting
+    }
+
+    pub fn abandon(self) -> Vec<Query> {
+        self.waiting
+    }
+}
+
+/// Returns what the author of a write is told if it has changed nothing.
+#[cold]
+pub fn answer_to_unmet(query: &Query) -> Outcome {
+    if write_of(query).condition() != Some(Condition::AddsOnly) {
+        return Outcome::Kept;
+    }
+    Outcome::failed(
+        FailureKind::Denied,
+        "the key has another value, which an add-only role may not overwrite",
+    )
+}
+
+fn write_of(query: &Query) -> &Write {
+    let Ask::Op(Op::Write { write, .. }) = &query.ask else { unreachable!("only writes come here") };
+    write
+}
+
+/// What the commands that are not applied yet may do to some keys.
+struct Unapplied(BTreeMap<Bytes, Threat>);
+
+/// The most that may happen to a key's record. Each breaks more conditions than the one before.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Threat {
+    None,
+    Removal,
+    Put,
+}
+
+impl Unapplied {
+    /// Looks through the proposals for the keys of these writes.
+    fn among(writes: &[Query], proposals: &Proposals) -> Unapplied {
+        let mut unapplied =
+            Unapplied(writes.iter().map(|query| (write_of(query).key().clone(), Threat::None)).collect());
+        for command in proposals.pending_commands() {
+            match command {
+                Command::Logged(write) => unapplied.note_effect(&write.effect),
+                Command::Expire(Expiry::Range(keys)) => unapplied.note_range(&keys, Threat::Removal),
+                Command::Expire(Expiry::Keys(keys)) => {
+                    keys.iter().for_each(|key| unapplied.note(key, Threat::Removal))
+                }
+                Command::Revert(reversion) => unapplied.note_range(&reversion.keys, Threat::Put),
+                _ => {}
+            }
+        }
+        unapplied
+    }
+
+    fn note_effect(&mut self, effect: &WriteEffect<'_>) {
+        match effect {
+            WriteEffect::Put { key, .. } => self.note(key, Threat::Put),
+            WriteEffect::Delete { key } => self.note(key, Threat::Removal),
+            WriteEffect::Keep { .. } => {}
+            WriteEffect::Clear(keys) => self.note_range(keys, Threat::Removal),
+            WriteEffect::ClearInPlace(step) => self.note_range(&step.fences, Threat::Removal),
+        }
+    }
+
+    fn note(&mut self, key: &[u8], threat: Threat) {
+        self.0.get_mut(key).into_iter().for_each(|known| *known = threat.max(*known));
+    }
+
+    fn note_range(&mut self, keys: &Fences, threat: Threat) {
+        let within =
+            self.0.range_mut(Bytes::from(keys.low.clone())..).take_while(|(key, _)| keys.contains(key));
+        within.for_each(|(_, known)| *known = threat.max(*known));
+    }
+
+    /// Whether a condition that `key` meets now may fail at the end of the log.
+    fn may_break(&self, condition: Condition, key: &[u8]) -> bool {
+        self.0[key] >= if let Condition::Revision(_) = condition { Threat::Removal } else { Threat::Put }
+    }
+}
