@@ -83,3 +83,4 @@ A node that is stopped beside an absent member says what a restart would need, b
 | All seeds | A cluster that has lost one of two electors may stop. Its history is still judged |
 | The audit's judge | It excuses a promptly failed put whose key a retention had already let go (`TestExpiredPuts`) |
 | The audit's `advice` | It no longer takes the bare words `rightlink vouch` in a note for a command |
+| `82-newcomer-loses-power.py emptied` | It demanded that three of four machines wait for the fourth. They are a majority, so it demands that they serve the record |

@@ -2,7 +2,7 @@
 
   listed    The power fails as soon as the roster lists the newcomer. They must serve with no operator.
   identity  The same, as soon as the newcomer has saved its identity.
-  emptied   It had been a member, and has lost its identity, its data and its watermark. They must wait for it.
+  emptied   It had been a member, and has lost its identity, its data and its watermark. The others are a majority, and must serve.
 """
 
 # passes: listed
@@ -57,7 +57,6 @@ with Site("abcd", watermarks=True) as site:
     site.reboot(*"abcd")
     for machine in "abcd":
         site.start(machine)
-    expected, seconds = ("refused", 10) if MODE == "emptied" else ("saved", 30)
-    value = site.get(KEY, seconds=seconds)
+    value = site.get(KEY, seconds=30)
     print(site.cli("status").stdout)
-    judge(value != expected, f"with all four machines back, a lookup gave {value!r}")
+    judge(value != "saved", f"with all four machines back, a lookup gave {value!r}")

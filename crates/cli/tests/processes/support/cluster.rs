@@ -18,7 +18,7 @@ use super::{BINARY, PATIENCE, Ran, eventually, release, rightlink, run};
 
 /// Room for the nodes that a test adds.
 const SPARE_PORTS: u16 = 9;
-const CORES_PER_CLUSTER: usize = 8;
+const CORES_PER_CLUSTER: usize = 4;
 
 pub struct Cluster {
     pub local: LocalCluster,
