@@ -81,12 +81,12 @@ fn an_image_from_before_a_promotion_waits_for_the_witnesses_although_it_is_vouch
     world.inject(Fault::Crash(holder, Crash::Kill))?;
     world.inject(Fault::Crash(imaged, Crash::PowerCut))?;
     world.inject(Fault::Injure(imaged, Injury::RestoreWithWatermark))?;
-    world.inject(Fault::Reconnect)?;
     world.inject(Fault::Restart(imaged))?;
-    // The image takes this machine for a voter, and needs its report.
     world.inject(Fault::Restart(replaced))?;
     world.run_for(SECOND)?;
     world.tell(imaged, &AdminRequest::Vouch);
+    world.run_for(3 * SECOND)?;
+    world.inject(Fault::Reconnect)?;
     world.run_for(5 * SECOND)?;
     assert_eq!(call(&mut world, laggard, Op::Get { key: "k".into() })?, None);
 
