@@ -39,6 +39,7 @@ that the work began from.
 | [restart-quorums](restart-quorums.md) | Why a restart needs a majority of the machines, and no longer all |
 | [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
 | [two-proofs](two-proofs.md) | Deleting tokens, a `vouch` that covers only a reboot, and claims that tie |
+| [receipts](receipts.md) | Clients and outside witnesses that notice a rollback or a missed recovery, and what they cost |
 | [incarnations](incarnations.md) | One process for a machine, whatever wakes, is copied or starts without its volume |
 | [balance](balance.md), [moving-an-edge](moving-an-edge.md) | Spreading load and data with no master |
 | [gathering-edges](gathering-edges.md) | Few, busy leaders in place of an even spread |

@@ -2,6 +2,8 @@
 
 Status: partly fixed. The cases below that involve a token [ended when tokens were deleted](two-proofs.md).
 
+[Receipts](receipts.md) now detect most of what is left.
+
 ## How it showed
 
 An outside review restored an image of a whole machine while the only other holder of a write was paused. Two seconds later the image and the third member served without that write.

@@ -159,7 +159,7 @@ fn peaks_as_the_busy_depot_changes(seed: u64) -> Result<Vec<f64>, Violation> {
     floor.world.check_history().map(|()| found)
 }
 
-/// One run in ten passes a limit for a moment as an edge moves, so the limits are for the mean of three.
+/// About one run in seven exceeds a limit for a moment, so the limits are for the mean of three.
 #[test]
 fn balance_follows_the_busy_depot_and_data_stays_even() -> Result<(), Violation> {
     let runs: Vec<_> = (0..3).map(peaks_as_the_busy_depot_changes).collect::<Result<_, _>>()?;
