@@ -72,15 +72,18 @@ impl Session {
     }
 
     /// Encrypts what was appended to `outbox` since the last call, and adds what TLS itself has to say.
-    pub fn seal(&mut self, outbox: &mut Vec<u8>) {
+    /// It fails once the session has, as after a record that could not be decrypted, and then drops what was appended.
+    pub fn seal(&mut self, outbox: &mut Vec<u8>) -> io::Result<()> {
         if outbox.len() > self.sealed {
-            self.connection.writer().write_all(&outbox[self.sealed..]).expect("its buffer has no limit");
+            let written = self.connection.writer().write_all(&outbox[self.sealed..]);
             outbox.truncate(self.sealed);
+            written?;
         }
         while self.connection.wants_write() {
             self.connection.write_tls(outbox).expect("a Vec grows as needed");
         }
         self.sealed = outbox.len();
+        Ok(())
     }
 
     /// The owner has removed so many bytes from the front of its outbox.

@@ -31,7 +31,7 @@ fn issue(authority: &Authority, name: &str, role: &str) -> Credentials {
 /// Returns what the other side made of it.
 fn say(from: &mut Session, to: &mut Session, words: &[u8]) -> io::Result<BytesMut> {
     let (mut outbox, mut inbox) = (words.to_vec(), BytesMut::new());
-    from.seal(&mut outbox);
+    from.seal(&mut outbox)?;
     from.note_sent(outbox.len());
     outbox.chunks(5000).try_for_each(|chunk| to.open(chunk, &mut inbox))?;
     Ok(inbox)
@@ -63,6 +63,18 @@ fn a_session_carries_an_identity_and_any_number_of_bytes() {
     );
     let words: Vec<u8> = (0..300_000u32).map(|n| (n % 251) as u8).collect();
     assert_eq!(say(&mut client, &mut server, &words).unwrap(), words);
+}
+
+#[test]
+fn a_session_that_was_sent_a_damaged_record_fails_to_reply_and_leaves_nothing_in_the_clear() {
+    let (authority, _dir) = authority();
+    let (machine, admin) = (issue(&authority, "m1", "machine"), issue(&authority, "ann", "admin"));
+    let (_, mut server) = connect(&admin, &machine, ADDRESS).unwrap();
+    let damaged = [&[0x17, 3, 3, 0, 32][..], &[0; 32]].concat();
+    assert!(server.open(&damaged, &mut BytesMut::new()).is_err());
+    let mut outbox = b"refused".to_vec();
+    assert!(server.seal(&mut outbox).is_err());
+    assert_eq!(outbox, b"");
 }
 
 #[test]

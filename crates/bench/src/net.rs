@@ -143,7 +143,7 @@ impl<T: Copy> Sockets<T> {
 impl<T: Copy> Socket<T> {
     fn flush(&mut self) -> io::Result<()> {
         if let Some(session) = &mut self.tls {
-            session.seal(&mut self.unsent);
+            session.seal(&mut self.unsent)?;
         }
         if self.unsent.is_empty() {
             return Ok(());

@@ -104,7 +104,7 @@ impl Connection {
 
     pub fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         if let Some((session, _)) = self.tls.as_deref_mut() {
-            session.seal(&mut self.outbox);
+            session.seal(&mut self.outbox)?;
         }
         while self.flushed < self.outbox.len() {
             // A socket that never quite catches up must not make the outbox grow for ever.

@@ -104,7 +104,7 @@ impl Call {
         let mut out = Vec::new();
         encode(&mut out);
         if let Some(session) = &mut self.session {
-            session.seal(&mut out);
+            session.seal(&mut out)?;
             session.note_sent(out.len());
         }
         self.socket.write_all(&out)?;

@@ -254,7 +254,7 @@ impl Stream {
     /// Writes as much as the kernel takes. If any is left, an event will say when to try again.
     pub fn flush(&mut self) -> io::Result<()> {
         if let Transport::Secure(secure) = &mut self.transport {
-            secure.session.seal(&mut self.output);
+            secure.session.seal(&mut self.output)?;
         }
         while self.writable && self.unsent_bytes() > 0 {
             match self.socket().write(&self.output[self.sent..]) {

@@ -81,7 +81,7 @@ fn is_asked_anything(mut socket: TcpStream, credentials: &Credentials) -> bool {
     assert!(session.shake_hands(&mut socket).unwrap());
     let (mut greeting, mut arrived, mut heard) = (Vec::new(), Vec::new(), BytesMut::new());
     Hello::of_machine(Some(1)).encode_frame(&mut greeting);
-    session.seal(&mut greeting);
+    session.seal(&mut greeting).unwrap();
     socket.write_all(&greeting).and_then(|()| socket.shutdown(std::net::Shutdown::Write)).unwrap();
     socket.read_to_end(&mut arrived).unwrap();
     session.open(&arrived, &mut heard).unwrap();

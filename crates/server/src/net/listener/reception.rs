@@ -196,8 +196,7 @@ pub fn refuse_within(mut session: Session, mut socket: TcpStream, reason: String
     if session.is_native() {
         let mut outbox = Vec::new();
         refusal(reason).encode_frame(&mut outbox);
-        session.seal(&mut outbox);
-        let _ = socket.write(&outbox);
+        let _ = session.seal(&mut outbox).and_then(|()| socket.write(&outbox));
     }
 }
 

@@ -231,7 +231,7 @@ mod tests {
             assert!(session.shake_hands(&mut socket).unwrap());
             let mut bytes = Vec::new();
             frame::write(&mut bytes, |out| out.extend(b"an envelope"));
-            session.seal(&mut bytes);
+            session.seal(&mut bytes).unwrap();
             socket.write_all(&bytes).and_then(|()| socket.shutdown(Shutdown::Write)).map(|()| socket).unwrap()
         });
         let (mut socket, mut session) = (listener.accept().unwrap().0, guard.credentials().answer().unwrap());
