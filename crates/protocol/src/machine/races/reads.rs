@@ -1,6 +1,8 @@
 //! Rule 7: a read that begins after a write was acknowledged never returns the value from before it.
 
-use super::trio::{Packet, Trio, found, get};
+use rightlink_wire::{Condition, Conditional, Op, Outcome, Write};
+
+use super::trio::{Packet, Trio, found, get, put};
 use crate::MachineId;
 use crate::admin::{AdminRequest, ProofStatus};
 use crate::base::raft::{Kind, RaftMessage};
@@ -216,4 +218,29 @@ fn a_follower_serves_no_read_while_it_and_the_leader_are_no_majority() {
     assert_eq!(trio.call(follower, get()), found("old"));
     assert!(trio.sent(is_question).is_some(), "the follower did not try to serve the read");
     assert!(trio.sent(|packet| matches!(packet.replica(), Some(Committed(..)))).is_none());
+}
+
+/// A leader applies a change of membership only once its own disk has it. Its followers may meanwhile serve later writes.
+#[test]
+fn a_condition_does_not_fail_by_a_state_that_a_follower_has_left_behind() {
+    let (mut trio, [leader, follower, leaver]) = with_old_value();
+    let key = get().key().unwrap().clone();
+    trio.add_spare(leader);
+    trio.ask(leader, &AdminRequest::Drain(leaver)).unwrap();
+    trio.hold(|_| false);
+    trio.disk(leader).is_stalled = true;
+    trio.run_until_sent(|packet| packet.membership().is_some());
+    let write = trio.submit(leader, put("new"));
+    trio.run_ms(20);
+    let Outcome::Found { value, revision } = trio.call(follower, Op::Lookup { key: key.clone() }) else {
+        panic!()
+    };
+    assert!(value == "new" && !trio.is_answered(write), "the race was not reached");
+
+    let write = Conditional::new(key, Some("newer".into()), Some(Condition::Revision(revision)));
+    let write = trio.submit(leader, Op::Write { id: None, write: Write::Conditional(write) });
+    trio.run_ms(5);
+    trio.disk(leader).is_stalled = false;
+    let outcome = trio.wait(write);
+    assert!(matches!(outcome, Outcome::Revised(_)), "{outcome:?}");
 }

@@ -42,8 +42,14 @@ impl ConditionalWrites {
     }
 
     /// Proposes what can be decided, and returns the queries whose keys have left the group. The leader must have applied
-    /// an entry of its own term, and all that it has committed.
-    pub fn poll(&mut self, state: &mut GroupState, proposals: &mut Proposals, env: &mut Env) -> Vec<Query> {
+    /// an entry of its own term. It `is_behind` while it has yet to apply some that it has committed.
+    pub fn poll(
+        &mut self,
+        is_behind: bool,
+        state: &mut GroupState,
+        proposals: &mut Proposals,
+        env: &mut Env,
+    ) -> Vec<Query> {
         let mut elsewhere = Vec::new();
         if self.waiting.is_empty() {
             return elsewhere;
@@ -75,6 +81,8 @@ impl ConditionalWrites {
                     env.moments |= Moment::ConditionAwaitedWrite;
                     self.push(query, env);
                 }
+                // A follower may already have shown the client a later record.
+                Some(false) if is_behind => self.push(query, env),
                 Some(holds) => proposals.push_for(query, |query| {
                     let write = write_of(query);
                     let effect = if holds {
