@@ -195,5 +195,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [103](bug-103-groups-that-were-never-born.md) | The simulated operator did not wait for groups that were never born | fixed |
 | [104](bug-104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |
 | [105](bug-105-handoff-needs-both-groups.md) | A range in the middle of a handoff needs both groups | part of the fault model |
+| [120](bug-120-condition-fails-by-an-old-state.md) | A condition could fail by a state that a follower had left behind | fixed |
 | [106](bug-106-unborn-groups-outlast-elections.md) | Groups that were never born can stay for long | open |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

@@ -828,3 +828,47 @@ With `may_lack_edition` taken out of the sole voter's refusal, the changed test 
 ## An image of a machine that started bare (bug 104)
 
 The seeds' operator now also gives the word for a roster where the machine that is waited for is [an image of one that started with neither mark nor watermark](bug-104-image-of-a-bare-start.md).
+
+## Every change since `53923e61`
+
+A reader who wrote none of the changes compared the tests, scripts and judges with those of `53923e61`, and did not rely on their authors' lists. The verdicts come from reading, except where a run is named.
+
+### Loosened, and made strict again
+
+| Test | What had been lost | Now |
+|---|---|---|
+| The audit's judge of expired puts | It excused any prompt failure of such a put, whatever the cause | The record says whether the answer was "the key has expired", and only that is excused. `TestExpiredPuts` has the other case, and `chaos` held in one run |
+| Torture's count of refusals in a disaster | It excused that answer for any key, even one dated far ahead | It excuses it only in the depots whose records are meant to expire |
+| Seeds of the theme `Outage` | Survivors that were no majority were not restarted at all, so the fault went with the demand for service | They restart under load. Their answers are judged, and all must serve once the others return. Those among seeds 0 to 399 pass |
+| The excuse for a lost elector of two | In a joint electorate, one list could have two members and the other be the one that was lost | The list of two must itself have lost one. The excuse follows from [restart quorums](restart-quorums.md), and history is still judged |
+| The sixteen scripts that gained bystanders | The bystanders later became witnesses, whose receipts can give the same refusals | `the_rules_for_disks_need_no_witnesses` plays every `rule9-` and `rule12-` script with receipts ignored. All pass |
+| The audit's `stale-proofs` | With the word for a roster gone, the restart check can refuse before any disk is judged | `stale-proofs-with-bystanders` has the same plots on seven machines, and held in one run. `lost-files` and `whole-image` still have three |
+
+### Loosened, and left to the balancer's rewrite
+
+| Test | Verdict |
+|---|---|
+| `a_busy_edge_soon_goes_round_a_small_cluster` | Weaker. It demanded a peak below 1.3 after twelve seconds. It now takes the best of eleven readings, so a balancer that levels the machines once and then stops would pass. The worst reading after the first round needs a bound |
+| `balance_follows_the_busy_depot_and_data_stays_even` | Weaker. Seed 0 had to meet each limit, and now two good runs can hide a bad one. By its author's count one run in ten passes a limit, which is a finding about the balancer |
+
+### As strict
+
+| Test | Why |
+|---|---|
+| The retention test that waits 16 s | Its key has the ten seconds of grace that the old one was past, so 6 s are left where 12 were. The old key would have gone even if the horizon had stood still, and the new one would not |
+| `the_groups_of_a_machine_share_its_room_for_sessions` | The test was new, and its first room was too small for the 64 KiB that every depot is promised. The assertion is the same. It shows nothing about many depots, which may take twice the limit |
+| `nothing_is_copied_when_every_disk_is_full` | The count of editions became an upper bound, but all machines, groups and settings are now compared |
+| The tests of import, of the right to erase, of an `admin` call that is cut off, and of expired puts on real processes | Each demands the new refusal, and keeps its other cases |
+| The tests of forged write ids | They have a third thief and demand one session. The put that a thief has seen must end as unknown, which is the new rule |
+| `rule9-vouch-while-catching-up`, `rule9-watermark-outlasts-a-witness` and `rule9-word-outlasts-a-witness`, which no list named | The disk hangs later or not at all, since a voter must now record a claim before it reports. Each still waits for the state that it tests |
+| Tests that gained machines so that a write quorum is left, or that fork where they accepted a loss | The faults and the records that are demanded are the same |
+
+### Weaker, because a promise was given up on purpose
+
+| Test | The decision |
+|---|---|
+| The two rows that [two-proofs](two-proofs.md#replaced-tests) marks weaker | The old tests were expected to fail, so nothing that passed is lost. The new ones demand the refusal, and the exact value after it. The fault model lists both cases |
+| A clean reboot beside an absent member, in scripts, seeds and the audit | Tokens are gone. Each test gives one `vouch` |
+| `82-newcomer-loses-power.py emptied`, and the tests in which a restart waited for every machine | A majority is enough. They now demand the saved value. `rule11-survivor-loses-every-trace` keeps the harmful run |
+| `init`'s checks of callers | Every request names its cluster. A trial on loopback has lost that protection |
+| The scripts of a lone machine's image, and `a_machine_that_is_alone_asks_its_seeds…` | A cluster of one does not grow, and no longer waits for a silent seed. **But one of format 7 may have grown.** Its image from before then, restored with its watermark while its seeds are silent, serves old records, where `53923e61` refused. The changelog now says to destroy such images |

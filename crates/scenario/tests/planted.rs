@@ -23,7 +23,7 @@ fn trials() -> Vec<Trial> {
             survey.with_ignored_flag(true),
         ]
     });
-    trials.collect()
+    trials.chain([Trial::test("the_rules_for_disks_need_no_witnesses", hunt::need_no_witnesses)]).collect()
 }
 
 #[cfg(debug_assertions)]
@@ -50,7 +50,7 @@ mod hunt {
             Bug::TrustUncheckedRead => "receipts-key-without-a-route",
             Bug::IgnoreRecoveryNumber => "receipts-majority-that-runs-on",
             Bug::TellRecoveryEarly => "receipts-live-group-before-its-fence",
-            Bug::ProofIgnoresWitnesses | Bug::CheckpointLacksReceipts => {
+            Bug::ProofIgnoresWitnesses | Bug::WitnessesAreIgnored | Bug::CheckpointLacksReceipts => {
                 "receipts-witnesses-give-images-away"
             }
             Bug::VoteIgnoresWitnesses | Bug::WitnessLogsNothing => "receipts-witnesses-outrank-a-vouch",
@@ -123,6 +123,17 @@ mod hunt {
                 Ok(())
             }
         }
+    }
+
+    /// Plays the scripts about disks and twins without receipts, which could give their refusals for another reason.
+    pub fn need_no_witnesses() -> Result<(), Failed> {
+        let mut scripts = Script::all()?;
+        scripts.retain(|script| script.name.starts_with("rule9-") || script.name.starts_with("rule12-"));
+        for script in scripts {
+            let performance = Bug::WitnessesAreIgnored.plant_during(|| script.play(0, Detail::Nothing));
+            performance.result.map_err(|(place, flop)| format!("{place}: {flop}"))?;
+        }
+        Ok(())
     }
 
     pub fn survey(bug: Bug) -> Result<(), Failed> {

@@ -8,9 +8,11 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use rightlink_bench::Failed;
 use rightlink_tree::{Fences, RangeSet};
 
 use crate::recorder::Fate;
+use crate::turnover;
 
 pub struct Toll {
     /// Of the requests for healthy ranges.
@@ -56,7 +58,10 @@ fn took(fate: &Fate) -> Duration {
 }
 
 fn is_refusal(fate: &Fate) -> bool {
-    fate.failure.as_ref().is_some_and(|failure| !failure.is_expired()) && fate.time_left.as_millis() > 0
+    let is_due = |failure: &Failed| {
+        failure.is_expired() && fate.op.key().is_some_and(|key| turnover::is_short_lived(key))
+    };
+    fate.failure.as_ref().is_some_and(|failure| !is_due(failure)) && fate.time_left.as_millis() > 0
 }
 
 /// A line for each timeout that clients have, and one for each second in which some of their requests failed.

@@ -38,6 +38,11 @@ pub fn switch_on(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
+/// Says whether the key is one of this workload's, which are the only ones that may expire.
+pub fn is_short_lived(key: &[u8]) -> bool {
+    key.first_chunk().is_some_and(|depot| DEPOTS.contains(&u32::from_be_bytes(*depot)))
+}
+
 pub fn run(mut driver: impl Driver, recorder: &Recorder, seed: u64, duration: Duration) {
     let (mut rng, start) = (Rng::with_seed(seed), Instant::now());
     let (mut due, mut keys, mut under_way, mut completions) = (start, Vec::new(), Slab::new(), Vec::new());

@@ -97,15 +97,16 @@ func TestOutdatedWrites(t *testing.T) {
 	}
 }
 
-// While every range must serve, a put may be refused only if a retention has already let its key go, and only promptly.
+// While every range must serve, a put may be refused only if a retention has already let its key go, promptly, and for that reason.
 func TestExpiredPuts(t *testing.T) {
 	const dated = 1_700_000_000_000_000
 	record := func(depot, age, wait int) string {
-		return fmt.Sprintf("retention 0 %[1]d ok 0 00000001 00000002 15000000;serve 0 %[1]d ok 0 B7 well;put %d %d refused 1 %08x%016x70 x",
+		return fmt.Sprintf("retention 0 %[1]d ok 0 00000001 00000002 15000000;serve 0 %[1]d ok 0 B7 well;put %d %d refused 1 %08x%016x70 x expired",
 			2*dated, dated+age, dated+age+wait, depot, dated)
 	}
 	expectVerdict(t, record(1, 16e6, 1), "", "none")
-	for _, blamed := range []string{record(1, 14e6, 1), record(2, 16e6, 1), record(1, 16e6, 6e6)} {
+	unexplained := strings.TrimSuffix(record(1, 16e6, 1), " expired")
+	for _, blamed := range []string{unexplained, record(1, 14e6, 1), record(2, 16e6, 1), record(1, 16e6, 6e6)} {
 		expectVerdict(t, blamed, "not served: well", "none")
 	}
 }

@@ -19,7 +19,7 @@ def return_to_computer(r, i, name):
     sh(f"rm -rf shm{i} home{i} boot{i}; mv {name}/* .")
 
 
-def stale_proofs(r):
+def stale_proofs(r, size: int = 3):
     """In each turn A's disk goes back, C lags, and B, which alone has everything, is away. Then the real disks return."""
 
     def without_witness(a, b, c, go_back):
@@ -78,12 +78,12 @@ def stale_proofs(r):
         sleep(6)
 
     plots = [old_computer, old_computer, missed_start, restored_elsewhere, late_mount, originals_return] + [whole_image] * (not r.trusted)
-    r.may_exit |= {0, 1, 2}
-    r.found(range(3))
+    r.may_exit |= set(range(size))
+    r.found(range(size))
     r.load(ways=LIGHT)
     # The last two put two disks in doubt at once, so each may leave the cluster waiting for an operator.
     for plot in [p for p in random.sample(plots, len(plots)) if p not in (late_mount, originals_return)] + [random.choice([late_mount, originals_return])]:
-        cast = random.sample(sorted(r.members), 3)
+        cast = random.sample(sorted(r.busiest()), 3)
         r.fault(plot.__name__.replace("_", " "), cast)
         plot(*cast)
         r.revive()
@@ -97,6 +97,8 @@ def stale_proofs(r):
 
 story(120, safe="B2 B17 D29 D37 D45", name="stale-proofs")(stale_proofs)
 story(120, safe="B2 B17 D29 D37 D45", name="stale-proofs-trusted", trusted=True)(stale_proofs)
+# Among three machines, the restart check alone can refuse. With bystanders it passes, and leaves the refusal to the disks.
+story(120, safe="B2 B17 D29 D37 D45", name="stale-proofs-with-bystanders")(lambda r: stale_proofs(r, 7))
 
 
 @story(130, safe="B2 B17 D29 D32")

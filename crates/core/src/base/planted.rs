@@ -46,6 +46,7 @@ mod switch {
         IgnoreRecoveryNumber,
         TellRecoveryEarly,
         ProofIgnoresWitnesses,
+        WitnessesAreIgnored,
         VoteIgnoresWitnesses,
         WitnessLogsNothing,
         CheckpointLacksReceipts,

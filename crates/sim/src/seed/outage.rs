@@ -24,12 +24,17 @@ pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Resul
     workload.run_for(millis(&[300, 1000], rng), world)?;
     let dead = kill_a_majority(world, rng)?;
     let living: Vec<MachineId> = world.machines().into_iter().filter(|id| !dead.contains(id)).collect();
-    // A restart needs a majority of the machines.
-    if rng.u8(..3) == 0 && living.len() > dead.len() {
+    if rng.u8(..3) == 0 {
         // All copies are lost, so the way has to be found from nothing.
         for &machine in &living {
             world.inject(Fault::Crash(machine, Crash::Kill))?;
             world.inject(Fault::Restart(machine))?;
+        }
+        if living.len() <= dead.len() {
+            // They are too few to serve. They must still answer nothing wrongly, and go on when the others return.
+            workload.run_for(GRACE, world)?;
+            world.heal();
+            return Ok(());
         }
         living.iter().try_for_each(|&machine| world.await_restart_check(machine))?;
     }

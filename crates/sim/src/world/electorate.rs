@@ -132,15 +132,18 @@ impl World {
 
     /// Whether faults have taken the watermarks of half the electors or more. Only `fork` can mend that.
     pub fn has_lost_electorate(&self) -> bool {
-        let is_intact =
-            |machine, id| !self.ever_injured.contains(&machine) || self.elector_id(machine) == Some(id);
+        let is_intact = |machine, id| self.is_intact(machine, id);
         self.roster().electorate().is_some_and(|electorate| !electorate.has_read_quorum(is_intact))
     }
 
     /// Whether that has happened to a list of two, for which one fault is enough.
     pub(crate) fn has_lost_one_of_two_electors(&self) -> bool {
         let mut lists = self.roster().electorate().into_iter().flat_map(|electorate| electorate.lists());
-        self.has_lost_electorate() && lists.any(|list| list.len() == 2)
+        lists.any(|list| list.len() == 2 && list.iter().any(|(&machine, &id)| !self.is_intact(machine, id)))
+    }
+
+    fn is_intact(&self, machine: MachineId, id: ElectorId) -> bool {
+        !self.ever_injured.contains(&machine) || self.elector_id(machine) == Some(id)
     }
 
     /// Checks that every member that runs is an elector.

@@ -140,7 +140,7 @@ impl ReceiptCheck {
     }
 
     fn receipts(&self) -> impl Iterator<Item = CommitReceipt> {
-        self.answers.values().flatten().copied()
+        self.answers.values().flatten().copied().filter(|_| !planted!(WitnessesAreIgnored))
     }
 
     /// Returns the latest receipt whose entry this log lacks.
