@@ -231,7 +231,10 @@ impl Workload {
     pub fn demand_service(&mut self, world: &mut World) -> Result<(), Violation> {
         for machine in world.machines() {
             let (client, key) = (world.add_client(ClientKind::Smart(vec![machine])), self.any_key());
-            if let Err(error) = world.call(client, self.put(key), GENEROUS)?.result {
+            // A drain may end meanwhile, and the client knows of no other machine.
+            if let Err(error) = world.call(client, self.put(key), GENEROUS)?.result
+                && world.machines().contains(&machine)
+            {
                 return Err(Broken::Progress.by(format!("a put through {machine} was {error}")));
             }
         }
