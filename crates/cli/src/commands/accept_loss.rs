@@ -53,11 +53,15 @@ pub struct Driver {
     began: Instant,
     /// From then on, every machine that is asked is expected to answer.
     pub has_plan: bool,
+    /// What the operator is told if the run fails after it has changed something.
+    pub if_unfinished: String,
 }
 
 impl Driver {
     pub fn new(procedure: Procedure) -> Driver {
-        Driver { procedure, began: Instant::now(), has_plan: false }
+        let if_unfinished =
+            "The recovery is not finished. Run the command that `rightlink status` now gives.".into();
+        Driver { procedure, began: Instant::now(), has_plan: false, if_unfinished }
     }
 
     /// Runs the procedure to its end.
@@ -95,9 +99,7 @@ impl Driver {
                         .because(format!("{reason}.\nNothing was changed. See `rightlink status`.")));
                 }
                 Action::Finish(Err(Failure::Unfinished(reason))) => {
-                    let advice =
-                        "The recovery is not finished. Run the command that `rightlink status` now gives.";
-                    return Err(Exit::Unknown.because(format!("{reason}.\n{advice}")));
+                    return Err(Exit::Unknown.because(format!("{reason}.\n{}", self.if_unfinished)));
                 }
             }
         }

@@ -46,6 +46,13 @@ pub async fn run(target: &Target, Args { mut machines, without, unreadable, cons
             Progress::ForkPlanned(plan) => {
                 show_plan(&plan);
                 consent.require()?;
+                // The machines are about to refuse the old id, and the new one is void unless this run ends.
+                driver.if_unfinished = format!(
+                    "Until the fork has ended, the way on is to run it again. `rightlink status --cluster {}`, with no \
+                     cluster's id, says what it needs.",
+                    seeds(&plan.present)
+                );
+                note(&driver.if_unfinished);
             }
             Progress::Entered(cluster) => fleet = fleet.bound_by(&Binding::to(cluster)),
             Progress::Forked { cluster, machines } => {
@@ -55,13 +62,16 @@ pub async fn run(target: &Target, Args { mut machines, without, unreadable, cons
                      --join, and take --leave-cluster out of the nodes' settings. A machine that was left behind can join \
                      it only with an empty directory.",
                 );
-                let seeds = machines[..machines.len().min(SEEDS)].join(",");
-                output::line(format!("export RIGHTLINK_CLUSTER={cluster}@{seeds}"))?;
+                output::line(format!("export RIGHTLINK_CLUSTER={cluster}@{}", seeds(&machines)))?;
             }
             _ => {}
         }
     }
     Ok(())
+}
+
+fn seeds(machines: &[Address]) -> String {
+    machines[..machines.len().min(SEEDS)].join(",")
 }
 
 fn show_plan(ForkPlan { old, present, left_behind, lost }: &ForkPlan) {

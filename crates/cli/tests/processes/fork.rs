@@ -95,14 +95,20 @@ async fn two_sides_that_each_fork_keep_their_own_writes_although_one_was_interru
         restart_to_leave(&cluster, &nodes);
         let command = advised_fork(&cluster).await;
         if sides.is_empty() {
-            let mut run = cluster.command(&command).stderr(Stdio::null()).spawn().unwrap();
+            let mut run = cluster.command(&command).stderr(Stdio::piped()).spawn().unwrap();
             while cluster_on_disk(&cluster, nodes[0]) == Some(cluster.id().to_string()) {
                 assert_eq!(run.try_wait().unwrap(), None);
                 std::thread::sleep(std::time::Duration::from_millis(1));
             }
-            run.kill().and_then(|()| run.wait()).unwrap();
+            let said = run.kill().and_then(|()| run.wait_with_output()).unwrap().stderr;
             cluster.local.kill(&nodes).unwrap();
             restart_to_leave(&cluster, &nodes);
+            let said = String::from_utf8(said).unwrap();
+            let status = said.split('`').find_map(|text| text.strip_prefix("rightlink ")).expect(&said);
+            until("that status advises the fork again", || {
+                cluster.run(status).stdout.contains("`rightlink fork ")
+            })
+            .await;
         }
         let address = new_address(cluster.run(&command));
         assert_eq!(on(&cluster, &address, "get k").succeeds().trim(), "original");
@@ -129,6 +135,10 @@ async fn a_cluster_that_loses_half_its_machines_before_its_upgrade_is_finalized_
     cluster.local.kill(&[0, 1]).unwrap();
     let command = advised_fork(&cluster).await;
     restart_to_leave(&cluster, &[2, 3]);
+    until("status says why they serve nothing", || {
+        cluster.run("status").stdout.contains("Started with --leave-cluster")
+    })
+    .await;
     let new = new_address(cluster.run(&command));
     release::assert_same_records(&on(&cluster, &new, "scan --json").succeeds(), cluster.dir());
     assert_eq!(on(&cluster, &new, "check --json").json()["ok"], true);

@@ -71,6 +71,18 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     cluster.check();
 }
 
+/// The earlier release could accept that loss and keep the cluster's id, so the way back must stay open.
+#[tokio::test]
+async fn finalize_seals_nothing_while_the_rosters_group_is_lost() {
+    let (cluster, emptied) = (Cluster::of_last_release(), [0, 1, 2]);
+    cluster.local.kill(&emptied).unwrap();
+    emptied.into_iter().try_for_each(|node| std::fs::remove_dir_all(cluster.local.data_dir(node))).unwrap();
+    cluster.local.start(&emptied).unwrap();
+    until("they are back", || cluster.status()["nodes_up"] == 4).await;
+    cluster.run("upgrade finalize --yes --timeout 5s").fails(3, "roster's group is not serving");
+    assert_eq!(formats_on_disk(&cluster), [7; 4]);
+}
+
 #[test]
 fn a_backup_of_the_last_release_is_restored_into_a_cluster_of_the_newest_format() {
     let (cluster, files) = (Cluster::up(1, ""), release::unpack());

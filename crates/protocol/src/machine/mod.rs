@@ -420,7 +420,7 @@ impl Machine {
     fn poll_parts(&mut self) {
         // A sole voter that has stood aside before its check is over never elects itself.
         if !self.rivals.stands_aside && !self.is_leaving() {
-            RosterCheck::poll(&mut self.env);
+            RosterCheck::poll(self.directory_format(), &mut self.env);
             Rounds::poll(&mut self.env);
         }
         self.replicas.poll(&mut self.env, |fact| self.relays.learn(&fact, &mut self.copies));

@@ -8,6 +8,7 @@ use super::identity::rivals::refusal_while_aside;
 use super::requests::introduction;
 use super::tickets::Lead;
 use crate::ClientId;
+use crate::Format;
 use crate::admin::{
     AdminReply, AdminRequest, CopyReport, MachineStatus, MachineStatusExt, Move, RevocationsVersion,
 };
@@ -169,7 +170,9 @@ impl Machine {
             AdminRequest::Drain(machine) => change(Change::Drain(machine)),
             AdminRequest::CancelDrain(machine) => change(Change::CancelDrain(machine)),
             AdminRequest::Status => {
-                let status = self.status().within(self.env.format());
+                // A tagged field says that the machine waits for a fork. An older tool, which cannot fork, takes it for down.
+                let status =
+                    self.status().within(if self.is_leaving() { Format::NEWEST } else { self.env.format() });
                 // Asking after them again means that the next status lists only those that are still unreachable.
                 status.unreachable_groups.iter().for_each(|&group| _ = self.env.leader_of(group));
                 Sequel::Reply(AdminReply::Status(Box::new(status)))

@@ -223,10 +223,14 @@ impl Run {
             .await
     }
 
+    /// Ends the recovery, and waits until no restart can forget that. A fork that seemed unfinished would be run again.
     async fn conclude(&self) -> Attempt<()> {
         self.link.call(Call::new(&self.machines, RecoveryRequest::Conclude(self.id))).await?;
         let has_ended = |roster: &Roster| roster.recovery().is_none();
-        self.await_roster("the roster does not show that the recovery is over", has_ended).await.map(drop)
+        self.keep_everywhere(
+            &self.await_roster("the roster does not show that the recovery is over", has_ended).await?,
+        )
+        .await
     }
 
     async fn keep_everywhere(&self, roster: &Roster) -> Attempt<()> {

@@ -174,3 +174,39 @@ fn a_drained_machine_that_a_fork_lists_again_is_drained_again() -> Result {
     assert!(world.run_until(10 * SECOND, |world| world.roster().has_removed_machine(departed))?);
     world.await_groups()
 }
+
+/// Otherwise `status` would advise a fork from the old id, and nodes that still have the flag would obey it.
+#[test]
+fn a_fork_that_has_ended_stays_so_through_a_power_cut() -> Result {
+    let (mut world, survivors) = (cluster(6)?, machines([1, 2, 4]));
+    run_only(&mut world, &survivors)?;
+    assert_eq!(world.fork(&survivors, 0)?, Ok(()));
+    world.cut_power_before_writes_land(&survivors)?;
+    for machine in survivors {
+        world.inject(Fault::Restart(machine))?;
+        assert!(!roster_of(&world, machine).is_unfinished_fork(), "{machine}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_fork_does_not_go_on_from_a_claim_that_was_overtaken() -> Result {
+    let (mut world, _) = claim_is_overtaken()?;
+    assert_eq!(world.fork(&world.machines(), 0)?, Ok(()));
+    assert_eq!(revokers(&world), 9);
+    Ok(())
+}
+
+/// Its watermark names the claim, which is then on no disk.
+#[test]
+fn an_elector_whose_pledge_no_roster_will_ever_meet_counts_again() -> Result {
+    let (mut world, claimant) = claim_is_overtaken()?;
+    world.inject(Fault::Crash(claimant, Crash::PowerCut))?;
+    world.inject(Fault::Injure(claimant, Injury::Wipe))?;
+    world.inject(Fault::Restart(claimant))?;
+    world.run_for(5 * SECOND)?;
+    let mut majority = world.machines();
+    majority.sort_by_key(|&machine| machine != claimant);
+    run_only(&mut world, &majority[..5])?;
+    world.await_restart_check(claimant)
+}

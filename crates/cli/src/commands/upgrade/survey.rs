@@ -1,7 +1,7 @@
 //! How far a cluster has come in an upgrade, by each machine's own account.
 
 use rightlink_census::fleet::for_each;
-use rightlink_census::{Census, Fleet};
+use rightlink_census::{Census, Fleet, Group};
 use rightlink_protocol::Format;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, UpgradeRequest, UpgradeStatus};
 use rightlink_protocol::roster::Roster;
@@ -12,6 +12,8 @@ use crate::failure::Result;
 pub struct Survey {
     pub roster: Roster,
     pub members: Vec<Member>,
+    /// The roster's group has no leader, and no majority that could elect one.
+    is_roster_stopped: bool,
 }
 
 /// One of the machines that the roster lists.
@@ -25,9 +27,16 @@ pub struct Member {
 
 impl Survey {
     pub async fn take(fleet: &Fleet) -> Result<Survey> {
-        let roster = Census::take(fleet).await?.roster;
+        let census = Census::take(fleet).await?;
+        let is_stopped = |group: &Group| {
+            let able = group.sound().filter(|&(machine, _)| !census.lacks_roster_proof(machine));
+            group.is_unavailable() && able.count() < group.majority()
+        };
+        let is_roster_stopped =
+            census.groups().iter().any(|group| group.id == census.roster.home() && is_stopped(group));
+        let roster = census.roster;
         let members = for_each(roster.machines.values(), |entry| Member::ask(fleet, &entry.address)).await;
-        Ok(Survey { roster, members })
+        Ok(Survey { roster, members, is_roster_stopped })
     }
 
     /// Whether some machine has parted with the earlier release.
@@ -41,10 +50,13 @@ impl Survey {
         self.roster.format() == Format::NEWEST && statuses.all(|status| status.has_reached(Format::NEWEST))
     }
 
-    /// Returns a sentence for each machine that keeps the roster from moving to the newest format.
+    /// Returns a sentence for each thing that keeps the roster from moving to the newest format.
     pub fn obstacles(&self) -> Vec<String> {
-        let members = self.members.iter().filter(|_| self.roster.format() < Format::NEWEST);
-        members.filter_map(Member::obstacle).collect()
+        let stopped = self
+            .is_roster_stopped
+            .then(|| "The roster's group is not serving. See `rightlink status`.".into());
+        let all = self.members.iter().filter_map(Member::obstacle).chain(stopped);
+        all.filter(|_| self.roster.format() < Format::NEWEST).collect()
     }
 }
 

@@ -51,8 +51,14 @@ impl Roster {
     /// Says whether this roster's [line](Roster::line) has all of the other's.
     pub fn continues(&self, other: &Roster) -> bool {
         let (ours, theirs) = (self.line(), other.line());
+        // A claim has a high edition even if it was made from an old roster.
+        let is_overtaken =
+            other.is_claim() && ours.len() == 1 && self.epoch().edition() > other.epoch().edition();
         ours.len() >= theirs.len()
-            && ours.iter().zip(theirs).all(|(ours, theirs)| ours.0 == theirs.0 && ours.1 >= theirs.1)
+            && ours
+                .iter()
+                .zip(theirs)
+                .all(|(ours, theirs)| ours.0 == theirs.0 && (ours.1 >= theirs.1 || is_overtaken))
     }
 
     /// Returns the first roster of a new cluster, which claims an era above those of the `others`.

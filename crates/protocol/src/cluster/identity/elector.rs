@@ -42,6 +42,16 @@ impl Elector {
         }
     }
 
+    /// Whether the roster lacks the epoch that this computer has pledged.
+    pub fn is_ahead_of(&self, roster: &Roster) -> bool {
+        self.pledged.is_some_and(|epoch| !roster.has_epoch(epoch))
+    }
+
+    /// Gives up the pledge together with the id, and goes on as a computer that has just come.
+    pub fn resign(&mut self, start: Start) {
+        *self = Elector { id: ElectorId(start), pledged: None, pledged_in: None, synced: None };
+    }
+
     /// Returns this computer's id and the epoch that it has synced, if it may answer for a quorum.
     pub fn answer(&self, roster: &Roster) -> Option<(ElectorId, Epoch)> {
         self.synced.filter(|&epoch| roster.has_epoch(epoch)).map(|epoch| (self.id, epoch))

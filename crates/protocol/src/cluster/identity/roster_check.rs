@@ -22,7 +22,7 @@ use crate::env::Env;
 use crate::message::quorum::{QuorumMessage, Verdict};
 use crate::roster::{Roster, Shortfall};
 use crate::storage::Pledge;
-use crate::{MachineId, Moment, Start, Time};
+use crate::{Format, MachineId, Moment, Start, Time};
 
 /// A check that takes longer than this is reported, and asks more collectors.
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -114,8 +114,9 @@ impl RosterCheck {
         )
     }
 
-    /// Ends the check if it can, and otherwise asks the collectors again when that is due.
-    pub fn poll(env: &mut Env) {
+    /// Ends the check if it can, and otherwise asks the collectors again when that is due. `directory` is the format
+    /// with which the machine's directory is sealed.
+    pub fn poll(directory: Format, env: &mut Env) {
         let check = &mut env.identity.roster_check;
         check.has_timed_out |= check.uptime(env.now) >= TIMEOUT + env.peers.lenience();
         if !check.is_pending {
@@ -125,7 +126,7 @@ impl RosterCheck {
             Some(_) => check.confirmation.as_ref().is_some_and(|confirmed| {
                 confirmed.edition <= env.roster.edition && env.roster.has_epoch(confirmed.epoch)
             }),
-            None => UnanimousCheck::poll(env),
+            None => UnanimousCheck::poll(directory, env),
         };
         let check = &mut env.identity.roster_check;
         if has_passed {

@@ -3,6 +3,9 @@
 //! There one survivor is enough for a recovery, so no quorum can rule one out. The check passes on the word of a machine that
 //! has passed, on an operator's word, or once every machine is a *witness*: one whose roster is no newer than this machine's,
 //! and has every recovery that its mark names.
+//!
+//! A machine whose directory is sealed may have missed the end of the upgrade, and so may the one that gives it the word. So it
+//! takes that word only once a majority has answered. Those are a read quorum of the first electorate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,9 +15,9 @@ use crate::env::Env;
 use crate::message::Message;
 use crate::message::identity::Comparison;
 use crate::persist::LogRecord;
-use crate::roster::{Roster, Shortfall};
+use crate::roster::{Quorum, Roster, Shortfall};
 use crate::storage::Pledge;
-use crate::{MachineId, Start};
+use crate::{Format, MachineId, Start};
 
 /// A machine that has been running for this long has had time to hear of any recovery.
 const TIME_TO_HEAR: Duration = Duration::from_secs(2);
@@ -26,14 +29,19 @@ pub struct UnanimousCheck {
     /// An answer stays here until this machine's roster is as new.
     answers: BTreeMap<MachineId, Comparison>,
     witnesses: BTreeSet<MachineId>,
-    /// An operator or a machine that has passed has spoken. Unless that machine is established, others get until the timeout
-    /// to bring a newer roster.
+    /// The witnesses, and the machines that have passed, that have answered this start themselves.
+    respondents: BTreeSet<MachineId>,
+    /// A machine that has passed has spoken. Unless one is established, others get until the timeout to bring a newer roster.
     has_word: bool,
+    has_established_word: bool,
+    is_vouched: bool,
 }
 
 impl UnanimousCheck {
     pub(super) fn new(found: Pledge) -> UnanimousCheck {
-        UnanimousCheck { found, answers: BTreeMap::new(), witnesses: BTreeSet::new(), has_word: false }
+        let (answers, witnesses, respondents, has_word, has_established_word, is_vouched) =
+            Default::default();
+        UnanimousCheck { found, answers, witnesses, respondents, has_word, has_established_word, is_vouched }
     }
 
     /// Notes that the machine has answered no recovery, unless its mark knows better.
@@ -50,7 +58,7 @@ impl UnanimousCheck {
 
     /// Takes an operator's word in place of proof.
     pub fn vouch(&mut self) {
-        self.has_word = true;
+        self.is_vouched = true;
     }
 
     /// Returns what the next mark says of recoveries. Until the check has passed, it knows no more than the one that was found.
@@ -64,7 +72,7 @@ impl UnanimousCheck {
     }
 
     /// Counts the answers that can be counted, and returns whether the check has passed.
-    pub(super) fn poll(env: &mut Env) -> bool {
+    pub(super) fn poll(directory: Format, env: &mut Env) -> bool {
         let (roster, has_timed_out) = (&*env.roster, !env.identity.roster_check.awaits_callers());
         let check = &mut env.identity.roster_check.in_format_7;
         if !check.applies() {
@@ -72,15 +80,22 @@ impl UnanimousCheck {
         }
         if matches!(check.found, Pledge::Recovery(owed) if owed <= roster.recoveries()) {
             check.witnesses.insert(env.me);
+            check.respondents.insert(env.me);
         }
-        let mut has_passed = check.has_word && has_timed_out;
-        for answer in check.answers.values().filter(|answer| answer.edition <= roster.edition) {
-            has_passed |= answer.is_established;
+        for (from, answer) in check.answers.iter().filter(|(_, answer)| answer.edition <= roster.edition) {
+            if answer.witnesses.as_ref().is_none_or(|witnesses| witnesses.contains(from)) {
+                check.respondents.insert(*from);
+            }
+            check.has_established_word |= answer.is_established;
             check.has_word |= answer.witnesses.is_none();
             check.witnesses.extend(answer.witnesses.iter().flatten());
         }
         check.answers.retain(|_, answer| answer.edition > roster.edition);
-        has_passed |= roster.machines.keys().all(|machine| check.witnesses.contains(machine));
+        let takes_word =
+            directory == Format::V7 || check.respondents.len() >= Quorum::Read.of(roster.machines.len());
+        let has_passed = (takes_word && (check.has_established_word || (check.has_word && has_timed_out)))
+            || (check.is_vouched && has_timed_out)
+            || roster.machines.keys().all(|machine| check.witnesses.contains(machine));
         if has_passed && !check.witnesses.contains(&env.me) {
             // The mark of this batch makes the machine a witness after its next restart.
             env.storage.log.append(&LogRecord::Roster(Box::new(roster.clone())));

@@ -9,6 +9,7 @@ use crate::env::Env;
 use crate::machine::Machine;
 use crate::machine::operator::{Sequel, invalid};
 use crate::machine::replicas::Replicas;
+use crate::persist::LogRecord;
 use crate::roster::{Change, ElectorateChange, Epoch, Quorum};
 use crate::storage::WatermarkPlace;
 use crate::{Moment, Time};
@@ -26,6 +27,7 @@ pub struct ElectorateUpkeep {
 impl ElectorateUpkeep {
     /// Asks the roster for whatever is due. It asks again at each call until the roster shows the change.
     pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
+        resign_if_pledge_is_void(env);
         let leads = replicas.current_state(env.roster.home(), env).is_ok();
         let step = leads.then(|| self.next_step(env)).flatten();
         enrolment(env).into_iter().chain(step).for_each(|change| env.hand_in(Change::Electorate(change)));
@@ -52,6 +54,17 @@ impl ElectorateUpkeep {
             env.identity.rounds.await_syncs(env.now);
         }
         begins.then_some(ElectorateChange::Begin)
+    }
+}
+
+/// Makes this computer a new elector if the cluster has gone on without the epoch that it pledged, as without a claim that was
+/// abandoned, or a history that an operator has discarded. It could otherwise never answer again.
+fn resign_if_pledge_is_void(env: &mut Env) {
+    let is_current = !env.identity.roster_check.is_pending() && env.is_roster_confirmed();
+    if is_current && env.identity.elector.is_ahead_of(&env.roster) {
+        env.identity.elector.resign(env.start);
+        // The mark of this batch has the new pledge.
+        env.storage.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
     }
 }
 

@@ -59,7 +59,9 @@ impl RosterSync {
             self.electorate.tick(replicas, env);
             self.herald.tick(replicas, env);
             self.departure.tick(replicas, env);
-            let is_wanted = self.wants_confirmation || env.roster.settings.retention.is_some();
+            let is_wanted = self.wants_confirmation
+                || env.roster.settings.retention.is_some()
+                || env.identity.elector.is_ahead_of(&env.roster);
             if env.identity.confirmed_edition.is_none() && is_wanted {
                 env.doubt_if_silent(env.roster.home(), 2 * REPEAT);
                 env.send_to_leader(env.roster.home(), Message::WhichEdition(env.start));
@@ -252,8 +254,15 @@ impl Machine {
         let env = &mut self.env;
         let known = env.peers.known().filter_map(|peer| Some((peer, env.roster.address_of(peer)?.clone())));
         let known: Vec<_> = known.collect();
-        let history =
-            |roster: &Roster| (roster.lineage().head(), roster.home(), roster.recoveries(), roster.epoch());
+        let history = |roster: &Roster| {
+            (
+                roster.lineage().head(),
+                roster.home(),
+                roster.recoveries(),
+                roster.epoch(),
+                roster.id_to_leave(),
+            )
+        };
         let (before, revoked) = (history(&env.roster), env.roster.settings.revoked.clone());
         let format = env.format();
         let last_departure = env.roster.last_departure();

@@ -109,7 +109,8 @@ impl Survey {
         mut others: Vec<Roster>,
     ) -> Attempt<Survey> {
         others.sort_by_key(|roster| {
-            (roster.line().len(), roster.line().last().map(|last| last.1), roster.edition)
+            let (line, (epoch, edition)) = (roster.line(), roster.recency());
+            (line.len(), epoch, line.last().map(|last| last.1), edition)
         });
         let base = others.pop().ok_or("none of the named machines has any data")?;
         let (mut members, mut spares) = (BTreeMap::new(), Vec::new());
