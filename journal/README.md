@@ -37,6 +37,7 @@ that the work began from.
 | [slow-machines](slow-machines.md) | Peers judge a machine by its latency, and a faulty disk counts as lost |
 | [recovery](recovery.md) | Giving up groups that have lost their majority |
 | [fork](fork.md) | Why a recovery needs a quorum, and how fewer survivors make a new cluster |
+| [reading-of-identity](reading-of-identity.md) | What an independent reading of quorums, forks, receipts and the upgrade found, and what it could not break |
 | [restart-quorums](restart-quorums.md) | Why a restart needs a majority of the machines, and no longer all |
 | [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
 | [two-proofs](two-proofs.md) | Deleting tokens, a `vouch` that covers only a reboot, and claims that tie |

@@ -96,7 +96,7 @@ mod hunt {
             Bug::HalfIsReadQuorum => "quorum-half-is-no-majority",
             Bug::MajorityIsWriteQuorum => "quorum-one-rollback-hides-no-change",
             Bug::QuorumOfOldListOnly => "quorum-old-electors-of-a-joint-roster",
-            Bug::QuorumOfNewListOnly => "quorum-change-waits-for-the-old-electors",
+            Bug::QuorumOfNewListOnly => "quorum-change-needs-a-majority-of-the-old-electors",
             Bug::ElectorateChangesAtOnce => "quorum-change-waits-for-the-old-electors",
             Bug::ElectorsAreAddresses => "quorum-bare-computers-do-not-count",
             Bug::ElectorForgetsPledge => "quorum-old-disks-do-not-count",

@@ -41,13 +41,14 @@ pub(super) fn restarts(census: &Census) -> Option<String> {
 
 /// Says what a change of the electorate is waiting for, if its electors cannot all answer. A drain ends only after that change.
 pub fn held_up_electorate(census: &Census) -> Option<String> {
-    census.roster.electorate().filter(|electorate| electorate.is_joint())?;
+    let electorate = census.roster.electorate()?;
+    let is_changing = electorate.is_joint() || electorate.laggards().next().is_some();
+    let missing = shortfall(census, Quorum::Write).filter(|_| is_changing)?.name_missing(&census.roster);
     let remedy = match shortfall(census, Quorum::Read) {
-        None => "Start them, or drain them too.",
+        None => "Start or drain them, or no loss can be accepted and no revocation confirmed.",
         Some(_) => "Start them. If most are gone for good, only `rightlink fork` can do without them.",
     };
     Some(format!(
-        "The list of machines is changing, and too few of them have stored that (waiting for: {}). {remedy}",
-        shortfall(census, Quorum::Write)?.name_missing(&census.roster)
+        "The list of machines is changing, and too few of them have stored that (waiting for: {missing}). {remedy}"
     ))
 }

@@ -51,7 +51,7 @@ fn settle(roster: &mut Roster) -> usize {
             _ => None,
         });
         let step = match roster.electorate().is_some_and(Electorate::is_joint) {
-            true => Some(ElectorateChange::Complete(roster.epoch())),
+            true => Some(ElectorateChange::Complete(roster.epoch(), Default::default())),
             false => roster.wanted_electors().map(|_| ElectorateChange::Begin),
         };
         let newcomer =

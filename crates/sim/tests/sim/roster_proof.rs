@@ -308,7 +308,7 @@ fn most_of_the_machines_can_be_drained_at_once() -> Result {
 }
 
 #[test]
-fn a_drain_that_waits_for_a_dead_elector_says_so_and_ends_once_that_is_drained_too() -> Result {
+fn a_dead_elector_holds_up_no_drain_and_status_says_that_it_holds_up_write_quorums() -> Result {
     let (mut world, pair, dead) = cluster(3)?;
     kill(&mut world, &dead)?;
     for _ in 0..3 {
@@ -319,10 +319,11 @@ fn a_drain_that_waits_for_a_dead_elector_says_so_and_ends_once_that_is_drained_t
     world.tell(pair[0], &AdminRequest::Drain(pair[1]));
     world.run_for(30 * SECOND)?;
     let said = activities(&world.status(World::run_for)?).join("\n");
-    assert!(said.contains(&format!("(waiting for: {}). Start them, or drain them too", dead[0])), "{said}");
-    assert!(!world.roster().has_removed_machine(pair[1]));
+    assert!(said.contains(&format!("(waiting for: {}). Start or drain them", dead[0])), "{said}");
+    assert!(world.roster().has_removed_machine(pair[1]) && !world.revoke("first", pair[0])?);
     world.tell(pair[0], &AdminRequest::Drain(dead[0]));
     assert!(world.run_until(30 * SECOND, |world| world.roster().machines.len() == 4)?);
+    assert!(world.revoke("second", pair[0])?);
     Ok(())
 }
 

@@ -10,8 +10,11 @@
 //! address is a new elector, and does not count until it has been enrolled.
 //!
 //! The list changes by joint consensus. The roster first holds both lists, and every quorum is then needed in both. It drops
-//! the old list once a write quorum of that list has synced the joint edition. So a machine with an older roster cannot
-//! gather a quorum of the old list without hearing of the new one.
+//! the old list once a majority of that list has synced the joint edition, so nothing can be recorded in the old list alone.
+//!
+//! In a list of odd length, a bare majority is one short of a write quorum. The other electors are then *laggards*: with one
+//! machine that was rolled back, they could gather a read quorum of the old list without hearing of the new one. So there is no
+//! write quorum until one of them has caught up. Restarts do not wait for that, since they can have missed nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,6 +59,8 @@ pub struct Electorate {
     next: Option<Electors>,
     /// The computers that wait to be taken into the next change.
     candidates: Electors,
+    /// The laggards of each earlier list that has some. All of them are in `electors`.
+    laggards: Vec<Electors>,
     /// The edition of the roster's [`Epoch`].
     changed_in: u64,
 }
@@ -67,8 +72,10 @@ pub enum ElectorateChange {
     Enrol { machine: MachineId, id: ElectorId, replaces: Option<ElectorId> },
     /// From the roster's leader: begins a change, or gives the one that is under way a new list.
     Begin,
-    /// From the roster's leader: enough electors have synced this joint epoch.
-    Complete(Epoch),
+    /// From the roster's leader: enough electors have synced this joint epoch. It names the laggards, if there are any.
+    Complete(Epoch, Electors),
+    /// From the roster's leader: this laggard has synced this epoch.
+    CaughtUp(Epoch, MachineId),
 }
 
 /// How far one list is from a quorum.
@@ -165,7 +172,15 @@ impl Electorate {
     ) -> Option<Shortfall> {
         let skipped = usize::from(self.is_joint() && planted!(QuorumOfNewListOnly));
         let taken = if planted!(QuorumOfOldListOnly) { 1 } else { 2 };
-        self.lists().skip(skipped).take(taken).find_map(|list| quorum.shortfall(list, &counts))
+        let in_force =
+            self.lists().skip(skipped).take(taken).find_map(|list| quorum.shortfall(list, &counts));
+        in_force.or_else(|| {
+            let mut all = self.laggards.iter().filter(|_| quorum == Quorum::Write);
+            let laggards =
+                all.find(|laggards| !laggards.iter().any(|(&machine, &id)| counts(machine, id)))?;
+            let electors = 2 * laggards.len() + 1;
+            Some(Shortfall::new(electors, quorum.of(electors), laggards.keys().copied().collect()))
+        })
     }
 
     /// Whether those that count are a read quorum of every list.
@@ -183,24 +198,32 @@ impl Electorate {
         self.candidates.get(&machine).or(self.target().get(&machine)).copied()
     }
 
-    /// Whether the old list may be dropped, given the electors that have synced the joint epoch.
-    ///
-    /// One elector that the change removes, and that `is_gone`, stands in for one of the write quorum. Otherwise a cluster of
-    /// three could never replace a dead machine. If it runs again, it is like an elector that was rolled back.
-    pub fn may_complete(
+    /// Returns the [laggards](self) of all earlier lists.
+    pub fn laggards(&self) -> impl Iterator<Item = (MachineId, ElectorId)> {
+        self.laggards.iter().flatten().map(|(&machine, &id)| (machine, id))
+    }
+
+    /// Returns the laggards of the old list if that may be dropped, given the electors that have synced the joint epoch.
+    /// Until the caller `has_waited` it makes none, unless another computer has replaced one of them.
+    pub fn completion(
         &self,
         has_synced: impl Fn(MachineId, ElectorId) -> bool,
-        is_gone: impl Fn(MachineId) -> bool,
-    ) -> bool {
-        let Some(next) = &self.next else { return false };
-        let is_excused = |(&machine, &id): (&MachineId, &ElectorId)| {
-            next.get(&machine) != Some(&id) && !has_synced(machine, id) && is_gone(machine)
-        };
-        let quorum = if self.electors.iter().any(is_excused) { Quorum::Read } else { Quorum::Write };
+        has_waited: bool,
+    ) -> Option<Electors> {
+        let next = self.next.as_ref()?;
+        let has_quorum = |quorum: Quorum, list| quorum.shortfall(list, &has_synced).is_none();
         // Safety needs only the old list. But no later change could mend a new list that has no majority.
-        let is_viable = Quorum::Read.shortfall(next, &has_synced).is_none();
-        is_viable
-            && (quorum.shortfall(&self.electors, &has_synced).is_none() || planted!(ElectorateChangesAtOnce))
+        if !has_quorum(Quorum::Read, next) {
+            return None;
+        }
+        if has_quorum(Quorum::Write, &self.electors) || planted!(ElectorateChangesAtOnce) {
+            return Some(Electors::new());
+        }
+        let mut laggards = self.electors.clone();
+        laggards.retain(|&machine, &mut id| !has_synced(machine, id));
+        let is_replaced = |(machine, id)| next.get(machine).is_some_and(|new| new != id);
+        let is_due = has_waited || laggards.iter().any(is_replaced);
+        (is_due && has_quorum(Quorum::Read, &self.electors)).then_some(laggards)
     }
 
     /// Leaves out the lists if they are the same in that edition, so that a delta of the roster stays small.
@@ -249,8 +272,13 @@ impl Roster {
     /// set like that.
     pub fn appoint_electors(&mut self, electors: Electors) {
         assert!(!electors.is_empty(), "an electorate has electors");
-        self.ext.electorate =
-            Some(Electorate { electors, next: None, candidates: Electors::new(), changed_in: self.edition });
+        self.ext.electorate = Some(Electorate {
+            electors,
+            next: None,
+            candidates: Electors::new(),
+            laggards: Vec::new(),
+            changed_in: self.edition,
+        });
     }
 
     /// Returns the id of the computer on which the machine was admitted.
@@ -309,10 +337,21 @@ impl Roster {
                     electorate.changed_in = self.edition + 1;
                 }
             }
-            ElectorateChange::Complete(synced) => {
+            ElectorateChange::Complete(synced, laggards) => {
                 if let Some(next) = electorate.next.take_if(|_| synced == epoch) {
+                    if !laggards.is_empty() && !electorate.laggards.contains(&laggards) {
+                        electorate.laggards.push(laggards);
+                    }
+                    // One that is removed counts as caught up, or a cluster of three could never replace a dead machine. If it
+                    // runs again, it is like an elector that was rolled back.
+                    let stays = |(machine, id)| next.get(machine) == Some(id);
+                    electorate.laggards =
+                        electorate.laggards.iter().filter(|some| some.iter().all(stays)).cloned().collect();
                     electorate.electors = next;
                 }
+            }
+            ElectorateChange::CaughtUp(synced, machine) => {
+                electorate.laggards.retain(|laggards| synced != epoch || !laggards.contains_key(&machine))
             }
         }
     }
@@ -329,7 +368,7 @@ impl Roster {
         }
         self.change_electorate(ElectorateChange::Begin);
         let is_joint = self.electorate().is_some_and(Electorate::is_joint);
-        self.change_electorate(ElectorateChange::Complete(self.epoch()));
+        self.change_electorate(ElectorateChange::Complete(self.epoch(), Electors::new()));
         is_joint
     }
 }
@@ -359,6 +398,37 @@ mod tests {
         ElectorateChange::Enrol { machine: MachineId(machine), id: new, replaces: Some(old) }
     }
 
+    /// Completes the change if it can be, given the ids that have synced it, and says whether it did.
+    fn complete(roster: &mut Roster, synced: &[u64], has_waited: bool) -> bool {
+        let laggards = roster.electorate().unwrap().completion(|_, id| synced.contains(&id.0.0), has_waited);
+        apply(roster, laggards.map(|laggards| ElectorateChange::Complete(roster.epoch(), laggards)));
+        !roster.electorate().unwrap().is_joint()
+    }
+
+    #[test]
+    fn laggards_hold_up_write_quorums_until_one_has_caught_up_and_never_a_restart() {
+        let mut roster = cluster(5);
+        apply(&mut roster, [replace(1, 1, 11), ElectorateChange::Begin]);
+        let joint = roster.epoch();
+        assert!(complete(&mut roster, &[1, 11, 2, 3], true));
+        roster.apply_all((6..=9).map(|n| Change::Join(applicant(n))));
+        roster.finish_change_of_electorate();
+        let quorums = |roster: &Roster, away: &[u32]| {
+            [Quorum::Read, Quorum::Write].map(|quorum| {
+                roster
+                    .electorate()
+                    .unwrap()
+                    .shortfall(quorum, |machine, _| !away.contains(&machine.0))
+                    .is_none()
+            })
+        };
+        apply(&mut roster, [ElectorateChange::CaughtUp(joint, MachineId(5))]);
+        assert_eq!([quorums(&roster, &[4, 5]), quorums(&roster, &[4])], [[true, false], [true, true]]);
+        let caught_up = ElectorateChange::CaughtUp(roster.epoch(), MachineId(5));
+        apply(&mut roster, [caught_up]);
+        assert_eq!(quorums(&roster, &[4, 5]), [true, true]);
+    }
+
     #[test]
     fn a_read_quorum_and_a_write_quorum_share_two_electors() {
         assert!((2..=1000).all(|n| Quorum::Read.of(n) + Quorum::Write.of(n) == n + 2));
@@ -377,7 +447,10 @@ mod tests {
         let mut roster = cluster(5);
         apply(&mut roster, [replace(1, 1, 11), ElectorateChange::Begin]);
         let synced = roster.epoch();
-        apply(&mut roster, [replace(2, 2, 12), ElectorateChange::Begin, ElectorateChange::Complete(synced)]);
+        apply(
+            &mut roster,
+            [replace(2, 2, 12), ElectorateChange::Begin, ElectorateChange::Complete(synced, Electors::new())],
+        );
         assert!(roster.electorate().unwrap().is_joint());
     }
 
@@ -385,11 +458,13 @@ mod tests {
     fn only_an_elector_that_is_removed_and_gone_stands_in_for_one_that_has_synced() {
         let mut roster = cluster(5);
         apply(&mut roster, [replace(1, 1, 11), ElectorateChange::Begin]);
-        let may_complete = |synced: &[u64], is_gone| {
-            roster.electorate().unwrap().may_complete(|_, id| synced.contains(&id.0.0), |_| is_gone)
+        let may_complete = |synced: &[u64], has_waited| {
+            let mut roster = roster.clone();
+            complete(&mut roster, synced, has_waited) && roster.electorate().unwrap().laggards().count() == 0
         };
         assert!(may_complete(&[2, 3, 4, 5], false) && may_complete(&[2, 3, 4], true));
-        assert!(!may_complete(&[11, 2, 3, 4], false) && !may_complete(&[11, 2, 3], true));
+        assert!(may_complete(&[11, 2, 3, 4], false) && !complete(&mut roster.clone(), &[11, 2, 3], true));
+        assert!(!complete(&mut roster.clone(), &[1, 11, 2, 3], false));
         assert!(!may_complete(&[1, 11, 2, 3], true));
     }
 

@@ -14,7 +14,7 @@ use crate::roster::{Change, ElectorateChange, Epoch, Quorum};
 use crate::storage::WatermarkPlace;
 use crate::{Moment, Time};
 
-/// A change waits this long for an elector that it removes, and for its quorum before it is given a newer list.
+/// A change waits this long for a write quorum of the old list, and for a majority before it is given a newer list.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Enrols this computer, and on the roster's leader, takes each change through its two steps.
@@ -40,13 +40,15 @@ impl ElectorateUpkeep {
             self.leading_in = (epoch, env.now);
         }
         let has_waited = env.now - self.leading_in.1 >= PATIENCE + env.peers.lenience();
-        if electorate.is_joint() {
+        if electorate.is_joint() || electorate.laggards().next().is_some() {
             env.identity.rounds.await_syncs(env.now);
-            // A machine that leaves one list and is enrolled all the same has another computer by now.
-            let is_gone = |machine| has_waited || electorate.enrolled(machine).is_some();
-            if electorate.may_complete(env.identity.rounds.has_synced(epoch, roster), is_gone) {
+            let has_synced = env.identity.rounds.has_synced(epoch, roster);
+            if let Some(laggards) = electorate.completion(&has_synced, has_waited) {
                 env.moments |= Moment::ElectorateChanged;
-                return Some(ElectorateChange::Complete(epoch));
+                return Some(ElectorateChange::Complete(epoch, laggards));
+            }
+            if let Some((machine, _)) = electorate.laggards().find(|&(machine, id)| has_synced(machine, id)) {
+                return Some(ElectorateChange::CaughtUp(epoch, machine));
             }
         }
         let begins = (!electorate.is_joint() || has_waited) && roster.wanted_electors().is_some();
