@@ -77,7 +77,8 @@ that the work began from.
 | Knowing that it is right | |
 |---|---|
 | [bugs](bugs.md) | Every bug that was found up to `61b4a9f`. The later ones are [below](#the-numbered-bugs) |
-| [outside-checks](outside-checks.md) | The earlier checks of the promises, from outside |
+| [outside-checks](outside-checks.md), [promises-to-60e59e1e](promises-to-60e59e1e.md) | The earlier checks of the promises, from outside |
+| [promises-in-format-8](promises-in-format-8.md) | The check of quorums, forks, receipts, the upgrade and conditional writes |
 | [final-checks](final-checks.md) | The seeds, the torture and the reproductions, run on the last build |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of the numbered bugs cost |
 | [simulator](simulator.md), [torture](torture.md), [model-checks](model-checks.md), [separate-machines](separate-machines.md) | The means |

@@ -4,7 +4,7 @@ Status: part of [the fault model](../docs/fault-model.md#what-is-refused), and t
 
 ## How it showed
 
-In one run of the story `dead-parents` of [the check of the promises](../docs/promises.md#where-the-two-runs-differ), two puts and a scan were refused while two machines were frozen. Before and after, their keys were in a group with all its members up.
+In one run of the story `dead-parents` of [the check of the promises](promises-to-60e59e1e.md#where-the-two-runs-differ), two puts and a scan were refused while two machines were frozen. Before and after, their keys were in a group with all its members up.
 They were evidently being handed to a frozen group, although the logs do not prove that the handoff was still open. The documents admitted this limit already at `61b4a9f` (K9), but it breaks B7 and D21, and the known issues did not list it.
 
 ## Cause

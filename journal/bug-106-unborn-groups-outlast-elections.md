@@ -4,7 +4,7 @@ Status: open
 
 ## How it showed
 
-In one run of the story `joins-default-watermark` of [the check of the promises](../docs/promises.md#where-the-two-runs-differ), all machines were killed just after a fifth had begun to join. After their restart only 8 of 10 groups served,
+In one run of the story `joins-default-watermark` of [the check of the promises](promises-to-60e59e1e.md#where-the-two-runs-differ), all machines were killed just after a fifth had begun to join. After their restart only 8 of 10 groups served,
 and `status` said that all was well. The other two, which seem to have been unborn and without keys, were given up after 56 s and not after 15. No client's answer was at fault.
 
 ## Cause

@@ -1,6 +1,6 @@
 # The last checks
 
-The program that `60e59e1e` builds is byte for byte that of `c7cd14cd`, since only the simulator changed between them. Later commits change only tests and documents. [docs/promises.md](../docs/promises.md#final-verdicts) has the check of the promises.
+The program that `60e59e1e` builds is byte for byte that of `c7cd14cd`, since only the simulator changed between them. Later commits change only tests and documents. [promises-to-60e59e1e](promises-to-60e59e1e.md#final-verdicts) has the check of the promises.
 
 | Check | Commit | Result |
 |---|---|---|

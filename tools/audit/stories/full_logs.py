@@ -36,7 +36,7 @@ class Client:
 
     def __init__(self, r):
         self.stream = socket.create_connection((r.host(0), 11300), 10).makefile("rwb")
-        self.exchange(b"\x08\x01")
+        self.exchange(b"\x08\x01\x11" + struct.pack("<Q", int(r.cluster_id, 16)))
 
     def exchange(self, message):
         self.stream.write(struct.pack(">I", len(message)) + message)

@@ -34,7 +34,7 @@ def bring_back_remains(r, may_be_none=False):
     for backup in glob.glob("remains*/*"):
         r.expect("D69", r.run("restore", backup, "--merge", "--partial").returncode == 0, "what was saved can be merged")
     lost = wanted - dict(rows_of(r, "after.rows")).keys()
-    r.expect("B18", not lost, "every acknowledged key is in the cluster or in the remains", f"{len(lost)} of {len(lacking)} are in neither, such as {sorted(lost)[:2]}")
+    r.expect("B18 D101", not lost, "every acknowledged key is in the cluster or in the remains", f"{len(lost)} of {len(lacking)} are in neither, such as {sorted(lost)[:2]}")
     r.notes.append(f"the cluster lacked {len(lacking):,} acknowledged keys, and the remains had {len(lacking - lost):,} of them")
     r.until("D90", "all is well once the remains are saved", lambda: "All is well" in r.run("status", quiet=True).stdout, 30)
 
@@ -85,6 +85,7 @@ story(110, safe="D54 D55 D58", name="remains-in-motion")(lambda r: remains(r, mo
 @story(60, limit="K7")
 def remains_of_a_running_majority(r):
     """As in old-majority-cut-off, the operator's word is false. Answers are then stale, but no acknowledged key may be destroyed."""
+    r.may_alarm = True
     r.found(range(6))
     r.load()
     r.fault("a group's majority is cut off", old := r.busiest()[:2])
