@@ -96,17 +96,14 @@ impl Incoming {
         !(self.pieces.is_empty() && self.items.is_empty())
     }
 
-    /// Stages some of what has arrived, and at most one piece.
+    /// Stages some of what has arrived, and decodes no more than that takes.
     pub fn stage(&mut self, core: &mut Core, env: &mut Env) -> ControlFlow<End> {
-        if self.items.is_empty()
-            && let Some(piece) = self.pieces.pop_front()
-        {
-            (self.items, self.has_last_piece) = (self.decoder.decode(&piece).into(), piece.is_last);
-        }
-        if !self.pieces.is_empty() {
-            env.wake_at(env.now);
-        }
         for _ in 0..env.limits.nodes_a_step {
+            while self.items.is_empty()
+                && let Some(piece) = self.pieces.pop_front()
+            {
+                (self.items, self.has_last_piece) = (self.decoder.decode(&piece).into(), piece.is_last);
+            }
             let staged = &mut core.state.staged;
             let span = match self.items.front() {
                 Some(SnapshotItem::Changed(node)) => node.span(),
