@@ -54,11 +54,24 @@ In the first version, waits were allowed to grow by 30%, a whole window was deco
 | No load; a source is killed | 3,743 MB | 15.3 s | 29 MB | | 22 ms |
 | 3 million records with `--leaf-records 2`, at 20,000 a second | 408 MB | 46 s | | 4.8 and 12.8 ms | **91 ms** |
 
-The bytes sent are those of the loopback device, so about 29 MB of each figure are headers and `status`.
+The bytes sent are those of the loopback device, so about 29 MB of each figure are probably headers and `status`. The build had 16 codegen units. The old build was not run there.
+
+The second version allowed 15%, had steps of 128 nodes, and staged one piece of a stream in each turn. **Its runs were much worse,** but that machine's host was contended: its cores waited 185 to 1,430 s for the host's, against 0.4 to 9 s before.
+The run with nine machines did not end in its 175 s. So these figures neither confirm the change nor refute it.
+
+| Run | Copied | Time | Sent beyond the data | p99 before, and in the first 10 s | Longest turn |
+|---|---|---|---|---|---|
+| A wiped disk, at 317,000 a second | 3,541 MB | 42.7 s, 82 MB/s | | 19 and 176 ms | 63 ms |
+| The receiver is paused | 3,951 MB | 40.6 s | 48 MB | | 32 ms |
+| `--leaf-records 2` | 432 MB | 80 s | | 27 and 38 ms | 87 ms |
+
+One piece a turn was a suspect, so a turn now stages 128 nodes, of however many pieces. On an overloaded machine, two pairs of runs gave 58 against 175 MB/s, and 53 against 53. A third pair gave no result. **The present version has not been measured on an idle machine.**
+Millions of tiny leaves are copied more slowly than before, when 3 million took 18 s under a lighter load. The rows are written twice, and the install is paced.
 
 ## What went wrong
 
 - The first version stopped pulling only when 16 MiB of pages were unwritten. In the simulator, whose leaves are small, the writes of progress queued up, and a crash lost half of the copy. It now also stops while any write is queued.
-- Timers around each step showed two causes of the long turns with tiny leaves. The receiver decoded twelve windows of 5,000 leaves in one turn, and now decodes one piece of a stream at a time.
+- Timers around each step showed two causes of the long turns with tiny leaves. The receiver decoded twelve windows of 5,000 leaves in one turn, and now decodes a piece only when it needs one.
   The other is no part of a copy: an ordinary checkpoint of a source took up to 77 ms on a busy machine.
+- On the overloaded machine, many refills had one turn of about 200 ms. It is the one in which the empty node joins and creates its files, before it has a replica.
 - A gap was at first to be staged only where the old state had nodes. But the old state can still apply entries, and so gain a node there. This was found by reading.
