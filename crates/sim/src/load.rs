@@ -25,7 +25,9 @@ pub struct Load {
     /// Lists each depot as often as it is likely.
     draws: Vec<usize>,
     /// The number of each depot's newest key.
-    edges: [u32; DEPOTS],
+    edges: Vec<u32>,
+    /// Returns the key that has some number in some depot.
+    key: fn(usize, u32) -> Bytes,
 }
 
 /// What became of the operations that ended during one period of load, and what the cluster did meanwhile.
@@ -46,11 +48,21 @@ pub struct Report {
 
 impl Load {
     pub fn new(world: &mut World, clients: usize) -> Load {
+        let key = |depot, number| Bytes::from(format!("{depot:02}/{number:07}"));
+        Load { key, ..Load::of_depots(world, clients, DEPOTS) }
+    }
+
+    /// Returns a load on so many depots, of which the second is half as busy as the first, and so on. Their keys
+    /// have the binary form of a scan's, where those of [`Load::new`] are text.
+    pub fn of_depots(world: &mut World, clients: usize, depots: usize) -> Load {
         Load {
             clients: (0..clients).map(|_| world.add_client(ClientKind::Smart(world.machines()))).collect(),
             rng: Rng::with_seed(world.setup().seed),
-            draws: (0..DEPOTS).flat_map(|depot| vec![depot; 10 * DEPOTS / (depot + 1)]).collect(),
-            edges: [0; DEPOTS],
+            draws: (0..depots).flat_map(|depot| vec![depot; 10 * depots / (depot + 1)]).collect(),
+            edges: vec![0; depots],
+            key: |depot, number| {
+                [&(depot as u32).to_be_bytes()[..], &u64::from(number).to_be_bytes()].concat().into()
+            },
         }
     }
 
@@ -97,7 +109,7 @@ impl Load {
     /// Draws an insert, a lookup or a scan, in the proportions 3, 5 and 2.
     fn next_op(&mut self) -> Op {
         let (depot, kind) = (self.draws[self.rng.usize(..self.draws.len())], self.rng.u8(..10));
-        let key = |number: u32| Bytes::from(format!("{depot:02}/{number:07}"));
+        let key = |number| (self.key)(depot, number);
         if kind < 3 {
             self.edges[depot] += 1;
             let write = Write::Put { key: key(self.edges[depot]), value: Bytes::from_static(&[7; 16]) };

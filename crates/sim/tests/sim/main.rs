@@ -44,6 +44,7 @@ mod small_zones;
 #[cfg(debug_assertions)]
 mod sole_voters;
 mod status;
+mod surges;
 mod unborn_groups;
 mod undated_keys;
 mod unsalvaged;
