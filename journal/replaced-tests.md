@@ -872,3 +872,17 @@ A reader who wrote none of the changes compared the tests, scripts and judges wi
 | `82-newcomer-loses-power.py emptied`, and the tests in which a restart waited for every machine | A majority is enough. They now demand the saved value. `rule11-survivor-loses-every-trace` keeps the harmful run |
 | `init`'s checks of callers | Every request names its cluster. A trial on loopback has lost that protection |
 | The scripts of a lone machine's image, and `a_machine_that_is_alone_asks_its_seeds…` | A cluster of one does not grow, and no longer waits for a silent seed. **But one of format 7 may have grown.** Its image from before then, restored with its watermark while its seeds are silent, serves old records, where `53923e61` refused. The changelog now says to destroy such images |
+
+### Later changes, up to `3ff2e6ab`
+
+These were read, and not run.
+
+| Test | Verdict |
+|---|---|
+| The seeds' `demand_service` (seed 88000131) | As strict. It excuses a put only if its one machine has left the cluster meanwhile. A machine that is merely down is still blamed |
+| The excuse for lost electors, which now covers two of four (seed 7700105) | Weaker. The fault model does refuse a restart in that state. But the judge excuses any stop of such a cluster, and does not check that the restart check is its cause, or that the two share no group |
+| The check of formats, at a machine that waits for a fork | Narrowly weaker, on purpose. Only a newer tool can fork, but an older `status` may still ask such a machine, and that answer is no longer checked |
+| `quorum-old-electors-of-a-joint-roster` | As strict. It reaches the same state with four machines, and guards the same planted bug |
+| The test of a drain beside a dead elector | Stricter. The drain must end, and a revocation must still wait |
+| `an_image_from_before_a_promotion_waits_for_the_witnesses…` | As strict. The word now comes before the network heals, and the same refusal is demanded |
+| The audit's `two-copies`, and its check for false alarms | Stricter |
