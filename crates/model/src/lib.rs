@@ -9,11 +9,13 @@
 //! | [`recovery`] | giving up groups that have lost their majority | afterwards each key has exactly one owner |
 //! | [`incarnation`] | two processes that run as one machine | only one of them counts |
 //! | [`proofs`] | marks, watermarks, claims and `vouch` together | one rollback loses nothing |
+//! | [`feed`] | a reader of changes, while leaves split, merge and move | its copy is exact |
 //!
 //! A check that cannot fail shows nothing. So each model has `Flaw`s, which take out one safeguard each and
 //! must be [`refute`]d, and `sometimes` properties, which name the dangerous moments and must be reached.
 //! `cargo test -p rightlink-model -- --nocapture` prints the state counts and the counterexamples.
 
+pub mod feed;
 pub mod handoff;
 pub mod incarnation;
 pub mod lazy;
