@@ -11,6 +11,7 @@ that the work began from.
 | [write-ids](write-ids.md) | Remembering clients, not writes |
 | [sessions-by-way](sessions-by-way.md) | One session for all depots, doubting a revoked proxy, and one logged write |
 | [revisions](revisions.md) | A counter for each group that keeps up with the time of day, and conditions that the leader judges |
+| [change-feed](change-feed.md) | A scan that filters by revision, with all state in the reader's cursor |
 | [streams](streams.md) | One way to send snapshots, handoffs and repairs in pieces |
 | [consensus](consensus.md) | The `raft` crate, with our own timers, reads and snapshots |
 

@@ -4,6 +4,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto/rightlink.proto");
     let schema = protox::compile(["rightlink.proto"], ["proto"])?;
     // As `Bytes`, keys and values are slices of the frame that they came in, not copies.
-    prost_build::Config::new().bytes(["."]).compile_fds(schema)?;
+    prost_build::Config::new()
+        .bytes(["."])
+        // Boxed, so that they do not enlarge every request and response.
+        .boxed(".rightlink.v1.Request.op.changes")
+        .boxed(".rightlink.v1.Response.outcome.changes")
+        .compile_fds(schema)?;
     Ok(())
 }

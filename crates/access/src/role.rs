@@ -94,7 +94,10 @@ impl Role {
             ),
             (Role::Admin, _) => Ok(()),
 
-            (Role::Reader, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Locate { .. }) => Ok(()),
+            (
+                Role::Reader,
+                Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Changes(_) | Op::Locate { .. },
+            ) => Ok(()),
             (Role::Reader, Op::Admin(request)) => require(
                 codec::decode(request).is_ok_and(|request: AdminRequest| request.only_reads()),
                 "may not operate the cluster",
@@ -152,6 +155,7 @@ fn stays_within(depots: &Depots, op: &Op) -> Result<(), &'static str> {
         Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. } => {
             (depots.cover(from, to.as_deref()), "may not use a range that leaves its depots")
         }
+        Op::Changes(changes) => return stays_within(depots, &Op::Scan(changes.scan.clone())),
         Op::Locate { key } => (depots.run_around_bound(key).is_some(), OUTSIDE),
         Op::Get { key }
         | Op::Lookup { key }

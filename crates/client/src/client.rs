@@ -281,7 +281,8 @@ impl Client {
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
         let permit = Some(self.lane.enter(deadline).await?);
-        let caller = Caller { reply, permit, principal: self.principal.clone(), seen };
+        let wants_failure = matches!(op, Op::Changes(_));
+        let caller = Caller { reply, permit, principal: self.principal.clone(), seen, wants_failure };
         let grace = self.patience.saturating_sub(self.timeout);
         self.calls.send(Call { op, deadline, grace, caller }).map_err(|_| Error::unanswered(STOPPED))?;
         let answer = answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)));

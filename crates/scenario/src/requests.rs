@@ -102,6 +102,24 @@ impl Stage {
         }
     }
 
+    /// Has the reader of the change feed catch up. Unless keys are expected to be held back, its copy must then be exact.
+    pub fn changes(&mut self, line: &mut Line<'_>) -> Result<String> {
+        const HELD_BACK: &str = ", some held back";
+        let expected = line.expectation().ok_or_else(|| malformed("`changes` needs an expectation"))?;
+        let tally = match expected.ends_with(HELD_BACK) {
+            true => self.mirror.catch_up(&mut self.world)?,
+            false => self.mirror.judge(&mut self.world)?,
+        };
+        let count = if expected == "some sent" && tally.records > 0 {
+            "some".into()
+        } else {
+            tally.records.to_string()
+        };
+        let start = if tally.began_again { "stale cursor, then " } else { "" };
+        let seen = format!("{start}{count} sent{}", if tally.held_back > 0 { HELD_BACK } else { "" });
+        if seen == expected { Ok(seen) } else { Err(Flop::Unmet(format!("the feed gave `{seen}`"))) }
+    }
+
     fn wait(&mut self, ticket: Ticket) -> Result<Ended> {
         loop {
             if let Some(ended) = self.world.take_ended(ticket) {

@@ -7,6 +7,7 @@ use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Format, Limits, MachineId};
+use rightlink_sim::seed::Mirror;
 use rightlink_sim::world::{Crash, Detail, Fault, Setup, Ticket, World};
 use rightlink_tree::GroupId;
 
@@ -37,6 +38,8 @@ pub struct Stage {
     pub puts: u64,
     /// The revision that the last `lookup` found.
     pub looked_up: rightlink_wire::Revision,
+    /// The reader of `changes`.
+    pub mirror: Mirror,
     /// A machine forgets these when it restarts.
     holds: BTreeSet<Chore>,
 }
@@ -97,6 +100,7 @@ impl Stage {
             advised,
             puts,
             looked_up,
+            mirror: Mirror::default(),
             holds,
         };
         stage.renew_holds();
@@ -111,6 +115,7 @@ impl Stage {
             "begin" => seen = self.request(line.word()?, &mut line, false)?,
             "finish" => seen = Some(self.finish(&mut line)?),
             verb @ ("scan" | "scan-back") => seen = Some(self.scan(verb == "scan-back", &mut line)?),
+            "changes" => seen = Some(self.changes(&mut line)?),
             "go-on" => seen = Some(self.go_on(&mut line)?),
             "load" => {
                 let clients = line.option_or("clients", 4)?;

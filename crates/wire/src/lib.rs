@@ -6,6 +6,7 @@
 
 mod address;
 mod caller;
+mod changes;
 mod conditional;
 mod convert;
 mod error;
@@ -19,6 +20,7 @@ mod version;
 
 pub use address::{is_host, parse_address, split_list};
 pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
+pub use changes::{ChangePage, Changes, Epoch};
 pub use conditional::{Condition, Conditional};
 pub use error::WireError;
 pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, Condition, Conditional, Seen, Validity};
+use crate::{Caller, Changes, Condition, Conditional, Seen, Validity};
 
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
@@ -54,6 +54,7 @@ pub enum Op {
     Lookup {
         key: Bytes,
     },
+    Changes(Box<Changes>),
 }
 
 /// One page of the keys in `[from, to)`.
@@ -79,6 +80,16 @@ impl Scan {
         let (from, to) = (&range.low, range.high.key());
         let (from, to) = (Bytes::copy_from_slice(from), to.map(|to| Bytes::copy_from_slice(to)));
         Scan { from, to, reverse: false, max_rows: 0, max_bytes: 0 }
+    }
+
+    /// Returns the most rows that a page may have.
+    pub fn row_limit(&self) -> usize {
+        limit(self.max_rows, Scan::MAX_ROWS)
+    }
+
+    /// Returns the size at which a page ends.
+    pub fn byte_limit(&self) -> usize {
+        limit(self.max_bytes, Scan::MAX_BYTES)
     }
 
     /// Whether no key can lie between the bounds.
@@ -200,6 +211,7 @@ impl Op {
             Op::Write { write, .. } => Some(Point::At(write.key())),
             Op::Scan(scan) if scan.reverse => Some(Point::below(scan.to.as_deref())),
             Op::Scan(scan) => Some(Point::At(&scan.from)),
+            Op::Changes(changes) => Some(Point::At(&changes.scan.from)),
             Op::Admin(_) | Op::Ping => None,
         }
     }
@@ -241,9 +253,16 @@ impl Op {
             Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. } => {
                 bounds(from, to)
             }
+            Op::Changes(changes) => {
+                bounds(&changes.scan.from, &changes.scan.to).and_then(|()| changes.validate())
+            }
             Op::Admin(_) | Op::Ping => Ok(()),
         }
     }
+}
+
+fn limit(asked: u32, most: u32) -> usize {
+    (if asked == 0 { most } else { asked.min(most) }) as usize
 }
 
 fn fits(what: &str, bytes: &[u8], limit: usize) -> Result<(), String> {

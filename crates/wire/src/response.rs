@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Revision, Rows};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Receipt, Stamp};
+use crate::{Address, ChangePage, Receipt, Stamp};
 
 /// Begins the message of the [`FailureKind::Invalid`] that refuses a put whose key is older than its depot's retention. A
 /// kind of its own would not do, since older clients and proxies take any new kind for an unknown outcome.
@@ -101,6 +101,7 @@ pub enum Outcome {
         value: Bytes,
         revision: Revision,
     },
+    Changes(Box<ChangePage>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,6 +161,7 @@ impl Outcome {
                 bytes.len()
             }
             Outcome::Page(page) => page.rows.packed_len(),
+            Outcome::Changes(page) => page.bytes(),
             _ => 0,
         }
     }

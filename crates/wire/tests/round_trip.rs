@@ -57,6 +57,18 @@ fn request() -> impl Strategy<Value = Request> {
         bytes().prop_map(|key| Op::Lookup { key }),
         Just(Op::Ping),
         bytes().prop_map(Op::Admin),
+        (
+            fences().prop_map(|keys| Scan::of(&keys)),
+            number(),
+            vec((bytes(), number().prop_map(Revision)), 0..3)
+        )
+            .prop_map(|(scan, since, steps)| {
+                Op::Changes(Box::new(rightlink_wire::Changes {
+                    scan: Scan { max_rows: 3, max_bytes: 4, ..scan },
+                    since: Revision(since),
+                    steps,
+                }))
+            }),
         scan.prop_map(Op::Scan),
         write_op(),
     ];
@@ -114,6 +126,19 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         option::of(bytes()).prop_map(|cursor| Outcome::Cleared { cursor }),
         option::of(bytes()).prop_map(Outcome::Value),
         page.prop_map(Outcome::Page),
+        (vec(fences(), 0..3), bytes(), option::of(bytes()), number()).prop_map(|(replaced, key, end, n)| {
+            let mut records = rightlink_tree::Records::default();
+            records.push(rightlink_tree::Record { key: &key, value: Some(b"v"), revision: Revision(n / 2) });
+            let epoch = rightlink_wire::Epoch { cluster: !n, recovery: 2 };
+            Outcome::Changes(Box::new(rightlink_wire::ChangePage {
+                replaced,
+                records,
+                end,
+                next_revision: Revision(n),
+                group: GroupId(3),
+                epoch,
+            }))
+        }),
         vec(fact, 0..4).prop_map(|path| Outcome::Located { path }),
         Just(Outcome::Pong),
         bytes().prop_map(Outcome::Admin),

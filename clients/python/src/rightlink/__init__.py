@@ -10,7 +10,19 @@
 """
 
 from ._client import Client, Entry
-from ._errors import ConditionFailed, Denied, Error, Expired, Incomplete, Invalid, OutcomeUnknown, Refused, RolledBack
+from ._errors import (
+    ConditionFailed,
+    Denied,
+    Error,
+    Expired,
+    Incomplete,
+    Invalid,
+    OutcomeUnknown,
+    Refused,
+    RolledBack,
+    StaleCursor,
+)
+from ._feed import Feed, KeyRange, Update
 from ._key import Key
 from ._scan import Scan
 
@@ -21,11 +33,15 @@ __all__ = [
     "Entry",
     "Error",
     "Expired",
+    "Feed",
     "Incomplete",
     "Invalid",
     "Key",
+    "KeyRange",
     "OutcomeUnknown",
     "Refused",
     "RolledBack",
     "Scan",
+    "StaleCursor",
+    "Update",
 ]

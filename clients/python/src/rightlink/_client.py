@@ -12,6 +12,7 @@ from . import _batch
 from . import store_pb2 as pb
 from ._binding import Binding, parse_address
 from ._errors import ConditionFailed, Error, Incomplete, Invalid, Refused
+from ._feed import Feed
 from ._key import Key
 from ._machines import Machines
 from ._scan import Scan
@@ -116,6 +117,16 @@ class Client:
         """
         request = pb.ScanRequest(start=start, end=end, reverse=reverse, limit=limit)
         return Scan(self._machines, None if limit == 0 else request, self._timeout)
+
+    def changes(
+        self, start: bytes = b"", end: bytes | None = None, *, cursor: bytes | None = None, follow: bool = False
+    ) -> Feed:
+        """Returns the latest state of every key in the range that was written or deleted after `cursor`.
+
+        Without a cursor, every record comes. With `follow` the feed never ends, and some updates are empty.
+        """
+        request = pb.ChangesRequest(start=start, end=end, cursor=cursor, follow=follow)
+        return Feed(self._machines, request, self._timeout)
 
     def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
         """The values in the order of the keys."""

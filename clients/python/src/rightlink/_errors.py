@@ -19,6 +19,10 @@ class Expired(Invalid):
     """The time in the put's key is older than its depot's retention, so the record would be removed at once."""
 
 
+class StaleCursor(Invalid):
+    """A feed's cursor is from before a restore, a fork or an accepted loss. Discard the copy and begin again."""
+
+
 class Denied(Refused):
     """The client's certificate does not allow this."""
 

@@ -80,16 +80,18 @@ class Machine:
             self.channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
         unary, stream = self.channel.unary_unary, self.channel.unary_stream
 
-        def method(kind: Any, name: str, request: Any, response: Any) -> Callable[[Any, float], Any]:
+        def method(kind: Any, name: str, request: Any, response: Any) -> Callable[[Any, float | None], Any]:
             call = kind(f"/rightlink.store.v1.Store/{name}", request.SerializeToString, response.FromString)
             return lambda message, patience: call(message, patience, binding.metadata)
 
         self.batch: Callable[[pb.BatchRequest, float], pb.BatchResponse]
         self.stamp: Callable[[pb.GetStampRequest, float], pb.GetStampResponse]
         self.scan: Callable[[pb.ScanRequest, float], Iterator[pb.ScanResponse]]
+        self.changes: Callable[[pb.ChangesRequest, None], Iterator[pb.ChangesResponse]]
         self.batch = method(unary, "Batch", pb.BatchRequest, pb.BatchResponse)
         self.stamp = method(unary, "GetStamp", pb.GetStampRequest, pb.GetStampResponse)
         self.scan = method(stream, "Scan", pb.ScanRequest, pb.ScanResponse)
+        self.changes = method(stream, "Changes", pb.ChangesRequest, pb.ChangesResponse)
         self.health = unary(
             "/grpc.health.v1.Health/Check", HealthCheckRequest.SerializeToString, HealthCheckResponse.FromString
         )

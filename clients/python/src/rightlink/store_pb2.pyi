@@ -169,6 +169,58 @@ class Row(_message.Message):
     value: bytes
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
 
+class ChangesRequest(_message.Message):
+    __slots__ = ("start", "end", "cursor", "follow")
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    FOLLOW_FIELD_NUMBER: _ClassVar[int]
+    start: bytes
+    end: bytes
+    cursor: bytes
+    follow: bool
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., follow: bool = ...) -> None: ...
+
+class ChangesResponse(_message.Message):
+    __slots__ = ("replaced", "rows", "cursor", "held_back", "is_last")
+    REPLACED_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    HELD_BACK_FIELD_NUMBER: _ClassVar[int]
+    IS_LAST_FIELD_NUMBER: _ClassVar[int]
+    replaced: _containers.RepeatedCompositeFieldContainer[KeyRange]
+    rows: _containers.RepeatedCompositeFieldContainer[ChangedRow]
+    cursor: bytes
+    held_back: HeldBack
+    is_last: bool
+    def __init__(self, replaced: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., rows: _Optional[_Iterable[_Union[ChangedRow, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., held_back: _Optional[_Union[HeldBack, _Mapping]] = ..., is_last: bool = ...) -> None: ...
+
+class KeyRange(_message.Message):
+    __slots__ = ("start", "end")
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    start: bytes
+    end: bytes
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ...) -> None: ...
+
+class ChangedRow(_message.Message):
+    __slots__ = ("key", "value", "revision")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    value: bytes
+    revision: int
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., revision: _Optional[int] = ...) -> None: ...
+
+class HeldBack(_message.Message):
+    __slots__ = ("keys", "reason")
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    keys: KeyRange
+    reason: str
+    def __init__(self, keys: _Optional[_Union[KeyRange, _Mapping]] = ..., reason: _Optional[str] = ...) -> None: ...
+
 class BatchRequest(_message.Message):
     __slots__ = ("operations", "receipts")
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]

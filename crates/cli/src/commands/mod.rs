@@ -4,6 +4,7 @@ mod accept_loss;
 mod backup;
 mod bench;
 mod cert;
+mod changes;
 mod check;
 mod completions;
 mod delete;
@@ -75,6 +76,15 @@ pub enum Command {
         after_help = "The last 20 records of depot 17:\n  rightlink scan --from 17 --to 18 --reverse --limit 20"
     )]
     Scan(scan::Args),
+    /// Print what was written or deleted since the last time, late uploads included
+    ///
+    /// It prints the latest state of each key that has changed. A `replace` line says that keys were deleted in a
+    /// range: empty it in your copy, and the records that are left in it follow. The cursor is saved after the lines
+    /// are out, so an interrupted run repeats some and skips none. It exits with 3 if a range was down.
+    #[command(
+        after_help = "Follow depot 17:\n  rightlink changes --from 17 --to 18 --cursor depot-17.cursor --follow --json"
+    )]
+    Changes(changes::Args),
     /// Store records from JSON lines or CSV
     ///
     /// The input is validated first, so one bad line imports nothing. Only a pipe that carries more than
@@ -164,6 +174,7 @@ impl Command {
             Command::Get(args) => block_on(get::run(target, args)),
             Command::Delete(args) => block_on(delete::run(target, args)),
             Command::Scan(args) => block_on(scan::run(target, args)),
+            Command::Changes(args) => block_on(changes::run(target, args)),
             Command::Import(args) => block_on_threads(import::LANES, import::run(target, args)),
             Command::Backup(args) => backup::run(target, args),
             Command::Restore(args) => restore::run(target, args),

@@ -10,6 +10,7 @@ mod backup_files;
 mod bad_input;
 mod balance;
 mod browsers;
+mod changes;
 mod check_gaps;
 mod commands;
 mod conditions;

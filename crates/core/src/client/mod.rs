@@ -27,6 +27,7 @@ mod clock_sample;
 mod completion;
 mod connections;
 mod demand;
+pub mod feed;
 mod operation;
 mod probing;
 mod receipts;

@@ -691,6 +691,11 @@ impl<T> Router<T> {
                 self.connections.transfer(peer).fit(&mut scan);
                 Op::Scan(scan)
             }
+            Op::Changes(changes) => {
+                let mut changes = changes.clone();
+                self.connections.transfer(peer).fit(&mut changes.scan);
+                Op::Changes(changes)
+            }
             op => op.clone(),
         };
         self.last_request += 1;

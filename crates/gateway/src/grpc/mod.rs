@@ -5,6 +5,7 @@
 
 mod batch;
 mod caller;
+mod changes;
 mod failure;
 mod health;
 mod intake;

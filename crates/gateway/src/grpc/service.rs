@@ -5,7 +5,7 @@ use tonic::{Request, Response, Status};
 
 use super::caller::Caller;
 use super::proto::*;
-use super::{batch, operation, scan};
+use super::{batch, changes, operation, scan};
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -14,6 +14,7 @@ pub struct Service;
 #[tonic::async_trait]
 impl store_server::Store for Service {
     type ScanStream = scan::Responses;
+    type ChangesStream = changes::Responses;
 
     async fn get(&self, request: Request<GetRequest>) -> Reply<GetResponse> {
         let (caller, get) = Caller::of(request);
@@ -54,6 +55,11 @@ impl store_server::Store for Service {
     async fn scan(&self, request: Request<ScanRequest>) -> Reply<scan::Responses> {
         let (caller, request) = Caller::of(request);
         scan::begin(&caller, request).await.map(Response::new)
+    }
+
+    async fn changes(&self, request: Request<ChangesRequest>) -> Reply<changes::Responses> {
+        let (caller, request) = Caller::of(request);
+        Ok(Response::new(changes::begin(caller, request).await?))
     }
 
     async fn batch(&self, request: Request<BatchRequest>) -> Reply<BatchResponse> {

@@ -85,7 +85,8 @@ fn apply(map: &mut Map, op: &Op) -> Outcome {
         | Op::Write { write: Write::Reserve { .. } | Write::Conditional(_), .. }
         | Op::Lookup { .. }
         | Op::Admin(_)
-        | Op::Ping => {
+        | Op::Ping
+        | Op::Changes(_) => {
             unreachable!("never drawn")
         }
     }

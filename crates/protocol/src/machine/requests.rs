@@ -65,7 +65,8 @@ impl Machine {
             claim: Claim::None,
             seen,
         };
-        let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_));
+        let is_shared_read =
+            any_replica && matches!(op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Changes(_));
         // It is a search that gives a write its id, and that knows the path to a key.
         let needs_search = matches!(op, Op::Write { id: None, .. } | Op::Locate { .. });
         if is_shared_read && let Some(replica) = group.and_then(|group| self.replicas.get_mut(group)) {
@@ -176,6 +177,7 @@ fn reduce_to_format_7(op: &mut Op) -> Option<&'static str> {
             *op = Op::Write { id: *id, write: write.clone().into_plain() }
         }
         Op::Write { write: Write::Conditional(_), .. } => return Some("a conditional or add-only write"),
+        Op::Changes(_) => return Some("the change feed"),
         Op::Write { write: Write::Reserve { .. }, .. } => return Some("reserving a write id"),
         _ => {}
     }

@@ -1,7 +1,7 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
 use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit};
-use rightlink_wire::{Op, Outcome, Receipt, Write};
+use rightlink_wire::{Epoch, FailureKind, Op, Outcome, Receipt, Write};
 
 use super::Core;
 use crate::Format;
@@ -9,8 +9,8 @@ use crate::admin::Chore;
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Found, Origin, Query};
 use crate::ops::identity::recover;
-use crate::ops::records::logged;
 use crate::ops::records::read::{Miss, Reader};
+use crate::ops::records::{changes, logged};
 use crate::ops::{Command, WriteEffect};
 use crate::recovery::GroupRequest;
 use crate::state::GroupState;
@@ -87,6 +87,20 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
         Ask::Op(Op::Lookup { key }) if state.ledger.format() >= Format::V8 => reader.lookup(key),
         Ask::Op(Op::Get { key } | Op::Lookup { key }) => reader.get(key),
         Ask::Op(Op::Scan(scan)) => reader.scan(scan, patient),
+        Ask::Op(Op::Changes(_)) if state.ledger.format() < Format::V8 => {
+            Ok(Outcome::failed(FailureKind::Busy, "the group has yet to move to format 8"))
+        }
+        Ask::Op(Op::Changes(request)) => {
+            // A group logs a recovery's fence before that changes its keys, but the roster may come later.
+            let recovery = u16::from(env.roster.recoveries().max(state.ledger.handoffs.fenced_by())).into();
+            let epoch = Epoch { cluster: env.roster.cluster.0, recovery };
+            let source = changes::Source {
+                group: reader.nodes.group(),
+                epoch,
+                last_revision: state.ledger.last_revision(),
+            };
+            changes::read(request, source, patient, &mut reader)
+        }
         Ask::Op(Op::Locate { key }) if reader.nodes.serves(Level::LEAF, Point::At(key)) => {
             Ok(Outcome::Located { path: Vec::new() })
         }

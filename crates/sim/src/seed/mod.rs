@@ -7,6 +7,7 @@ mod electorate;
 pub(crate) mod flood;
 mod incident;
 mod loss;
+mod mirror;
 mod mix_up;
 mod nemesis;
 mod operator;
@@ -27,9 +28,11 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::Chore;
+use rightlink_protocol::client::feed::Until;
 
 use self::contest::Contests;
 use self::flood::Loader;
+pub use self::mirror::{Mirror, Tally};
 use self::nemesis::Nemesis;
 pub use self::operator::Operator;
 pub use self::plan::{Plan, Theme};
@@ -118,6 +121,15 @@ pub fn run_conditional(seed: u64, detail: Detail) -> Run {
     run_cluster(plan, detail, &mut rng)
 }
 
+/// Runs one cluster with a reader of the change feed. Some of them also accept a loss, or are upgraded.
+pub fn run_mirrored(seed: u64, detail: Detail) -> Run {
+    let mut seeds = Rng::with_seed(!seed);
+    let draw = [conditions::draw, conditions::draw, loss::draw, upgrade::draw][seeds.usize(..4)];
+    let drawn = std::iter::repeat_with(|| seeds.u64(..)).find_map(draw);
+    let (plan, mut rng) = drawn.expect("some seed has one");
+    run_cluster(Plan { has_mirror: true, ..plan }, detail, &mut rng)
+}
+
 /// Runs one cluster with many range deletes, of which none adds a leaf. The leaves of other runs are never small enough.
 pub fn run_clearing_in_place(seed: u64, detail: Detail) -> Run {
     let mut rng = Rng::with_seed(seed);
@@ -152,6 +164,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
     let mut loader = (plan.theme == Theme::Flood).then(|| Loader::new(rng.fork()));
     let mut contests = plan.contests.then(|| Contests::new(rng.fork()));
     let mut upgrade = Upgrade::new(plan, world);
+    let mut mirror = plan.has_mirror.then(Mirror::default);
     let end = world.now() + plan.length;
     while world.now() < end {
         match &mut loader {
@@ -160,6 +173,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         }
         contests.iter_mut().for_each(|contests| contests.step(world, &mut workload));
         upgrade.iter_mut().for_each(|upgrade| upgrade.step(world));
+        mirror.iter_mut().try_for_each(|mirror| mirror.step(world, Until::Dropped))?;
         nemesis.step(world)?;
         upkeep.as_mut().map_or(Ok(()), |upkeep| upkeep.step(world))?;
     }
@@ -191,9 +205,14 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
             (_, _, Some(upgrade)) => {
                 upgrade.finish(world).and_then(|()| demand_progress(world, &mut workload, rng))
             }
-            (Theme::Faults, ..) if world.machines().len() >= 3 => epilogue(plan, world, &mut workload, rng),
+            // An epilogue may expire records, of which a feed says nothing.
+            (Theme::Faults, ..) if world.machines().len() >= 3 && !plan.has_mirror => {
+                epilogue(plan, world, &mut workload, rng)
+            }
             _ => Ok(()),
         });
+    let progress =
+        progress.and_then(|()| mirror.iter_mut().try_for_each(|mirror| mirror.judge(world).map(drop)));
     world.check_history().and(progress)
 }
 

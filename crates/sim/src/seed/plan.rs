@@ -54,6 +54,8 @@ pub struct Plan {
     pub upkeep: bool,
     /// Whether puts-if-absent race with the other writes.
     pub contests: bool,
+    /// A reader follows the change feed.
+    pub has_mirror: bool,
 }
 
 impl Plan {
@@ -116,6 +118,7 @@ impl Plan {
             setup,
             upkeep,
             contests: false,
+            has_mirror: false,
             mix: Mix::draw(rng).with_sizes(sizes),
             mischief,
             fault_gap: millis(&[60, 150, 300, 600], rng),

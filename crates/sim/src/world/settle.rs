@@ -8,7 +8,7 @@ use rightlink_check::{Copies, Evidence, Page, Replica, Report, verify};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{GroupEntry, Stage};
 use rightlink_protocol::{MachineId, Time};
-use rightlink_tree::{Fences, GroupId, Key, Level};
+use rightlink_tree::{Fences, GroupId, Key, Level, Rows};
 use rightlink_wire::{Op, Outcome, Scan};
 
 use super::{ClientKind, World, trace};
@@ -278,9 +278,15 @@ impl World {
     /// A new client scans everything, so that [`World::check_history`] sees whatever was lost. Returns how
     /// many records there are.
     pub fn read_back(&mut self, reverse: bool) -> Result<usize, Violation> {
-        let client = self.add_client(ClientKind::Smart(self.machines()));
-        let (mut scan, mut records) =
+        let (scan, mut records) =
             (Scan { from: Bytes::new(), to: None, reverse, max_rows: 0, max_bytes: 0 }, 0);
+        self.scan_all(scan, |rows| records += rows.len())?;
+        Ok(records)
+    }
+
+    /// Has a new client follow `scan` to its end, and shows each page to `visit`.
+    pub fn scan_all(&mut self, mut scan: Scan, mut visit: impl FnMut(&Rows)) -> Result<(), Violation> {
+        let client = self.add_client(ClientKind::Smart(self.machines()));
         loop {
             let page = match self.call(client, Op::Scan(scan.clone()), TIMEOUT)?.result {
                 Ok(Outcome::Page(page)) => page,
@@ -288,8 +294,8 @@ impl World {
                     return Err(Broken::Progress.by(format!("the read-back ended in {other:?} at {scan:?}")));
                 }
             };
-            records += page.rows.len();
-            let Some(cursor) = page.cursor else { return Ok(records) };
+            visit(&page.rows);
+            let Some(cursor) = page.cursor else { return Ok(()) };
             scan.resume(cursor);
         }
     }

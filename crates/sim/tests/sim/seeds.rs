@@ -77,6 +77,26 @@ fn conditions_are_judged_rightly_through_faults_moves_losses_and_the_upgrade() {
     assert_runs_pass("CONDITION_SEEDS", seed::run_conditional);
 }
 
+/// The same with `FEED_SEEDS`.
+#[test]
+fn a_feed_gives_an_exact_copy_through_faults_moves_losses_and_the_upgrade() {
+    assert_runs_pass("FEED_SEEDS", seed::run_mirrored);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn a_feed_with_a_planted_bug_is_caught_by_some_seed() {
+    use rightlink_protocol::planted::Bug;
+    for bug in [Bug::FeedIgnoresDeletes, Bug::FeedIgnoresSteps, Bug::FeedSkipsNextRevision] {
+        let is_caught = |&seed: &u64| {
+            let verdict = bug.plant_during(|| seed::run_mirrored(seed, Detail::Nothing)).verdict;
+            verdict.is_err_and(|violation| violation.to_string().contains("a feed"))
+        };
+        let first = (0..60).find(is_caught).unwrap_or_else(|| panic!("no seed catches {bug:?}"));
+        println!("{bug:?}: seed {first}");
+    }
+}
+
 fn assert_runs_pass(variable: &str, run: fn(u64, Detail) -> seed::Run) {
     let range = std::env::var(variable).unwrap_or("0..60".into());
     let (from, to) = range.split_once("..").unwrap();

@@ -1,5 +1,6 @@
 //! Between the messages as the code sees them and as the schema has them.
 
+mod changes;
 mod receipt;
 mod request;
 mod response;

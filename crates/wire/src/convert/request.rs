@@ -101,6 +101,7 @@ fn op_to_proto(op: Op) -> ProtoOp {
             });
             ProtoOp::WriteIf(proto::WriteIf { key: write.key, value: write.value, condition })
         }
+        Op::Changes(changes) => ProtoOp::Changes(Box::new((*changes).into())),
         Op::Locate { key } => ProtoOp::Locate(key),
         Op::Admin(request) => ProtoOp::Admin(request),
         Op::Ping => ProtoOp::Ping(proto::Ping {}),
@@ -136,6 +137,7 @@ fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bool) -> Opti
             Op::Write { id, write: Write::PutIfAbsent { key, value } }
         }
         ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
+        ProtoOp::Changes(changes) => Op::Changes(Box::new((*changes).into())),
         ProtoOp::Locate(key) => Op::Locate { key },
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,

@@ -64,6 +64,7 @@ fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
             ProtoOutcome::Located(proto::Located { path: path.iter().map(fact_to_proto).collect() })
         }
         Outcome::Admin(reply) => ProtoOutcome::Admin(reply),
+        Outcome::Changes(page) => ProtoOutcome::Changes(Box::new((*page).into())),
         Outcome::Pong => ProtoOutcome::Pong(proto::Pong {}),
         Outcome::Failed(Failure { kind, message, range, may_be_cut_off }) => {
             ProtoOutcome::Failure(proto::Failure {
@@ -92,6 +93,7 @@ fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireError> {
         ProtoOutcome::Located(proto::Located { path }) => {
             Outcome::Located { path: path.into_iter().map(fact_from_proto).collect::<Result<_, _>>()? }
         }
+        ProtoOutcome::Changes(page) => Outcome::Changes(Box::new((*page).try_into()?)),
         ProtoOutcome::Admin(reply) => Outcome::Admin(reply),
         ProtoOutcome::Pong(proto::Pong {}) => Outcome::Pong,
         // `kind()` reads a number from a later version as `Unknown`, the one kind that promises nothing.
@@ -168,13 +170,13 @@ fn fact_from_proto(fact: proto::Fact) -> Result<Fact, WireError> {
     })
 }
 
-fn fences_to_proto(fences: &Fences) -> proto::Range {
+pub(super) fn fences_to_proto(fences: &Fences) -> proto::Range {
     proto::Range {
         from: Bytes::copy_from_slice(&fences.low),
         to: fences.high.key().map(|high| Bytes::copy_from_slice(high)),
     }
 }
 
-fn fences_from_proto(range: proto::Range) -> Fences {
+pub(super) fn fences_from_proto(range: proto::Range) -> Fences {
     Fences::new(&range.from, range.to.as_deref())
 }

@@ -75,7 +75,7 @@ impl Reader<'_> {
         Ok(page_of(page.rows.finish(), cursor, scan))
     }
 
-    fn leaf(&mut self, point: Point<'_>) -> Result<(&Node, &Arc<Records>), Miss> {
+    pub(super) fn leaf(&mut self, point: Point<'_>) -> Result<(&Node, &Arc<Records>), Miss> {
         match self.nodes.fetch(point, self.pages, self.cache) {
             Some((node, records)) if !node.leaving => Ok((node, records.map_err(Miss::Unread)?)),
             _ => Err(Miss::Elsewhere),
@@ -120,9 +120,7 @@ struct PageBuilder {
 
 impl PageBuilder {
     fn new(scan: &Scan) -> PageBuilder {
-        let limit = |asked: u32, most: u32| if asked == 0 { most } else { asked.min(most) } as usize;
-        let (max_rows, max_bytes) =
-            (limit(scan.max_rows, Scan::MAX_ROWS), limit(scan.max_bytes, Scan::MAX_BYTES));
+        let (max_rows, max_bytes) = (scan.row_limit(), scan.byte_limit());
         PageBuilder { rows: RowsBuilder::default(), max_rows, max_bytes }
     }
 

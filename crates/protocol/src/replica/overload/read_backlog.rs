@@ -39,7 +39,11 @@ impl AnswerBudget {
 
     /// Returns what the answer cost.
     pub fn spend(&mut self, outcome: &Outcome, env: &Env) -> usize {
-        let least = if matches!(outcome, Outcome::Page(_)) { LEAST_SCAN_BYTES } else { LEAST_READ_BYTES };
+        let least = if matches!(outcome, Outcome::Page(_) | Outcome::Changes(_)) {
+            LEAST_SCAN_BYTES
+        } else {
+            LEAST_READ_BYTES
+        };
         let (cost, earlier) =
             (outcome.payload_bytes().max(least), if self.poll == env.polls { self.spent } else { 0 });
         *self = AnswerBudget { poll: env.polls, spent: earlier + cost };
@@ -95,8 +99,10 @@ impl ReadBacklog {
         if self.turns.is_empty() && self.budget.allows(&query, env) {
             return Some(query);
         }
-        let id =
-            QueueId { source: Source::of(&query), is_for_scans: matches!(query.ask, Ask::Op(Op::Scan(_))) };
+        let id = QueueId {
+            source: Source::of(&query),
+            is_for_scans: matches!(query.ask, Ask::Op(Op::Scan(_) | Op::Changes(_))),
+        };
         let queue = self.queues.entry(id).or_default();
         if queue.is_empty() {
             self.turns.push_back(id);

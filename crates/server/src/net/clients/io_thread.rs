@@ -123,8 +123,10 @@ impl IoThread {
     /// Queues a reply, which [`IoThread::flush`] hands to the thread.
     pub fn reply(&mut self, client: ClientId, mut response: Response) {
         let bytes = large_bytes(&response);
-        let is_read =
-            matches!(response.outcome, Outcome::Value(_) | Outcome::Found { .. } | Outcome::Page(_));
+        let is_read = matches!(
+            response.outcome,
+            Outcome::Value(_) | Outcome::Found { .. } | Outcome::Page(_) | Outcome::Changes(_)
+        );
         if bytes > 0 && is_read && !self.claim_room(client.party(), bytes) {
             let message = "this machine has more rows to send than it can. Nothing was changed.";
             response.outcome = Outcome::failed(FailureKind::Overloaded, message);

@@ -1,0 +1,46 @@
+"""The change feed, from Python and so over gRPC."""
+
+import signal
+from collections.abc import Iterable
+
+import pytest
+from cluster import Cluster
+
+from rightlink import Client, Invalid, Key, StaleCursor, Update
+
+
+def apply(updates: Iterable[Update], copy: dict[Key, bytes]) -> bytes:
+    for update in updates:
+        assert not update.held_back
+        for key in [key for key in copy if any(keys.covers(key) for keys in update.replaced)]:
+            del copy[key]
+        copy.update((key, value) for key, value, _ in update.records)
+    return update.cursor
+
+
+def test_a_reader_ends_with_an_exact_copy(client: Client, cluster: Cluster) -> None:
+    client.put_many({Key(1, time, "P"): b"x" * 1000 for time in range(100, 1100)})
+    copy: dict[Key, bytes] = {}
+    cursor = apply(client.changes(Key(1), Key(2)), copy)
+    revision = client.put(Key(1, 5, "late"), b"late")
+    updates = list(client.changes(Key(1), Key(2), cursor=cursor))
+    assert [record for update in updates for record in update.records] == [(Key(1, 5, "late"), b"late", revision)]
+    client.delete(Key(1, 500, "P"))
+    apply(client.changes(Key(1), Key(2), cursor=cursor), copy)
+    assert len(copy) == 1000
+    assert copy == dict(client.scan(Key(1), Key(2)))
+    with pytest.raises(Invalid, match="damaged"):
+        next(client.changes(Key(1), Key(2), cursor=cursor[:-1]))
+    with cluster.client() as other, pytest.raises(StaleCursor):
+        next(other.changes(Key(1), Key(2), cursor=cursor))
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_follower_outlasts_its_machine(cluster: Cluster, fault: signal.Signals) -> None:
+    with cluster.client() as client:
+        records = (record for update in client.changes(follow=True) for record in update.records)
+        for time in range(10, 0, -1):
+            if time == 5:
+                cluster.signal(cluster.serving(client), fault)
+            revision = client.put(Key(1, time, "P"), b"v")
+            assert next(records) == (Key(1, time, "P"), b"v", revision)

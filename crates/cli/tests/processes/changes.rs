@@ -1,0 +1,59 @@
+//! The change feed, from the command line and the Rust client.
+
+use rightlink_client::{Until, Update};
+use serde_json::Value;
+
+use crate::support::*;
+
+#[test]
+fn the_command_prints_late_uploads_and_deletes_and_refuses_a_cursor_that_does_not_fit() {
+    let cluster = Cluster::up(1, "");
+    let cursor = cluster.dir().join("cursor");
+    let command = format!("changes --from 17 --to 18 --json --cursor {}", cursor.display());
+    let changes = || -> Vec<Value> {
+        cluster.run(&command).succeeds().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    };
+    let values = || changes().iter().map(|line| line["value"].clone()).collect::<Vec<_>>();
+    cluster.run("put 17/2027-01-01T08:00:00Z/A first").succeeds();
+    cluster.run("put 18/2027-01-01T08:00:00Z/A elsewhere").succeeds();
+    assert_eq!(values(), ["first"]);
+    assert!(values().is_empty());
+    cluster.run("put 17/2027-01-01T07:00:00Z/B late").succeeds();
+    cluster.local.kill(&[0]).unwrap();
+    cluster.run(&format!("{command} --timeout 1s")).fails(3, "held back");
+    cluster.local.start(&[0]).unwrap();
+    assert_eq!(values(), ["late"]);
+    cluster.run("delete 17/2027-01-01T08:00:00Z/A").succeeds();
+    let [replace, rest] = changes().try_into().unwrap();
+    assert_eq!(
+        [&replace["replace"]["from"], &replace["replace"]["to"], &rest["value"]],
+        ["17", "18", "late"]
+    );
+    assert!(rest["revision"].is_string());
+
+    cluster.run(&command.replace("--to 18", "--to 19")).fails(2, "another range");
+    Cluster::up(1, "").run(&command).fails(2, "the cursor is stale");
+    std::fs::write(&cursor, "notes").unwrap();
+    cluster.run(&command).fails(2, "damaged");
+    assert_eq!(std::fs::read(&cursor).unwrap(), b"notes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_is_given_each_write_once_although_a_machine_dies() {
+    let cluster = Cluster::up(3, "");
+    let client = cluster.client().await;
+    let mut feed = client.changes(b"", None, None, Until::Dropped).unwrap();
+    for key in (0..20u8).rev() {
+        if key == 10 {
+            cluster.local.kill(&[0]).unwrap();
+        }
+        let revision = client.put_returning_revision(vec![key], "v").await.unwrap().unwrap();
+        let page = loop {
+            match feed.next_update().await.unwrap().unwrap() {
+                Update::Page(page) if !page.is_empty() => break page,
+                _ => {}
+            }
+        };
+        assert_eq!(page.entries().collect::<Vec<_>>(), [(&[key][..], &b"v"[..], revision)]);
+    }
+}

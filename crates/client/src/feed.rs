@@ -1,0 +1,142 @@
+//! The change feed. [`Poller`] decides what to ask, and this gives it a client and a clock.
+
+use futures_util::future::{BoxFuture, FutureExt};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use rightlink_core::Time;
+use rightlink_core::client::feed::{Cursor, Poller, Span, Until, WrongEpoch};
+use rightlink_tree::Fences;
+use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Scan, Seen};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::client::mismatch;
+use crate::{Client, Error, ScanKey};
+
+const STALE_CURSOR: &str = "the cursor is stale";
+
+/// What a feed has learnt of some of its keys.
+#[derive(Clone, Debug)]
+pub enum Update {
+    /// Remove your copy of the page's `replaced` ranges, and then store its `entries`. It may have neither.
+    Page(Box<ChangePage>),
+    /// These keys could not be read. The cursor stays where it was for them, and the others go on.
+    HeldBack { keys: Fences, error: Error },
+}
+
+/// The changes of one range of keys. The cluster keeps nothing for it.
+pub struct Feed {
+    client: Client,
+    poller: Poller,
+    began: Instant,
+    page_bytes: u32,
+    calls: FuturesUnordered<BoxFuture<'static, (Span, Result<Outcome, Error>)>>,
+}
+
+impl Client {
+    /// Reads the latest state of every key in `[from, to)` that was written or deleted after `cursor`, which an earlier
+    /// feed of the same range gave. Without one, it reads every record. The cluster must be in format 8.
+    pub fn changes(
+        &self,
+        from: &[u8],
+        to: Option<&[u8]>,
+        cursor: Option<&[u8]>,
+        until: Until,
+    ) -> Result<Feed, Error> {
+        let cursor = cursor.map_or(Ok(Cursor::new(from, to)), Cursor::decode);
+        let cursor = cursor.map_err(|damaged| Error::Invalid { reason: damaged.to_string() })?;
+        if *cursor.range() != Fences::new(from, to) {
+            let reason = format!("the cursor is for another range, {}", ScanKey::show_range(cursor.range()));
+            return Err(Error::Invalid { reason });
+        }
+        let poller = Poller::new(cursor, until);
+        Ok(Feed {
+            client: self.clone(),
+            poller,
+            began: Instant::now(),
+            page_bytes: Scan::MAX_BYTES,
+            calls: FuturesUnordered::new(),
+        })
+    }
+}
+
+impl Feed {
+    /// Waits for the next update, or returns `None` if the feed has ended. Dropping the future loses nothing.
+    pub async fn next_update(&mut self) -> Result<Option<Update>, Error> {
+        while !self.poller.has_ended() {
+            let now = self.now();
+            while let Some((span, mut request)) = self.poller.poll(now) {
+                request.scan.max_bytes = self.page_bytes;
+                let (client, op) = (self.client.clone(), Op::Changes(Box::new(request)));
+                let call = async move { client.call_presenting(op, Seen::default()).await };
+                self.calls.push(call.map(|answer| (span, answer.map(|answer| answer.outcome))).boxed());
+            }
+            let pause = self.poller.wake_at() - now;
+            if self.calls.is_empty() {
+                sleep(pause).await;
+            } else if let Ok(Some((span, answer))) = timeout(pause, self.calls.next()).await {
+                return self.handle_answer(span, answer).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the place after the updates that have been returned. Store it once you have applied them.
+    pub fn cursor(&self) -> Vec<u8> {
+        self.poller.cursor().encode()
+    }
+
+    /// Asks for smaller pages than the largest.
+    pub fn with_page_bytes(self, page_bytes: u32) -> Feed {
+        Feed { page_bytes, ..self }
+    }
+
+    /// Returns about how much the feed comes to hold if no further update is taken.
+    pub fn bytes_in_flight(&self) -> usize {
+        self.calls.len() * self.page_bytes as usize
+    }
+
+    fn now(&self) -> Time {
+        Time::ZERO + self.began.elapsed()
+    }
+
+    fn handle_answer(&mut self, span: Span, answer: Result<Outcome, Error>) -> Result<Update, Error> {
+        let (error, refused) = match answer {
+            Ok(Outcome::Changes(page)) => return self.handle_page(span, page),
+            Ok(Outcome::Failed(failure)) => (Error::from_failure(false, &failure), failure.range),
+            Ok(_) => (mismatch(false), None),
+            Err(error) => (error, None),
+        };
+        let keys = self.poller.handle_failure(self.now(), span, refused.as_ref());
+        match error {
+            Error::Invalid { .. }
+            | Error::Refused {
+                kind: Some(FailureKind::Denied | FailureKind::RolledBack | FailureKind::Invalid),
+                ..
+            } => Err(error),
+            error => Ok(Update::HeldBack { keys, error }),
+        }
+    }
+
+    fn handle_page(&mut self, span: Span, page: Box<ChangePage>) -> Result<Update, Error> {
+        let keys = span.keys().clone();
+        match self.poller.handle_page(self.now(), span, &page) {
+            Ok(()) => Ok(Update::Page(page)),
+            Err(wrong @ WrongEpoch::GroupIsBehind) => {
+                let error =
+                    Error::Refused { reason: wrong.to_string(), kind: Some(FailureKind::Unavailable) };
+                Ok(Update::HeldBack { keys, error })
+            }
+            Err(wrong) => Err(Error::Invalid {
+                reason: format!(
+                    "{STALE_CURSOR}: {wrong}. Discard your copy, and begin again without a cursor"
+                ),
+            }),
+        }
+    }
+}
+
+impl Error {
+    /// Whether a feed's cursor was refused, as [`Error::Invalid`], because of a restore, a fork or an accepted loss.
+    pub fn is_stale_cursor(&self) -> bool {
+        matches!(self, Error::Invalid { reason } if reason.starts_with(STALE_CURSOR))
+    }
+}

@@ -1,0 +1,112 @@
+//! What a reader of changes has seen. It is all the state that a feed has, and the reader keeps it.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use rightlink_tree::{Fences, GroupId, High, Key, Revision};
+use rightlink_wire::{ChangePage, Changes, Epoch, Scan};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Users store cursors, so a later format is added beside this one.
+const MAGIC: &[u8] = b"rlcursor1";
+
+/// A reader's place in the changes of one range of keys.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    range: Fences,
+    /// There is none before the first page.
+    epoch: Option<Epoch>,
+    /// These tile the range, and are listed by their first keys.
+    pieces: BTreeMap<Key, Piece>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Piece {
+    /// The least revision that the reader has yet to see.
+    since: Revision,
+    /// The group that last served these keys. It only decides which pieces are asked for together.
+    group: Option<GroupId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the cursor is damaged, or was not made by this release or an earlier one")]
+pub struct DamagedCursor;
+
+impl Cursor {
+    /// Returns the cursor of a reader that has seen nothing of the keys in `[from, to)`.
+    pub fn new(from: &[u8], to: Option<&[u8]>) -> Cursor {
+        Cursor { range: Fences::new(from, to), epoch: None, pieces: [(from.into(), Piece::default())].into() }
+    }
+
+    pub fn range(&self) -> &Fences {
+        &self.range
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let fields = (&self.range, self.epoch, &self.pieces);
+        let mut bytes = postcard::to_extend(&fields, MAGIC.to_vec()).expect("it is keys and numbers");
+        bytes.extend(xxh3_64(&bytes).to_be_bytes());
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Cursor, DamagedCursor> {
+        let (range, epoch, pieces): (Fences, _, BTreeMap<Key, Piece>) = bytes
+            .split_last_chunk()
+            .filter(|(contents, checksum)| xxh3_64(contents).to_be_bytes() == **checksum)
+            .and_then(|(contents, _)| postcard::from_bytes(contents.strip_prefix(MAGIC)?).ok())
+            .ok_or(DamagedCursor)?;
+        let tiles =
+            pieces.keys().next() == Some(&range.low) && pieces.keys().skip(1).all(|low| range.contains(low));
+        tiles.then_some(Cursor { range, epoch, pieces }).ok_or(DamagedCursor)
+    }
+
+    pub(super) fn epoch(&self) -> Option<Epoch> {
+        self.epoch
+    }
+
+    /// Returns the runs of keys that one group last served.
+    pub(super) fn extents(&self) -> Vec<Fences> {
+        let mut lows: Vec<_> = self.pieces.iter().collect();
+        lows.dedup_by_key(|(_, piece)| piece.group);
+        let highs = lows[1..].iter().map(|&(low, _)| High::Key(low.clone())).chain([self.range.high.clone()]);
+        let extents = lows.iter().zip(highs).map(|(&(low, _), high)| Fences { low: low.clone(), high });
+        extents.filter(|keys| !keys.is_empty()).collect()
+    }
+
+    /// Returns the request for these keys, or for as many of the first as one request can name.
+    pub(super) fn request(&self, keys: &Fences) -> Changes {
+        let mut inner = self.pieces_inside(keys);
+        let steps = inner.by_ref().take(Changes::MAX_STEPS);
+        let steps = steps.map(|(low, piece)| (low.clone().into(), piece.since)).collect();
+        let mut scan = Scan::of(keys);
+        scan.to = inner.next().map(|(low, _)| low.clone().into()).or(scan.to);
+        Changes { scan, since: self.piece_at(&keys.low).since, steps }
+    }
+
+    /// Notes that `page` has covered these keys. They become one piece, which keeps the cursor from growing.
+    pub(super) fn advance(&mut self, keys: &Fences, page: &ChangePage) {
+        if let Some(high) = keys.high.key().filter(|high| self.range.contains(high)) {
+            self.pieces.insert(high.clone(), self.piece_at(high));
+        }
+        for low in self.pieces_inside(keys).map(|(low, _)| low.clone()).collect::<Vec<_>>() {
+            self.pieces.remove(&low);
+        }
+        let piece = Piece { since: page.next_revision, group: Some(page.group) };
+        self.pieces.remove(&keys.low);
+        if keys.low == self.range.low || self.piece_at(&keys.low) != piece {
+            self.pieces.insert(keys.low.clone(), piece);
+        }
+        self.epoch = Some(page.epoch);
+    }
+
+    fn piece_at(&self, key: &Key) -> Piece {
+        *self.pieces.range::<Key, _>(..=key).next_back().expect("the pieces tile the range").1
+    }
+
+    /// Returns the pieces that begin after the first of `keys`, and among them.
+    fn pieces_inside<'a>(&'a self, keys: &'a Fences) -> impl Iterator<Item = (&'a Key, &'a Piece)> {
+        let later = self.pieces.range::<Key, _>((Bound::Excluded(&keys.low), Bound::Unbounded));
+        later.take_while(|(low, _)| keys.high.is_above(low))
+    }
+}

@@ -1,0 +1,204 @@
+//! The reader's half of the change feed: which keys to ask about, and when. The async client and the simulator drive it.
+//!
+//! The range is tiled by spans, each of which has one request under way at most. So a key's pages arrive in the order in
+//! which they were read, and a span that is down holds back no other. Time decides only when a span is asked again.
+
+mod cursor;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rightlink_tree::{Fences, GroupId, High, Key};
+use rightlink_wire::{ChangePage, Changes};
+
+pub use self::cursor::{Cursor, DamagedCursor};
+use crate::base::planted::planted;
+use crate::{ClusterId, Time};
+
+/// A span that had changes is asked again after this long. Each empty answer doubles its pause.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// Spans that are down have as many places again, so that they cannot take those of the others.
+const MAX_IN_FLIGHT: usize = 16;
+
+/// How long a feed goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Until {
+    /// It ends once it has asked about each key.
+    CaughtUp,
+    /// It keeps asking.
+    Dropped,
+}
+
+/// Why a page must not be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WrongEpoch {
+    #[error("it is from cluster {0}, and this is cluster {1}, as after a restore or a fork")]
+    OtherCluster(ClusterId, ClusterId),
+    #[error("the cluster has accepted a loss since it was made")]
+    LossAccepted,
+    /// The cursor is still good, and the keys are asked about again.
+    #[error("their group has not heard of the latest recovery")]
+    GroupIsBehind,
+}
+
+pub struct Poller {
+    cursor: Cursor,
+    until: Until,
+    /// The spans that have no request under way, by their first keys.
+    waiting: BTreeMap<Key, Span>,
+    /// One for the spans that are up, and one for those that are down.
+    queues: [Queue; 2],
+}
+
+#[derive(Default)]
+struct Queue {
+    due: BTreeSet<(Time, Key)>,
+    in_flight: usize,
+}
+
+impl Queue {
+    fn wake_at(&self) -> Time {
+        self.due.first().filter(|_| self.in_flight < MAX_IN_FLIGHT).map_or(Time::NEVER, |&(due, _)| due)
+    }
+}
+
+/// Keys that are asked about together. The driver holds it while its request is under way, and then gives it back.
+#[derive(Debug)]
+pub struct Span {
+    keys: Fences,
+    due: Time,
+    pause: Duration,
+    /// The group that served all of it the last time.
+    group: Option<GroupId>,
+    is_down: bool,
+}
+
+impl Span {
+    pub fn keys(&self) -> &Fences {
+        &self.keys
+    }
+}
+
+impl Poller {
+    pub fn new(cursor: Cursor, until: Until) -> Poller {
+        let mut poller = Poller { cursor, until, waiting: BTreeMap::new(), queues: Default::default() };
+        for keys in poller.cursor.extents() {
+            poller.add(Span { keys, due: Time::ZERO, pause: SHORTEST_PAUSE, group: None, is_down: false });
+        }
+        poller
+    }
+
+    /// Returns the place after all the pages that have been accepted.
+    pub fn cursor(&self) -> &Cursor {
+        &self.cursor
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.waiting.is_empty() && self.queues.iter().all(|queue| queue.in_flight == 0)
+    }
+
+    /// Returns when [`Poller::poll`] will have a request, unless an answer comes first.
+    pub fn wake_at(&self) -> Time {
+        self.queues[0].wake_at().min(self.queues[1].wake_at())
+    }
+
+    /// Returns a request that is due.
+    pub fn poll(&mut self, now: Time) -> Option<(Span, Changes)> {
+        let queue = self.queues.iter_mut().find(|queue| queue.wake_at() <= now)?;
+        let (_, low) = queue.due.first()?.clone();
+        queue.in_flight += 1;
+        let mut span = self.remove(&low);
+        let request = self.cursor.request(&span.keys);
+        self.split_off(&mut span, request.scan.to.as_deref(), now);
+        Some((span, request))
+    }
+
+    /// Moves the cursor past a page, unless that must not be used.
+    pub fn handle_page(&mut self, now: Time, mut span: Span, page: &ChangePage) -> Result<(), WrongEpoch> {
+        if let Err(wrong) = self.check_epoch(page) {
+            self.handle_failure(now, span, None);
+            return Err(wrong);
+        }
+        self.queues[usize::from(span.is_down)].in_flight -= 1;
+        self.split_off(&mut span, page.end.as_deref(), now);
+        self.cursor.advance(&span.keys, page);
+        // New scans come at a depot's edge, so the keys before the first change need not be asked about so often.
+        let first_record = page.records.iter().next().map(|record| record.key);
+        let first_change =
+            page.replaced.first().map(|keys| &keys.low[..]).into_iter().chain(first_record).min();
+        let quiet = Fences::new(&[], first_change);
+        let parts = span.keys.intersect(&quiet).map(|keys| (keys, (2 * span.pause).min(LONGEST_PAUSE)));
+        for (keys, pause) in
+            parts.into_iter().chain(span.keys.without(&quiet).map(|keys| (keys, SHORTEST_PAUSE)))
+        {
+            self.repeat(Span { keys, due: now + pause, pause, group: Some(page.group), is_down: false });
+        }
+        Ok(())
+    }
+
+    /// Notes that a request failed, and the range that the refusal named. Returns the keys that are held back.
+    pub fn handle_failure(&mut self, now: Time, mut span: Span, refused: Option<&Fences>) -> Fences {
+        self.queues[usize::from(span.is_down)].in_flight -= 1;
+        let end =
+            refused.filter(|refused| refused.contains(&span.keys.low)).and_then(|refused| refused.high.key());
+        self.split_off(&mut span, end.map(|end| &end[..]), now);
+        let keys = span.keys.clone();
+        self.repeat(Span { due: now + LONGEST_PAUSE, group: None, is_down: true, ..span });
+        keys
+    }
+
+    fn check_epoch(&self, page: &ChangePage) -> Result<(), WrongEpoch> {
+        let (seen, found) = (self.cursor.epoch().unwrap_or(page.epoch), page.epoch);
+        if seen.cluster != found.cluster {
+            Err(WrongEpoch::OtherCluster(ClusterId(seen.cluster), ClusterId(found.cluster)))
+        } else if seen.recovery < found.recovery && !planted!(FeedIgnoresLoss) {
+            Err(WrongEpoch::LossAccepted)
+        } else if seen.recovery > found.recovery {
+            Err(WrongEpoch::GroupIsBehind)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Makes the keys from `end` onwards a span of their own, which is due now.
+    fn split_off(&mut self, span: &mut Span, end: Option<&[u8]>, now: Time) {
+        if let Some(end) = end.filter(|end| span.keys.contains(end)) {
+            let high = std::mem::replace(&mut span.keys.high, High::Key(end.into()));
+            let keys = Fences { low: end.into(), high };
+            self.add(Span { keys, due: now, pause: span.pause, group: None, is_down: false });
+        }
+    }
+
+    /// Has the span asked about again if the feed goes on, together with neighbours of the same group and pause.
+    fn repeat(&mut self, mut span: Span) {
+        if self.until == Until::CaughtUp {
+            return;
+        }
+        let left = self.waiting.range::<Key, _>(..&span.keys.low).next_back().map(|(_, left)| left);
+        let left = left.filter(|left| left.keys.high.is(&span.keys.low));
+        let right = span.keys.high.key().and_then(|high| self.waiting.get(high));
+        let is_alike =
+            |other: &&Span| span.group.is_some() && (other.group, other.pause) == (span.group, span.pause);
+        let lows = [left, right].map(|other| other.filter(is_alike).map(|other| other.keys.low.clone()));
+        for low in lows.into_iter().flatten() {
+            let other = self.remove(&low);
+            span.keys = Fences { low: span.keys.low.min(low), high: span.keys.high.max(other.keys.high) };
+            span.due = span.due.min(other.due);
+        }
+        self.add(span);
+    }
+
+    fn add(&mut self, span: Span) {
+        self.queues[usize::from(span.is_down)].due.insert((span.due, span.keys.low.clone()));
+        assert!(self.waiting.insert(span.keys.low.clone(), span).is_none(), "spans do not overlap");
+    }
+
+    fn remove(&mut self, low: &Key) -> Span {
+        let span = self.waiting.remove(low).expect("the span is waiting");
+        self.queues[usize::from(span.is_down)].due.remove(&(span.due, low.clone()));
+        span
+    }
+}

@@ -1,0 +1,112 @@
+//! A page of the change feed: a scan that leaves out what its reader has seen, and skips unchanged leaves unread.
+//!
+//! The group keeps nothing for a reader. A deleted key leaves only its leaf's `erased` revision, so such a leaf is sent whole.
+
+use rightlink_tree::{Fences, GroupId, High, Key, Level, Point, Records, Revision};
+use rightlink_wire::{ChangePage, Changes, Epoch, Outcome};
+
+use super::read::{Miss, Reader};
+use crate::base::planted::planted;
+
+/// Bounds the work of one page. It is counted in leaves that are skipped.
+const WORK_A_PAGE: usize = 4096;
+/// The work of looking through one leaf's records.
+const WORK_OF_READING: usize = 32;
+
+/// What a page says of the state from which it was read.
+pub struct Source {
+    pub group: GroupId,
+    pub epoch: Epoch,
+    pub last_revision: Revision,
+}
+
+/// Reads one page from this group's neighbouring leaves. `patient` means what it does for [`Reader::scan`].
+pub fn read(
+    request: &Changes,
+    source: Source,
+    patient: bool,
+    reader: &mut Reader<'_>,
+) -> Result<Outcome, Miss> {
+    let Source { group, epoch, last_revision } = source;
+    let next_revision =
+        if planted!(FeedSkipsNextRevision) { last_revision.next() } else { last_revision }.next();
+    let mut page = ChangePage {
+        replaced: Vec::new(),
+        records: Records::default(),
+        end: None,
+        next_revision,
+        group,
+        epoch,
+    };
+    let mut room = Room { rows: request.scan.row_limit(), bytes: request.scan.byte_limit() };
+    let (mut low, mut work) = (Key::from(&request.scan.from[..]), 0);
+    let end = High::from_bound(request.scan.to.as_deref());
+    page.end = loop {
+        match read_part(&low, request, reader, &mut page, &mut room) {
+            Ok((High::Key(high), cost)) if end.is_above(&high) => (low, work) = (high, work + cost),
+            Ok(_) => break None,
+            Err(miss) if work == 0 => return Err(miss),
+            Err(miss @ Miss::Unread(_)) if patient => return Err(miss),
+            Err(_) => break Some(low.into()),
+        }
+        if work >= WORK_A_PAGE || room.is_used_up() {
+            break Some(low.into());
+        }
+    };
+    Ok(Outcome::Changes(Box::new(page)))
+}
+
+/// What a page may still take.
+struct Room {
+    rows: usize,
+    bytes: usize,
+}
+
+impl Room {
+    fn spend(&mut self, rows: usize, bytes: usize) {
+        (self.rows, self.bytes) = (self.rows.saturating_sub(rows), self.bytes.saturating_sub(bytes));
+    }
+
+    fn is_used_up(&self) -> bool {
+        self.rows == 0 || self.bytes == 0
+    }
+}
+
+/// Adds the changes from `low` to the end of its leaf, of its step or of the room. Returns where they end, and the work done.
+fn read_part(
+    low: &Key,
+    request: &Changes,
+    reader: &mut Reader<'_>,
+    page: &mut ChangePage,
+    room: &mut Room,
+) -> Result<(High, usize), Miss> {
+    let node = reader.nodes.serving(Level::LEAF, Point::At(low)).ok_or(Miss::Elsewhere)?;
+    let (since, step_end) = request.since_at(low);
+    let since = if planted!(FeedIgnoresSteps) { request.since } else { since };
+    let mut part = Fences { low: low.clone(), high: step_end.min(node.fences().high.clone()) };
+    let bounds = node.ext.revisions;
+    if bounds.newest < since {
+        return Ok((part.high, 1));
+    }
+    // A reader that has seen nothing has nothing to delete.
+    let is_replaced = since > Revision::NONE && bounds.erased >= since && !planted!(FeedIgnoresDeletes);
+    let (_, records) = reader.leaf(Point::At(low))?;
+    for record in records.within(&part).filter(|record| is_replaced || record.revision >= since) {
+        assert!(page.records.push(record), "leaves are read from left to right");
+        room.spend(1, record.packed_len());
+        if room.is_used_up() {
+            part.high = High::Key(Key::after(record.key));
+            break;
+        }
+    }
+    if is_replaced {
+        match page.replaced.last_mut() {
+            Some(last) if last.high.is(low) => last.high = part.high.clone(),
+            _ => {
+                room.spend(0, part.bounds().map(|key| key.len()).sum());
+                page.replaced.push(part.clone());
+            }
+        }
+    }
+    Ok((part.high, WORK_OF_READING))
+}

@@ -1,0 +1,84 @@
+//! One page of the change feed, and the request for it.
+
+use bytes::Bytes;
+use rightlink_tree::{Fences, GroupId, High, MAX_KEY_BYTES, Records, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::Scan;
+
+/// Asks what has changed in a range of keys. It needs format 8.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// The range, and the page's size. It is neither empty nor reversed.
+    pub scan: Scan,
+    /// The least revision that the reader has yet to see at the start of the range. Zero asks for every record.
+    pub since: Revision,
+    /// The keys from which another such revision holds, in ascending order.
+    pub steps: Vec<(Bytes, Revision)>,
+}
+
+impl Changes {
+    pub const MAX_STEPS: usize = 32;
+
+    /// Returns the least unseen revision at `key`, and the end of the keys for which that holds.
+    pub fn since_at(&self, key: &[u8]) -> (Revision, High) {
+        let (passed, coming) = self.steps.split_at(self.steps.partition_point(|(low, _)| low[..] <= *key));
+        let end = coming.first().map(|(low, _)| &low[..]).or(self.scan.to.as_deref());
+        (passed.last().map_or(self.since, |&(_, since)| since), High::from_bound(end))
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        let Changes { scan, steps, .. } = self;
+        if steps.len() > Changes::MAX_STEPS || steps.iter().any(|(low, _)| low.len() > MAX_KEY_BYTES + 1) {
+            return Err(format!(
+                "a request for changes has at most {} steps, none longer than a bound",
+                Changes::MAX_STEPS
+            ));
+        }
+        let bounds = [&scan.from].into_iter().chain(steps.iter().map(|(low, _)| low)).chain(&scan.to);
+        if scan.reverse || !bounds.is_sorted_by(|left, right| left < right) {
+            return Err("the start, the steps and the end of a request for changes must ascend".into());
+        }
+        Ok(())
+    }
+}
+
+/// All that has changed from the request's first key up to `end`, at one moment of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangePage {
+    /// Keys may have been deleted in these ranges, which ascend. `records` has every record that is left in them.
+    pub replaced: Vec<Fences>,
+    pub records: Records,
+    /// The first key that the page does not cover. Without one, it covers all that was asked.
+    pub end: Option<Bytes>,
+    /// Every later change of the covered keys, in any group, has at least this revision.
+    pub next_revision: Revision,
+    pub group: GroupId,
+    pub epoch: Epoch,
+}
+
+impl ChangePage {
+    /// Returns each record's key, value and revision, in key order.
+    pub fn entries(&self) -> impl Iterator<Item = (&[u8], &[u8], Revision)> {
+        self.records.iter().filter_map(|record| Some((record.key, record.value?, record.public_revision())))
+    }
+
+    /// Whether nothing has changed.
+    pub fn is_empty(&self) -> bool {
+        self.replaced.is_empty() && self.records.is_empty()
+    }
+
+    /// Returns the size of its records and of its ranges' bounds.
+    pub fn bytes(&self) -> usize {
+        self.records.bytes()
+            + self.replaced.iter().flat_map(Fences::bounds).map(|key| key.len()).sum::<usize>()
+    }
+}
+
+/// Names a stretch of a cluster's history in which no write was given up. Only within one can revisions be trusted to rise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub cluster: u64,
+    /// The number of recoveries from a lost majority.
+    pub recovery: u32,
+}

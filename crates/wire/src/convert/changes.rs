@@ -1,0 +1,53 @@
+//! The change feed's messages to and from the wire.
+
+use rightlink_tree::{GroupId, Records, Revision};
+
+use super::response::{fences_from_proto, fences_to_proto};
+use crate::{ChangePage, Changes, Epoch, Scan, WireError, proto};
+
+impl From<Changes> for proto::Changes {
+    fn from(Changes { scan, since, steps }: Changes) -> proto::Changes {
+        let Scan { from, to, max_rows, max_bytes, .. } = scan;
+        let steps = steps.into_iter().map(|(from, since)| proto::changes::Step { from, since: since.0 });
+        proto::Changes { from, to, max_rows, max_bytes, since: since.0, steps: steps.collect() }
+    }
+}
+
+impl From<proto::Changes> for Changes {
+    fn from(proto::Changes { from, to, max_rows, max_bytes, since, steps }: proto::Changes) -> Changes {
+        Changes {
+            scan: Scan { from, to, reverse: false, max_rows, max_bytes },
+            since: Revision(since),
+            steps: steps.into_iter().map(|step| (step.from, Revision(step.since))).collect(),
+        }
+    }
+}
+
+impl From<ChangePage> for proto::ChangePage {
+    fn from(page: ChangePage) -> proto::ChangePage {
+        proto::ChangePage {
+            replaced: page.replaced.iter().map(fences_to_proto).collect(),
+            records: page.records.into(),
+            end: page.end,
+            next_revision: page.next_revision.0,
+            group: page.group.0,
+            cluster: page.epoch.cluster,
+            recovery: page.epoch.recovery,
+        }
+    }
+}
+
+impl TryFrom<proto::ChangePage> for ChangePage {
+    type Error = WireError;
+
+    fn try_from(page: proto::ChangePage) -> Result<ChangePage, WireError> {
+        Ok(ChangePage {
+            replaced: page.replaced.into_iter().map(fences_from_proto).collect(),
+            records: Records::try_from(page.records).map_err(WireError::malformed)?,
+            end: page.end,
+            next_revision: Revision(page.next_revision),
+            group: GroupId(page.group),
+            epoch: Epoch { cluster: page.cluster, recovery: page.recovery },
+        })
+    }
+}
