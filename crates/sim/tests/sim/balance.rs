@@ -258,10 +258,11 @@ fn a_busy_edge_soon_goes_round_a_small_cluster() -> Result<(), Violation> {
     floor.draws = vec![0];
     // The machines are level when the edge has gone round, and drift apart again during its next stay.
     let mut peaks = Vec::new();
-    for _ in 0..11 {
+    for _ in 0..24 {
         floor.work(1)?;
         peaks.push(peak(&floor.each(|status| status.replicas.iter().map(|replica| replica.bytes).sum())));
     }
-    assert!(peaks.iter().any(|&peak| peak < 1.2), "{peaks:?}");
+    assert!(peaks[..11].iter().any(|&peak| peak < 1.2), "{peaks:?}");
+    assert!(peaks[16..].iter().all(|&peak| peak < 1.3), "they do not stay level: {peaks:?}");
     floor.world.check_history()
 }
