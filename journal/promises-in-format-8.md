@@ -18,14 +18,16 @@ D99 to D120 are new. The marks K1 to K12 and the old verdicts moved to [promises
 |---|---|---|
 | `3e73f1c4` | 12, then stopped | Starved: the audit had 5.7 cores, and 104 of its threads waited for one. It showed the crash below. Scans took 6 s in `upgrade-tls` and 12 s in `zones`, with right answers. It was begun again at a higher priority, with the same seed |
 | `3e73f1c4` | 106 | 2,192,634 operations, 706,584 acknowledged writes and 1,702 faults. Eight stories failed, and all are explained below |
+| `f4ef4b87` | `thousand`, and 13 that were new, mended or used the mended recorder | 293,187 operations and 164 faults. All held |
+| `3ff2e6ab` | 32: power cuts, chaos, old disks, recoveries, forks, receipts, upgrades, copies and conditions | 755,896 operations, 243,802 acknowledged writes and 477 faults. None failed. The two stories of case 2 were left out |
 
 ## What failed
 
 | Story | What happened | Verdict |
 |---|---|---|
 | `proxies-tls` and `upgrade-tls`, when starved | Four nodes panicked in `Session::seal` after a TLS record that could not be decrypted. The recorder probably sends one when its deadline passes before its greeting. `53923e61` has the fault too | A bug (D98), fixed in `6e8017a0`. `damaged-records` failed before that, and holds since |
-| `founders-leave` | Of three founders one is dead, three machines join, and the other two are drained. The drain waits for the dead one and advises draining it. That exits with 3, saying falsely that the roster's leader cannot be reached. `53923e61` ends the first drain | A bug (D42) |
-| `hidden-recovery-trusted`, in one run of two | Two machines that had been given up returned beside a restored image, under `--trust-watermark`, and the roster's only witness had lost its disk. They passed the restart check when the present members started, and at once elected a leader of the roster's group in its old membership. The present members then had "another history", and `status` advised emptying them. No recorded answer was wrong, but nothing was read back | The image is case 1 of the fault model, but that says that a write survives if a member that has it answers. So we count it as a bug (D58). A shorter story did not show it in seven runs, and was not kept |
+| `founders-leave` | Of three founders one is dead, three machines join, and the other two are drained. The drain waits for the dead one and advises draining it. That exits with 3, saying falsely that the roster's leader cannot be reached. `53923e61` ends the first drain | A bug (D42), fixed by `e7b58307` |
+| `hidden-recovery-trusted`, once | Old members and a restored image elected a leader of the roster's group | [Bug 130](bug-130-old-members-take-over-the-roster.md) (D58) |
 | `old-majority-cut-off`, `remains-of-a-running-majority` | Stale answers, and 353 and 335 acknowledged writes were not in the cluster. The second saves the remains, which had all 411 missing keys | Case 2 of the fault model |
 | `thousand` | `local up` got no greeting from one node within 5 s, while other stories and reproductions shared its cores | Probably starved, though no wait was measured for that node. It held when it ran alone, at `f4ef4b87` |
 

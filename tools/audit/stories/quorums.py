@@ -77,7 +77,10 @@ def hidden_recovery(r):
         r.revive()
         if not r.wait(r.whole, 25):  # The image and the spoilt disk may share a group.
             accept_loss(r)
-        r.settle("D58")
+        if not r.until("D58", "every group becomes whole, and every machine ready", r.whole, 75):
+            join(r, 6)  # A roster that has gone back may do harm only when it changes again.
+            sleep(15)
+            return end_as_it_is(r)
 
 
 story(160, safe="D55 D58 D103", name="hidden-recovery", watermarks=True)(hidden_recovery)
