@@ -16,6 +16,7 @@ It looked for what can lose an acknowledged write, answer wrongly, or refuse for
 | 116 | Finalize, a lost roster | `upgrade finalize` sealed every directory and then failed. That closed the way back to the release which could have accepted the loss under the same id | It is an obstacle, found beforehand | `finalize_seals_nothing_while_the_rosters_group_is_lost` |
 | 117 | `status`, format 7 | `status` advised a fork, and so a new id for every client, where finalizing and then accepting the loss works | It says so first | `upgrade-may-spare-a-fork` |
 | 118 | Fork, naming | A fork that failed referred to `status`, which the machines refuse under the old id | `fork` prints a `status` command that works | `two_sides_that_each_fork_keep_their_own_writes_although_one_was_interrupted` |
+| 119 | Restarts, `--trust-watermark` | **A second history,** which the audit saw in the roster's group. The two seconds for silent voters ran out while most machines were still off. An image then elected a leader as soon as the restart check passed, before the members that were starting could answer | They begin when the check has passed. A member that is silent for longer is case 1 of the fault model | `rule9-trust-waits-for-the-restart-check` |
 
 Bugs 111, 112, 116, 117 and 118 were first seen on real processes, and the others in the simulator. The two assertions in `processes/fork.rs` were written with their mends. The other tests were run before, and failed.
 The control for 110 is `quorum-word-of-a-machine-that-ran-on-unaware`, the same story in format 8, which ends in a refusal.

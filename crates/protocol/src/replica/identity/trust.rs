@@ -50,7 +50,8 @@ impl Trust {
 
     /// Acts on `--trust-watermark`, once the voters that are silent have had their time.
     pub fn review(&mut self, hears_majority: bool, env: &Env) {
-        if hears_majority {
+        // Until the restart check has passed most machines may be off, and those that then start must have their time too.
+        if hears_majority && !env.identity.roster_check.is_pending() {
             self.majority_heard_at.get_or_insert(env.now);
         }
         let has_waited = self.majority_heard_at.is_some_and(|at| env.now - at >= TIMEOUT);
