@@ -21,6 +21,9 @@ It looked for what can lose an acknowledged write, answer wrongly, or refuse for
 Bugs 111, 112, 116, 117 and 118 were first seen on real processes, and the others in the simulator. The two assertions in `processes/fork.rs` were written with their mends. The other tests were run before, and failed.
 The control for 110 is `quorum-word-of-a-machine-that-ran-on-unaware`, the same story in format 8, which ends in a refusal.
 
+The audit met bug 111 too, as a drain that never ended, and found that the `drain` which it advised was refused every time. A machine outside the roster's group referred commands to a former leader, and nothing
+corrected its guess. It now asks that machine whether it leads (`a_command_is_not_referred_to_a_former_leader_of_the_roster_for_ever`).
+
 ## Laggards
 
 The old list was dropped only when a write quorum of it had synced the joint epoch. In a list of three that is everyone, so one dead founder kept the founders' majority necessary for ever.
@@ -57,6 +60,8 @@ By reading only:
 - A second fork is refused if one survivor had not heard that the first had ended when its command was interrupted. The refusal says to leave that machine out.
 - A plan counts a survivor's records before its log is applied. After a restart it said "0 records", and one was then salvaged.
 - In the scripts, the first put of a client that had been idle through a recovery ended as unknown, with an id that its group no longer remembers. We did not check whether `53923e61` does the same.
+- `a_dead_machine_erases_itself_though_all_that_it_knew_have_left` failed once on a busy machine, and its output was not kept. Twenty further runs did not reproduce that.
+  We suspect that it drains before its three new nodes have joined.
 
 ## Two seeds
 

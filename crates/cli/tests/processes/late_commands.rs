@@ -83,3 +83,20 @@ fn a_command_that_was_killed_does_not_undo_the_next() {
         );
     }
 }
+
+/// A machine outside the roster's group hears of no election there, and nothing that it refers comes back to it.
+#[tokio::test]
+async fn a_command_is_not_referred_to_a_former_leader_of_the_roster_for_ever() {
+    let cluster = Cluster::up(6, "--cache-mb 8");
+    let (client, outsider) = (cluster.client().await, cluster.local.address(5));
+    let request = AdminRequest::CancelDrain(rightlink_protocol::MachineId(6));
+    cluster.local.kill(&[0]).unwrap();
+    client.admin(&outsider, request.clone()).await.unwrap();
+    cluster.local.start(&[0]).unwrap();
+    eventually("the first machine leads the roster's group again", async || {
+        let reply = client.admin(&cluster.local.address(0), AdminRequest::Status).await;
+        matches!(reply, Ok(AdminReply::Status(status)) if status.replicas[0].serving).then_some(())
+    })
+    .await;
+    client.admin(&outsider, request).await.unwrap();
+}

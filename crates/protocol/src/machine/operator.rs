@@ -16,6 +16,7 @@ use crate::base::codec;
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::cluster::leader_cache::Target;
+use crate::message::Message;
 use crate::message::query::{Ask, Origin, Query};
 use crate::recovery::RecoveryRequest;
 use crate::replica::Replica;
@@ -122,7 +123,11 @@ impl Machine {
             return replica.handle_query(query, env);
         }
         let next = match env.leader_of(home) {
-            Target::Leader(leader) => leader,
+            Target::Leader(leader) => {
+                // A refusal there goes to the caller, so only this can correct a stale guess.
+                env.send(leader, Message::WhoLeads(home));
+                leader
+            }
             Target::Seeking => env.me,
             Target::Down => {
                 let reason = "the roster's group has no majority, so settings and drains cannot change";
