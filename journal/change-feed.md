@@ -43,6 +43,25 @@ In the simulator, a reader follows every key through faults, accepted losses and
 
 Two earlier scripts missed `FeedIgnoresSteps`. Pieces from different groups are asked for separately, and a script's background load pauses while the reader runs. It takes writes that land between the pages of one pass.
 
+## What it costs
+
+This is one run of a release build on three nodes, on a machine with 32 cores and a load average of about 180. It had a million records, and the load was the standard workload at 20,000 operations a second.
+
+| | Result |
+|---|---|
+| First read of everything, `changes --json` against `scan --json` | 14.2 s against 12.8 |
+| The same in Python | 2.7 s against 1.9 |
+| A second read, with no changes | 24 ms by the command, 8 ms in Python |
+| From a put's acknowledgment to its line in `--follow`, for 994 puts at an edge | 6.5 ms at the median, and **253 ms at p99, where the goal is 50** |
+| The same for 20 late uploads | 213 ms at the median, and 827 ms at most |
+| The nodes' processor time for six seconds of load, without and with a follower of each of 200 depots | 6.7 and 6.9 s, and in a second pair **5.1 and 6.9 s** |
+| The cursor of all keys | 866 bytes after the first read, and 46 KB while following |
+
+The inserts of the load had a p99 of 97 ms themselves. The edge had a single writer, so each stall of that writer also lengthened the reader's pause. We did not establish how much of the 253 ms that explains.
+The two pairs give 3% and 34% for 200 readers, so the goal of under 10% for a thousand is not shown, and may well be missed. Long polls are the thing to try for both.
+
+A follower of all keys was killed after the load, and resumed from its file. Its copy of 1,104,124 records was exact.
+
 ## What is left
 
 - It was not measured at 500,000 operations a second, with a thousand readers, or with thousands of extents. An idle follower costs one request a second for each extent, and each poll looks at every leaf of its span.
