@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::GeneralName;
+use x509_parser::time::ASN1Time;
 
 use crate::Identity;
 
@@ -43,8 +44,18 @@ impl Certificate {
 
 /// Returns the last second in which the certificate is valid.
 pub(crate) fn end_of(x509: &X509Certificate<'_>) -> SystemTime {
-    let seconds = u64::try_from(x509.validity().not_after.timestamp()).unwrap_or(0);
+    time_of(x509.validity().not_after)
+}
+
+fn time_of(date: ASN1Time) -> SystemTime {
+    let seconds = u64::try_from(date.timestamp()).unwrap_or(0);
     SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
+}
+
+/// Returns whether `now` is within the certificate's period of validity.
+pub(crate) fn is_in_date(der: &[u8], now: SystemTime) -> bool {
+    x509_parser::parse_x509_certificate(der)
+        .is_ok_and(|(_, x509)| (time_of(x509.validity().not_before)..=end_of(&x509)).contains(&now))
 }
 
 /// Names appear in logs and serve as directories. The empty one stands for a caller without TLS.

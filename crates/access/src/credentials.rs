@@ -14,6 +14,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 
+use crate::queue_notice::{self, QueueNotice};
 use crate::rehearsal::rehearse;
 use crate::session::NATIVE_PROTOCOL;
 use crate::short_chains::ShortChains;
@@ -43,6 +44,19 @@ struct Listener {
     /// The address that the certificate must cover.
     address: String,
     is_proxy: bool,
+}
+
+/// What one client keeps in order to resume its sessions with one machine. Clones share it.
+///
+/// The library files tickets by host, but the machines of one host cannot read each other's.
+#[derive(Clone)]
+pub struct Tickets(Resumption);
+
+impl Default for Tickets {
+    fn default() -> Tickets {
+        // The library allots eight to a host, and keeps one host's place free.
+        Tickets(Resumption::in_memory_sessions(16))
+    }
 }
 
 /// The three files as they were at one moment.
@@ -123,17 +137,24 @@ impl Credentials {
 
     /// Begins a session with the machine at `address`, in the native protocol.
     pub fn dial(&self, address: &str) -> io::Result<Session> {
-        Ok(self.dial_with_identity(address)?.0)
+        Ok(self.dial_with_identity(address, None)?.0)
     }
 
     /// Does the same, and also returns the identity that the session shows.
-    pub fn dial_with_identity(&self, address: &str) -> io::Result<(Session, Identity)> {
+    ///
+    /// A client that may be one of thousands gives its `tickets` for that machine. Its session then resumes an earlier one if
+    /// it can, and asks to be told if it [is queued](Session::was_queued). It must shake hands by [`Session::open`].
+    pub fn dial_with_identity(
+        &self,
+        address: &str,
+        tickets: Option<&Tickets>,
+    ) -> io::Result<(Session, Identity)> {
         // A machine has a thread for this, and reports what is wrong. A client makes do with the earlier files.
         if self.0.listener.is_none() {
             let _ = self.refresh();
         }
         let edition = self.current();
-        Ok((edition.dial(address)?, edition.certificate.identity.clone()))
+        Ok((edition.dial(address, tickets)?, edition.certificate.identity.clone()))
     }
 
     /// Begins a session with a caller, who must show a certificate.
@@ -206,14 +227,15 @@ impl Edition {
             .and_then(|b| b.with_client_cert_verifier(verifier.clone()).with_single_cert(chain, key))
             .map_err(|e| bad(KEY_FILE, &e))?;
         server.alpn_protocols = vec![NATIVE_PROTOCOL.into(), b"h2".into(), b"http/1.1".into()];
-        // A resumed session would rest on a certificate that nobody has looked at again.
         client.resumption = Resumption::disabled();
-        (server.session_storage, server.send_tls13_tickets) = (Arc::new(NoServerSessionStorage {}), 0);
+        (server.session_storage, server.send_tls13_tickets) = (Arc::new(NoServerSessionStorage {}), 1);
+        // Each edition has keys of its own, so no ticket outlasts the authorities under which it was issued.
+        server.ticketer = ring::Ticketer::new().map_err(|e| bad(KEY_FILE, &e))?;
 
         let (client, server) = (client.into(), server.into());
         let edition = Edition { number, texts, certificate, expiry, verifier, client, server };
         if let Some(Listener { address, .. }) = listener {
-            edition.dial(address).and_then(|caller| rehearse(caller, edition.answer()?)).map_err(
+            edition.dial(address, None).and_then(|caller| rehearse(caller, edition.answer()?)).map_err(
                 |error| {
                     bad(
                         CERTIFICATE_FILE,
@@ -225,9 +247,18 @@ impl Edition {
         Ok(edition)
     }
 
-    fn dial(&self, address: &str) -> io::Result<Session> {
-        let connection = ClientConnection::new(self.client.clone(), host_of(address)?);
-        Ok(Session::new(connection.map_err(io::Error::other)?.into(), self.number))
+    fn dial(&self, address: &str, tickets: Option<&Tickets>) -> io::Result<Session> {
+        let (mut config, mut notice) = (self.client.clone(), QueueNotice::Absent);
+        if let Some(Tickets(resumption)) = tickets {
+            let config = Arc::make_mut(&mut config);
+            config.resumption = resumption.clone();
+            config.alpn_protocols.push(queue_notice::REQUEST.into());
+            notice = QueueNotice::Expected { bytes_read: 0 };
+        }
+        let connection = ClientConnection::new(config, host_of(address)?);
+        let mut session = Session::new(connection.map_err(io::Error::other)?.into(), self.number);
+        session.queue_notice = notice;
+        Ok(session)
     }
 
     fn answer(&self) -> io::Result<Session> {

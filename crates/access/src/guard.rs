@@ -115,6 +115,9 @@ impl Guard {
         if certificate.expires < SystemTime::now() {
             return Err(expired(identity));
         }
+        if session.has_outlived_chain(SystemTime::now()) && !self.credentials.current().trusts(&chain) {
+            return Err(Denied(format!("a certificate in the chain of {identity} is out of date")));
+        }
 
         let mut list = lock(&self.list);
         if list.revoked.contains(&identity.name) {

@@ -2,9 +2,13 @@
 //! passes the bytes through here.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::time::SystemTime;
 
 use bytes::BytesMut;
-use rustls::{Connection, InvalidMessage, ServerConnection};
+use rustls::{Connection, HandshakeKind, InvalidMessage, ServerConnection};
+
+use crate::certificate::is_in_date;
+use crate::queue_notice::QueueNotice;
 
 /// As it is named in the handshake.
 pub(crate) const NATIVE_PROTOCOL: &[u8] = b"rightlink";
@@ -20,6 +24,7 @@ pub struct Session {
     sealed: usize,
     /// How much more [`Session::shake_hands`] may read.
     handshake_budget: usize,
+    pub(crate) queue_notice: QueueNotice,
 }
 
 impl Session {
@@ -29,11 +34,29 @@ impl Session {
     pub(crate) fn new(mut connection: Connection, edition: u64) -> Session {
         // The owner bounds its outbox, and all that is sealed goes straight back there.
         connection.set_buffer_limit(None);
-        Session { connection, edition, sealed: 0, handshake_budget: MAX_HANDSHAKE_BYTES }
+        Session {
+            connection,
+            edition,
+            sealed: 0,
+            handshake_budget: MAX_HANDSHAKE_BYTES,
+            queue_notice: QueueNotice::Absent,
+        }
     }
 
     pub fn is_handshaking(&self) -> bool {
         self.connection.is_handshaking()
+    }
+
+    /// Whether the machine has said that this handshake must wait for others.
+    pub fn was_queued(&self) -> bool {
+        self.queue_notice == QueueNotice::Received
+    }
+
+    /// Whether the session was resumed on a chain of which some certificate is out of date. Resuming verifies no chain.
+    pub(crate) fn has_outlived_chain(&self, now: SystemTime) -> bool {
+        let mut chain = self.connection.peer_certificates().unwrap_or_default().iter();
+        self.connection.handshake_kind() == Some(HandshakeKind::Resumed)
+            && !chain.all(|der| is_in_date(der, now))
     }
 
     /// Takes the handshake as far as the socket lets it go, and says whether it is over.
@@ -51,13 +74,19 @@ impl Session {
 
     /// Decrypts what has arrived, onto the end of `inbox`.
     pub fn open(&mut self, mut arrived: &[u8], inbox: &mut BytesMut) -> io::Result<()> {
+        arrived = self.queue_notice.strip(arrived);
         loop {
             self.take_opened(inbox);
             // It takes nothing once the other side has said goodbye.
             if arrived.is_empty() || self.connection.read_tls(&mut arrived)? == 0 {
                 return Ok(());
             }
+            let was_dialing = self.is_handshaking() && !self.is_answered();
             self.connection.process_new_packets().map_err(explain)?;
+            // The ticket is used up, so the next dial verifies the chain. The guard judges the chains of callers.
+            if was_dialing && !self.is_handshaking() && self.has_outlived_chain(SystemTime::now()) {
+                return Err(explain(rustls::CertificateError::Expired.into()));
+            }
         }
     }
 

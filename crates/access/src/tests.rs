@@ -1,5 +1,7 @@
 //! Handshakes in memory, between identities that one authority or another has issued.
 
+mod redial;
+
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;

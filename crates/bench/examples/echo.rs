@@ -145,6 +145,7 @@ impl Driver for Echoes {
                 let ticket = Ticket(Request::decode(bytes).expect("the echo is garbled").id as usize);
                 Completion { ticket, result: Ok(Outcome::Written), hops: 1, root_restarts: 0, group: None }
             }
+            Event::Queued => unreachable!("the echo has no TLS"),
             Event::Closed(error) => panic!("lost the echo server: {error}"),
         }));
     }

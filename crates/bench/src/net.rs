@@ -27,6 +27,8 @@ pub struct SocketId(usize);
 
 pub enum Event {
     Frame(Bytes),
+    /// The other side has queued the handshake.
+    Queued,
     /// The socket is of no more use, and its owner must close it. This may be said more than once.
     Closed(io::Error),
 }
@@ -179,7 +181,12 @@ impl<T: Copy> Socket<T> {
                 read => read?,
             };
             match &mut self.tls {
-                Some(session) => session.open(&scratch[..read], inbox)?,
+                Some(session) => {
+                    let was_queued = session.was_queued();
+                    session.open(&scratch[..read], inbox)?;
+                    events
+                        .extend((session.was_queued() && !was_queued).then_some((self.owner, Event::Queued)));
+                }
                 None => inbox.extend_from_slice(&scratch[..read]),
             }
             while let Some(frame) = frame::split(inbox, MAX_PEER_FRAME).map_err(io::Error::other)? {

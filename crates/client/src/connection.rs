@@ -6,7 +6,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
-use rightlink_access::{Credentials, Identity, Session};
+use rightlink_access::{Credentials, Identity, Session, Tickets};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, frame};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
@@ -32,10 +32,27 @@ pub struct Connection {
     flushed: usize,
 }
 
+/// What the routing client brings to a dial with TLS.
+pub(crate) struct Redial {
+    pub tickets: Tickets,
+    /// Is told if the machine queues the handshake.
+    pub queued: oneshot::Sender<()>,
+}
+
 impl Connection {
     /// Connects and exchanges Hellos. Sends no request, so a failure here has changed nothing.
     pub async fn open(address: &str, binding: &Binding, tls: Option<&Credentials>) -> io::Result<Connection> {
-        Ok(Connection::greet(address, None, binding, tls, true).await?.0)
+        Ok(Connection::greet(address, None, binding, tls, true, None).await?.0)
+    }
+
+    /// Does the same for the routing client.
+    pub(crate) async fn open_routed(
+        address: &str,
+        binding: &Binding,
+        tls: Option<&Credentials>,
+        redial: Redial,
+    ) -> io::Result<Connection> {
+        Ok(Connection::greet(address, None, binding, tls, true, Some(redial)).await?.0)
     }
 
     /// For operators' requests, which are in the machines' own format. Also returns what the machine writes and reads.
@@ -45,7 +62,7 @@ impl Connection {
         binding: &Binding,
         tls: Option<&Credentials>,
     ) -> io::Result<(Connection, Option<rightlink_wire::Format>)> {
-        let (connection, hello) = Connection::greet(address, socket, binding, tls, false).await?;
+        let (connection, hello) = Connection::greet(address, socket, binding, tls, false, None).await?;
         hello.check_format().map(|()| (connection, hello.format)).map_err(io::Error::other)
     }
 
@@ -55,12 +72,15 @@ impl Connection {
         binding: &Binding,
         tls: Option<&Credentials>,
         wants_progress: bool,
+        redial: Option<Redial>,
     ) -> io::Result<(Connection, Hello)> {
         let stream = match binding.connect_within_process(address) {
             Some(stream) => TcpStream::from_std(stream?)?,
             None => dial(address, socket).await?,
         };
-        let (session, identity) = tls.map(|tls| tls.dial_with_identity(address)).transpose()?.unzip();
+        let (tickets, mut queued) = redial.map(|redial| (redial.tickets, redial.queued)).unzip();
+        let (session, identity) =
+            tls.map(|tls| tls.dial_with_identity(address, tickets.as_ref())).transpose()?.unzip();
         let mut connection = Connection {
             stream,
             tls: session.map(|session| Box::new((session, BytesMut::new()))),
@@ -73,6 +93,11 @@ impl Connection {
         while connection.tls.as_ref().is_some_and(|tls| tls.0.is_handshaking()) {
             std::future::poll_fn(|cx| connection.poll_flush(cx)).await?;
             std::future::poll_fn(|cx| connection.poll_read(cx)).await?;
+            if let Some(queued) =
+                queued.take_if(|_| connection.tls.as_ref().is_some_and(|tls| tls.0.was_queued()))
+            {
+                let _ = queued.send(());
+            }
         }
         Hello { wants_progress, ..binding.greeting() }.encode_frame(&mut connection.outbox);
         let hello = Hello::decode(connection.exchange().await?).map_err(io::Error::other)?;

@@ -84,3 +84,34 @@ async fn a_response_that_takes_seconds_to_arrive_is_waited_for() {
     .await;
     assert_eq!(client.get("large").await.unwrap().unwrap().len(), 50_000);
 }
+
+/// Without the notice, the client would try another machine every tenth of a second.
+#[tokio::test]
+async fn a_client_waits_for_a_machine_that_has_queued_its_handshake() {
+    use rightlink_access::{Authority, Credentials, Identity, Role, queue_notice_for};
+
+    let dir = tempfile::tempdir().unwrap();
+    let identity = Identity { name: "ann".into(), role: Role::Admin };
+    let files = Authority::create(dir.path()).unwrap().issue(&identity, &[], Authority::USUAL_LIFE).unwrap();
+    let ((dialled, dials), mut addresses) = (tokio::sync::mpsc::unbounded_channel(), Vec::new());
+    for _ in 0..15 {
+        let (listener, dialled) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), dialled.clone());
+        addresses.push(listener.local_addr().unwrap().to_string());
+        tokio::spawn(async move {
+            let (mut socket, mut opening) = (listener.accept().await.unwrap().0, Vec::with_capacity(4096));
+            socket.read_buf(&mut opening).await.unwrap();
+            socket.write_all(queue_notice_for(&opening).unwrap()).await.unwrap();
+            dialled.send(socket).unwrap();
+        });
+    }
+    let tls = Some(Credentials::load(&files).unwrap());
+    let options = Options {
+        timeout: Duration::from_millis(1500),
+        tls,
+        cluster: crate::Binding::to(rightlink_core::ClusterId(1)),
+        ..Options::default()
+    };
+    assert!(async { Client::connect(&addresses, options).await?.get("a").await }.await.is_err());
+    // A test that is starved of the processor may begin another dial before it has read the notice.
+    assert!((1..5).contains(&dials.len()), "{} dials", dials.len());
+}

@@ -3,13 +3,14 @@
 //! A link may go through several sockets: 9,000 clients can want more than a process may open, so an idle link is
 //! parked, and dials again unnoticed when it is next used.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rightlink_access::Credentials;
+use rightlink_access::{Credentials, Tickets};
 use rightlink_client::Binding;
 use rightlink_protocol::Time;
 use rightlink_protocol::client::ConnectionId;
@@ -28,6 +29,8 @@ pub struct Links {
     table: Vec<Vec<Option<Link>>>,
     sockets: Sockets<Owner>,
     tls: Option<Credentials>,
+    /// By client and [`ConnectionId::index`], since real scanners cannot resume each other's sessions.
+    tickets: BTreeMap<(usize, usize), Tickets>,
     max_sockets: usize,
     no_parking_until: Time,
     /// The cluster that every link must lead to.
@@ -64,6 +67,7 @@ impl Links {
             sockets: Sockets::new()?,
             // A write that was repeated under another name would be applied twice.
             tls: tls.map(Credentials::keeping_write_ids),
+            tickets: BTreeMap::new(),
             // Each thread also has a poll and a timer.
             max_sockets: (connection_limit() / share.threads).saturating_sub(2),
             no_parking_until: Time::ZERO,
@@ -147,9 +151,13 @@ impl Links {
     fn dial(&mut self, now: Time, owner: Owner) -> io::Result<()> {
         self.park_beyond(self.max_sockets.saturating_sub(1), now);
         let Some(link) = find(&mut self.table, owner) else { return Ok(()) };
-        let session = self.tls.as_ref().map(|tls| tls.dial(&link.address)).transpose()?;
+        let session = self.tls.as_ref().map(|tls| {
+            let tickets = self.tickets.entry((owner.client, owner.connection.index())).or_default();
+            tls.dial_with_identity(&link.address, Some(tickets))
+        });
+        let session = session.transpose()?;
         let socket = self.sockets.connect(resolve(&link.address)?, owner)?;
-        session.into_iter().for_each(|session| self.sockets.secure(socket, session));
+        session.into_iter().for_each(|(session, _)| self.sockets.secure(socket, session));
         (link.socket, link.awaits_hello) = (Some(socket), true);
         Hello { wants_progress: true, ..self.binding.greeting() }.encode_frame(self.sockets.outbox(socket));
         Ok(())

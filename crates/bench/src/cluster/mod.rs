@@ -210,6 +210,10 @@ impl ClusterDriver {
         for (owner, event) in events.drain(..) {
             let outcome = match event {
                 Event::Frame(frame) => self.receive(now, owner, frame),
+                Event::Queued => {
+                    self.stir(owner.client).router.handle_queued(now, owner.connection);
+                    Ok(())
+                }
                 // A machine closes a connection that it has refused, and the refusal says more than that.
                 Event::Closed(_) if !self.links.is_open(owner) => Ok(()),
                 Event::Closed(error) => Err(error),

@@ -54,6 +54,7 @@ pub use self::stuck::{Stuck, value_bytes};
 pub enum Effect<T> {
     /// Connect and exchange Hellos, then call [`Router::handle_connected`], or [`Router::handle_closed`] if
     /// that fails. The router gives up on a connection that takes too long, so the driver needs no timer.
+    /// Call [`Router::handle_queued`] if the machine says meanwhile that the handshake must wait.
     Connect(ConnectionId, Address),
     /// Only on a connection that was reported connected. If it has closed since, drop the request.
     Send(ConnectionId, Request),

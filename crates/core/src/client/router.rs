@@ -218,6 +218,13 @@ impl<T> Router<T> {
         self.effects.push(Effect::Done(tag, completion));
     }
 
+    /// The machine has said that the dial waits behind other callers' handshakes. Call this once at most for a dial.
+    pub fn handle_queued(&mut self, now: Time, connection: ConnectionId) {
+        if self.connections.is_current(connection) && self.connections.note_queued(now, connection.peer) {
+            self.announce(now, Event::Dialed(connection.peer));
+        }
+    }
+
     /// The machine has answered the Hello, and accepted it.
     pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
         if self.connections.is_current(connection) {

@@ -50,7 +50,7 @@ impl Connections {
         effects: &mut Vec<Effect<T>>,
     ) -> Option<Peer> {
         self.machine_mut(leader).demand.note(now, request);
-        if self.is_busy() || !self.machine(leader).may_dial(now) || self.machine(leader).failures > 0 {
+        if self.is_busy() || !self.machine(leader).may_dial(now) || self.has_queued_dial() {
             return None;
         }
         let open = self.peers().filter(|(_, m)| m.is_open() && now >= m.shunned_until);
@@ -61,7 +61,10 @@ impl Connections {
             return open.max_by_key(|(_, m)| m.demand.share(request)).map(|(peer, _)| peer);
         }
         drop(open);
-        self.close_spare(now, request, effects);
+        // No connection that works makes way for one that may not.
+        if self.machine(leader).failures == 0 {
+            self.close_spare(now, request, effects);
+        }
         None
     }
 
@@ -112,7 +115,16 @@ impl Connections {
         wanted: impl Fn(Peer) -> bool,
         effects: &mut Vec<Effect<T>>,
     ) -> Choice {
-        if let Some(leader) = members.map(|members| members.leader).filter(|&leader| wanted(leader))
+        let leader = members.map(|members| members.leader).filter(|&leader| wanted(leader));
+        // A leader that is silent is probably overloaded, and a forwarder would only add to its work.
+        if let Some(leader) = leader.filter(|&leader| self.is_reachable(leader)) {
+            return Choice::Ask(leader);
+        }
+        if self.has_queued_dial() {
+            let peers = self.everyone().filter(|&peer| wanted(peer));
+            return self.choose_open(now, peers).unwrap_or(Choice::Nobody);
+        }
+        if let Some(leader) = leader
             && self.is_probably_innocent(leader)
         {
             if !self.machine(leader).is_dialing_briskly() {
@@ -120,13 +132,8 @@ impl Connections {
             }
             return Choice::Await(leader);
         }
-        if let Some(Members { leader, replicas }) = members {
-            // A leader that is silent is probably overloaded, and a forwarder would only add to its work.
-            if wanted(*leader) && self.is_reachable(*leader) {
-                return Choice::Ask(*leader);
-            }
-            let leader = Some(*leader).into_iter().filter(|&peer| wanted(peer));
-            if let Some(choice) = self.choose_or_redial(now, leader, effects) {
+        if let Some(Members { replicas, .. }) = members {
+            if let Some(choice) = self.choose_or_redial(now, leader.into_iter(), effects) {
                 return choice;
             }
             // Any machine can find the new leader. A replica that was dialed for that would be the wrong one

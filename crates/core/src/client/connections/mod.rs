@@ -10,6 +10,9 @@
 //! An *unreachable* one does not answer a ping either, and gets requests only if no other machine is left. Any answer,
 //! or part of one, makes either of them open again. [`probing`](super::probing) says what the client does meanwhile.
 //!
+//! A dial is *queued* if the machine has said that it has other handshakes to do first. Thousands of clients are then
+//! dialing at once, and each further dial would delay them all. So the client makes do with what it has, or waits.
+//!
 //! Requests are handed only to a connection whose Hello was answered. So a dial that is refused or hangs is
 //! known to have delivered nothing, and dialing again tests a doubtful machine at no risk to any write.
 
@@ -48,6 +51,8 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(100);
 /// The same, if another connection is open. After a failure thousands of clients dial the new leader at once.
 const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(10);
 const DIAL_LIFE: Duration = Duration::from_secs(2);
+/// How long a queued dial holds back others. Its [`DIAL_LIFE`] begins only then, and ends before the machine would give up.
+const QUEUED_DIAL_PATIENCE: Duration = Duration::from_secs(2);
 /// A machine that may be cut off is asked to forward requests again after this long.
 const SHUN: Duration = Duration::from_secs(10);
 /// The same for one that is on probation. A starved machine's first term is this long, and finding out that it is still
@@ -84,6 +89,9 @@ enum State {
         since: Time,
         /// `None` once it has run out.
         patience: Option<Duration>,
+    },
+    Queued {
+        since: Time,
     },
     /// `quiet_since` is when the machine last spoke or began to owe an answer, if it owes one.
     Open {
@@ -135,6 +143,7 @@ impl Machine {
         match self.state {
             State::Closed { .. } | State::Open { quiet_since: None } => Time::NEVER,
             State::Dialing { since, patience } => since + patience.unwrap_or(DIAL_LIFE),
+            State::Queued { since } => since + QUEUED_DIAL_PATIENCE,
             State::Open { quiet_since: Some(since) } => since + self.patience,
             State::Silent { check_at, pong_due, .. } => check_at.min(pong_due.unwrap_or(Time::NEVER)),
             State::Unreachable { quiet_since } => self.closes_at(quiet_since),
@@ -150,7 +159,7 @@ impl Machine {
         match self.state {
             State::Open { quiet_since } => quiet_since,
             State::Silent { quiet_since, .. } | State::Unreachable { quiet_since } => Some(quiet_since),
-            State::Closed { .. } | State::Dialing { .. } => None,
+            State::Closed { .. } | State::Dialing { .. } | State::Queued { .. } => None,
         }
     }
 
@@ -233,7 +242,7 @@ impl Connections {
     /// Dials the closed machines one after another, for operations that have nobody to ask. Returns when
     /// it should be called again, unless a dial ends first.
     pub fn dial_around<T>(&mut self, now: Time, effects: &mut Vec<Effect<T>>) -> Time {
-        if self.machines.iter().any(Machine::is_dialing_briskly) {
+        if self.has_queued_dial() || self.machines.iter().any(Machine::is_dialing_briskly) {
             return Time::NEVER;
         }
         let closed = self.peers().filter_map(|(peer, m)| match m.state {
@@ -255,6 +264,19 @@ impl Connections {
         effects.push(Effect::Connect(self.id(peer), self.machine(peer).address.clone()));
     }
 
+    /// Notes that the machine has queued the dial, and returns whether that is news.
+    pub fn note_queued(&mut self, now: Time, peer: Peer) -> bool {
+        let is_news = matches!(self.machine(peer).state, State::Dialing { .. });
+        if is_news {
+            self.set_state(peer, State::Queued { since: now });
+        }
+        is_news
+    }
+
+    fn has_queued_dial(&self) -> bool {
+        self.machines.iter().any(|m| matches!(m.state, State::Queued { .. }))
+    }
+
     pub fn is_current(&self, id: ConnectionId) -> bool {
         self.id(id.peer) == id && !matches!(self.machine(id.peer).state, State::Closed { .. })
     }
@@ -270,7 +292,9 @@ impl Connections {
 
     /// Whether some connected machine has spoken since `since`, and has not lately said that it may be cut off.
     pub fn has_witness_since(&self, now: Time, since: Time) -> bool {
-        let is_connected = |m: &Machine| !matches!(m.state, State::Closed { .. } | State::Dialing { .. });
+        let is_connected = |m: &Machine| {
+            !matches!(m.state, State::Closed { .. } | State::Dialing { .. } | State::Queued { .. })
+        };
         self.machines.iter().any(|m| is_connected(m) && m.heard_at > since && now >= m.cut_off_until)
     }
 
@@ -280,7 +304,9 @@ impl Connections {
 
     /// Whether some machine has neither taken nor refused a connection yet, although requests no longer wait for it.
     pub fn has_slow_dial(&self) -> bool {
-        self.machines.iter().any(|m| matches!(m.state, State::Dialing { patience: None, .. }))
+        self.machines
+            .iter()
+            .any(|m| matches!(m.state, State::Dialing { patience: None, .. } | State::Queued { .. }))
     }
 
     /// Returns whether to probe for a group of a silent machine, which is done once for each [`Lapse::Silent`].
@@ -502,6 +528,10 @@ impl Connections {
         Some(match machine.state {
             State::Dialing { since, patience: Some(_) } => {
                 self.set_state(peer, State::Dialing { since, patience: None });
+                Lapse::SlowDial(peer)
+            }
+            State::Queued { .. } => {
+                self.set_state(peer, State::Dialing { since: due, patience: None });
                 Lapse::SlowDial(peer)
             }
             State::Open { quiet_since: Some(quiet_since) } => {

@@ -4,6 +4,7 @@ mod chaos;
 mod outage;
 mod pressure;
 mod probing;
+mod reconnection;
 mod retries;
 mod routing;
 mod sessions;

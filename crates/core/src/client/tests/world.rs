@@ -27,6 +27,7 @@ pub enum Mood {
 }
 
 enum News {
+    Queued,
     Connected,
     Closed,
     /// So many bytes of a response.
@@ -68,6 +69,8 @@ pub struct World {
     pub pings: usize,
     pub answer_to_pings: Outcome,
     pub dials: usize,
+    /// These machines queue each dial, for so many milliseconds.
+    pub handshake_queues: BTreeMap<usize, u64>,
     pub ended: BTreeMap<usize, Ended>,
     pub now: Time,
     pub router: Router<(usize, Time)>,
@@ -123,6 +126,7 @@ impl World {
             pings: 0,
             answer_to_pings: Outcome::Pong,
             dials: 0,
+            handshake_queues: BTreeMap::new(),
             ended: BTreeMap::new(),
             now: Time::ZERO,
             router: Router::new(seed, &addresses),
@@ -192,6 +196,7 @@ impl World {
             }
             while let Some(entry) = self.news.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 match entry.remove() {
+                    (id, News::Queued) => self.router.handle_queued(self.now, id),
                     (id, News::Connected) => self.router.handle_connected(self.now, id),
                     (id, News::Closed) => self.router.handle_closed(self.now, id),
                     (id, News::Part(bytes)) => self.router.handle_part(self.now, id, bytes),
@@ -210,7 +215,11 @@ impl World {
                 match self.moods[machine] {
                     Mood::Dead => self.post(1, id, News::Closed),
                     Mood::Frozen => {}
-                    _ => self.post(1, id, News::Connected),
+                    _ => {
+                        let wait_ms = self.handshake_queues.get(&machine).copied();
+                        wait_ms.iter().for_each(|_| self.post(1, id, News::Queued));
+                        self.post(wait_ms.unwrap_or(1), id, News::Connected);
+                    }
                 }
             }
             Effect::Send(id, request) => {

@@ -2,17 +2,20 @@
 //! only connections on which something has arrived, so a slow caller holds up none of them.
 
 use std::collections::VecDeque;
+use std::io::Write;
 use std::sync::{Arc, Mutex, mpsc};
 use std::{io, thread};
 
 use mio::Token;
 use mio::net::TcpStream;
-use rightlink_access::{Denied, Guard, Pass, Session};
+use rightlink_access::{Denied, Guard, Pass, Session, queue_notice_for};
 
 use crate::runtime::mailbox::Mailbox;
 
 /// Enough to keep a thread busy, and few enough that the lobby still decides who is next.
 const STEPS_PER_THREAD: usize = 4;
+/// A `ClientHello` of ours names its protocols within this many bytes, since its ticket comes last.
+const PEEKED_BYTES: usize = 1024;
 
 pub struct Handshake {
     socket: TcpStream,
@@ -38,6 +41,18 @@ pub struct Handshakes {
 impl Handshake {
     pub fn new(socket: TcpStream) -> Handshake {
         Handshake { socket, session: None }
+    }
+
+    /// Tells a caller whose first step must wait that this machine is alive, so that it does not dial others as well.
+    pub fn say_queued(&mut self) {
+        assert!(self.session.is_none(), "the notice comes before anything else");
+        let mut opening = [0; PEEKED_BYTES];
+        if let Some(notice) =
+            self.socket.peek(&mut opening).ok().and_then(|len| queue_notice_for(&opening[..len]))
+        {
+            // A new socket has room for it. If it is broken, the first step finds that out.
+            let _ = self.socket.write_all(notice);
+        }
     }
 
     fn step(self, guard: &Guard) -> io::Result<Progress> {

@@ -10,6 +10,8 @@ mod in_process;
 mod lobby;
 mod quota;
 mod reception;
+#[cfg(test)]
+mod tests;
 
 use std::io::{self, ErrorKind};
 use std::mem;
@@ -73,6 +75,8 @@ pub struct Door {
     handshakes: Option<Handshakes>,
     /// Those who wait for the guard to open.
     early: Vec<Token>,
+    /// Those who have asked for a handshake in this turn.
+    newcomers: Vec<Token>,
     reception: Reception,
     last_token: Token,
     accept_at: Option<Instant>,
@@ -107,6 +111,7 @@ impl Door {
             lobby: Lobby::new(),
             handshakes: handshakes.transpose()?,
             early: Vec::new(),
+            newcomers: Vec::new(),
             reception: Reception::new(
                 cluster,
                 tls.map(|(guard, _)| guard),
@@ -213,6 +218,7 @@ impl Door {
             if let Stranger::Awaited(stream) = stranger.leave() {
                 *stranger = Stranger::Shaking(Handshake::new(stream.into_socket()));
             }
+            self.newcomers.push(token);
             return self.lobby.line_up(token);
         }
         let is_web = self.reception.serves_web() && first_byte.is_some_and(web::is_web);
@@ -230,7 +236,8 @@ impl Door {
     }
 
     fn begin_handshakes(&mut self) {
-        if self.handshakes.as_ref().is_some_and(|handshakes| handshakes.guard.is_open()) {
+        let is_open = self.handshakes.as_ref().is_some_and(|handshakes| handshakes.guard.is_open());
+        if is_open {
             self.early.drain(..).for_each(|token| self.lobby.line_up(token));
         }
         while let Some(handshakes) = self.handshakes.as_mut().filter(|handshakes| handshakes.has_room())
@@ -240,6 +247,12 @@ impl Door {
                 self.lobby.get_mut(token).map(Stranger::leave)
             {
                 handshakes.submit(token, handshake);
+            }
+        }
+        // A machine that lets no client in yet is not worth waiting for.
+        for token in self.newcomers.drain(..).filter(|_| is_open) {
+            if let Some(Stranger::Shaking(handshake)) = self.lobby.get_mut(token) {
+                handshake.say_queued();
             }
         }
     }
