@@ -1,7 +1,7 @@
 //! The connections of one thread's clients, as their routers see them.
 //!
-//! A link may go through several sockets: 9,000 clients can want more than a process may open, so an idle link is
-//! parked, and dials again unnoticed when it is next used.
+//! 9,000 clients can want more sockets than a process may open. Idle links are then closed, and their routers are told.
+//! To dial again behind a router's back would cost a handshake for each rare request, where the router has it forwarded.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,9 +20,9 @@ use crate::net::{Event, SocketId, Sockets, connection_limit};
 use crate::run::Share;
 
 /// When files run short, one connection in this many is closed.
-const PARK_ONE_IN: usize = 32;
+const EVICT_ONE_IN: usize = 32;
 /// If too few were idle, how long not to look again. Looking at every dial would take all of the thread's time.
-const PARK_PAUSE: Duration = Duration::from_millis(20);
+const EVICTION_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Links {
     /// By client, and then by [`ConnectionId::index`].
@@ -32,7 +32,7 @@ pub struct Links {
     /// By client and [`ConnectionId::index`], since real scanners cannot resume each other's sessions.
     tickets: BTreeMap<(usize, usize), Tickets>,
     max_sockets: usize,
-    no_parking_until: Time,
+    no_eviction_until: Time,
     /// The cluster that every link must lead to.
     pub binding: Binding,
 }
@@ -40,10 +40,8 @@ pub struct Links {
 struct Link {
     id: ConnectionId,
     address: Address,
-    /// `None` while it is parked.
-    socket: Option<SocketId>,
+    socket: SocketId,
     awaits_hello: bool,
-    announced: bool,
     unanswered: u32,
     last_used: Time,
 }
@@ -70,7 +68,7 @@ impl Links {
             tickets: BTreeMap::new(),
             // Each thread also has a poll and a timer.
             max_sockets: (connection_limit() / share.threads).saturating_sub(2),
-            no_parking_until: Time::ZERO,
+            no_eviction_until: Time::ZERO,
             binding: Binding::default(),
         })
     }
@@ -80,27 +78,26 @@ impl Links {
         if links.len() <= id.index() {
             links.resize_with(id.index() + 1, || None);
         }
-        let link = Link {
-            id,
-            address,
-            socket: None,
-            awaits_hello: true,
-            announced: false,
-            unanswered: 0,
-            last_used: now,
-        };
-        links[id.index()] = Some(link);
-        self.dial(now, owner)
+        let session = self.tls.as_ref().map(|tls| {
+            tls.dial_with_identity(
+                &address,
+                Some(self.tickets.entry((owner.client, id.index())).or_default()),
+            )
+        });
+        let session = session.transpose()?;
+        let socket = self.sockets.connect(resolve(&address)?, owner)?;
+        session.into_iter().for_each(|(session, _)| self.sockets.secure(socket, session));
+        Hello { wants_progress: true, ..self.binding.greeting() }.encode_frame(self.sockets.outbox(socket));
+        links[id.index()] =
+            Some(Link { id, address, socket, awaits_hello: true, unanswered: 0, last_used: now });
+        Ok(())
     }
 
     pub fn send(&mut self, now: Time, owner: Owner, request: &Request) -> io::Result<()> {
         let Some(link) = find(&mut self.table, owner) else { return Ok(()) };
-        let Some(socket) = link.socket else {
-            return self.dial(now, owner).and_then(|()| self.send(now, owner, request));
-        };
         link.unanswered += 1;
         link.last_used = now;
-        request.encode_frame(self.sockets.outbox(socket));
+        request.encode_frame(self.sockets.outbox(link.socket));
         Ok(())
     }
 
@@ -116,7 +113,7 @@ impl Links {
         }
         self.binding.accept(&Hello::decode(frame).map_err(io::Error::other)?)?;
         link.awaits_hello = false;
-        Ok((!std::mem::replace(&mut link.announced, true)).then_some(News::Connected))
+        Ok(Some(News::Connected))
     }
 
     /// Whether the link has been opened, and not closed by this side.
@@ -127,9 +124,7 @@ impl Links {
     pub fn close(&mut self, Owner { client, connection }: Owner) {
         let place = self.table[client].get_mut(connection.index());
         let Some(link) = place.and_then(|place| place.take_if(|link| link.id == connection)) else { return };
-        if let Some(socket) = link.socket {
-            self.sockets.close(socket);
-        }
+        self.sockets.close(link.socket);
         // No machine of the cluster greeted us there, so the name may lead elsewhere by now.
         if link.awaits_hello {
             rightlink_resolver::resolve_then(&link.address, drop);
@@ -143,42 +138,27 @@ impl Links {
         of_clients.collect()
     }
 
-    /// A dial that found nothing idle went ahead regardless, and used up a spare file.
-    pub fn park_excess(&mut self, now: Time) {
-        self.park_beyond(self.max_sockets, now);
-    }
-
-    fn dial(&mut self, now: Time, owner: Owner) -> io::Result<()> {
-        self.park_beyond(self.max_sockets.saturating_sub(1), now);
-        let Some(link) = find(&mut self.table, owner) else { return Ok(()) };
-        let session = self.tls.as_ref().map(|tls| {
-            let tickets = self.tickets.entry((owner.client, owner.connection.index())).or_default();
-            tls.dial_with_identity(&link.address, Some(tickets))
-        });
-        let session = session.transpose()?;
-        let socket = self.sockets.connect(resolve(&link.address)?, owner)?;
-        session.into_iter().for_each(|(session, _)| self.sockets.secure(socket, session));
-        (link.socket, link.awaits_hello) = (Some(socket), true);
-        Hello { wants_progress: true, ..self.binding.greeting() }.encode_frame(self.sockets.outbox(socket));
-        Ok(())
-    }
-
-    fn park_beyond(&mut self, limit: usize, now: Time) {
-        let excess = self.sockets.count().saturating_sub(limit);
-        if excess == 0 || now < self.no_parking_until {
-            return;
+    /// Chooses the links to close, if there is no file for another. Each client's two latest go last.
+    pub fn evictions(&mut self, now: Time) -> Vec<Owner> {
+        let excess = (self.sockets.count() + 1).saturating_sub(self.max_sockets);
+        if excess == 0 || now < self.no_eviction_until {
+            return Vec::new();
         }
-        let links = self.table.iter_mut().flatten().flatten();
-        let mut idle: Vec<_> = links
-            .filter(|link| link.socket.is_some() && !link.awaits_hello && link.unanswered == 0)
-            .collect();
-        idle.sort_unstable_by_key(|link| link.last_used);
-        let wanted = excess + limit / PARK_ONE_IN;
+        let mut idle = Vec::new();
+        for (client, links) in self.table.iter().enumerate() {
+            let links = links.iter().flatten();
+            for link in links.clone().filter(|link| !link.awaits_hello && link.unanswered == 0) {
+                let is_recent =
+                    links.clone().filter(|other| other.last_used > link.last_used).nth(1).is_none();
+                idle.push(((is_recent, link.last_used), Owner { client, connection: link.id }));
+            }
+        }
+        idle.sort_unstable_by_key(|&(worth, _)| worth);
+        let wanted = excess + self.max_sockets / EVICT_ONE_IN;
         if idle.len() < wanted {
-            self.no_parking_until = now + PARK_PAUSE;
+            self.no_eviction_until = now + EVICTION_PAUSE;
         }
-        let oldest = idle.into_iter().take(wanted);
-        oldest.filter_map(|link| link.socket.take()).for_each(|socket| self.sockets.close(socket));
+        idle.into_iter().take(wanted).map(|(_, owner)| owner).collect()
     }
 }
 
@@ -194,4 +174,41 @@ fn resolve(address: &str) -> io::Result<SocketAddr> {
     let (sender, answer) = mpsc::channel();
     rightlink_resolver::resolve_then(address, move |found| _ = sender.send(found));
     answer.try_recv().map_err(|_| io::Error::other("its name is still being looked up"))?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use rightlink_protocol::client::{Effect, Router};
+    use rightlink_wire::Op;
+
+    use super::*;
+
+    #[test]
+    fn a_third_connection_is_closed_before_an_older_one_that_its_client_would_dial_again() {
+        let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = listeners.each_ref().map(|l| Address::from(l.local_addr().unwrap().to_string()));
+        let mut links = Links::new(None, Share { clients: 2, threads: 1 }).unwrap();
+        let (mut now, mut owners) = (Time::ZERO, Vec::new());
+        for (client, dials) in [(0, 1), (1, 3)] {
+            let mut router = Router::new(1, &addresses);
+            router.submit(now, Op::Get { key: "a".into() }, now + Duration::from_secs(5), ());
+            for _ in 0..dials {
+                let mut effects = Vec::new();
+                now = router.poll(now, &mut effects);
+                let Some(Effect::Connect(connection, address)) = effects.pop() else {
+                    panic!("it dials in turn")
+                };
+                let owner = Owner { client, connection };
+                links.connect(now, owner, address).unwrap();
+                find(&mut links.table, owner).unwrap().awaits_hello = false;
+                owners.push((client, connection));
+            }
+        }
+        links.max_sockets = 4;
+        let evicted: Vec<_> =
+            links.evictions(now).iter().map(|owner| (owner.client, owner.connection)).collect();
+        assert_eq!(evicted, [owners[1]]);
+    }
 }

@@ -152,6 +152,8 @@ impl ClusterDriver {
             Effect::Done(ticket, done) => return completions.push(self.translate(ticket, done)),
             Effect::Close(connection) => return self.drop_link(now, owner(connection)),
             Effect::Connect(connection, address) => {
+                // If nothing is idle, the dial goes ahead and uses up a spare file.
+                self.free_files(now);
                 (connection, self.links.connect(now, owner(connection), address))
             }
             Effect::Send(connection, request) => {
@@ -203,6 +205,10 @@ impl ClusterDriver {
         self.introduce_fallbacks(owner.client);
         self.stir(owner.client).router.handle_closed(now, owner.connection);
         self.links.close(owner);
+    }
+
+    fn free_files(&mut self, now: Time) {
+        self.links.evictions(now).into_iter().for_each(|owner| self.drop_link(now, owner));
     }
 
     fn handle_events(&mut self, now: Time) {
@@ -258,7 +264,7 @@ impl Driver for ClusterDriver {
         self.links.wait(deadline, &mut self.events);
         let now = self.time(Instant::now());
         self.handle_events(now);
-        self.links.park_excess(now);
+        self.free_files(now);
         self.ring_alarms(now);
         self.poll_routers(now, completions);
     }
