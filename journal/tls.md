@@ -56,7 +56,7 @@ None of the alternatives here was built.
 - **The door does every caller's handshake,** the gateway's too. So there is one set of limits, and nobody without a certificate reaches HTTP.
 - **A connection holds a pass** that another thread can void, which shuts the socket down. The threads that serve clients never look at a list.
 - **Names are revoked, in the roster.** It already reaches every machine and every disk. Lists of serial numbers would have to be copied by hand.
-- **Sessions are not resumed.** A client mostly dials a machine that it has not met, where resuming cannot help.
+- **Sessions are not resumed.** A client mostly dials a machine that it has not met, where resuming cannot help. That was [changed later](reconnection.md).
 - **A session's id is hashed with its owner's name** at the door. Nothing below knows of identities.
 
 ## What the attacks found
