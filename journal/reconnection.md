@@ -16,7 +16,8 @@ These come from reading the code and from the routing client's tests, and not fr
 
 - **A node or proxy that cannot begin a handshake at once says so,** in six bytes that cost no cryptography. The client then dials no other machine for a request for 2 s, and keeps that dial for 4 s.
   A machine without a queue sends nothing, so a frozen one is passed over as quickly as before. One that freezes just after the notice costs a client without other connections 2 s.
-- A client with two connections has a rare request forwarded, also for a leader whose connection it has lost.
+- **The second cause remains.** With [this patch](patches/third-connection.patch), which applies to the commit that adds it, a client with two connections has a rare request forwarded, also for a leader
+  whose connection it has lost. But seed 10579 then fails the simulator's check of `status`. Whether the patch causes that or only reveals it is not known. The measurements below include the patch.
 - The generator tells a router when it closes an idle connection, and closes third connections first.
 - **Sessions resume,** by tickets that the node does not store. Its keys change with its TLS files, so no ticket outlasts the trust in an authority. A ticket carries the caller's chain, which the guard
   judges for revocation and dates. The client checks the dates of the machine's chain. In the generator each scanner has its own tickets. The library's tickets last six to twelve hours, and none is sent

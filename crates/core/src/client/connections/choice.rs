@@ -50,7 +50,11 @@ impl Connections {
         effects: &mut Vec<Effect<T>>,
     ) -> Option<Peer> {
         self.machine_mut(leader).demand.note(now, request);
-        if self.is_busy() || !self.machine(leader).may_dial(now) || self.has_queued_dial() {
+        if self.is_busy()
+            || !self.machine(leader).may_dial(now)
+            || self.machine(leader).failures > 0
+            || self.has_queued_dial()
+        {
             return None;
         }
         let open = self.peers().filter(|(_, m)| m.is_open() && now >= m.shunned_until);
@@ -61,10 +65,7 @@ impl Connections {
             return open.max_by_key(|(_, m)| m.demand.share(request)).map(|(peer, _)| peer);
         }
         drop(open);
-        // No connection that works makes way for one that may not.
-        if self.machine(leader).failures == 0 {
-            self.close_spare(now, request, effects);
-        }
+        self.close_spare(now, request, effects);
         None
     }
 

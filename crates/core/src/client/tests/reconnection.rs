@@ -49,16 +49,3 @@ fn a_machine_that_freezes_after_queueing_a_dial_fails_no_request() {
     world.handshake_queues.insert(0, 60_000);
     assert!(scan_parcels(&mut world) < 2010);
 }
-
-#[test]
-fn a_lost_connection_is_not_made_again_for_a_rare_request() {
-    let mut world = disconnected();
-    for leader in [0, 1, 2] {
-        world.leader = leader;
-        for _ in 0..2 {
-            world.pass(1000);
-            assert!(world.run(get("a")).is_ok());
-        }
-    }
-    assert_eq!(world.dials, 2);
-}
