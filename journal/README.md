@@ -73,6 +73,7 @@ that the work began from.
 | [probing](probing.md) | Why overload no longer feeds itself through retries and elections |
 | [proxy](proxy.md) | A proxy for each depot: what it saves, what it costs, and what it is trusted with |
 | [back-pressure](back-pressure.md) | Refusing an overload in the client, with batches kept whole |
+| [windows](windows.md) | Staying with a proxy; one window and one queue for each leader, which is unfinished |
 | [follower-reads](follower-reads.md) | One hot depot |
 | [fewer-packets](fewer-packets.md) | Asking one follower, sockets that follow the load, and reads that a busy leader sends to its followers |
 | [load-generator](load-generator.md), [rivals](rivals.md) | How we measure, and how etcd and PostgreSQL were set up |
@@ -163,7 +164,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | partly fixed |
 | [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
 | [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |
-| [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | partly fixed |
+| [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | fixed |
 | [70](bug-70-repair-doubles-up-in-a-zone.md) | A repair left a majority in one zone, although three zones were up | partly fixed |
 | [71](bug-71-memory-grows-with-leaves.md) | Memory grew with the number of leaves | partly fixed |
 | [72](bug-72-too-many-pages.md) | Scattered inserts left a leaf in more than five pages | fixed |

@@ -1,6 +1,6 @@
 # Bug 69: over a slow link a page never arrived, and a large put was never sent
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -51,11 +51,14 @@ A backup of those 25 MB from six machines took no longer than before. No documen
 That reader found one more cost, by reading, and did not measure it. A client whose answers all stay below 8 KiB keeps asking for 16 KiB. A machine [lends a quiet leaf](following-the-bottleneck.md) to its I/O thread
 only if the leaf is smaller than that, and leaves hold up to 32 KiB. So the machine's own thread now copies the rows of most such short scans.
 
-## What is left
+## Through gRPC
 
 The pages of a gRPC stream are fitted to the gateway's links to other machines, and not to its caller's link. At 320 kbit/s, with its default timeout, the Python client was refused during a scan of the same 399 records.
-`test_known_69_a_scan_crosses_a_slow_link`, in `clients/python/tests/test_slow_link.py`, shows that and is expected to fail.
+`test_known_69_a_scan_crosses_a_slow_link`, in `clients/python/tests/test_slow_link.py`, showed that.
 It never passed by chance in 125 runs, 113 of them with 18 copies on three cores and the node or the test paused at random.
 
 We tried to begin every stream with a page of 16 KiB, and to double it, so that a stream which is reopened after its deadline would get further. The scan was refused all the same.
-The likely reason is that the gateway reads ahead as far as flow control allows, so a new stream waits behind the large pages that the old one has left in the connection. A fix would let the caller name the size of its pages, and limit what is read ahead.
+The likely reason is that the gateway reads ahead as far as flow control allows, so a new stream waits behind the large pages that the old one has left in the connection.
+
+So a `ScanRequest` now has `max_bytes`, after which its stream ends. The Python client asks for 16 KiB at first, and then for what its last stream brought in an eighth of the timeout, but at most sixteen times as much.
+The test, now `test_a_scan_crosses_a_slow_link`, passes unchanged. The cost is a new stream after 16 KiB, and after about 270 KiB and 4 MiB. An older gateway ignores the field.

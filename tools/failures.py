@@ -46,6 +46,9 @@ class Failure:
     def strike(self, node):
         os.kill(self.cluster.pids[node], self.signal)
 
+    def heal(self, node: int) -> None:
+        sys.exit("--fail-for goes only with kill, stop, freeze, cut and split")
+
     def end(self):
         pass
 
@@ -53,12 +56,18 @@ class Failure:
 class Kill(Failure):
     signal = signal.SIGKILL
 
+    def heal(self, node: int) -> None:
+        self.cluster.local("start", "--node", node)
+
 
 class Freeze(Failure):
     signal = signal.SIGSTOP
 
+    def heal(self, node: int) -> None:
+        os.kill(self.cluster.pids[node], signal.SIGCONT)
 
-class Stop(Failure):
+
+class Stop(Kill):
     signal = signal.SIGTERM
 
 
@@ -88,6 +97,9 @@ class Cut(Failure):
         leaving = f"chain leaving {{ type filter hook output priority 0; {marks} }}"
         arriving = "chain arriving { type filter hook input priority 0; meta mark 1 drop; }"
         run("nft", "-f", "-", input=f"table inet cut {{\n{leaving}\n{arriving}\n}}\n")
+
+    def heal(self, node: int) -> None:
+        run("nft", "flush", "table", "inet", "cut")
 
 
 class Split(Cut):
@@ -247,7 +259,7 @@ def harm(report, failure):
     """The slowest wait since the failure, and the worst p99 of any group that the node did not lead, in the second
     of the failure and in those on either side. Also how long it took until service was normal for good."""
     since = [tick for tick in report["timeline"] if tick["start_ms"] + TICK_MS > failure["at_s"] * 1000]
-    spared = [seconds for group, seconds in report["groups"].items() if int(group) not in failure["led"]]
+    spared = [seconds for group, seconds in report.get("groups", {}).items() if int(group) not in failure["led"]]
     figures = {"stall_ms": max(tick["slowest_ms"] for tick in since)}
     for second, name in enumerate(["before", "during", "after"], int(failure["at_s"]) - 1):
         p99s = [seconds[second]["p99_ms"] for seconds in spared if second < len(seconds)]
@@ -259,7 +271,7 @@ def harm(report, failure):
 def abnormal_seconds(report):
     """The seconds of the run in which some busy group was slow or failed a request, each with its worst p99."""
     least = BUSY_SHARE * report["achieved_rate"]
-    seconds = (entry for group in report["groups"].values() for entry in enumerate(group))
+    seconds = (entry for group in report.get("groups", {}).values() for entry in enumerate(group))
     busy = ((second, figures) for second, figures in seconds if figures["operations"] >= least)
     # Of several entries for one second, the dictionary keeps the last, which is the worst.
     return dict(sorted((second, figures["p99_ms"]) for second, figures in busy if figures["errors"] or figures["p99_ms"] > NORMAL_P99_MS))

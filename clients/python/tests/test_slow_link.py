@@ -5,10 +5,9 @@ import threading
 import time
 from contextlib import suppress
 
-import pytest
 from cluster import Cluster, insist
 
-from rightlink import Client, Key, Refused
+from rightlink import Client, Key
 
 BYTES_A_SECOND = 40_000
 
@@ -35,8 +34,7 @@ def slow_link_to(machine: str) -> str:
     return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 69")
-def test_known_69_a_scan_crosses_a_slow_link() -> None:
+def test_a_scan_crosses_a_slow_link() -> None:
     records = {Key(1, micros, "parcel"): bytes(1000) for micros in range(300)}
     with Cluster(1) as cluster:
         cluster.up()

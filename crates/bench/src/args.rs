@@ -97,6 +97,10 @@ pub struct Traffic {
     /// Give every insert a random time
     #[arg(long)]
     pub random_keys: bool,
+    /// Requests that a scanner may have under way, so that it can catch up after a stall
+    #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "connections")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    pub in_flight: u16,
     /// All scanners hold their requests back, and fire together this often
     #[arg(long, value_name = "TIME", value_parser = period)]
     pub burst_every: Option<Duration>,

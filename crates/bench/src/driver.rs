@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Op, Outcome};
+use serde::{Deserialize, Serialize};
 
 /// The clients of one thread, numbered from zero.
 pub trait Driver: Send {
@@ -13,6 +14,11 @@ pub trait Driver: Send {
     /// Tells the store that these keys are about to be loaded, if it has any use for that. If so, this
     /// completes like an operation.
     fn scatter(&mut self, _now: Instant, _client: usize, _ticket: Ticket, _keys: Fences) -> bool {
+        false
+    }
+
+    /// Whether any connection is still being made.
+    fn is_dialing(&self) -> bool {
         false
     }
 
@@ -41,14 +47,41 @@ pub struct Completion {
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Failed {
     #[error("refused: {0}")]
-    Refused(String),
+    Refused(String, Cause),
     #[error("outcome unknown: {0}")]
-    Unknown(String),
+    Unknown(String, Cause),
+}
+
+/// Why an operation failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    #[error("refused by the client or a proxy, unsent")]
+    Shed,
+    #[error("waited for their whole timeout, unsent")]
+    ExpiredUnsent,
+    #[error("refused as overload by a machine or a proxy")]
+    Overloaded,
+    #[error("found the range unavailable")]
+    Unavailable,
+    #[error("found the range busy until the deadline")]
+    Busy,
+    #[error("reached no machine")]
+    Unreachable,
+    #[error("had no answer in time")]
+    NoAnswer,
+    #[error("failed otherwise")]
+    Other,
 }
 
 impl Failed {
+    pub fn cause(&self) -> Cause {
+        let (Failed::Refused(_, cause) | Failed::Unknown(_, cause)) = self;
+        *cause
+    }
+
     /// Whether a put was refused because its key is older than the cluster's retention.
     pub fn is_expired(&self) -> bool {
-        matches!(self, Failed::Refused(reason) if reason.starts_with(rightlink_wire::EXPIRED))
+        matches!(self, Failed::Refused(reason, _) if reason.starts_with(rightlink_wire::EXPIRED))
     }
 }

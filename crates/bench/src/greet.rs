@@ -11,6 +11,8 @@ use crate::driver::{Driver, Ticket};
 const AT_ONCE: usize = 32;
 /// Clients that have not had their turn by then connect when they first need to.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A dial that takes longer than this after the last greeting probably leads to a machine that is down.
+const LAST_DIALS: Duration = Duration::from_secs(10);
 
 /// Leaves each client connected to the machine that it will use, with a route and a stamp. Its first lookup may go
 /// to any machine and teaches it the route, and only its second makes it dial the leader.
@@ -18,6 +20,11 @@ pub fn warm_up(driver: &mut impl Driver, greetings: &[(usize, Op)]) -> Result<()
     greet(driver, greetings.iter().cloned())?;
     // The cluster has answered, so a failure from here on is a matter for the measurement.
     let _ = greet(driver, greetings.iter().cloned());
+    // A lookup goes another way if its dial is slow. The handshakes that are left would compete with the measured load.
+    let deadline = Instant::now() + LAST_DIALS;
+    while driver.is_dialing() && Instant::now() < deadline {
+        driver.wait(deadline, &mut Vec::new());
+    }
     Ok(())
 }
 

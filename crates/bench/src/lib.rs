@@ -23,7 +23,7 @@ use std::time::Duration;
 
 pub use args::Args;
 pub use cluster::ClusterDriver;
-pub use driver::{Completion, Driver, Failed, Ticket};
+pub use driver::{Cause, Completion, Driver, Failed, Ticket};
 pub use report::Report;
 pub use run::{Share, run_with};
 

@@ -12,7 +12,7 @@ use rightlink_protocol::Time;
 use rightlink_protocol::client::{BACKLOG_REFUSAL, Backlog, Turn};
 use slab::Slab;
 
-use crate::driver::{Completion, Driver, Failed, Ticket};
+use crate::driver::{Cause, Completion, Driver, Failed, Ticket};
 use crate::tally::{Sample, Tally, WINDOW, keep_example};
 use crate::workload::{CLOCK_SKEW, Check, Kind, Pending, Progress, Scanner, Workload};
 
@@ -175,6 +175,11 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
         if !std::mem::replace(&mut self.has_refused, true) {
             keep_example(&mut self.tally.error_examples, BACKLOG_REFUSAL);
         }
+        self.tally.count_failure(if now - due < self.pace.timeout {
+            Cause::Shed
+        } else {
+            Cause::ExpiredUnsent
+        });
         self.tally.refusal_micros.record((now - due).as_micros() as u64);
         self.record(seat, kind, due, now, true);
     }
@@ -195,6 +200,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             }
             Ok(Ok(Progress::Continue(_))) => {
                 failed = true;
+                self.tally.count_failure(Cause::NoAnswer);
                 keep_example(&mut self.tally.error_examples, "a scan ran out of time between two pages");
             }
             Ok(Err(wrong)) => self.tally.record_wrong(&wrong),
@@ -202,11 +208,12 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             Err(failure) => {
                 failed = true;
                 match failure {
-                    Failed::Unknown(_) => request.check.leave_in_doubt(self.workload),
-                    Failed::Refused(_) => {
+                    Failed::Unknown(..) => request.check.leave_in_doubt(self.workload),
+                    Failed::Refused(..) => {
                         self.tally.refusal_micros.record((now - request.due).as_micros() as u64)
                     }
                 }
+                self.tally.count_failure(failure.cause());
                 keep_example(&mut self.tally.error_examples, failure);
             }
         }

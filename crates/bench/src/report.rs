@@ -7,6 +7,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use serde::Serialize;
 
+use crate::driver::Cause;
 pub use crate::tally::ReadBack;
 use crate::tally::{ByKind, Histogram, Latencies, TICK, Tally, WINDOW};
 
@@ -29,6 +30,7 @@ pub struct Report {
     /// Part of every latency. If it is not small, the generator needs more cores.
     pub generator_lag_p99_ms: f64,
     pub refusals: Refusals,
+    pub errors_by_cause: BTreeMap<Cause, u64>,
     pub busiest_depot: Breakdown,
     pub windows: Vec<Window>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -134,6 +136,7 @@ impl Report {
                 p50_ms: quantile_ms(&tally.refusal_micros, 0.5),
                 p99_ms: quantile_ms(&tally.refusal_micros, 0.99),
             },
+            errors_by_cause: tally.errors_by_cause,
             busiest_depot: Breakdown::of(&tally.busiest_depot),
             windows: windows
                 .map(|(index, window)| Window {
@@ -242,6 +245,7 @@ impl fmt::Display for Report {
             let p99 = self.overall.worst.served_p99_ms;
             writeln!(f, "{count} refused, {early} of them early; p99 of those served {p99:.2} ms")?;
         }
+        self.errors_by_cause.iter().try_for_each(|(cause, count)| writeln!(f, "{count} {cause}"))?;
         write!(
             f,
             "{:.3} hops (p99 {}), {} restarts from the root",

@@ -176,7 +176,7 @@ fn measure<D: Driver>(
         start: Instant::now() + Duration::from_millis(20),
         duration: args.total_duration(),
         timeout,
-        depth: if args.connections.is_some() { PIPELINE_DEPTH } else { 1 },
+        depth: if args.connections.is_some() { PIPELINE_DEPTH } else { args.traffic.in_flight.into() },
         grain: if args.connections.is_some() || on_the_beat { COARSE_GRAIN } else { GRAIN },
         on_the_beat,
         reconnect_every: args.traffic.reconnect_every,

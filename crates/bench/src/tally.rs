@@ -6,6 +6,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
+use crate::driver::Cause;
 use crate::workload::Kind;
 
 pub const WINDOW: Duration = Duration::from_secs(10);
@@ -29,6 +30,8 @@ pub struct Tally {
     /// How long after it was due each refused operation was known to be refused.
     #[serde(default)]
     pub refusal_micros: Histogram,
+    #[serde(default)]
+    pub errors_by_cause: BTreeMap<Cause, u64>,
     pub root_restarts: u64,
     pub wrong_answers: u64,
     pub max_stall: Duration,
@@ -105,6 +108,10 @@ impl Tally {
         grown(self.groups.entry(group).or_default(), sent.as_secs() as usize).record(latency, failed);
     }
 
+    pub fn count_failure(&mut self, cause: Cause) {
+        *self.errors_by_cause.entry(cause).or_default() += 1;
+    }
+
     pub fn record_wrong(&mut self, wrong: &str) {
         self.wrong_answers += 1;
         keep_example(&mut self.wrong_examples, wrong);
@@ -124,6 +131,9 @@ impl Tally {
             for (index, theirs) in seconds.iter().enumerate() {
                 grown(self.groups.entry(group).or_default(), index).add(theirs);
             }
+        }
+        for (&cause, count) in &other.errors_by_cause {
+            *self.errors_by_cause.entry(cause).or_default() += count;
         }
         self.busiest_depot.add(&other.busiest_depot);
         self.hops.add(&other.hops);

@@ -54,16 +54,22 @@ pub struct Pages {
     rest: Option<ScanRange>,
     seen: Seen,
     receipt: Option<Receipt>,
+    bytes_left: Option<u64>,
 }
 
 impl Pages {
     pub(crate) fn new(client: Client, range: ScanRange) -> Pages {
-        Pages { client, rest: Some(range), seen: Seen::default(), receipt: None }
+        Pages { client, rest: Some(range), seen: Seen::default(), receipt: None, bytes_left: None }
     }
 
     /// Presents these receipts for every page, as [`Client::pass_on`] does.
     pub fn presenting(self, seen: Seen) -> Pages {
         Pages { seen, ..self }
+    }
+
+    /// Ends the pages once they have had about so many bytes of rows. [`Pages::rest`] says what is left then.
+    pub fn ending_after(self, bytes: Option<u64>) -> Pages {
+        Pages { bytes_left: bytes, ..self }
     }
 
     /// The receipt of the page that was read last.
@@ -83,14 +89,18 @@ impl Pages {
 
     /// Does the same, but also returns the pages that have no rows, since each has a receipt.
     pub async fn next_page_even_if_empty(&mut self) -> Result<Option<Rows>, ScanError> {
-        let Some(rest) = self.rest.as_mut().filter(|rest| rest.limit != Some(0)) else { return Ok(None) };
+        let Some(rest) =
+            self.rest.as_mut().filter(|rest| rest.limit != Some(0) && self.bytes_left != Some(0))
+        else {
+            return Ok(None);
+        };
         let max_rows = rest.limit.map_or(0, |limit| limit.min(Scan::MAX_ROWS.into()) as u32);
         let mut scan = Scan {
             from: rest.from.clone(),
             to: rest.to.clone(),
             reverse: rest.reverse,
             max_rows,
-            max_bytes: 0,
+            max_bytes: self.bytes_left.map_or(0, |bytes| bytes.min(Scan::MAX_BYTES.into()) as u32),
         };
         let page = self.client.scan_page_presenting(scan.clone(), self.seen.clone()).await;
         let (page, receipt) = page.map_err(|error| ScanError { error, rest: Box::new(rest.clone()) })?;
@@ -100,6 +110,7 @@ impl Pages {
             ScanRange { from: scan.from, to: scan.to, reverse: scan.reverse, limit }
         });
         self.receipt = receipt;
+        self.bytes_left = self.bytes_left.map(|bytes| bytes.saturating_sub(page.rows.packed().len() as u64));
         Ok(Some(page.rows))
     }
 

@@ -127,8 +127,8 @@ impl Driver for RecordingDriver {
             };
             let (ending, count) = match &completion.result {
                 Ok(outcome) => (Ending::Ok(outcome), &mut record.answered),
-                Err(Failed::Refused(_)) => (Ending::Refused, &mut record.refused),
-                Err(Failed::Unknown(_)) => (Ending::Unknown, &mut record.unknown),
+                Err(Failed::Refused(..)) => (Ending::Refused, &mut record.refused),
+                Err(Failed::Unknown(..)) => (Ending::Unknown, &mut record.unknown),
             };
             *count += 1;
             let timing = Timing { completed, ..timing };

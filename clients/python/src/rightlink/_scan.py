@@ -15,6 +15,31 @@ from ._shield import ShieldedStream
 
 Stream = Iterator[pb.ScanResponse]
 
+FIRST_STREAM_BYTES = 16 * 1024
+MIN_STREAM_BYTES = 4096
+# A stream should take this share of the timeout, and may be so many times as large as the one before.
+STREAM_SHARE, MAX_GROWTH = 1 / 8, 16
+
+
+class Portion:
+    """Decides how much one stream may bring. A machine reads ahead as far as buffers allow, and the next stream would wait
+    behind all that an expired one has left in them. So each asks only for what the link carries in good time."""
+
+    def __init__(self, timeout: float) -> None:
+        self._seconds = STREAM_SHARE * timeout
+        self._size, self._received, self._began = FIRST_STREAM_BYTES, 0, 0.0
+
+    def begin(self) -> int:
+        """Returns the size of a new stream. If that brings nothing, the next one is small again."""
+        size, self._size = self._size, min(self._size, FIRST_STREAM_BYTES)
+        self._received, self._began = 0, time.monotonic()
+        return size
+
+    def note(self, page: pb.ScanResponse) -> None:
+        self._received += page.ByteSize()
+        growth = self._seconds / max(time.monotonic() - self._began, 1e-6)
+        self._size = max(MIN_STREAM_BYTES, int(self._received * min(growth, MAX_GROWTH)))
+
 
 class Scan(Iterator[tuple[Key, bytes]]):
     """Keys and their values. After an error it has skipped nothing, and iterating again tries from the same place.
@@ -29,6 +54,7 @@ class Scan(Iterator[tuple[Key, bytes]]):
         self._place: tuple[Sequence[pb.Row], int, pb.ScanRequest | None] = ((), 0, request)
         # Dropping a stream cancels it, so a scan that is left half read needs no closing.
         self._stream: Stream | None = None
+        self._portion = Portion(timeout)
 
     def __next__(self) -> tuple[Key, bytes]:
         while True:
@@ -42,6 +68,7 @@ class Scan(Iterator[tuple[Key, bytes]]):
             # A stream that is interrupted may lose a page, so it is kept only once its page has been taken.
             stream, self._stream = self._stream, None
             page, stream = self._next_page(stream, rest)
+            self._portion.note(page)
             self._place = (page.rows, 0, after(page, rest))
             self._stream = stream
 
@@ -59,6 +86,7 @@ class Scan(Iterator[tuple[Key, bytes]]):
         def begin(machine: Machine, patience: float) -> tuple[pb.ScanResponse, Stream]:
             deadline, rest.receipts = time.monotonic() + patience, receipts.to_present()
             while True:
+                rest.max_bytes = self._portion.begin()
                 stream = machine.scan(rest, deadline - time.monotonic())
                 # A machine may answer a scan of an empty range with no page at all.
                 page = next(stream, pb.ScanResponse())

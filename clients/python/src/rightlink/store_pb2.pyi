@@ -138,18 +138,20 @@ class GetStampResponse(_message.Message):
     def __init__(self, stamp: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("start", "end", "reverse", "limit", "receipts")
+    __slots__ = ("start", "end", "reverse", "limit", "max_bytes", "receipts")
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     start: bytes
     end: bytes
     reverse: bool
     limit: int
+    max_bytes: int
     receipts: bytes
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., reverse: bool = ..., limit: _Optional[int] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., reverse: bool = ..., limit: _Optional[int] = ..., max_bytes: _Optional[int] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("rows", "cursor", "receipt")

@@ -15,10 +15,10 @@ use rightlink_protocol::Time;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::client::{self, Effect, Router};
 use rightlink_tree::Fences;
-use rightlink_wire::{Address, Op};
+use rightlink_wire::{Address, FailureKind, Op};
 
 use self::links::{Links, News, Owner};
-use crate::driver::{Completion, Driver, Failed, Ticket};
+use crate::driver::{Cause, Completion, Driver, Failed, Ticket};
 use crate::net::Event;
 use crate::run::Share;
 
@@ -168,11 +168,11 @@ impl ClusterDriver {
     fn translate(&self, ticket: Ticket, done: client::Completion) -> Completion {
         let result = done.result.map_err(|error| match (error, &self.last_trouble) {
             (client::Error::Refused(cause @ client::Cause::Unreachable), Some(trouble)) => {
-                Failed::Refused(format!("{cause}: {trouble}"))
+                Failed::Refused(format!("{cause}: {trouble}"), Cause::Unreachable)
             }
-            (client::Error::Refused(cause), _) => Failed::Refused(cause.to_string()),
-            (client::Error::Invalid(reason), _) => Failed::Refused(reason),
-            (client::Error::Unknown(cause), _) => Failed::Unknown(cause.to_string()),
+            (client::Error::Refused(cause), _) => Failed::Refused(cause.to_string(), classify(&cause)),
+            (client::Error::Invalid(reason), _) => Failed::Refused(reason, Cause::Other),
+            (client::Error::Unknown(cause), _) => Failed::Unknown(cause.to_string(), classify(&cause)),
         });
         Completion { ticket, result, hops: done.hops, root_restarts: done.root_restarts, group: done.group }
     }
@@ -241,6 +241,20 @@ impl ClusterDriver {
     }
 }
 
+fn classify(cause: &client::Cause) -> Cause {
+    match cause {
+        client::Cause::Unreachable => Cause::Unreachable,
+        client::Cause::NoAnswer => Cause::NoAnswer,
+        client::Cause::Failed(failure) => match failure.kind {
+            FailureKind::Overloaded if failure.message == client::BACKLOG_REFUSAL => Cause::Shed,
+            FailureKind::Overloaded => Cause::Overloaded,
+            FailureKind::Unavailable => Cause::Unavailable,
+            FailureKind::Busy => Cause::Busy,
+            _ => Cause::Other,
+        },
+    }
+}
+
 impl Driver for ClusterDriver {
     fn submit(&mut self, now: Instant, client: usize, ticket: Ticket, op: Op) {
         let now = self.time(now);
@@ -251,6 +265,10 @@ impl Driver for ClusterDriver {
     fn scatter(&mut self, now: Instant, client: usize, ticket: Ticket, keys: Fences) -> bool {
         self.submit(now, client, ticket, Op::from(&AdminRequest::Scatter(keys)));
         true
+    }
+
+    fn is_dialing(&self) -> bool {
+        self.clients.iter().any(|client| client.router.is_dialing())
     }
 
     fn wait(&mut self, mut deadline: Instant, completions: &mut Vec<Completion>) {

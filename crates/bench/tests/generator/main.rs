@@ -5,7 +5,7 @@ mod store;
 
 use std::time::Duration;
 
-use rightlink_bench::Args;
+use rightlink_bench::{Args, Cause};
 use store::{Bug, Store, TIMEOUT};
 
 const RUN: &str = "--rate 40000 --clients 100 --duration 500ms --threads 2";
@@ -128,6 +128,14 @@ fn what_is_served_and_what_is_refused_are_reported_apart() {
     assert_eq!(report.refusals.count, report.overall.worst.errors, "{report}");
     assert!(report.overall.worst.served_p99_ms < TIMEOUT.as_millis() as f64, "{report}");
     assert!(report.refusals.p50_ms < TIMEOUT.as_millis() as f64, "{report}");
+}
+
+#[test]
+fn failures_are_counted_by_cause() {
+    for (bug, cause) in [(Bug::Refuse, Cause::Unavailable), (Bug::Doubt, Cause::NoAnswer)] {
+        let report = Store::with(bug).bench("--rate 1000 --duration 200ms");
+        assert_eq!(report.errors_by_cause, [(cause, report.overall.worst.errors)].into(), "{report}");
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rightlink_bench::{Args, Completion, Driver, Failed, Report, Ticket, run_with};
+use rightlink_bench::{Args, Cause, Completion, Driver, Failed, Report, Ticket, run_with};
 use rightlink_tree::RowsBuilder;
 use rightlink_wire::{Op, Outcome, Page, Scan, Write};
 
@@ -110,12 +110,12 @@ impl Driver for Connection {
     fn submit(&mut self, _: Instant, _: usize, ticket: Ticket, op: Op) {
         self.served += 1;
         let result = match self.store.bug.filter(|_| self.served.is_multiple_of(7)) {
-            Some(Bug::Refuse) => Err(Failed::Refused("on purpose".into())),
+            Some(Bug::Refuse) => Err(Failed::Refused("on purpose".into(), Cause::Unavailable)),
             Some(Bug::Doubt) => {
                 if self.served.is_multiple_of(2) {
                     self.store.serve(op, None);
                 }
-                Err(Failed::Unknown("on purpose".into()))
+                Err(Failed::Unknown("on purpose".into(), Cause::NoAnswer))
             }
             Some(Bug::Freeze(span)) if self.served == 7 * 300 => {
                 std::thread::sleep(span);

@@ -12,6 +12,9 @@
 //! The silent machine may also hold requests that it does not lead, as a forwarder or a follower. One probe serves for
 //! all of those. If any probe is answered and the machine stays silent, it is *bypassed*: those requests are retried
 //! elsewhere, as far as the retry budget allows.
+//!
+//! A proxy is usually silent because it waits for a leader, and every other proxy would wait as long. So it gets the ping
+//! first. If it is at work for this client and in touch with the cluster, it reports progress, which ends the silence.
 
 use std::time::Duration;
 
@@ -66,6 +69,9 @@ impl<T> Router<T> {
 
     /// Sends a probe on behalf of an operation that waits for `suspect`, unless one like it has just been sent.
     pub(super) fn probe_for(&mut self, now: Time, slot: Slot, suspect: Peer) {
+        if self.connections.awaits_word_of_proxy(suspect) {
+            return;
+        }
         let probe = Probe { suspect, group: self.group_led_by(suspect, slot) };
         if self.connections.claim_probe(suspect, probe.group) && self.probes.insert(probe) {
             let locate = Op::Locate { key: key_to_locate(&self.operations[slot.0].op) };

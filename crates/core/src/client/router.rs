@@ -52,6 +52,8 @@ pub struct Router<T> {
     overload: Overload,
     /// When a write was last acknowledged, or a request refused as overload. See [`Router::submit_patient`].
     at_work: Time,
+    /// When any machine last answered anything.
+    heard_at: Time,
     /// Until this time, some write is fetching a stamp for all.
     fetching_stamp_until: Time,
     pub(super) last_request: u64,
@@ -93,6 +95,7 @@ impl<T> Router<T> {
             stuck: Stuck::default(),
             overload: Overload::default(),
             at_work: Time::ZERO,
+            heard_at: Time::ZERO,
             fetching_stamp_until: Time::ZERO,
             last_request: 0,
             rng,
@@ -147,6 +150,16 @@ impl<T> Router<T> {
     /// Returns the part of those that is set aside, which the router bounds itself.
     pub fn stuck(&self) -> Stuck {
         self.stuck
+    }
+
+    /// Whether any connection is still being made.
+    pub fn is_dialing(&self) -> bool {
+        self.connections.is_dialing()
+    }
+
+    /// Returns when any machine last answered anything.
+    pub fn heard_at(&self) -> Time {
+        self.heard_at
     }
 
     /// The stamp for a new write, if any came in the last minute.
@@ -273,6 +286,7 @@ impl<T> Router<T> {
             return;
         }
         let peer = connection.peer;
+        self.heard_at = now;
         self.connections.handle_whole(now, peer, &response.outcome);
         if response.is_progress() {
             return self.handle_progress(now, connection, |transfer| transfer.slow_at = Some(now));
@@ -326,6 +340,9 @@ impl<T> Router<T> {
                 self.routes.set_leader(group, peer);
             }
             let point = self.operations[slot.0].op.point();
+            if served && point.is_some() && self.operations[slot.0].group.is_none() {
+                self.connections.note_proxy(peer, response.route.is_none());
+            }
             let is_ahead =
                 |route: &mut Box<Route>| served && point.is_some_and(|point| !route.fences.covers(point));
             if let Some(coming) = response.route.take_if(is_ahead) {

@@ -15,13 +15,14 @@ const CURSOR: &str = "rightlink-cursor-bin";
 pub type Responses = BoxStream<'static, Result<ScanResponse, Status>>;
 
 pub async fn begin(caller: &Caller, request: ScanRequest) -> Result<Responses, Status> {
-    let ScanRequest { start: from, end: to, reverse, limit, receipts } = request;
+    let ScanRequest { start: from, end: to, reverse, limit, max_bytes, receipts } = request;
     // A caller that keeps receipts must also be able to doubt a page that says there is nothing.
     let wants_empty = !receipts.is_empty();
     let whole = Scan { from: from.clone(), to: to.clone(), reverse, max_rows: 0, max_bytes: 0 };
     let client = caller.admit(&mut Op::Scan(whole))?;
     let mut pages = client
         .scan(ScanRange { from, to, reverse, limit: (limit > 0).then_some(limit) })
+        .ending_after((max_bytes > 0).then_some(max_bytes))
         .presenting(receipts::decode(&receipts)?);
     // Most scans have one page. With it in hand, the headers, the rows and the trailers leave in one write.
     let first = next_response(&mut pages, wants_empty).await?;

@@ -42,6 +42,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The clients whose requests wait for such a link are told so this often, so that they send no copies.
 const REPORT_EVERY: Duration = Duration::from_millis(200);
+/// So is a client that pings while its requests are under way, if any machine has answered the proxy within this time, which
+/// is more than lies between two polls for revocations. A proxy that is cut off lets its clients go.
+const IN_TOUCH: Duration = Duration::from_millis(300);
 /// Requests beyond this many are refused at once, which bounds the proxy's memory while the cluster is stalled.
 const MAX_IN_FLIGHT: usize = 64 * 1024;
 /// The same for the values of puts, which wait in its buffers until a machine has read them.
@@ -61,7 +64,7 @@ pub enum Effect {
     Close(ConnectionId),
     /// Every request gets exactly one.
     Reply(ClientId, Response),
-    /// A request of this client's is held up by a slow link to a machine. Send it [`Response::progress`].
+    /// A request of this client's is held up, by a slow link or by a leader. Send it [`Response::progress`].
     Progress(ClientId),
     /// These names, and no others, are revoked from now on. No request is passed on before the first of these.
     Revoked(BTreeSet<String>),
@@ -155,6 +158,12 @@ impl Proxy {
         let number = number.or(client.party_number()).filter(|_| !op.deletes_range());
         let caller = Some(Caller { number, via });
         let bytes = client::value_bytes(&op);
+        if matches!(op, Op::Ping)
+            && self.patrons.contains_key(&client)
+            && now - self.router.heard_at() < IN_TOUCH
+        {
+            self.own_replies.push(Effect::Progress(client));
+        }
         if let Some(answer) = self.own_answer(now, client, &op, bytes) {
             return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));
         }

@@ -271,3 +271,24 @@ fn a_proxy_goes_on_serving_without_the_rosters_group() -> Result<(), Violation> 
     }
     Ok(())
 }
+
+#[test]
+fn a_client_stays_with_its_proxy_through_a_failover_but_leaves_one_that_is_cut_off() -> Result<(), Violation>
+{
+    for is_cut_off in [false, true] {
+        let (mut world, proxies) = cluster(5, 3)?;
+        let client = client_at_first(&mut world, proxies)?;
+        let (dials, machines) =
+            (world.proxy_dials(), world.machines().into_iter().map(Party::Machine).collect());
+        let leader = world.leader_of(FIRST_GROUP).expect("it has just served");
+        world.inject(if is_cut_off {
+            Fault::Cut(vec![Party::Client(proxies[0])], machines)
+        } else {
+            Fault::Pause(leader)
+        })?;
+        let ended = world.call(client, put("k", "new"), TIMEOUT)?;
+        assert!(ended.result.is_ok() && ended.took < ms(500), "{ended:?}");
+        assert_eq!(world.proxy_dials() - dials, usize::from(is_cut_off));
+    }
+    Ok(())
+}

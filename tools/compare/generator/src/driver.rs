@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
-use rightlink_bench::{Completion, Driver, Failed, Ticket};
+use rightlink_bench::{Cause, Completion, Driver, Failed, Ticket};
 use rightlink_tree::{Key, Rows};
 use rightlink_wire::{Op, Outcome, Page, Scan, Write};
 use tokio::runtime::Handle;
@@ -44,7 +44,7 @@ impl<S: Store> Driver for StoreDriver<S> {
         self.runtime.spawn(async move {
             let answer = tokio::time::timeout(TIMEOUT, perform(&*store, op)).await;
             let result = answer.unwrap_or_else(|_| Err(anyhow!("no answer within the timeout")));
-            let result = result.map_err(|error| Failed::Unknown(format!("{error:#}")));
+            let result = result.map_err(|error| Failed::Unknown(format!("{error:#}"), Cause::Other));
             // Nobody listens once the run has given up.
             let _ = completed.send(Completion { ticket, result, hops: 1, root_restarts: 0, group: None });
         });

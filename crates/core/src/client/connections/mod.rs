@@ -44,6 +44,8 @@ pub const MIN_PATIENCE: Duration = Duration::from_millis(120);
 const MAX_PATIENCE: Duration = Duration::from_secs(2);
 /// The least time that a silent machine is given after a probe has been answered.
 const MIN_GRACE: Duration = Duration::from_millis(10);
+/// How long a silent proxy has to answer a ping, before another is dialed for a probe.
+const PROXY_GRACE: Duration = Duration::from_millis(50);
 /// How much longer a silent connection is kept for late answers, unless it answers pings. A search takes less.
 const SILENT_LIFE: Duration = Duration::from_secs(2);
 /// How long requests wait for a dial, before they go to another machine.
@@ -127,6 +129,10 @@ struct Machine {
     transfer: Transfer,
     pipeline: Pipeline,
     ration: Ration,
+    /// It serves requests that name no group, and teaches no routes.
+    is_proxy: bool,
+    /// How many rounds of questions its latest silence has had.
+    checks: u32,
     /// The groups that have been probed for since it was last found silent.
     probed: Vec<Option<GroupId>>,
     /// While it is silent, the time from which the requests that it does not lead may be retried elsewhere.
@@ -226,6 +232,8 @@ impl Connections {
                 transfer: Transfer::default(),
                 pipeline: Pipeline::default(),
                 ration: Ration::default(),
+                is_proxy: false,
+                checks: 0,
                 probed: Vec::new(),
                 bypassed_from: Time::NEVER,
                 latest_ping: None,
@@ -277,6 +285,10 @@ impl Connections {
         self.machines.iter().any(|m| matches!(m.state, State::Queued { .. }))
     }
 
+    pub fn is_dialing(&self) -> bool {
+        self.machines.iter().any(|m| matches!(m.state, State::Dialing { .. } | State::Queued { .. }))
+    }
+
     pub fn is_current(&self, id: ConnectionId) -> bool {
         self.id(id.peer) == id && !matches!(self.machine(id.peer).state, State::Closed { .. })
     }
@@ -317,6 +329,15 @@ impl Connections {
         is_first
     }
 
+    pub fn note_proxy(&mut self, peer: Peer, is_proxy: bool) {
+        self.machine_mut(peer).is_proxy = is_proxy;
+    }
+
+    /// Whether this is a proxy that has only just fallen silent, and may yet say that it is at work.
+    pub fn awaits_word_of_proxy(&self, peer: Peer) -> bool {
+        self.machine(peer).is_proxy && self.machine(peer).checks == 1
+    }
+
     /// Lets a group be probed for again before the next [`Lapse::Silent`].
     pub fn allow_probe(&mut self, peer: Peer, group: Option<GroupId>) {
         self.machine_mut(peer).probed.retain(|&probed| probed != group);
@@ -329,9 +350,13 @@ impl Connections {
     /// Begins a round of questions about a silent machine. Returns the connection on which to ping it, unless it has yet
     /// to answer the last ping. In that case it is bypassed, even if no probe has been answered.
     pub fn begin_check(&mut self, now: Time, peer: Peer, ping: u64) -> Option<ConnectionId> {
+        let has_probed = !self.awaits_word_of_proxy(peer);
+        self.machine_mut(peer).checks += 1;
         self.machine_mut(peer).probed.clear();
         let State::Silent { pong_due: pong_due @ None, .. } = &mut self.machine_mut(peer).state else {
-            self.bypass_from(peer, now);
+            if has_probed {
+                self.bypass_from(peer, now);
+            }
             return None;
         };
         *pong_due = Some(Time::NEVER);
@@ -535,10 +560,9 @@ impl Connections {
                 Lapse::SlowDial(peer)
             }
             State::Open { quiet_since: Some(quiet_since) } => {
-                self.set_state(
-                    peer,
-                    State::Silent { quiet_since, check_at: next_check(quiet_since), pong_due: None },
-                );
+                let check_at = if machine.is_proxy { now + PROXY_GRACE } else { next_check(quiet_since) };
+                self.set_state(peer, State::Silent { quiet_since, check_at, pong_due: None });
+                self.machine_mut(peer).checks = 0;
                 self.machine_mut(peer).bypassed_from = Time::NEVER;
                 Lapse::Silent(peer)
             }

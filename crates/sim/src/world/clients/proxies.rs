@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rightlink_protocol::client::{ConnectionId, Router};
 use rightlink_protocol::proxy::{Effect, Proxy};
 use rightlink_protocol::{ClientId, MachineId, Time, proxy_id};
-use rightlink_wire::{Address, Request};
+use rightlink_wire::{Address, Request, Response};
 
 use super::connections::Purpose;
 use super::{Client, ClientNo, ConnectionNo, News};
@@ -93,6 +93,11 @@ impl World {
             proxies.iter().map(|p| self.clients.proxies.hosts[p].address.clone()).collect();
         let router = Box::new(Router::new(self.rng.u64(..), &addresses));
         self.clients.add(Client::Smart { router, connections: BTreeMap::new(), wake_at: Time::NEVER })
+    }
+
+    /// Counts the times that any client has dialed any proxy.
+    pub fn proxy_dials(&self) -> usize {
+        self.clients.proxies.links.len()
     }
 
     /// Returns the name by which the proxy is revoked. That only makes the groups doubt its word, and does not shut it out.
@@ -225,7 +230,9 @@ impl World {
                     assert!(response.route.is_none(), "a route would lead the client away from its proxies");
                     self.send_on_link(link.0 as usize, LinkEvent::News(News::Response(response)));
                 }
-                Effect::Progress(_) => unreachable!("a simulated link delivers each message whole"),
+                Effect::Progress(link) => {
+                    self.send_on_link(link.0 as usize, LinkEvent::News(News::Response(Response::progress())))
+                }
                 Effect::Revoked(names) => {
                     self.process_of(proxy).expect("it has just been polled").revoked = names
                 }
