@@ -11,3 +11,6 @@ The two that started last then had "another history", and `status` advised empty
 
 A trusted image is case 1 of [the fault model](../docs/fault-model.md). But that says that a write survives if a member that has it answers, so this is a bug (D58).
 Ten more runs of the story did not show it, nor did seven of a shorter one that was not kept, nor three without `--trust-watermark`.
+
+The race of step 4 is [mended as bug 119](reading-of-identity.md): the two seconds for silent voters now begin when the restart check has passed. The story was not run again after that.
+The bug stays listed, because members that return later than that still meet the other history, and nothing has changed the advice that `status` gives them.
