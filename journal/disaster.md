@@ -60,3 +60,13 @@ The old one sent its probes only to spared machines, and again until they succee
 
 The old code failed the second on 120, 300 and 1,000 processes, and the first on 300 and 1,000. Requests that time out are counted and printed, and not judged. The simulator's test, in which time
 is exact, allows no healthy request to fail at all.
+
+## Late refusals were taken for a long queue
+
+At `0fd94a70` the disaster on 300 processes failed in both of two runs on a quiet machine. Clients with a timeout of 300 ms refused 12 and 9 requests for healthy ranges, unsent, in the second after the fault.
+
+A client measures a connection's pace once an answer comes after its deadline, and then refuses what that pace would not serve in time. It counted the answers to requests that had waited for a stopped group, so a dead range looked like a queue that all ranges share.
+`BUSY`, `UNAVAILABLE` and `UNKNOWN` no longer count toward the pace, unless the machine says that its queue is long. One test of bug 89 that was expected to fail, of a healthy range beside a stalled one, passes with that change.
+
+The next three disasters refused nothing for a healthy range. That is weaker evidence than it looks: placement differs between runs of one seed, and these sent over twice as many requests to healthy ranges as the two that failed.
+The brake is that of `53923e61`. We did not find why the disaster passed there.

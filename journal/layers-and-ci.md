@@ -50,3 +50,6 @@ Eight clusters of the process tests now run at once on 32 cores, and sixteen kno
 |---|---|
 | Before the identity work, with dependencies built, at a load average of 130 | 1,170 s |
 | `f49dc6e6`, likewise, at 70 to 330 | 1,497 s |
+| `0fd94a70`, from a clean clone on a quiet machine. [The disaster failed](disaster.md#late-refusals-were-taken-for-a-long-queue), which cut it short by about half a minute | 676 s |
+
+In that run the build ended at 174 s, the tests that compute at 355, those on real time at 553 and torture at 651. The simulator's tests took 3,352 CPU-seconds, against 1,882 before the identity work.

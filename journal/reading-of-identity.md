@@ -76,3 +76,8 @@ Seed 7700105 is the same case among four machines: two that share no group chang
   For the same reason `QuorumOfNewListOnly` is now caught by the new `quorum-change-needs-a-majority-of-the-old-electors`.
 - **`a_drain_that_waits_for_a_dead_elector_says_so_and_ends_once_that_is_drained_too`** asserted the wait that bug 111 removes. Its successor asserts that the drain ends, and that a revocation is confirmed only after the dead elector is drained.
 - **`only_an_elector_that_is_removed_and_gone_stands_in_for_one_that_has_synced`** could call a replaced elector not gone, which the caller never did. That rule is now inside the function. The test asserts it, and that an elector which was not replaced is waited for.
+
+## A second reading of the laggards' rule
+
+Another model read `e7b58307`, and found no fault of safety in it. A throwaway model of one roster's history had no violation in 4,841 random runs with 16,204 changes, and failed in 146 of 1,091 when laggards were ignored.
+One rollback together with a removed machine that wakes can hide a revocation, as it could before. The manual had claimed too much there, and now states that bound. Format 7 and forked logs of the roster were not read.

@@ -509,10 +509,17 @@ impl Connections {
                 (2 * (now - since)).max(machine.patience / 2).clamp(MIN_PATIENCE, MAX_PATIENCE);
         }
         (machine.failures, machine.answered_at, machine.heard_at) = (0, now, now);
-        if matches!(outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded) {
-            machine.pipeline.handle_refusal(now, request);
-        } else {
-            machine.pipeline.handle_answer(now, request, response.queue_is_full);
+        let failure = if let Outcome::Failed(failure) = outcome { Some(failure.kind) } else { None };
+        match failure {
+            Some(FailureKind::Overloaded) => machine.pipeline.handle_refusal(now, request),
+            Some(FailureKind::Busy | FailureKind::Unavailable | FailureKind::Unknown)
+                if !response.queue_is_full =>
+            {
+                machine.pipeline.handle_unserved(now, request)
+            }
+            _ => machine.pipeline.handle_answer(now, request, response.queue_is_full),
+        }
+        if failure != Some(FailureKind::Overloaded) {
             machine.ration.handle_taken();
         }
         let slot = machine.awaited.remove(&request);
@@ -603,5 +610,33 @@ impl Connections {
 
     fn machine_mut(&mut self, peer: Peer) -> &mut Machine {
         &mut self.machines[peer.0 as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends a request with 300 ms left every 50 ms. Each gets this answer 400 ms later.
+    fn is_swamped_by_late(outcome: Outcome) -> bool {
+        let mut connections = Connections::new(Rng::with_seed(1));
+        let peer = connections.introduce(&"m1".to_owned().into());
+        let at = |step: u64| Time::ZERO + Duration::from_millis(50 * step);
+        connections.opened(at(0), peer);
+        for step in 0..=30 {
+            connections.sent(at(step), peer, step, at(step + 6), Slot(step as usize));
+            if let Some(request) = step.checked_sub(8) {
+                connections.answered(at(step), peer, &Response::plain(request, outcome.clone()));
+            }
+        }
+        connections.is_swamped(at(30), peer, Duration::from_millis(300))
+    }
+
+    #[test]
+    fn requests_that_wait_for_a_stopped_group_are_not_taken_for_a_long_queue() {
+        assert!(is_swamped_by_late(Outcome::Written));
+        for kind in [FailureKind::Busy, FailureKind::Unavailable, FailureKind::Unknown] {
+            assert!(!is_swamped_by_late(Outcome::failed(kind, "")), "{kind:?}");
+        }
     }
 }

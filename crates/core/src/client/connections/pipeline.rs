@@ -76,13 +76,9 @@ impl Pipeline {
 
     /// Notes an answer that has passed the machine's queue, which a pong has not. The machine has said whether that is long.
     pub fn handle_answer(&mut self, now: Time, request: u64, is_queue_long: bool) {
-        let passed = self.ahead.iter().take_while(|sent| sent.request <= request).count();
-        let Some(Sent { at, deadline, .. }) = self.ahead.drain(..passed).next_back() else { return };
+        let Some((passed, Sent { at, deadline, .. })) = self.take_up_to(request) else { return };
         let busy_for = now - self.moved_at.max(at);
         (self.moved_at, self.delay) = (now, now - at);
-        if self.ahead.is_empty() {
-            self.ahead.shrink_to(KEPT_CAPACITY);
-        }
         let is_short = self.ahead.is_empty() || self.delay < (deadline - at) / 4;
         if is_short && now >= self.keeps_pace_until {
             self.pace = None;
@@ -96,6 +92,23 @@ impl Pipeline {
             let pace = self.pace.get_or_insert(Pace { longest_delay: self.delay, ..Pace::default() });
             pace.long_queue_at = Some(now);
         }
+    }
+
+    /// Notes an answer that waited for a group which could not serve. Its delay says nothing of the queue.
+    pub fn handle_unserved(&mut self, now: Time, request: u64) {
+        if self.take_up_to(request).is_some() {
+            self.moved_at = now;
+        }
+    }
+
+    /// Removes an answered request and those before it. Returns how many that were, and the last of them.
+    fn take_up_to(&mut self, request: u64) -> Option<(usize, Sent)> {
+        let passed = self.ahead.iter().take_while(|sent| sent.request <= request).count();
+        let last = self.ahead.drain(..passed).next_back()?;
+        if self.ahead.is_empty() {
+            self.ahead.shrink_to(KEPT_CAPACITY);
+        }
+        Some((passed, last))
     }
 
     /// Notes an `OVERLOADED`. A machine gives that answer ahead of its queue, so earlier requests may well be in there still.

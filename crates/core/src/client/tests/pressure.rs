@@ -591,10 +591,9 @@ fn known_89_a_steady_load_on_a_slow_link_is_served_again_after_an_overload() {
     assert!(refused == 0, "the load is still refused: {refused}");
 }
 
-/// Expected to fail (bug 89). The stalled range's requests take every place, so no prompt answer comes to end the limit.
+/// The stalled range's requests must not keep up the limit that the overload began.
 #[test]
-#[should_panic(expected = "the healthy range is refused")]
-fn known_89_a_healthy_range_is_served_beside_a_stalled_one_after_an_overload() {
+fn a_healthy_range_is_served_beside_a_stalled_one_after_an_overload() {
     let (mut rig, mut refused) = (Rig::after_overload(3000, false, 12_300), 0);
     for ms in 0..60_000 {
         let (now, deadline) = (at(rig.now_ms), at(rig.now_ms + rig.timeout_ms));
