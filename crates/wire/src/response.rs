@@ -28,6 +28,8 @@ pub struct Response {
     /// The request was refused because this machine's own queue is full, whatever its key. With a success, it says
     /// that requests wait in that queue for a second or more.
     pub queue_is_full: bool,
+    /// With a success, how long requests wait in that queue, and at most in the socket before it.
+    pub queue_millis: u16,
     /// Comes with a success that a group has served.
     pub receipt: Option<Receipt>,
     /// For an operator's tool, its place in the order of the commands that this machine obeys.
@@ -47,6 +49,7 @@ impl Response {
             offload_percent: 0,
             on_probation: false,
             queue_is_full: false,
+            queue_millis: 0,
             receipt: None,
             ticket: None,
             outcome,

@@ -161,6 +161,7 @@ fn response() -> impl Strategy<Value = Response> {
         .prop_map(|(id, stamp, (forwards, root_restarts), route, outcome)| Response {
             offload_percent: (id % 101) as u8,
             queue_is_full: id % 3 == 0,
+            queue_millis: id as u16,
             ticket: id.checked_mul(2),
             on_probation: id % 2 == 1,
             receipt: (id % 5 > 0).then(|| receipt(id)),

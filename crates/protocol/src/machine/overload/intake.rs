@@ -28,10 +28,12 @@ impl Intake {
         Intake { queue, forwarder: None }
     }
 
-    /// Has a successful response say whether the queue is long. A client cannot tell that from a slow disk or link.
+    /// Has a successful response say how long the queue is. A client cannot tell that from a slow disk or link.
     pub fn annotate(&self, mut response: Response) -> Response {
-        response.queue_is_full |=
-            self.queue.delay >= LONG_DELAY && !matches!(response.outcome, Outcome::Failed(_));
+        if !matches!(response.outcome, Outcome::Failed(_)) {
+            response.queue_millis = self.queue.delay.as_millis().try_into().unwrap_or(u16::MAX);
+            response.queue_is_full |= self.queue.delay >= LONG_DELAY;
+        }
         response
     }
 

@@ -86,6 +86,8 @@ pub struct Connection {
     forecast: Forecast,
     /// The stream may hold a whole frame, which no event would announce.
     may_hold_frame: bool,
+    /// Since when every turn has left input unread, and how long that had lasted at the latest one.
+    behind: Option<(Instant, Duration)>,
     skipped: Option<Skipped>,
     /// No more requests will be read. The connection closes when those in flight are answered.
     ending: bool,
@@ -103,6 +105,7 @@ impl Connection {
             typical_reply_bytes: 32 * 1024,
             forecast: Forecast::new(),
             may_hold_frame: true,
+            behind: None,
             skipped: None,
             ending: false,
         }
@@ -200,6 +203,8 @@ impl Connection {
                 self.reply(response);
             }
         }
+        let since = self.behind.map_or(now, |(since, _)| since);
+        self.behind = (self.may_hold_frame || self.stream.is_readable()).then(|| (since, now - since));
         Ok(())
     }
 
@@ -338,6 +343,12 @@ impl Connection {
     pub fn reply(&mut self, mut response: Response) {
         self.forecast.note_reply(&response.outcome, self.in_flight);
         self.in_flight -= 1;
+        // Requests also queue in the socket, where the machine does not see them. None has waited there for longer than this.
+        if let Some((_, unread_for)) = self.behind.filter(|_| !matches!(response.outcome, Outcome::Failed(_)))
+        {
+            let millis = unread_for.as_millis().try_into().unwrap_or(u16::MAX);
+            response.queue_millis = response.queue_millis.saturating_add(millis);
+        }
         // The client has to greet again, to learn which cluster the machine has entered.
         self.ending |= self.future_cluster.as_ref().is_some_and(|cluster| cluster.get().is_some());
         let before = self.stream.unsent_bytes();

@@ -271,6 +271,10 @@ mod tests {
 
     /// Connects a client that sends one lookup. Returns its socket, and the id under which the lookup arrived.
     fn ask(room: &mut Room, events: &mut EventLoop) -> (TcpStream, ClientId) {
+        ask_often(room, events, 1)
+    }
+
+    fn ask_often(room: &mut Room, events: &mut EventLoop, times: usize) -> (TcpStream, ClientId) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let mut bytes = Vec::new();
@@ -286,7 +290,7 @@ mod tests {
             op,
         }
         .encode_frame(&mut bytes);
-        socket.write_all(&bytes).unwrap();
+        socket.write_all(&bytes.repeat(times)).unwrap();
         let (accepted, _) = listener.accept().unwrap();
         accepted.set_nonblocking(true).unwrap();
         let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
@@ -319,5 +323,30 @@ mod tests {
         let reply = frame::split(&mut received, MAX_CLIENT_FRAME).unwrap().unwrap();
         assert_eq!(Response::decode(reply).unwrap(), answer("for the second"));
         assert!(received.is_empty());
+    }
+
+    /// A new connection is read only until it has a few dozen requests in flight.
+    #[test]
+    fn a_success_says_how_long_requests_have_been_left_in_the_socket() {
+        let mut events = EventLoop::new().unwrap();
+        let mut room = Room::new(0, &events, Readings::default()).unwrap();
+        let (mut socket, client) = ask_often(&mut room, &mut events, 1000);
+        let answer = Response::plain(1, Outcome::Value(None));
+        for _ in 0..2 {
+            room.reply(client, answer.clone());
+            room.flush();
+            std::thread::sleep(Duration::from_millis(20));
+            room.read(&mut VecDeque::new(), &mut Backlog::default());
+        }
+        room.seats[slot_of(client)].connection.stream.socket().shutdown(Shutdown::Write).unwrap();
+        let mut received = Vec::new();
+        socket.read_to_end(&mut received).unwrap();
+        let mut received = BytesMut::from(&received[..]);
+        let [first, second] = [(); 2].map(|()| {
+            Response::decode(frame::split(&mut received, MAX_CLIENT_FRAME).unwrap().unwrap())
+                .unwrap()
+                .queue_millis
+        });
+        assert!(first == 0 && second >= 20, "{first}, {second}");
     }
 }
