@@ -1,6 +1,6 @@
 # Bug 7: a copy from a cluster of one served and took writes
 
-Status: fixed, since [a cluster of one no longer grows](naming-the-cluster.md). What follows is from before that.
+Status: fixed, since [a cluster of one no longer grows](naming-the-cluster.md). Clusters that grew in format 7 still have images, so the wait for seeds [came back](#the-wait-came-back). The rest is from before that.
 
 ## How it showed
 
@@ -62,3 +62,16 @@ An independent reader found two cases in which a machine could see the differenc
 | A seed that is a bare computer | No fix: it has the bits of a spare, so B17 against D24 | `07-image-beside-a-bare-seed.py` |
 
 A second reader found no new wait on real processes. A cluster of one served after a reboot beside two spares that its `--join` names, and so did three machines after a power cut, with a drained machine among their seeds.
+
+## The wait came back
+
+Forbidding growth removed the wait for seeds, and the changelog told operators to destroy old images. That was a regression: a directory of format 7 can be an image from before a growth that has already happened. `53923e61` refused it, and we served its old records.
+
+The wait is back for every sole voter, except in a cluster of one in format 8, which cannot have grown. A machine that is alone in format 7 again asks its seeds every second, and the restart check of format 7 again gives a silent seed a second.
+
+| Difference from `53923e61` | Why |
+|---|---|
+| A seed that is in no cluster is always silent | The notes that told a spare from a member without its disk are gone, and a cluster of one admits no spare anyway. That also closes "a seed that is a bare computer" above |
+| A name has answered when all its addresses of one family have | Only the first was called, which could be the node's own |
+
+`an_image_from_a_cluster_of_one_in_format_7_waits_for_its_seeds` and `a_machine_that_is_alone_in_format_7_goes_on_asking_its_seeds` both failed before the mend.

@@ -35,7 +35,7 @@ A mistaken `init` now makes a cluster that nobody can stray into. A cluster of o
 `last_cluster.rs`, `init`'s checks of callers and notes, `--take-from` and a restart's wait for its seeds are gone, and `init` is two seconds faster. About 550 lines were added, over half of them for callers in format 7.
 A named connection is judged once, at its greeting, so its requests pay one test of an empty field. That was not measured.
 
-A tunnel or a service mesh in front of a node on loopback makes remote callers look like a trial's. A cluster that grew from one machine under `53923e61` can still have an old image, which no longer waits for its seeds. The guide and the changelog say so.
+A tunnel or a service mesh in front of a node on loopback makes remote callers look like a trial's. A cluster that grew from one machine under `53923e61` can still have an old image, so removing the wait for seeds was wrong, and [it came back](bug-07-lone-copy.md#the-wait-came-back). The guide says the first.
 
 ## Tests
 

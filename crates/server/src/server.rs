@@ -151,7 +151,7 @@ impl Server {
         };
         let phase = match contents {
             Contents::Member(identity) => {
-                let member = host.start_member(*identity)?;
+                let mut member = host.start_member(*identity)?;
                 let guard = host.sentry.as_ref().map(|sentry| sentry.guard.clone());
                 member.ask_seeds(&seeds, guard, &host.notices);
                 Phase::Member(member)

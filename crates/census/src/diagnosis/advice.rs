@@ -250,15 +250,28 @@ fn best_informed<'a>(machines: &[MachineId], census: &'a Census) -> Option<&'a M
 /// Says why these machines need an operator's word, and what that attests.
 fn reason_to_vouch(machines: &[MachineId], census: &Census) -> String {
     let Some(unsure) = best_informed(machines, census) else {
-        return "Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
-                have started without their data. If that cannot be put right, and"
-            .into();
+        return format!(
+            "{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
+             have started without their data. If that cannot be put right, and",
+            silent_seeds(census).unwrap_or_default()
+        );
     };
     format!(
         "Machines have restarted, and until the upgrade is finalized they hold no election before every other has confirmed \
          that no loss was accepted while they were down. They wait for {}: each must be running on its own disk, with its \
          watermark, and within reach. If that cannot be put right, no loss was accepted elsewhere, and",
         addresses(census, unsure.unheard.iter().copied())
+    )
+}
+
+/// Says that the only voter of a group may be waiting for its seeds, which no roster lists.
+fn silent_seeds(census: &Census) -> Option<&'static str> {
+    let mut replicas = census.up().flat_map(|status| &status.replicas);
+    let is_waiting =
+        replicas.any(|replica| replica.proof == ProofStatus::MayBeImage && replica.voters.len() == 1);
+    is_waiting.then_some(
+        "A machine that is the only voter has rebooted, and waits for every machine that its --join names, in case the \
+         cluster has grown since its disk was written. Its log says which are silent. Start those first. ",
     )
 }
 

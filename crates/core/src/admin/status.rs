@@ -261,6 +261,6 @@ pub enum ProofStatus {
     /// It has applied other entries than its group's leader. Unless it is known to have lost data, it is kept as it is.
     Forked,
     /// Only its watermark speaks for it, and another voter has lost the data that could show whether the two were restored
-    /// together. It needs that voter's real disk, or an operator's word.
+    /// together. It needs that voter's real disk, or an operator's word. A sole voter is in this state while a seed is silent.
     MayBeImage,
 }

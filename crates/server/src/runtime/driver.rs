@@ -296,6 +296,7 @@ impl Driver {
                 member.handle_dialled(now, peer, result)
             }
             (Notice::SeedRoster(roster), Phase::Member(member)) => member.handle_seed_roster(now, roster),
+            (Notice::SeedAnswered(seed), Phase::Member(member)) => member.handle_seed_answer(&seed),
             (Notice::Caller(caller), Phase::Member(member)) => member.handle_caller(now, caller),
             (Notice::Caller(caller), Phase::Waiting(waiting)) => {
                 waiting.handle_caller(caller, &self.host.directory)
@@ -311,7 +312,11 @@ impl Driver {
             // The machine was made a founder while its request to join was on its way.
             (Notice::Applying(_) | Notice::Admitted(_), Phase::Member(_)) => {}
             (
-                Notice::Disk(_) | Notice::Resolved(..) | Notice::Dialled(..) | Notice::SeedRoster(_),
+                Notice::Disk(_)
+                | Notice::Resolved(..)
+                | Notice::Dialled(..)
+                | Notice::SeedRoster(_)
+                | Notice::SeedAnswered(_),
                 Phase::Waiting(_),
             ) => {
                 unreachable!("only a member asks")

@@ -106,6 +106,8 @@ pub struct Member {
     queue_timer: QueueTimer,
     ration: Ration,
     revocations: Option<Revocations>,
+    /// Only after a restart.
+    seeds: Option<seeds::Unlisted>,
     chronicle: Chronicle,
     readings: Readings,
     naming: Arc<Naming>,
@@ -206,6 +208,7 @@ impl Member {
             queue_timer: QueueTimer::default(),
             ration: Ration::new(epoch, cores),
             revocations,
+            seeds: None,
             readings,
             naming,
             effects: Vec::new(),
@@ -367,6 +370,7 @@ impl Member {
             let Effect::Reply(client, response) = effect else { unreachable!("replies come last") };
             clients.reply(client, response);
         }
+        self.seeds.iter_mut().for_each(|seeds| seeds.poll(now, &self.machine));
         self.chronicle.look(now, &self.machine);
         let machine_due = (due != Time::NEVER).then(|| self.epoch + Duration::from_micros(due.as_micros()));
         Ok(machine_due.into_iter().chain(peers_due).min())
@@ -409,13 +413,13 @@ impl Member {
         })
     }
 
-    /// Asks the seeds that the roster does not list for theirs. The cluster may have moved to them after a recovery, and
-    /// left nobody at the old addresses to say so.
-    pub fn ask_seeds(&self, seeds: &[Address], guard: Option<Arc<Guard>>, driver: &Mailbox<Notice>) {
-        let roster = self.machine.roster();
-        let unlisted: Vec<_> =
-            seeds.iter().filter(|seed| roster.machine_at(seed).is_none()).cloned().collect();
-        seeds::fetch_rosters(unlisted, roster.cluster, guard, driver.clone());
+    /// Begins to ask the seeds that the roster does not list for theirs.
+    pub fn ask_seeds(&mut self, seeds: &[Address], guard: Option<Arc<Guard>>, driver: &Mailbox<Notice>) {
+        self.seeds = Some(seeds::Unlisted::new(seeds, &mut self.machine, guard, driver.clone()));
+    }
+
+    pub fn handle_seed_answer(&mut self, seed: &Address) {
+        self.seeds.iter_mut().for_each(|seeds| seeds.handle_answer(seed, &mut self.machine));
     }
 
     pub fn handle_seed_roster(&mut self, now: Instant, roster: Box<Roster>) {

@@ -7,7 +7,7 @@ use std::sync::mpsc::SyncSender;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{ClusterId, MachineId};
-use rightlink_wire::PeerHello;
+use rightlink_wire::{Address, PeerHello};
 
 use crate::ServerError;
 use crate::net::stream::Stream;
@@ -26,6 +26,8 @@ pub enum Notice {
     Admitted(Box<Roster>),
     /// The roster of a seed that a restarted machine has asked.
     SeedRoster(Box<Roster>),
+    /// A seed has given its roster, or is in another cluster.
+    SeedAnswered(Address),
     Failed(ServerError),
     Stop,
 }

@@ -14,13 +14,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rightlink_tree::GroupId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::unanimous_check::UnanimousCheck;
 use crate::cluster::gossip::Gossiper;
 use crate::env::Env;
 use crate::message::quorum::{QuorumMessage, Verdict};
-use crate::roster::{Roster, Shortfall};
+use crate::roster::{Roster, Shortfall, Stage};
 use crate::storage::Pledge;
 use crate::{Format, MachineId, Moment, Start, Time};
 
@@ -41,6 +42,8 @@ pub struct RosterCheck {
     confirmation: Option<Verdict>,
     /// What a collector last lacked.
     shortfall: Option<Shortfall>,
+    /// A machine that `--join` names, and that the roster did not list at the start, has not answered since.
+    pub has_silent_seed: bool,
     /// The check that applies until the cluster has an electorate.
     pub in_format_7: UnanimousCheck,
 }
@@ -66,6 +69,7 @@ impl RosterCheck {
             collectors: Collectors::default(),
             confirmation: None,
             shortfall: None,
+            has_silent_seed: false,
             in_format_7: UnanimousCheck::new(pledge),
         }
     }
@@ -88,6 +92,14 @@ impl RosterCheck {
     /// Whether the machine has only just started, so that others may not have had the time to call it.
     pub fn awaits_callers(&self) -> bool {
         !self.has_timed_out
+    }
+
+    /// Whether a silent seed may know that this group has grown since this disk was its only voter. A group that is being
+    /// added has no keys yet, and a cluster that has one machine in format 8 has never had another.
+    pub fn may_have_missed_growth(&self, group: GroupId, roster: &Roster) -> bool {
+        self.has_silent_seed
+            && (roster.machines.len() > 1 || roster.format() == Format::V7)
+            && roster.groups.get(&group).is_some_and(|entry| entry.stage != Stage::Unborn)
     }
 
     /// Returns the first few of the machines that are waited for, once the check has outlasted its timeout.

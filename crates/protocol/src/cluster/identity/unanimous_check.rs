@@ -2,7 +2,7 @@
 //!
 //! There one survivor is enough for a recovery, so no quorum can rule one out. The check passes on the word of a machine that
 //! has passed, on an operator's word, or once every machine is a *witness*: one whose roster is no newer than this machine's,
-//! and has every recovery that its mark names.
+//! and has every recovery that its mark names. Witnesses also give a silent seed until the timeout to bring a newer roster.
 //!
 //! A machine whose directory is sealed may have missed the end of the upgrade, and so may the one that gives it the word. So it
 //! takes that word only once a majority has answered. Those are a read quorum of the first electorate.
@@ -74,6 +74,7 @@ impl UnanimousCheck {
     /// Counts the answers that can be counted, and returns whether the check has passed.
     pub(super) fn poll(directory: Format, env: &mut Env) -> bool {
         let (roster, has_timed_out) = (&*env.roster, !env.identity.roster_check.awaits_callers());
+        let awaits_seed = env.identity.roster_check.has_silent_seed && !has_timed_out;
         let check = &mut env.identity.roster_check.in_format_7;
         if !check.applies() {
             return false;
@@ -95,7 +96,7 @@ impl UnanimousCheck {
             directory == Format::V7 || check.respondents.len() >= Quorum::Read.of(roster.machines.len());
         let has_passed = (takes_word && (check.has_established_word || (check.has_word && has_timed_out)))
             || (check.is_vouched && has_timed_out)
-            || roster.machines.keys().all(|machine| check.witnesses.contains(machine));
+            || (!awaits_seed && roster.machines.keys().all(|machine| check.witnesses.contains(machine)));
         if has_passed && !check.witnesses.contains(&env.me) {
             // The mark of this batch makes the machine a witness after its next restart.
             env.storage.log.append(&LogRecord::Roster(Box::new(roster.clone())));

@@ -196,6 +196,22 @@ impl Machine {
         }
     }
 
+    /// Says whether any such machine has yet to answer during this start.
+    pub fn handle_silent_seeds(&mut self, any: bool) {
+        self.env.identity.roster_check.has_silent_seed = any;
+    }
+
+    /// Whether a replica that may be an image waits for a silent seed.
+    pub fn awaits_seeds(&self) -> bool {
+        let waits = |replica: &Replica| {
+            let core = replica.core();
+            replica.has_only_watermark()
+                && core.consensus.membership().voters.len() <= 1
+                && self.env.identity.roster_check.may_have_missed_growth(core.state.group(), &self.env.roster)
+        };
+        !self.env.health.trusts_watermark && self.replicas.active().any(waits)
+    }
+
     pub fn is_roster_confirmed(&self) -> bool {
         self.env.is_roster_confirmed()
     }

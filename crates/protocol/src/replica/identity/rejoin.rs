@@ -346,6 +346,13 @@ impl Inquiry {
             return Some(ProofStatus::CatchingUp);
         }
         let own = self.own_report(core, env);
+        // No voter could give away the image of a sole voter, but a seed that has joined since could.
+        if own.may_be_image
+            && voters.is_empty()
+            && env.identity.roster_check.may_have_missed_growth(core.state.group(), &env.roster)
+        {
+            return Some(ProofStatus::MayBeImage);
+        }
         let reports = || heard().chain(is_voter.then_some(&own));
         let forgotten = || reports().filter(|report| report.may_have_forgotten);
         // An entry that a lost disk acknowledged may have had its only other copy on a disk that is now an image. If either
