@@ -6,7 +6,7 @@ use std::time::Duration;
 use rightlink_census::diagnosis::{self, Advice};
 use rightlink_census::{Census, Presence};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::{Machine, MachineId};
+use rightlink_protocol::{Format, Machine, MachineId};
 
 use super::{World, trace};
 use crate::{Broken, Violation};
@@ -48,8 +48,9 @@ impl World {
         }
     }
 
-    /// Gives the word for a roster in the one case in which a cluster of format 7 needs it with all its machines up: all have restarted,
-    /// and those that are waited for have lost their marks and their watermarks.
+    /// Gives the word for a roster in the two cases in which a cluster of format 7 needs it with all its machines up. Either all have
+    /// restarted, and those that are waited for have lost their marks and their watermarks. Or half of the machines have lost
+    /// those while the upgrade is being finalized, so that no majority can say that it has not ended.
     ///
     /// The word is given only if `status` asks for it, and only to the machine that it names.
     pub fn vouch_for_bare_machines(&mut self) -> Result<(), Violation> {
@@ -62,10 +63,16 @@ impl World {
             let status = machine.status();
             status.lacks_roster_proof && status.unheard.iter().all(is_bare)
         };
+        let is_sealed_and_waits = |machine: &Machine| {
+            machine.directory_format() > Format::V7 && machine.status().lacks_roster_proof
+        };
+        let lacks_majority = 2 * self.machines().iter().filter(|id| is_bare(id)).count()
+            >= self.machines().len()
+            && self.running().any(|(_, machine)| is_sealed_and_waits(machine));
         let can_ask = self.machines().into_iter().any(|id| self.answering(id).is_some());
         if can_ask
             && self.roster().electorate().is_none()
-            && self.running().all(|(_, machine)| waits_only_for_those(machine))
+            && (lacks_majority || self.running().all(|(_, machine)| waits_only_for_those(machine)))
         {
             let advice = diagnosis::advice(&self.status(World::run_for)?);
             if let Some(Advice::Vouch { machines }) = advice.first() {

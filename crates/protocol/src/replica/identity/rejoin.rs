@@ -255,6 +255,8 @@ struct Witnesses {
     is_voter: bool,
     /// How many voters may forget, with every committed entry still on another.
     tolerated: usize,
+    /// A majority of the voters are proven, and no log has a later membership. So none has been committed.
+    is_latest: bool,
 }
 
 impl Witnesses {
@@ -299,6 +301,9 @@ impl Inquiry {
         let newest = newest.expect("there is our own");
         let coming =
             reports().flat_map(|report| &report.coming).filter(|next| next.generation > newest.generation);
+        let is_proven = |voter: &&MachineId| self.reports.get(voter).is_some_and(|report| report.proven);
+        let is_latest = coming.clone().next().is_none()
+            && 2 * newest.voters.iter().filter(is_proven).count() > newest.voters.len();
         let memberships = coming.chain([newest]).map(|membership| &membership.voters);
         let mut voters: BTreeSet<_> = memberships.clone().flatten().copied().collect();
         let nominees = voters.iter().copied().filter(|voter| !newest.voters.contains(voter)).collect();
@@ -306,7 +311,7 @@ impl Inquiry {
             voters.extend(env.roster.members_of(core.state.group()));
         }
         let tolerated = tolerated_losses(memberships.map(Vec::len)).unwrap_or(voters.len() / 2);
-        Witnesses { is_voter: voters.remove(&env.me), voters, nominees, tolerated }
+        Witnesses { is_voter: voters.remove(&env.me), voters, nominees, tolerated, is_latest }
     }
 
     /// The sound voters that had applied what this log lacks. One with another history may look new enough without it.
@@ -379,6 +384,9 @@ impl Inquiry {
         if *is_voter && voters.is_empty() {
             // A sole voter adds others on no word but its own, so it may have forgotten that it did.
             silent.extend(env.roster.members_of(core.state.group()).iter().filter(is_silent));
+        }
+        if witnesses.is_latest {
+            return silent;
         }
         // If one of the voters has left the group since, they are those of an old disk, and the rest may lag.
         // That voter may be this machine.
@@ -600,6 +608,7 @@ mod tests {
             nominees: [nominee].into(),
             is_voter: true,
             tolerated: 2,
+            is_latest: false,
         };
         let promotion =
             Membership { voters: vec![LEADER, FOLLOWER, MachineId(3), nominee], ..Membership::default() };
