@@ -888,3 +888,8 @@ These were read, and not run.
 | The test of a drain beside a dead elector | Stricter. The drain must end, and a revocation must still wait |
 | `an_image_from_before_a_promotion_waits_for_the_witnesses…` | As strict. The word now comes before the network heals, and the same refusal is demanded |
 | The audit's `two-copies`, and its check for false alarms | Stricter |
+
+## A write whose answer is lost, in Python
+
+`test_a_write_is_unknown_only_if_it_may_have_been_sent` failed once on a loaded computer. Its client had 8 s to compare clusters, probe a machine, fetch a stamp and send the write, and the stamp was not answered in that time.
+The client rightly said *refused*, since it had sent nothing. We did not find which process had been kept waiting. The test now makes one write with a long timeout first, and the same 8 s cover only the write whose answer is lost. Its assertions are unchanged.
