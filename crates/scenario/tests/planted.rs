@@ -54,6 +54,8 @@ mod hunt {
                 "receipts-witnesses-give-images-away"
             }
             Bug::VoteIgnoresWitnesses | Bug::WitnessLogsNothing => "receipts-witnesses-outrank-a-vouch",
+            Bug::RosterIsNoWitness => "receipts-roster-keeps-old-members-out",
+            Bug::RosterProvenBeforeCheck => "receipts-roster-outranks-an-early-vouch",
             Bug::ReceiptIsSentOnce => "receipts-witnesses-that-missed-the-last-write",
             Bug::DeposedLeaderReportsLoss => "receipts-witnesses-of-a-deposed-leader",
             Bug::LostReceiptIsKept => "receipts-witnesses-that-come-late",

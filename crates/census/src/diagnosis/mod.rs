@@ -167,11 +167,12 @@ fn forked_replicas(census: &Census) -> impl Iterator<Item = String> {
         (!groups.is_empty()).then(|| {
             format!(
                 "{} has another history than the leader of {} ({}), or one too old to compare, and takes no part there. \
-                 If it or the others ran on an old disk, each may hold writes that the other lacks. To keep the history that is \
-                 serving, stop that machine, move its directory away, and start it with --join.",
+                 Do not empty its directory: if the others ran on old disks, it has the only copy of acknowledged writes. \
+                 This saves its records for `restore`, and only then lets it copy the history that is serving: {}",
                 census.address(status.machine),
                 count(groups.len(), "group"),
-                list(&groups)
+                list(&groups),
+                remains::command(census, status.machine, &groups)
             )
         })
     })

@@ -27,21 +27,34 @@ fn holders(census: &Census) -> impl Iterator<Item = &MachineStatus> {
     census.up().chain(keepers).filter(|status| !status.unsalvaged.is_empty())
 }
 
-/// One problem for each machine that keeps unsalvaged replicas.
+/// The command that saves a machine's replicas of these groups, and then drops them.
+pub(super) fn command(census: &Census, machine: MachineId, groups: &[GroupId]) -> String {
+    format!(
+        "`rightlink remains {} --groups {} --save DIR --cluster-id {}`",
+        census.address(machine),
+        groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
+        census.roster.cluster
+    )
+}
+
+/// One problem for each machine that keeps unsalvaged replicas of groups that are gone.
 pub(super) fn problems(census: &Census) -> impl Iterator<Item = String> {
-    holders(census).map(|status| {
-        let (address, groups) = (census.address(status.machine), &status.unsalvaged);
+    holders(census).filter_map(|status| {
+        let mut groups = status.unsalvaged.clone();
+        groups.retain(|group| !census.roster.groups.contains_key(group));
         let replicas = status.replicas.iter().filter(|replica| groups.contains(&replica.group));
-        format!(
-            "{address} keeps what is left of {} ({}), with about {}. No live group is known to have all of that, so it may \
-             hold acknowledged writes that the cluster lacks. Save it for `restore`, or give it up with --discard in \
-             place of --save DIR: `rightlink remains {address} --groups {} --save DIR --cluster-id {}`",
-            count(groups.len(), "removed group"),
-            list(groups),
-            count(replicas.map(|replica| replica.records).sum::<u64>(), "record"),
-            groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
-            census.roster.cluster
-        )
+        (!groups.is_empty()).then(|| {
+            format!(
+                "{} keeps what is left of {} ({}), with about {}. No live group is known to have all of that, so it may \
+                 hold acknowledged writes that the cluster lacks. Save it for `restore`, or give it up with --discard in \
+                 place of --save DIR: {}",
+                census.address(status.machine),
+                count(groups.len(), "removed group"),
+                list(&groups),
+                count(replicas.map(|replica| replica.records).sum::<u64>(), "record"),
+                command(census, status.machine, &groups)
+            )
+        })
     })
 }
 

@@ -147,9 +147,9 @@ pub enum Command {
     Fork(fork::Args),
     /// Save or discard what a machine keeps of groups that were given up
     ///
-    /// A replica that holds more than `vouch --accept-loss` read stays on its disk, since it may have acknowledged
-    /// writes that the cluster lacks. `rightlink status` lists it, and gives this command. It exits with 1, and the
-    /// replica stays, if some of its leaves cannot be read.
+    /// A replica that holds more than `vouch --accept-loss` read, or another history than its group, stays on its disk,
+    /// since it may have acknowledged writes that the cluster lacks. `rightlink status` lists it, and gives this command.
+    /// It exits with 1, and the replica stays, if some of its leaves cannot be read.
     Remains(remains::Args),
     /// Measure the standard workload, checking every answer. Exits with 1 on a wrong one, and with 4 if a request failed
     Bench(Box<rightlink_bench::Args>),

@@ -1,4 +1,4 @@
-//! `rightlink remains`: saves or discards the replicas of lost groups that hold more than their recovery read.
+//! `rightlink remains`: saves or discards the replicas that hold more than a recovery read, or another history than their group.
 //!
 //! The replicas of one machine may overlap in their keys, so each becomes a backup of its own. Such a backup is partial:
 //! it covers only the keys of the replica's leaves.
@@ -28,7 +28,7 @@ pub struct Args {
     /// The machine, as `rightlink status` names it
     #[arg(value_name = "ADDR", value_parser = target::address)]
     machine: Address,
-    /// The lost groups whose replicas it keeps
+    /// The groups whose replicas it keeps
     #[arg(long, required = true, value_name = "GROUP,...", value_delimiter = ',')]
     groups: Vec<u32>,
     /// Write each replica as a backup into a new directory under DIR, read that back, and then drop the replica

@@ -49,6 +49,8 @@ mod switch {
         WitnessesAreIgnored,
         VoteIgnoresWitnesses,
         WitnessLogsNothing,
+        RosterIsNoWitness,
+        RosterProvenBeforeCheck,
         CheckpointLacksReceipts,
         LostReceiptIsKept,
         ReceiptIsSentOnce,

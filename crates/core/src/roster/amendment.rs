@@ -10,8 +10,8 @@ use super::identity::endings::NewEndings;
 use super::identity::loss::Recoveries;
 use super::{Ancestry, GroupEntry, MachineEntry, Roster, RosterExt, Settings};
 use crate::base::extension::extension;
-use crate::base::identity::history::Signature;
 use crate::base::identity::incarnation::IncarnationDigest;
+use crate::base::identity::receipt::CommitReceipt;
 use crate::{MachineId, Start};
 
 /// A machine that is further behind than this many changed entries gets the whole roster.
@@ -84,9 +84,9 @@ impl History {
 
 impl Roster {
     /// Makes a new edition of the changes since `before`.
-    pub(super) fn publish(&mut self, before: &Roster, signature: Signature) {
+    pub(super) fn publish(&mut self, before: &Roster, receipt: Option<CommitReceipt>) {
         self.edition += 1;
-        self.ancestry.note(self.edition, signature);
+        self.sign(receipt);
         self.advance_epoch(before);
         self.bind_if_successor_is_open();
         let machines = differences(&before.machines, &self.machines).map(Subject::Machine);

@@ -14,8 +14,9 @@ use super::{
     Applicant, Finding, Loss, Room, Roster, RosterExt, RunId, Stage, drain, growth, planner, repair,
 };
 use crate::admin::AdminReply;
-use crate::base::identity::history::{Ending, Signature};
+use crate::base::identity::history::Ending;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
+use crate::base::identity::receipt::CommitReceipt;
 use crate::base::raft::Position;
 use crate::roster::retention::Retention;
 use crate::{Format, MachineId, Start};
@@ -87,7 +88,7 @@ pub struct Description {
 pub struct Draft {
     before: Option<Roster>,
     /// That of the entry which is being applied.
-    pub signature: Signature,
+    pub receipt: Option<CommitReceipt>,
 }
 
 impl Draft {
@@ -111,7 +112,7 @@ impl Draft {
                 roster.format() > Format::V7 || roster.ext == RosterExt::default(),
                 "format 7 has no tagged fields"
             );
-            roster.publish(&before, self.signature);
+            roster.publish(&before, self.receipt);
         }
     }
 }

@@ -61,6 +61,7 @@ use self::identity::origin::Origin;
 pub use self::repair::Outage;
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
+use crate::base::identity::receipt::CommitReceipt;
 use crate::{ClusterId, Format, MachineId, Retention, Start};
 
 /// The home of the tree's first leaf.
@@ -105,6 +106,7 @@ extension! {
         1 => format: Format,
         40 => origin: Option<Origin>,
         20 => electorate: Option<Electorate>,
+        50 => receipt: Option<CommitReceipt>,
     }
 }
 

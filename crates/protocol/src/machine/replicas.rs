@@ -293,7 +293,7 @@ impl Replicas {
         self.iter_mut().for_each(|replica| replica.handle_checkpoint_durable(env));
     }
 
-    /// The lost groups of which this machine holds more than their recovery read.
+    /// The groups of which this machine may hold writes that the cluster lacks.
     pub fn unsalvaged(&self, env: &Env) -> impl Iterator<Item = GroupId> {
         self.by_group.iter().filter(|(_, replica)| replica.is_unsalvaged(env)).map(|(&group, _)| group)
     }

@@ -42,9 +42,9 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
     let mut waiters =
         leader.as_mut().and_then(|leader| leader.take_waiters(index, encoded.len())).map(Vec::into_iter);
     let (position, prefix) = (core.consensus.applied(), core.consensus.applied_prefix());
-    core.state.draft.signature = prefix.signature();
+    core.state.draft.receipt = Some(CommitReceipt { position, prefix });
     if !encoded.is_empty() {
-        core.last_change = Some(CommitReceipt { position, prefix });
+        core.last_change = core.state.draft.receipt;
     }
     let (mut undecoded, mut commands) = (ops::commands(encoded), Vec::with_capacity(VISITS));
     loop {

@@ -27,7 +27,7 @@ impl Replica {
         runs.filter(|run| leads && run.level == Level::LEAF).for_each(|run| leaving.insert(&run.fences));
         let voters = consensus.membership().voters.iter().copied();
         let silent = voters.filter(|&voter| voter != env.me && !env.hears(voter));
-        let unmet = self.receipt_check.unmet(&self.core).filter(|_| !self.is_proven());
+        let unmet = self.receipt_check.unmet(&self.core, env).filter(|_| !self.is_proven());
         ReplicaStatus {
             group: state.group(),
             term: consensus.term(),

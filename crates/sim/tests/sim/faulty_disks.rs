@@ -132,7 +132,8 @@ fn nothing_is_copied_when_every_disk_is_full() -> Result {
     let roster = cluster.world.roster();
     assert!(roster.edition <= expected.edition + machines.len() as u64);
     assert_eq!((&roster.machines, &roster.groups), (&expected.machines, &expected.groups));
-    assert_eq!((&roster.settings, &roster.ext), (&expected.settings, &expected.ext));
+    assert_eq!((&roster.settings, roster.format()), (&expected.settings, expected.format()));
+    assert_eq!((roster.electorate(), roster.id_to_leave()), (expected.electorate(), expected.id_to_leave()));
     Ok(())
 }
 

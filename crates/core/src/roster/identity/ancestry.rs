@@ -8,11 +8,15 @@
 //!
 //! A group that has gone back and changes nothing would have no edition to differ in. But a disk can go back only in a
 //! new incarnation, so the group's leader makes an edition whenever a member has claimed one.
+//!
+//! A roster also names the log entry that made it, so every machine that holds it is a witness for the roster's group.
 
 use serde::{Deserialize, Serialize};
 
 use super::era::EDITIONS_PER_ERA;
+use crate::Format;
 use crate::base::identity::history::Signature;
+use crate::base::identity::receipt::CommitReceipt;
 use crate::roster::Roster;
 
 /// A roster that is older than so many changes of the signature cannot be compared, and is taken to be merely old.
@@ -55,6 +59,18 @@ impl Ancestry {
 impl Roster {
     pub fn ancestry(&self) -> &Ancestry {
         &self.ancestry
+    }
+
+    /// Returns the entry of the [home](Roster::home) group's log that made this edition. The first edition of an era has none.
+    pub fn receipt(&self) -> Option<CommitReceipt> {
+        self.ext.receipt
+    }
+
+    /// Records the entry that has made this edition.
+    pub(crate) fn sign(&mut self, receipt: Option<CommitReceipt>) {
+        self.ancestry
+            .note(self.edition, receipt.map(|receipt| receipt.prefix).unwrap_or_default().signature());
+        self.ext.receipt = receipt.filter(|_| self.format() > Format::V7);
     }
 
     /// Whether this roster and another are known to differ in an edition that both have. Those of two eras never do,

@@ -171,6 +171,7 @@ impl Roster {
         (next.next_group, next.next_machine) = (next.home(), MachineId(next.home().0 + 1));
         next.history = History::beginning_at(next.edition);
         next.ancestry = Ancestry::beginning_at(next.edition);
+        next.ext.receipt = None;
         // A lost edition may have lifted retention, and a record that has expired cannot be brought back.
         next.settings.retention = None;
         next.open_recovery(run);

@@ -85,7 +85,11 @@ impl Machine {
     /// Drops an unsalvaged replica. If the machine crashes before that is synced, the replica is reported again.
     fn discard(&mut self, group: GroupId) -> Result<Sequel, Outcome> {
         match self.replicas.get(group).map(|replica| replica.is_unsalvaged(&self.env)) {
-            Some(true) => self.replicas.drop_replica(group, &mut self.env),
+            Some(true) => {
+                self.replicas.drop_replica(group, &mut self.env);
+                // A member of a live group begins again with an empty replica.
+                self.replicas.follow_roster(&mut self.env);
+            }
             Some(false) => return Err(invalid(format!("the replica of group {group} is not unsalvaged"))),
             // The request was sent twice.
             None => {}

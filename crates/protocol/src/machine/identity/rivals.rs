@@ -25,10 +25,10 @@ use crate::{MachineId, Start, Time};
 pub const RIVAL_HISTORIES: &str = "Most machines were restored from images and some were not, or a loss was \
     accepted on disks from before some machines joined. So the \
     cluster has two histories, and each may hold writes that the other lacks. Where they meet, the machine that has \
-    returned stops serving, and keeps its data. To keep the \
-    history that is serving, stop each machine that has stood aside, move its directory away, and start it with --join. \
-    To keep the other, or to back it up first, stop the machines that are serving, and then restart those that have \
-    stood aside.";
+    returned stops serving, and keeps its data. The history that is serving may be the older one, so empty no \
+    directory before you have a backup of each. Run `rightlink backup`, stop the machines that are serving, restart those \
+    that have stood aside, and run it again. Then move away the directories of the side that you give up, and start its \
+    machines with --join.";
 
 /// The least time between two requests to compare lineages.
 const COMPARE_EVERY: Duration = Duration::from_millis(50);

@@ -248,6 +248,12 @@ fn return_after_a_drain(elections: usize) {
     }
 }
 
+fn unsalvaged_of_removed_groups(trio: &mut Trio) -> Vec<GroupId> {
+    let machine = trio.machine(FORKED);
+    let unsalvaged = machine.status().unsalvaged.into_iter();
+    unsalvaged.filter(|&group| machine.roster().has_removed_group(group)).collect()
+}
+
 #[test]
 fn a_kept_replica_outlives_a_restart_and_the_removal_of_its_group() {
     for checkpoint_ms in [0, 30_000] {
@@ -257,7 +263,7 @@ fn a_kept_replica_outlives_a_restart_and_the_removal_of_its_group() {
         trio.restart(FORKED);
         remove_group(&mut trio);
         trio.run_ms(5000);
-        assert_eq!(trio.machine(FORKED).status().unsalvaged, [GROUP]);
+        assert_eq!(unsalvaged_of_removed_groups(&mut trio), [GROUP]);
         assert_eq!(trio.nodes(FORKED), kept);
     }
 }
@@ -283,7 +289,7 @@ fn a_replica_whose_group_was_removed_before_they_could_be_compared_is_kept_too()
     trio.restart(FORKED);
     remove_group(&mut trio);
     trio.run_ms(5000);
-    assert_eq!(trio.machine(FORKED).status().unsalvaged, [GROUP]);
+    assert_eq!(unsalvaged_of_removed_groups(&mut trio), [GROUP]);
 }
 
 /// Holds more elections than a replica remembers terms, while [`FORKED`] is away.

@@ -2,6 +2,7 @@
 //!
 //! Usually it is dropped a moment later. If the group was lost, it is kept until the [recovery](crate::recovery) has
 //! read its leaves. One that holds more than the recovery read is *unsalvaged*, and only an operator can have it dropped.
+//! A [kept](super::fork) replica of a live group is saved and dropped by the same commands, and halts when it is first read.
 
 use rightlink_tree::{Fences, Level};
 use rightlink_wire::Outcome;
@@ -36,9 +37,12 @@ impl Replica {
         !is_roster_group(state.group()) && (has_leaf || consensus.last().index > consensus.applied().index)
     }
 
-    /// Whether its group is gone, and it may hold writes that a recovery did not read, or that the group never had.
+    /// Whether it may hold writes that a recovery did not read, or that its group never had.
     pub fn is_unsalvaged(&self, env: &Env) -> bool {
         let group = self.core.state.group();
+        if !env.roster.has_removed_group(group) {
+            return self.is_kept();
+        }
         let goes_further =
             || env.roster.salvaged_up_to(group).is_some_and(|read| self.core.consensus.last() > read);
         let may_have_forked =
@@ -75,6 +79,9 @@ impl Replica {
     /// The whole log is applied first. A follower hears late of what is committed, so the last writes that were
     /// acknowledged may be in no other place. The clients of the rest were told that their outcome is unknown.
     pub fn read_remains(&mut self, keys: Fences, env: &mut Env) -> Option<Outcome> {
+        if !self.is_halted {
+            self.halt(env);
+        }
         if !self.apply_whole_log(env) {
             return None;
         }

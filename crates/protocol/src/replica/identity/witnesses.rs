@@ -4,6 +4,9 @@
 //! has what they name, whatever its peers or an operator have said. Nor does it vote for a log that lacks it, since that
 //! leader would overwrite the last copy when its holder returns.
 //!
+//! The roster is a receipt of its own group, and the restart check brings the newest that a majority of the machines has.
+//! So that group cannot go back past a recovery or a revocation, whichever of its members and witnesses are silent.
+//!
 //! A group whose witnesses were all silent may have gone on without a write. Its members could then never be proven
 //! again. So each new leader asks every witness what it holds, however long that takes. If the leader's log lacks that
 //! entry, it raises the alarm and has everyone drop the receipt.
@@ -29,6 +32,10 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 impl Core {
     fn covers(&self, receipt: &CommitReceipt) -> bool {
         self.consensus.compare(receipt.prefix).is_covered()
+    }
+
+    fn holds_roster(&self, env: &Env) -> bool {
+        self.state.group() == env.roster.home()
     }
 
     fn tell(&self, machines: impl IntoIterator<Item = MachineId>, message: ReceiptMessage, env: &mut Env) {
@@ -111,6 +118,8 @@ pub struct ReceiptCheck {
     is_settled: bool,
     /// The replica started with a watermark that fits, so an operator's word alone could prove it.
     may_be_vouched_for: bool,
+    /// A leader has said that the group went on without this entry, which the machine's roster may still name.
+    lost: Option<CommitReceipt>,
 }
 
 impl ReceiptCheck {
@@ -127,7 +136,7 @@ impl ReceiptCheck {
         }
         self.is_settled = silent.is_empty() || self.deadline.is_some_and(|deadline| env.now >= deadline);
         core.tell(silent, ReceiptMessage::Ask(env.start), env);
-        if let Some(receipt) = self.unmet(core) {
+        if let Some(receipt) = self.unmet(core, env) {
             core.tell(core.consensus.leader(), ReceiptMessage::Check(receipt), env);
         }
     }
@@ -139,29 +148,39 @@ impl ReceiptCheck {
         self.is_settled |= witnesses.iter().all(|witness| self.answers.contains_key(witness));
     }
 
-    fn receipts(&self) -> impl Iterator<Item = CommitReceipt> {
-        self.answers.values().flatten().copied().filter(|_| !planted!(WitnessesAreIgnored))
+    fn receipts(&self, core: &Core, env: &Env) -> impl Iterator<Item = CommitReceipt> {
+        let of_roster = env.roster.receipt().filter(|&receipt| {
+            core.holds_roster(env) && Some(receipt) != self.lost && !planted!(RosterIsNoWitness)
+        });
+        self.answers.values().flatten().copied().chain(of_roster).filter(|_| !planted!(WitnessesAreIgnored))
     }
 
     /// Returns the latest receipt whose entry this log lacks.
-    pub fn unmet(&self, core: &Core) -> Option<CommitReceipt> {
-        self.receipts().filter(|receipt| !core.covers(receipt)).max_by_key(|receipt| receipt.position)
+    pub fn unmet(&self, core: &Core, env: &Env) -> Option<CommitReceipt> {
+        self.receipts(core, env)
+            .filter(|receipt| !core.covers(receipt))
+            .max_by_key(|receipt| receipt.position)
     }
 
     /// Whether the replica may be proven, as far as the witnesses are concerned. A newcomer needs its leader's word, and
     /// waits for no silent witness. A learner that may be vouched for does, since it may be an old image of a voter.
-    pub fn allows_proof(&self, core: &Core, env: &Env) -> bool {
+    pub fn allows_proof(&self, is_cleared: bool, core: &Core, env: &Env) -> bool {
         let is_newcomer = !self.may_be_vouched_for && core.consensus.membership().learners.contains(&env.me);
         let is_synced = |receipt| core.covers(&receipt) && receipt.position <= core.consensus.last_synced();
+        // Until the restart check has passed, the machine's roster may be as old as the replica.
+        let awaits_roster =
+            !is_cleared && core.holds_roster(env) && env.has_receipts() && !planted!(RosterProvenBeforeCheck);
         (self.is_settled || is_newcomer)
-            && (self.receipts().all(is_synced) || planted!(ProofIgnoresWitnesses))
+            && !awaits_roster
+            && (self.receipts(core, env).all(is_synced) || planted!(ProofIgnoresWitnesses))
     }
 
     /// Whether the replica may act on this message, which it may not if that asks for a vote for too old a log.
-    pub fn admits(&self, message: &RaftMessage) -> bool {
+    pub fn admits(&self, message: &RaftMessage, core: &Core, env: &Env) -> bool {
         let is_new_enough = |receipt: CommitReceipt| message.position >= receipt.position;
         !matches!(message.kind, Kind::PreVote | Kind::Vote | Kind::SuccessorVote)
-            || (self.is_settled && (self.receipts().all(is_new_enough) || planted!(VoteIgnoresWitnesses)))
+            || (self.is_settled
+                && (self.receipts(core, env).all(is_new_enough) || planted!(VoteIgnoresWitnesses)))
     }
 }
 
@@ -179,11 +198,11 @@ impl Replica {
                     leader.receipts.check(receipt, &self.core);
                 }
             }
-            ReceiptMessage::Lost(lost) if !planted!(LostReceiptIsKept) => self
-                .receipt_check
-                .answers
-                .values_mut()
-                .for_each(|held| _ = held.take_if(|held| *held == lost)),
+            ReceiptMessage::Lost(lost) if !planted!(LostReceiptIsKept) => {
+                let check = &mut self.receipt_check;
+                check.answers.values_mut().for_each(|held| _ = held.take_if(|held| *held == lost));
+                check.lost = env.roster.receipt().filter(|&receipt| receipt == lost).or(check.lost);
+            }
             _ => {}
         }
     }
