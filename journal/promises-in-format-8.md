@@ -49,7 +49,7 @@ At `3e73f1c4`, all twenty of the latest reviews passed, and so did the ten contr
 | Cases | Why | What tests it now |
 |---|---|---|
 | 5 | They grow a cluster of one, which is refused | `lone-copy` |
-| 10 | They accept a loss on one machine of three, for which `status` now advises `fork` | `fork-with-failing-reads`, `fork-without-the-volume`, `rivals`, `remains`, `member-returns-in-time`. Four have no story: a hung read, a merge over reverted values, and successors of one and of two members |
+| 10 | They accept a loss on one machine of three, for which `status` now advises `fork` | `fork-with-failing-reads`, `fork-without-the-volume`, `rivals`, `remains`, `member-returns-in-time`. Four have scripts instead: a hung read (`rule11-fork-beside-reads-that-hang`), a merge over reverted values (`rule11-fork-of-older-values-says-so`, beside the process test of what `restore --merge` says), and successors of one and of two members (`rule11-successor-of-one-takes-no-keys`, `rule11-second-member-of-a-successor-has-the-last-writes`). The last two need six machines, since three no longer accept a loss. All four passed with no change to the product, with ten timings |
 | 1 | It vouches for a copy, which is refused | `two-copies` |
 | 2 | Their client names no cluster, and crashes | `revoked-proxy`, though not with a machine's own session |
 | 1 | It compares a gRPC answer that has new fields. With that mended **the fault shows:** an unnamed caller of a trial is served by the next cluster at that address, as the guide admits | `moved-hosts`, for nodes that are no trial |

@@ -60,7 +60,8 @@ By reading only:
 - A second fork is refused if one survivor had not heard that the first had ended when its command was interrupted. The refusal says to leave that machine out.
 - A plan counts a survivor's records before its log is applied. After a restart it said "0 records", and one was then salvaged.
 - In the scripts, the first put of a client that had been idle through a recovery ended as unknown, with an id that its group no longer remembers. We did not check whether `53923e61` does the same.
-- `a_dead_machine_erases_itself_though_all_that_it_knew_have_left` failed once on a busy machine, and its output was not kept. Twenty further runs did not reproduce that.
+- `a_dead_machine_erases_itself_though_all_that_it_knew_have_left` failed once on a busy machine, and its output was not kept. Twenty further runs did not reproduce that. Eight copies at once on eight cores did, in 2 of 24 runs:
+  `local start` returned while its new node was still asking to join, so `drain` counted too few machines and refused. `local start` now waits for the admission, unless the cluster can admit nobody, and 40 such runs passed.
   We suspect that it drains before its three new nodes have joined.
 
 ## Two seeds

@@ -82,6 +82,8 @@ fn of_one_machine(verb: &str) -> Result<fn(MachineId) -> Fault> {
         "damage-log" => |id| Fault::Injure(id, Injury::DamageLog),
         "damage-store" => |id| Fault::Injure(id, Injury::DamageStore),
         "damage-pages" => |id| Fault::Injure(id, Injury::DamagePages(1.0)),
+        "hang-pages" => |id| Fault::Injure(id, Injury::HangPages(1.0)),
+        "release-pages" => |id| Fault::Injure(id, Injury::ReleaseHungPages),
         _ => return Err(malformed(format!("there is no command `{verb}`"))),
     })
 }

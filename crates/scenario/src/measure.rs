@@ -82,6 +82,10 @@ fn measure(line: &mut Line<'_>, stage: &mut Stage) -> Result<u64> {
             let up = cast.machines(line, world)?.into_iter().filter_map(|id| world.machine(id));
             up.filter(|machine| machine.has_compared_rosters()).count() as u64
         }
+        "open-groups-of-one" => {
+            let (roster, groups) = (world.roster(), world.roster().groups.iter());
+            groups.filter(|(group, entry)| roster.is_open(**group) && entry.members.len() == 1).count() as u64
+        }
         "twins-up" => world.twins_up() as u64,
         "depth" | "leaves" | "unposted" | "home-of" => shape(word, line, world)?,
         _ => mark.passed(moment(word)?, world),

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rightlink_census::Presence;
 use rightlink_census::diagnosis::{Advice, advice, problems};
+use rightlink_census::{Census, Presence};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::recovery::{Failure, Waivers};
 use rightlink_sim::world::World;
@@ -36,10 +36,10 @@ impl Stage {
         Err(Flop::Unmet(format!("status says: {}", problems(&census).join(" "))))
     }
 
-    /// `problem => WORDS` runs `status`, which must list a problem with those words.
-    pub fn expect_problem(&mut self, line: &mut Line<'_>) -> Result<()> {
-        let said = problems(&self.world.status(World::run_for)?).join(" ");
-        let words = line.expectation().ok_or_else(|| malformed("`problem` needs an expectation"))?;
+    /// `problem => WORDS` and `note => WORDS` run `status`, which must have those words in that `list`.
+    pub fn expect_status(&mut self, list: fn(&Census) -> Vec<String>, line: &mut Line<'_>) -> Result<()> {
+        let said = list(&self.world.status(World::run_for)?).join(" ");
+        let words = line.expectation().ok_or_else(|| malformed("an expectation is missing"))?;
         said.contains(words).then_some(()).ok_or_else(|| Flop::Unmet(format!("status says: {said}")))
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rightlink_census::diagnosis;
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_protocol::roster::Settings;
@@ -164,7 +165,8 @@ impl Stage {
                 self.world.cut_power_before_writes_land(&machines)?;
             }
             "exceed-fault-model" => self.world.exceed_fault_model(),
-            "problem" => self.expect_problem(&mut line)?,
+            "problem" => self.expect_status(diagnosis::problems, &mut line)?,
+            "note" => self.expect_status(diagnosis::notes, &mut line)?,
             "revoke" => seen = Some(self.revoke(&mut line)?),
             "interrupt" => self.world.interrupt_recovery(),
             "settle" => self.settle()?,

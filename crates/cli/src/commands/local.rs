@@ -4,8 +4,8 @@ use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use rightlink_census::Fleet;
 use rightlink_census::fleet::was_answered;
+use rightlink_census::{Census, Fleet, Group};
 use rightlink_client::{ClusterId, Credentials};
 use rightlink_local::{LocalCluster, LocalError, Settings};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
@@ -35,7 +35,7 @@ pub struct Args {
 enum Action {
     /// Start a cluster and return when it serves. On an existing directory, restart the nodes that are down
     Up(Wishes),
-    /// Start one node, again or as a new one, without waiting for its groups
+    /// Start one node, again or as a new one. It waits for a new one to be admitted, but not for its groups
     Start {
         /// The node's number, from 0
         #[arg(long, value_name = "I")]
@@ -194,8 +194,27 @@ async fn start(local: &LocalCluster, node: usize, leave_cluster: Option<ClusterI
         None => local.start(&[node])?,
     };
     until_answering(local, &fleet(local, &started)?, &started).await?;
+    until_admitted(local, node).await?;
     let state = if started.is_empty() { "was already running" } else { "is running" };
     note(format!("Node {node} {state} on {}.", local.address(node)));
+    Ok(())
+}
+
+/// Waits for a new node to join, so that the next command can count on it. It does not wait for a cluster that can admit nobody.
+async fn until_admitted(local: &LocalCluster, node: usize) -> Result {
+    let (fleet, address) = (fleet(local, &local.nodes())?, Address::from(local.address(node)));
+    let deadline = Instant::now() + TIMEOUT;
+    let can_admit = |census: Census| {
+        let is_electing = |group: &Group| group.id == census.roster.home() && group.is_electing();
+        census.roster_is_serving() || census.groups().iter().any(is_electing)
+    };
+    while Instant::now() < deadline
+        && local.pid(node).is_some()
+        && fleet.probe(&address, AdminRequest::Status).await.is_err()
+        && Census::take(&fleet).await.is_ok_and(can_admit)
+    {
+        wait::pause(fleet.seeds().len()).await;
+    }
     Ok(())
 }
 
