@@ -9,8 +9,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 BUILT = ROOT / "target/compare"
-# The first commit at which the whole system ran and could be measured, before any tuning.
-BASELINE_COMMIT = "cf68eff"
+# The last release, and the first commit at which the whole system ran and could be measured.
+EARLIER = {"released": "53923e61", "first": "cf68eff"}
 
 
 def call(*command, cwd=ROOT):
@@ -26,12 +26,13 @@ def rightlink():
     return cargo(ROOT, ROOT / "target", "rightlink-cli") / "rightlink"
 
 
-def baseline():
-    source = BUILT / BASELINE_COMMIT
+def earlier(name):
+    commit = EARLIER[name]
+    source = BUILT / commit
     if not source.exists():
-        archive = subprocess.run(["git", "archive", BASELINE_COMMIT], cwd=ROOT, capture_output=True)
+        archive = subprocess.run(["git", "archive", commit], cwd=ROOT, capture_output=True)
         if archive.returncode:
-            sys.exit(f"commit {BASELINE_COMMIT} is not here. Build it elsewhere, and give its program as --baseline")
+            sys.exit(f"commit {commit} is not here. Build it elsewhere, and give its program as --{name}")
         source.mkdir(parents=True)
         subprocess.run(["tar", "-x"], cwd=source, input=archive.stdout, check=True)
     return cargo(source, source / "target", "rightlink-cli") / "rightlink"
@@ -46,6 +47,23 @@ def etcd():
         sys.exit("etcd is built from source, and needs Go. Install it, or leave etcd out with --only")
     call("go", "build", "-o", BUILT / "etcd", ".", cwd=HERE / "etcd")
     return BUILT / "etcd"
+
+
+def valkey():
+    """The folder with Valkey's programs."""
+    if found := shutil.which("valkey-server"):
+        return Path(found).parent
+    if not (BUILT / "valkey").exists():
+        if not shutil.which("micromamba"):
+            sys.exit("Install `valkey-server`, or `micromamba`, which can fetch it. Or leave Valkey out with --only")
+        call("micromamba", "create", "--quiet", "--yes", "-p", BUILT / "valkey", "-c", "conda-forge", "valkey-server")
+    return BUILT / "valkey/bin"
+
+
+def nodelay():
+    BUILT.mkdir(parents=True, exist_ok=True)
+    call("cc", "-shared", "-fPIC", "-o", BUILT / "nodelay.so", HERE / "nodelay.c")
+    return BUILT / "nodelay.so"
 
 
 def postgres():

@@ -9,9 +9,22 @@ import urllib.request
 from pathlib import Path
 
 import install
+from rig import LocalCluster, pinned
 
 REPLICAS = range(3)
 START_SECONDS = 60
+# Fewer pipelined clients make larger batches, but each is driven by one thread of the generator.
+FEWEST_CLIENTS = 12
+RATE_PER_CLIENT = 125_000
+
+
+def pipelined_clients(rate):
+    return ["--connections", max(FEWEST_CLIENTS, rate // RATE_PER_CLIENT)]
+
+
+def pools(inserts, lookups, scans):
+    """The generator's flags for how many connections carry batches of each kind."""
+    return ["--for-inserts", inserts, "--for-lookups", lookups, "--for-scans", scans]
 
 
 class Store:
@@ -20,14 +33,13 @@ class Store:
     What suits a store best depends on the rate, so the shape of its clients does too."""
 
     def __init__(self, options):
-        self.pin = ["taskset", "-c", options.server_cores]
+        self.cores = options.server_cores
         self.base_port = options.base_port
         self.processes = []
 
     def spawn(self, log, *command, **how):
         with open(log, "w") as output:
-            words = [*self.pin, *map(str, command)]
-            self.processes.append(subprocess.Popen(words, stdout=output, stderr=output, **how))
+            self.processes.append(subprocess.Popen(pinned(self.cores, *command), stdout=output, stderr=output, **how))
 
     def pids(self):
         return [process.pid for process in self.processes]
@@ -50,32 +62,24 @@ class Store:
 class Rightlink(Store):
     """Default settings. Whichever version serves, the current one sends the load."""
 
-    # Fewer pipelined clients make larger batches, but each is driven by one thread of the generator.
-    FEWEST_CLIENTS = 12
-    RATE_PER_CLIENT = 125_000
-
     def __init__(self, options, program, pipelined):
         super().__init__(options)
         self.program, self.sender = program, install.rightlink()
         self.pipelined = pipelined
 
     def start(self, folder):
-        self.folder = folder
-        up = ["local", "up", "--dir", folder, "--nodes", str(len(REPLICAS)), "--base-port", str(self.base_port)]
-        started = subprocess.run([*self.pin, self.program, *up], capture_output=True, text=True)
-        if started.returncode:
-            raise RuntimeError(started.stderr)
+        self.cluster = LocalCluster(self.program, len(REPLICAS), self.base_port, cores=self.cores, parent=folder)
+        self.cluster.up()
 
     def pids(self):
-        return [int(file.read_text()) for file in self.folder.glob("node-*.pid")]
+        return [self.cluster.pid(node) for node in REPLICAS]
 
     def stop(self):
-        subprocess.run([self.program, "local", "down", "--dir", self.folder], capture_output=True)
+        self.cluster.remove()
 
     def generator(self, rate, load):
-        cluster = ",".join(f"127.0.0.1:{self.base_port + node}" for node in REPLICAS)
-        shape = ["--connections", max(self.FEWEST_CLIENTS, rate // self.RATE_PER_CLIENT)] if self.pipelined else []
-        return [self.sender, "bench", "--json", "--cluster", cluster, "--timeout", "5s", *shape, *load]
+        shape = pipelined_clients(rate) if self.pipelined else []
+        return [self.sender, "bench", "--json", *self.cluster.reach(), "--timeout", "5s", *shape, *load]
 
 
 class RightlinkGrpc(Rightlink):
@@ -89,7 +93,7 @@ class RightlinkGrpc(Rightlink):
         self.sender = install.generator()
 
     def generator(self, rate, load):
-        machines = [f"127.0.0.1:{self.base_port + node}" for node in REPLICAS]
+        machines = self.cluster.addresses
         return [self.sender, *load, "--connections", 1, "rightlink-grpc", "--channels", self.CHANNELS, *machines]
 
 
@@ -138,15 +142,12 @@ class Etcd(Store):
 
 
 class Postgres(Store):
-    READERS = 16
-    # More writers share more of each sync, which raises the peak, but below it they lengthen the tail.
-    FEW_WRITERS, MANY_WRITERS = 64, 128
-    FEW_WRITERS_UP_TO = 60_000
     SPARE_LOG_FILES = 16
 
     def __init__(self, options):
         super().__init__(options)
         self.programs, self.sender = install.postgres(), install.generator()
+        self.pools = pools(*options.postgres_pools)
         self.primary = f"host=127.0.0.1 port={self.base_port} user=postgres dbname=postgres"
         # PostgreSQL will not run as root.
         self.user = "postgres" if os.geteuid() == 0 else None
@@ -195,9 +196,40 @@ class Postgres(Store):
         super().stop(signal.SIGQUIT)
 
     def generator(self, rate, load):
-        writers = self.FEW_WRITERS if rate <= self.FEW_WRITERS_UP_TO else self.MANY_WRITERS
-        pools = ["--readers", self.READERS, "--writers", writers]
-        return [self.sender, *load, "--connections", 1, "postgres", self.primary, *pools]
+        return [self.sender, *load, *pipelined_clients(rate), "postgres", self.primary, *self.pools]
+
+
+class Valkey(Store):
+    """A server has one thread for commands, so the depots are dealt to several primaries, each with two replicas."""
+
+    SETTINGS = ["--bind", "127.0.0.1", "--appendonly", "yes", "--appendfsync", "always", "--save", ""]
+    # The log is not rewritten within a run, and a replica is copied to as soon as it calls.
+    SETTINGS += ["--auto-aof-rewrite-percentage", "0", "--repl-diskless-sync-delay", "0"]
+
+    def __init__(self, options):
+        super().__init__(options)
+        self.programs, self.sender = install.valkey(), install.generator()
+        self.environment = os.environ | {"LD_PRELOAD": str(install.nodelay())}
+        self.pools = pools(*options.valkey_pools)
+        self.primaries = [self.base_port + shard * len(REPLICAS) for shard in range(options.valkey_shards)]
+
+    def start(self, folder):
+        for primary in self.primaries:
+            for port in (primary + replica for replica in REPLICAS):
+                (folder / str(port)).mkdir()
+                role = [] if port == primary else ["--replicaof", "127.0.0.1", primary]
+                command = [self.programs / "valkey-server", "--port", port, *self.SETTINGS, *role]
+                self.spawn(folder / f"{port}.log", *command, cwd=folder / str(port), env=self.environment)
+        self.wait_for("Valkey's replicas", lambda: all(map(self.has_three_copies, self.primaries)))
+
+    def has_three_copies(self, primary):
+        command = [self.programs / "valkey-cli", "-p", str(primary)]
+        said = subprocess.run(command, input="SET probe 1\nWAITAOF 1 2 100\n", capture_output=True, text=True)
+        return said.stdout.split() == ["OK", "1", "2"]
+
+    def generator(self, rate, load):
+        primaries = [f"127.0.0.1:{port}" for port in self.primaries]
+        return [self.sender, *load, *pipelined_clients(rate), "valkey", *primaries, *self.pools]
 
 
 def cpu_seconds(pids):

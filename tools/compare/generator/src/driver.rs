@@ -2,19 +2,18 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use rightlink_bench::{Cause, Completion, Driver, Failed, Ticket};
-use rightlink_tree::{Key, Rows};
-use rightlink_wire::{Op, Outcome, Page, Scan, Write};
+use rightlink_tree::Rows;
+use rightlink_wire::{Op, Outcome};
 use tokio::runtime::Handle;
 
-/// The same as `tools/compare/run` gives Rightlink.
-pub const TIMEOUT: Duration = Duration::from_secs(5);
+use crate::operation::{Operation, TIMEOUT, completion, page};
 
-/// The three operations of the workload. A read must show every write that was acknowledged before it began.
+/// A store that is sent each [`Operation`] as a call of its own.
 pub trait Store: Send + Sync + 'static {
     fn put(&self, key: Bytes, value: Bytes) -> impl Future<Output = Result<()>> + Send;
     fn get(&self, key: Bytes) -> impl Future<Output = Result<Option<Bytes>>> + Send;
@@ -42,11 +41,13 @@ impl<S: Store> Driver for StoreDriver<S> {
     fn submit(&mut self, _: Instant, _client: usize, ticket: Ticket, op: Op) {
         let (store, completed) = (self.store.clone(), self.completed.clone());
         self.runtime.spawn(async move {
-            let answer = tokio::time::timeout(TIMEOUT, perform(&*store, op)).await;
-            let result = answer.unwrap_or_else(|_| Err(anyhow!("no answer within the timeout")));
-            let result = result.map_err(|error| Failed::Unknown(format!("{error:#}"), Cause::Other));
+            let result = async {
+                let answer = tokio::time::timeout(TIMEOUT, perform(&*store, op.try_into()?)).await;
+                let result = answer.unwrap_or_else(|_| Err(anyhow!("no answer within the timeout")));
+                result.map_err(|error| Failed::Unknown(format!("{error:#}"), Cause::Other))
+            };
             // Nobody listens once the run has given up.
-            let _ = completed.send(Completion { ticket, result, hops: 1, root_restarts: 0, group: None });
+            let _ = completed.send(completion(ticket, result.await));
         });
     }
 
@@ -60,20 +61,10 @@ impl<S: Store> Driver for StoreDriver<S> {
     }
 }
 
-async fn perform(store: &impl Store, op: Op) -> Result<Outcome> {
-    Ok(match op {
-        Op::Write { write: Write::Put { key, value }, .. } => {
-            store.put(key, value).await?;
-            Outcome::Written
-        }
-        Op::Get { key } => Outcome::Value(store.get(key).await?),
-        Op::Scan(Scan { from, to: Some(to), reverse: false, max_rows, .. }) => {
-            let rows = store.scan(from, to, max_rows).await?;
-            // Without a cursor the page would claim that no key follows, and the checker would hold it to that.
-            let last_of_full_page = rows.iter().nth(max_rows as usize - 1);
-            let cursor = last_of_full_page.map(|(key, _)| Bytes::copy_from_slice(&Key::after(key)));
-            Outcome::Page(Page { rows, cursor })
-        }
-        other => bail!("{other:?} is not part of the workload"),
+async fn perform(store: &impl Store, operation: Operation) -> Result<Outcome> {
+    Ok(match operation {
+        Operation::Put { key, value } => store.put(key, value).await.map(|()| Outcome::Written)?,
+        Operation::Get { key } => Outcome::Value(store.get(key).await?),
+        Operation::Scan { from, to, limit } => page(store.scan(from, to, limit).await?, limit),
     })
 }

@@ -1,12 +1,15 @@
 //! `rightlink bench` for other stores: the same workload, clock and checks, through each store's own protocol.
 //! It prints the same JSON report. `tools/compare/run` starts the stores and calls this.
 
+mod batching;
 mod channels;
 mod driver;
 mod etcd;
 mod gateway;
+mod operation;
 mod pool;
 mod postgres;
+mod valkey;
 
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
@@ -14,20 +17,24 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use rightlink_bench::{Args, Report, run_with};
-use tokio::runtime::{self, Runtime};
+use tokio::runtime;
 
+use self::postgres::Postgres;
+use batching::{BatchingDriver, Queues};
 use channels::Channels;
-use driver::{Store, StoreDriver, TIMEOUT};
+use driver::{Store, StoreDriver};
 use etcd::Etcd;
 use gateway::Gateway;
-use postgres::Postgres;
+use operation::{Kind, TIMEOUT};
+use valkey::Valkey;
 
 /// As in `rightlink bench`. Requests are made on one thread and freed on others, which would queue for glibc's locks.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Enough for several times either store's peak. More would only wake each other.
+/// Enough for several times the peak of unary gRPC calls. More would only wake each other.
 const CLIENT_THREADS: usize = 6;
+const NOT_CONNECTED: &str = "cannot connect, so nothing was measured";
 
 #[derive(Parser)]
 struct Command {
@@ -44,13 +51,37 @@ enum Target {
     Postgres {
         /// A connection string
         primary: String,
-        /// Connections for lookups and scans
-        #[arg(long)]
-        readers: NonZeroUsize,
-        /// Connections for inserts
-        #[arg(long)]
-        writers: NonZeroUsize,
+        #[command(flatten)]
+        pools: Pools,
     },
+    Valkey {
+        /// Each shard's primary, as host:port
+        #[arg(required = true)]
+        primaries: Vec<String>,
+        #[command(flatten)]
+        pools: Pools,
+    },
+}
+
+/// How many connections each shard gets for each kind of operation.
+#[derive(clap::Args)]
+struct Pools {
+    #[arg(long)]
+    for_inserts: NonZeroUsize,
+    #[arg(long)]
+    for_lookups: NonZeroUsize,
+    #[arg(long)]
+    for_scans: NonZeroUsize,
+}
+
+impl Pools {
+    fn size(&self, kind: Kind) -> usize {
+        match kind {
+            Kind::Put => self.for_inserts.get(),
+            Kind::Get => self.for_lookups.get(),
+            Kind::Scan => self.for_scans.get(),
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -63,32 +94,37 @@ struct Servers {
     channels: NonZeroUsize,
 }
 
-impl Servers {
-    async fn connect<S>(self, store: fn(Channels) -> S) -> Result<S> {
-        Channels::connect(&self.members, self.channels).await.map(store)
-    }
-}
-
 fn main() -> Result<ExitCode> {
     let Command { bench, target } = Command::parse();
-    let runtime = runtime::Builder::new_multi_thread().worker_threads(CLIENT_THREADS).enable_all().build()?;
+    anyhow::ensure!(bench.traffic.reconnect_every.is_none(), "--reconnect-every works only with Rightlink");
     let report = match target {
-        Target::Etcd(servers) => measure(&runtime, servers.connect(Etcd), &bench),
-        Target::RightlinkGrpc(servers) => measure(&runtime, servers.connect(Gateway), &bench),
-        Target::Postgres { primary, readers, writers } => {
-            measure(&runtime, Postgres::connect(&primary, readers, writers), &bench)
+        Target::Etcd(servers) => measure_calls(servers, Etcd, &bench),
+        Target::RightlinkGrpc(servers) => measure_calls(servers, Gateway, &bench),
+        Target::Postgres { primary, pools } => {
+            let queues = Queues::connect(1, |_| 0, |kind| pools.size(kind), |_| Postgres::connect(&primary));
+            measure_batches(queues, &bench)
+        }
+        Target::Valkey { primaries, pools } => {
+            let shard_of = valkey::placement(primaries.len(), bench.depots);
+            let connect = |shard: usize| Valkey::connect(&primaries[shard]);
+            measure_batches(
+                Queues::connect(primaries.len(), shard_of, |kind| pools.size(kind), connect),
+                &bench,
+            )
         }
     }?;
     println!("{}", serde_json::to_string(&report)?);
     Ok(if report.wrong_answers == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn measure<S: Store>(
-    runtime: &Runtime,
-    connect: impl Future<Output = Result<S>>,
-    args: &Args,
-) -> Result<Report> {
-    anyhow::ensure!(args.traffic.reconnect_every.is_none(), "--reconnect-every works only with Rightlink");
-    let store = runtime.block_on(connect).context("cannot connect, so nothing was measured")?.into();
+fn measure_calls<S: Store>(servers: Servers, store: fn(Channels) -> S, args: &Args) -> Result<Report> {
+    let runtime = runtime::Builder::new_multi_thread().worker_threads(CLIENT_THREADS).enable_all().build()?;
+    let channels = runtime.block_on(Channels::connect(&servers.members, servers.channels));
+    let store = store(channels.context(NOT_CONNECTED)?).into();
     Ok(run_with(|_| Ok(StoreDriver::new(runtime.handle(), &store)), TIMEOUT, args)?)
+}
+
+fn measure_batches(queues: Result<Queues>, args: &Args) -> Result<Report> {
+    let queues = queues.context(NOT_CONNECTED)?.into();
+    Ok(run_with(|_| Ok(BatchingDriver::new(&queues)), TIMEOUT, args)?)
 }

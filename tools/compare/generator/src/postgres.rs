@@ -1,30 +1,29 @@
-//! PostgreSQL: one prepared statement for each operation, pipelined, each a transaction of its own.
+//! PostgreSQL: one prepared statement for each batch, with arrays as its parameters.
 //!
 //! Everything goes to the primary, since a standby may not have applied an acknowledged write.
 
-use std::num::NonZeroUsize;
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use bytes::Bytes;
-use rightlink_tree::{Rows, RowsBuilder};
-use tokio_postgres::{Client, NoTls, Statement};
+use postgres::fallible_iterator::FallibleIterator;
+use postgres::types::ToSql;
+use postgres::{Client, NoTls, Statement};
+use rightlink_tree::RowsBuilder;
+use rightlink_wire::Outcome;
 
-use crate::driver::Store;
-use crate::pool::Pool;
+use crate::batching::Connection;
+use crate::operation::{Kind, Operation, page};
 
-const PUT: &str =
-    "INSERT INTO records VALUES ($1, $2) ON CONFLICT (key) DO UPDATE SET value = excluded.value";
-const GET: &str = "SELECT value FROM records WHERE key = $1";
-const SCAN: &str = "SELECT key, value FROM records WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3";
+const PUT: &str = "INSERT INTO records SELECT * FROM unnest($1::bytea[], $2::bytea[])
+    ON CONFLICT (key) DO UPDATE SET value = excluded.value";
+const GET: &str = "SELECT place, value FROM unnest($1::bytea[]) WITH ORDINALITY AS asked (key, place)
+    JOIN records USING (key)";
+const SCAN: &str = "SELECT place, found.key, found.value
+    FROM unnest($1::bytea[], $2::bytea[], $3::int8[]) WITH ORDINALITY AS asked (low, high, most, place),
+    LATERAL (SELECT * FROM records WHERE key >= low AND key < high ORDER BY key LIMIT most) AS found";
 
-/// A connection does nothing else while its commit waits for the disks. So reads have connections of their
-/// own, and writes have many, whose commits share a sync.
 pub struct Postgres {
-    readers: Pool<Connection>,
-    writers: Pool<Connection>,
-}
-
-struct Connection {
     client: Client,
     put: Statement,
     get: Statement,
@@ -32,43 +31,59 @@ struct Connection {
 }
 
 impl Postgres {
-    pub async fn connect(primary: &str, readers: NonZeroUsize, writers: NonZeroUsize) -> Result<Postgres> {
-        Ok(Postgres { readers: pool(primary, readers).await?, writers: pool(primary, writers).await? })
-    }
-}
-
-async fn pool(primary: &str, size: NonZeroUsize) -> Result<Pool<Connection>> {
-    let mut connections = Vec::new();
-    for _ in 0..size.get() {
-        let (client, socket) = tokio_postgres::connect(primary, NoTls).await?;
-        // If the socket fails, so does every request on it, and those are counted.
-        tokio::spawn(socket);
-        let (put, get, scan) =
-            (client.prepare(PUT).await?, client.prepare(GET).await?, client.prepare(SCAN).await?);
-        connections.push(Connection { client, put, get, scan });
-    }
-    Ok(Pool::new(connections))
-}
-
-impl Store for Postgres {
-    async fn put(&self, key: Bytes, value: Bytes) -> Result<()> {
-        let writer = self.writers.least_busy();
-        writer.client.execute(&writer.put, &[&&key[..], &&value[..]]).await?;
-        Ok(())
+    pub fn connect(primary: &str) -> Result<Postgres> {
+        let mut client = Client::connect(primary, NoTls)?;
+        let (put, get, scan) = (client.prepare(PUT)?, client.prepare(GET)?, client.prepare(SCAN)?);
+        Ok(Postgres { client, put, get, scan })
     }
 
-    async fn get(&self, key: Bytes) -> Result<Option<Bytes>> {
-        let reader = self.readers.least_busy();
-        let row = reader.client.query_opt(&reader.get, &[&&key[..]]).await?;
-        Ok(row.map(|row| Bytes::copy_from_slice(row.get(0))))
-    }
-
-    async fn scan(&self, from: Bytes, to: Bytes, limit: u32) -> Result<Rows> {
-        let reader = self.readers.least_busy();
-        let mut rows = RowsBuilder::default();
-        for row in reader.client.query(&reader.scan, &[&&from[..], &&to[..], &i64::from(limit)]).await? {
-            rows.push(row.get(0), row.get(1));
+    fn put(&mut self, batch: &[Operation]) -> Result<Vec<Outcome>> {
+        // A statement may not change a row twice, and two that take their locks in key order cannot deadlock.
+        let mut records = BTreeMap::new();
+        for operation in batch {
+            let Operation::Put { key, value } = operation else { unreachable!("a batch is of one kind") };
+            records.insert(&key[..], &value[..]);
         }
-        Ok(rows.finish())
+        let (keys, values): (Vec<_>, Vec<_>) = records.into_iter().unzip();
+        self.client.execute(&self.put, &[&keys, &values])?;
+        Ok(vec![Outcome::Written; batch.len()])
+    }
+
+    fn get(&mut self, batch: &[Operation]) -> Result<Vec<Outcome>> {
+        let keys: Vec<_> = batch.iter().map(|operation| &operation.key()[..]).collect();
+        let mut outcomes = vec![Outcome::Value(None); batch.len()];
+        for row in self.client.query(&self.get, &[&keys])? {
+            outcomes[row.get::<_, i64>(0) as usize - 1] =
+                Outcome::Value(Some(Bytes::copy_from_slice(row.get(1))));
+        }
+        Ok(outcomes)
+    }
+
+    fn scan(&mut self, batch: &[Operation]) -> Result<Vec<Outcome>> {
+        let (mut lows, mut highs, mut limits) = (Vec::new(), Vec::new(), Vec::new());
+        for operation in batch {
+            let Operation::Scan { from, to, limit } = operation else {
+                unreachable!("a batch is of one kind")
+            };
+            lows.push(&from[..]);
+            highs.push(&to[..]);
+            limits.push(i64::from(*limit));
+        }
+        let mut pages: Vec<_> = batch.iter().map(|_| RowsBuilder::default()).collect();
+        let mut rows = self.client.query_raw(&self.scan, [&lows as &dyn ToSql, &highs, &limits])?;
+        while let Some(row) = rows.next()? {
+            pages[row.get::<_, i64>(0) as usize - 1].push(row.get(1), row.get(2));
+        }
+        Ok(pages.into_iter().zip(&limits).map(|(rows, &limit)| page(rows.finish(), limit as u32)).collect())
+    }
+}
+
+impl Connection for Postgres {
+    fn perform(&mut self, kind: Kind, batch: &[Operation]) -> Result<Vec<Outcome>> {
+        match kind {
+            Kind::Put => self.put(batch),
+            Kind::Get => self.get(batch),
+            Kind::Scan => self.scan(batch),
+        }
     }
 }
