@@ -4,8 +4,8 @@
 //! Where two such spans meet, the two replicas describe the same moment of one log and must agree. That
 //! allows replicas to be compared while they take writes, without stopping them at a common index.
 
-use rightlink_protocol::admin::{ContentsReport, NodeReport};
-use rightlink_protocol::{Index, MachineId};
+use rightlink_core::admin::{ContentsReport, NodeReport};
+use rightlink_core::{Index, MachineId};
 use rightlink_tree::{Fact, GroupId};
 
 use crate::evidence::by_group;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rightlink_protocol::admin::NodeReport;
+use rightlink_core::admin::NodeReport;
 use rightlink_tree::{Fact, Fences, Level};
 
 use crate::evidence::{overlapping, tiles};
@@ -34,7 +34,7 @@ pub(crate) fn check(machines: &[Copies], levels: &[Vec<&NodeReport>], slice: &Fe
                 holders.insert(machine);
             }
             if stale {
-                report.stale.insert((*machine, level, copy.fences.low.clone()));
+                report.stale.insert((*machine, level));
             }
         }
     }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_protocol::admin::{CopyReport, NodeReport};
-use rightlink_protocol::{Index, MachineId};
+use rightlink_core::admin::{CopyReport, NodeReport};
+use rightlink_core::{Index, MachineId};
 use rightlink_tree::{Fact, Fences, GroupId, Level};
 
 #[derive(Clone, Debug, Default)]

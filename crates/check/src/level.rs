@@ -1,6 +1,6 @@
 //! What must hold along one level: the fences tile the key space, and each right link finds the neighbour.
 
-use rightlink_protocol::admin::NodeReport;
+use rightlink_core::admin::NodeReport;
 use rightlink_tree::{Fact, Fences, High, Key, Level};
 
 use crate::report::placing;
@@ -57,13 +57,16 @@ pub(crate) fn check_links(nodes: &[&NodeReport], report: &mut Report) {
     }
 }
 
-pub(crate) fn check_root(levels: &[Vec<&NodeReport>], report: &mut Report) {
-    let top = Level(levels.len().saturating_sub(1) as u8);
-    for root in levels.iter().flatten().filter(|node| node.is_root && node.fact.level != top) {
-        report.not_settled(Flaw::Root.at(&root.fact, "this node is marked as the root but is not on top"));
-    }
-    let roots = levels.last().map_or(0, |nodes| nodes.iter().filter(|node| node.is_root).count());
-    if roots != 1 {
-        report.not_settled(Flaw::Root.within(top, Fences::all(), format!("the top level has {roots} roots")));
+pub(crate) fn check_root(level: Level, nodes: &[&NodeReport], is_top: bool, report: &mut Report) {
+    let roots = nodes.iter().filter(|node| node.is_root);
+    if !is_top {
+        let detail = "this node is marked as the root but is not on top";
+        roots.for_each(|root| report.not_settled(Flaw::Root.at(&root.fact, detail)));
+    } else if let roots @ (0 | 2..) = roots.count() {
+        report.not_settled(Flaw::Root.within(
+            level,
+            Fences::all(),
+            format!("the top level has {roots} roots"),
+        ));
     }
 }

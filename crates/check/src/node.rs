@@ -1,7 +1,7 @@
 //! What must hold of one node, and of one page of nodes, without looking at any other.
 
-use rightlink_protocol::admin::{ContentsReport, NodeReport};
-use rightlink_tree::{Fences, High, Level};
+use rightlink_core::admin::{ContentsReport, NodeReport};
+use rightlink_tree::{Fences, GroupId, High, Level};
 
 use crate::evidence::tiles;
 use crate::{Flaw, Page, Replica, Report};
@@ -9,7 +9,7 @@ use crate::{Flaw, Page, Replica, Report};
 pub(crate) fn check_each(replica: &Replica, report: &mut Report) {
     for page in &replica.pages {
         for node in &page.nodes {
-            if let Some((flaw, what)) = flaw_of_shape(node, replica).or_else(|| flaw_of_contents(node)) {
+            if let Some((flaw, what)) = flaw_of(node, replica.group) {
                 let detail = format!("in group {} on {}, {what}", replica.group, replica.machine);
                 report.violation(flaw.at(&node.fact, detail));
             }
@@ -18,11 +18,15 @@ pub(crate) fn check_each(replica: &Replica, report: &mut Report) {
     }
 }
 
-fn flaw_of_shape(node: &NodeReport, replica: &Replica) -> Option<(Flaw, &'static str)> {
+pub(crate) fn flaw_of(node: &NodeReport, holder: GroupId) -> Option<(Flaw, &'static str)> {
+    flaw_of_shape(node, holder).or_else(|| flaw_of_contents(node))
+}
+
+fn flaw_of_shape(node: &NodeReport, holder: GroupId) -> Option<(Flaw, &'static str)> {
     let fences = &node.fact.fences;
     if fences.is_empty() {
         Some((Flaw::Malformed, "the node's fences enclose no key"))
-    } else if node.fact.group != replica.group && !node.leaving {
+    } else if node.fact.group != holder && !node.leaving {
         Some((Flaw::Malformed, "the node names another group as its home"))
     } else if node.is_root && *fences != Fences::all() {
         Some((Flaw::Root, "the root does not cover every key"))

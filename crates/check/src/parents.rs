@@ -3,7 +3,7 @@
 //! The comparison is by key and not by node, since a parent may have split in the middle of a child, and
 //! what it knows of a child may be left in pieces by newer facts.
 
-use rightlink_protocol::admin::{ContentsReport, NodeReport};
+use rightlink_core::admin::{ContentsReport, NodeReport};
 use rightlink_tree::{Fact, Fences};
 
 use crate::evidence::overlapping;
@@ -11,18 +11,16 @@ use crate::report::placing;
 use crate::{Flaw, Report};
 
 pub(crate) fn check(
-    levels: &[Vec<&NodeReport>],
-    reread: &[Vec<&NodeReport>],
+    nodes: &[&NodeReport],
+    parents: &[&NodeReport],
+    reread: &[&NodeReport],
     slice: &Fences,
     report: &mut Report,
 ) {
-    for above in 1..levels.len() {
-        let known = children_of(&levels[above]);
-        let known_later = reread.get(above).map_or_else(Vec::new, |parents| children_of(parents));
-        for child in &levels[above - 1] {
-            if let Some(truth) = child.fact.clip(slice) {
-                check_child(&truth, child.unposted, &known, &known_later, report);
-            }
+    let (known, known_later) = (children_of(parents), children_of(reread));
+    for child in nodes {
+        if let Some(truth) = child.fact.clip(slice) {
+            check_child(&truth, child.unposted, &known, &known_later, report);
         }
     }
 }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use rightlink_protocol::MachineId;
-use rightlink_tree::{Fact, Fences, GroupId, Key, Level};
+use rightlink_core::MachineId;
+use rightlink_core::admin::NodeCounts;
+use rightlink_tree::{Fact, Fences, GroupId, Level};
 
 /// One fault can spoil a million nodes. Beyond this many findings of a grade, they are only counted.
 const MAX_LISTED: usize = 100;
@@ -35,8 +36,8 @@ pub struct Report {
     pub unlinked_moves: u64,
     /// How many machines have a copy of the parents of leaves.
     pub most_copies: u64,
-    /// Each by the level of its children and its low key, since a wide copy is met in many slices.
-    pub(crate) stale: BTreeSet<(MachineId, Option<Level>, Key)>,
+    /// A machine has one copy of each level, which is named by the level of its children.
+    pub(crate) stale: BTreeSet<(MachineId, Option<Level>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -113,6 +114,14 @@ impl Report {
     /// The tree is whole, and all news of it has arrived.
     pub fn is_converged(&self) -> bool {
         self.is_whole() && self.unposted_splits + self.unlinked_moves + self.stale_copies() == 0
+    }
+
+    pub(crate) fn count(&mut self, level: Level, counts: NodeCounts) {
+        self.nodes.resize(self.nodes.len().max(level.index() + 1), 0);
+        self.nodes[level.index()] += counts.nodes;
+        self.empty_leaves += counts.empty_leaves;
+        self.records += counts.records;
+        self.most_children = self.most_children.max(counts.most_children);
     }
 
     pub(crate) fn violation(&mut self, finding: Finding) {

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use rightlink_check::{Copies, Evidence, Finding, Flaw, Replica, Report, reach_of, verify_slice};
-use rightlink_protocol::admin::{ContentsReport, CopyReport, NodeReport};
-use rightlink_protocol::{Index, MachineId};
+use rightlink_check::{
+    Copies, Doubt, Evidence, Finding, Flaw, Overview, Replica, Report, reach_of, summarise, verify_slice,
+};
+use rightlink_core::admin::{ContentsReport, CopyReport, NodeReport};
+use rightlink_core::{Index, MachineId};
 use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, Link, Version};
 
 const GROUPS: u32 = 3;
@@ -73,29 +75,83 @@ fn spread(nodes: &[NodeReport]) -> Evidence {
     Evidence { replicas, ..Evidence::default() }
 }
 
-/// Verifies the whole, and requires that any two slices find the same flaws and the same shape.
-fn verify(evidence: &Evidence) -> Report {
-    let whole = rightlink_check::verify(evidence);
-    let summary = |report: &Report| {
+/// What a tool reads to judge one level over these keys, if it asks only these groups.
+fn read(evidence: &Evidence, level: Level, keys: &Fences, is_asked: impl Fn(GroupId) -> bool) -> Evidence {
+    let (mut read, reach) = (evidence.clone(), reach_of(keys));
+    for replicas in [&mut read.replicas, &mut read.reread] {
+        replicas.retain(|replica| is_asked(replica.group));
+        for page in replicas.iter_mut().flat_map(|replica| &mut replica.pages) {
+            page.nodes.retain(|NodeReport { fact, .. }| {
+                (level..=level.above()).contains(&fact.level)
+                    && (fact.fences.overlaps(&reach) || reach.contains(&fact.fences.low))
+            });
+        }
+    }
+    read
+}
+
+/// Checks as the tool does: from summaries, and then from the nodes that those leave in doubt. Returns the doubts too.
+fn verify_from_summaries(evidence: &Evidence, top: Level) -> (Report, Vec<Doubt>) {
+    let mut overview = Overview::new(top);
+    for (group, level) in
+        (1..=GROUPS).flat_map(|group| (0..=top.0).map(move |level| (GroupId(group), Level(level))))
+    {
+        let mut members: Vec<_> = evidence.replicas.iter().filter(|replica| replica.group == group).collect();
+        members.sort_by_key(|replica| replica.pages.iter().map(|page| page.applied).min());
+        let summary = |replica: &&Replica| {
+            let nodes = replica.pages.iter().flat_map(|page| &page.nodes);
+            let mut nodes: Vec<_> = nodes.filter(|node| node.fact.level == level).collect();
+            nodes.sort_by_key(|node| &node.fact.fences.low);
+            summarise(group, nodes)
+        };
+        let mut summaries: Vec<_> = members.iter().map(summary).collect();
+        overview.add(group, level, summaries.pop().unwrap_or_default(), &summaries);
+    }
+    let runs = overview.runs(Level::LEAF);
+    for Copies { machine, copies } in &evidence.copies {
+        copies.iter().for_each(|copy| overview.add_copy(*machine, Level::LEAF, copy, &runs));
+    }
+    let (mut report, doubts) = overview.finish();
+    for Doubt { level, keys, groups, copies } in &doubts {
+        let read = read(evidence, *level, keys, |group| groups.contains(&group));
+        report.add(verify_slice(&Evidence { copies: copies.clone(), ..read }, *level, keys));
+    }
+    (report, doubts)
+}
+
+#[track_caller]
+fn assert_alike(report: &Report, whole: &Report, how: &str) {
+    let outline = |report: &Report| {
         let names =
             |findings| flaws(findings).iter().map(|flaw| format!("{flaw:?}")).collect::<BTreeSet<_>>();
-        let counts = [report.records, report.unposted_splits, report.stale_copies()];
-        (names(&report.violations), names(&report.unsettled), report.nodes.clone(), counts)
+        let counts =
+            [report.records, report.unposted_splits, report.stale_copies(), report.unreadable_leaves];
+        (
+            names(&report.violations),
+            names(&report.unsettled),
+            report.nodes.clone(),
+            counts,
+            report.damaged.clone(),
+        )
     };
+    assert_eq!(outline(report), outline(whole), "{how}");
+}
+
+/// Verifies the whole, and requires that the summaries find the same flaws and the same shape, and so do any two slices.
+fn verify(evidence: &Evidence) -> Report {
+    let whole = rightlink_check::verify(evidence);
+    let Some(top) = whole.depth().checked_sub(1).map(|top| Level(top as u8)) else { return whole };
+    assert_alike(&verify_from_summaries(evidence, top).0, &whole, "from summaries");
     for cut in (5..70).step_by(5).map(key) {
-        let [mut left, right] = [Fences::new(&[], Some(&cut)), Fences::new(&cut, None)].map(|slice| {
-            let (mut read, reach) = (evidence.clone(), reach_of(&slice));
-            for page in
-                read.replicas.iter_mut().chain(&mut read.reread).flat_map(|replica| &mut replica.pages)
-            {
-                page.nodes.retain(|node| {
-                    node.fact.fences.overlaps(&reach) || reach.contains(&node.fact.fences.low)
-                });
+        let mut report = Report::default();
+        for slice in [Fences::new(&[], Some(&cut)), Fences::new(&cut, None)] {
+            for level in (0..=top.0).map(Level) {
+                let mut read = read(evidence, level, &slice, |_| true);
+                read.copies.retain(|_| level == Level::LEAF);
+                report.add(verify_slice(&read, level, &slice));
             }
-            verify_slice(&read, &slice)
-        });
-        left.add(right);
-        assert_eq!(summary(&left), summary(&whole), "cut at {cut:?}");
+        }
+        assert_alike(&report, &whole, &format!("cut at {cut:?}"));
     }
     whole
 }
@@ -325,4 +381,62 @@ fn copies_that_differ_from_the_nodes_are_stale() {
     // A receiver that retires without taking a handoff leaves it with the giver, at the same count of moves.
     let never_taken = with_copy(|facts| (facts[1].version, facts[1].group) = (Version(0), GroupId(1)));
     assert!(never_taken.is_whole() && never_taken.stale_copies() == 1);
+}
+
+/// A tree whose nodes are all in the first group, so that only the summaries cut its levels into stretches.
+fn one_long_run(leaves: u32) -> Vec<NodeReport> {
+    let mut nodes = tree(leaves, 64);
+    for node in &mut nodes {
+        node.fact.group = GroupId(1);
+        node.right.iter_mut().for_each(|link| link.group = GroupId(1));
+        if let ContentsReport::Interior { children } = &mut node.contents {
+            children.iter_mut().for_each(|child| child.group = GroupId(1));
+        }
+    }
+    nodes
+}
+
+#[test]
+fn the_summaries_of_a_sound_tree_are_small_and_leave_only_the_root_in_doubt() {
+    let nodes = one_long_run(50_000);
+    assert!(summarise(GroupId(1), &nodes[..50_000]).stretches.len() < 300);
+    let (report, doubts) = verify_from_summaries(&spread(&nodes), Level(3));
+    assert!(report.is_converged(), "{report:#?}");
+    assert_eq!((report.leaves(), report.records), (50_000, 100_000));
+    assert_eq!(doubts.iter().map(|doubt| doubt.level).collect::<Vec<_>>(), [Level(3)]);
+}
+
+#[test]
+fn damage_inside_a_long_run_is_found_from_its_summaries_and_little_is_read_again() {
+    const LEAVES: u32 = 2000;
+    let damages: [fn(&mut Vec<NodeReport>, usize); 9] = [
+        |nodes, at| drop(nodes.remove(at)),
+        |nodes, at| nodes[at].leaving = true,
+        |nodes, at| nodes[at].fact.version = Version(6),
+        |nodes, at| nodes[at].fact.version = Version(4),
+        |nodes, at| nodes[at].fact.fences.high = nodes[at + 1].fact.fences.high.clone(),
+        |nodes, at| nodes[at].right = Some(Link { version: Version(5), group: GroupId(2) }),
+        |nodes, at| nodes[at].right = Some(Link { version: Version(6), group: GroupId(1) }),
+        |nodes, at| nodes[at].contents = nodes[at + 1].contents.clone(),
+        |nodes, at| nodes[at].contents = ContentsReport::Unreadable,
+    ];
+    let sound = one_long_run(LEAVES);
+    let cut = summarise(GroupId(1), &sound[..LEAVES as usize]).stretches[0].counts.nodes as usize;
+    for (number, damage) in damages.into_iter().enumerate() {
+        // The last node of a stretch, the first of the next, one in between, and an interior node.
+        for at in [cut - 1, cut, 1234, LEAVES as usize + 7] {
+            for replicas in [0..1, 1..2, 0..2] {
+                let (mut evidence, how) =
+                    (spread(&sound), format!("damage {number} at {at} on {replicas:?}"));
+                evidence.replicas[replicas]
+                    .iter_mut()
+                    .for_each(|replica| damage(&mut replica.pages[0].nodes, at));
+                let (whole, (report, doubts)) =
+                    (rightlink_check::verify(&evidence), verify_from_summaries(&evidence, Level(2)));
+                assert!(!whole.is_whole() || !whole.damaged.is_empty(), "{how}");
+                assert_alike(&report, &whole, &how);
+                assert!(at > LEAVES as usize || doubts.len() <= 5, "{how}: {doubts:#?}");
+            }
+        }
+    }
 }

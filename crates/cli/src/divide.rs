@@ -8,10 +8,9 @@ use std::collections::BTreeSet;
 
 use rightlink_census::fleet::for_each;
 use rightlink_census::{Census, Fleet, Group};
+use rightlink_client::AdminConnection;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, ContentsReport};
-use rightlink_tree::{Fences, Key, Level, RangeSet};
-
-use crate::level::read_level;
+use rightlink_tree::{Fences, GroupId, Key, Level, RangeSet};
 
 const PARENTS: Level = Level(2);
 
@@ -24,17 +23,26 @@ pub async fn cuts(fleet: &Fleet, census: &Census) -> BTreeSet<Key> {
 async fn cuts_of(mut group: Group<'_>, fleet: &Fleet, census: &Census) -> Vec<Key> {
     group.replicas.sort_by_key(|(_, replica)| Reverse(replica.applied));
     for (machine, _) in group.replicas {
-        let mut connection = fleet.connect(&census.address(machine));
-        let Ok(pages) = read_level(&mut connection, group.id, PARENTS, Fences::all()).await else {
-            continue;
-        };
-        let children = pages.into_iter().flat_map(|page| page.nodes).flat_map(|node| match node.contents {
-            ContentsReport::Interior { children } => children,
-            _ => Vec::new(),
-        });
-        return children.map(|child| child.fences.low).collect();
+        if let Some(cuts) = read_cuts(&mut fleet.connect(&census.address(machine)), group.id).await {
+            return cuts;
+        }
     }
     Vec::new()
+}
+
+async fn read_cuts(connection: &mut AdminConnection, group: GroupId) -> Option<Vec<Key>> {
+    let (mut cuts, mut rest) = (Vec::new(), Some(Key::first()));
+    while let Some(from) = rest {
+        let request = AdminRequest::Nodes { group, level: PARENTS, keys: Fences::new(&from, None) };
+        let Ok(AdminReply::Nodes { nodes, next, .. }) = connection.call(request).await else { return None };
+        for node in nodes {
+            if let ContentsReport::Interior { children } = node.contents {
+                cuts.extend(children.into_iter().map(|child| child.fences.low));
+            }
+        }
+        rest = next;
+    }
+    Some(cuts)
 }
 
 /// Returns the keys of the groups that serve, as their leaders list them. Like the cuts, this is only a hint.

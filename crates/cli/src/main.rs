@@ -10,7 +10,6 @@ mod erase;
 mod failure;
 mod files;
 mod founding;
-mod level;
 mod memory;
 mod notation;
 mod output;

@@ -15,6 +15,7 @@ use rightlink_tree::{GroupId, Records};
 use serde::{Deserialize, Serialize};
 
 use crate::Start;
+use crate::admin::ContentsReport;
 use crate::roster::{ElectorId, Epoch, RecoveryNumber};
 
 /// The log is written in units of this size.
@@ -37,6 +38,9 @@ impl LogSeq {
 /// The name of a page. Ids ascend, and none is used again while the store holds its page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PageId(pub u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DigestId(pub u64);
 
 /// Kept outside the data directory, where it outlives the process but not a reboot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +163,9 @@ pub enum DiskRequest {
     Read(PageId),
     /// A read that the system's cache may not serve, so that it shows what a reboot would find.
     Verify(PageId),
+    /// Reads these pages as `Verify` does, and reports only on their contents. It must not hold up other reads. The caller
+    /// has few of these open at once.
+    Digest(DigestId, Vec<PageId>),
     /// The other machines hold all that this one did, so the files that were set aside may be given up for room. It has no answer.
     ReleaseSetAside,
 }
@@ -203,6 +210,8 @@ pub enum DiskEvent {
     /// Answers a [`DiskRequest::Read`] or [`DiskRequest::Verify`]. `None` if the page is missing, fails its checksum
     /// or cannot be read. That may pass, so it is no reason to discard anything.
     Read(PageId, Option<Records>),
+    /// Answers a [`DiskRequest::Digest`] with [`ContentsReport::of_page`] for each page, or `None` where it could not be read.
+    Digested(DigestId, Vec<Option<ContentsReport>>),
     /// The disk is nearly full, or has room again. While it is full, writes may wait, but they do not fail.
     Full(bool),
     /// The disk is down to the blocks that it holds in reserve, and the log had room for only so many `bytes` when it had

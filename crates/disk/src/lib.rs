@@ -186,6 +186,7 @@ impl Disk {
             DiskRequest::Store(write) => drop(self.store.send(Job::Write(write))),
             DiskRequest::Read(page) => self.readers.submit(page, Source::Cache),
             DiskRequest::Verify(page) => self.readers.submit(page, Source::Device),
+            DiskRequest::Digest(id, pages) => self.readers.digest(id, pages),
             DiskRequest::ReleaseSetAside => self.context.room.release_set_aside(),
         }
     }

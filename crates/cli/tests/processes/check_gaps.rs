@@ -79,6 +79,10 @@ async fn a_check_reports_damage_on_any_replica_and_copies_that_it_could_not_read
     assert_eq!(check_with(&cluster, 0, "--json --settle 60s", Outcome::from).0.json()["complete"], true);
 
     let damage = |mut reply| {
+        if let AdminReply::Summary { summary, .. } = &mut reply {
+            summary.irregular =
+                summary.stretches.iter().map(|stretch| stretch.facts.run.fences.clone()).collect();
+        }
         if let AdminReply::Nodes { nodes, .. } = &mut reply {
             let leaves = nodes.iter_mut().filter(|node| node.fact.level.0 == 0);
             leaves.for_each(|leaf| leaf.contents = ContentsReport::Unreadable);
@@ -93,7 +97,7 @@ async fn a_check_reports_damage_on_any_replica_and_copies_that_it_could_not_read
     }
 
     let withhold = |reply| match reply {
-        AdminReply::Copies { .. } => Outcome::failed(FailureKind::Overloaded, "not now"),
+        AdminReply::RunDigests(_) => Outcome::failed(FailureKind::Overloaded, "not now"),
         reply => reply.into(),
     };
     assert_eq!(check_with(&cluster, 1, "--json --settle 60s", withhold).0.json()["complete"], false);
@@ -112,6 +116,9 @@ async fn a_check_is_not_complete_while_a_replica_has_none_of_the_records() {
     cluster.converged().await;
     let empty = |reply| match reply {
         AdminReply::Nodes { .. } => AdminReply::Nodes { applied: Index(0), nodes: vec![], next: None }.into(),
+        AdminReply::Summary { .. } => {
+            AdminReply::Summary { applied: Index(0), summary: Default::default(), next: None }.into()
+        }
         reply => Outcome::from(reply),
     };
     for node in 0..3 {

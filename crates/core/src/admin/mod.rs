@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::counters::{Counters, CountersExt};
 pub use self::naming::{NamingReply, NamingRequest, UnnamedCaller};
-pub use self::nodes::{ContentsReport, CopyReport, NodeReport};
+pub use self::nodes::{ContentsReport, CopyReport, FactSum, NodeCounts, NodeReport, Stretch, Summary};
 pub use self::receipts::ReceiptAlarms;
 pub use self::status::*;
 pub use self::upgrade::{UpgradeRequest, UpgradeStatus};
@@ -33,6 +33,8 @@ pub use crate::base::raft::Position;
 pub use crate::roster::change::Setting;
 use crate::roster::{Applicant, Epoch, RecoveryNumber, Roster};
 use crate::{ClusterId, Index, MachineId};
+
+pub const MAX_RUN_DIGESTS: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -102,6 +104,17 @@ pub enum AdminRequest {
     /// One step of an upgrade.
     Upgrade(UpgradeRequest),
     Naming(NamingRequest),
+    /// Has the machine verify a page of the nodes that [`AdminRequest::Nodes`] would report, and summarise them.
+    Summary {
+        group: GroupId,
+        level: Level,
+        keys: Fences,
+    },
+    /// The digests of this machine's runs of the nodes on `level`, within each of at most [`MAX_RUN_DIGESTS`] ranges.
+    RunDigests {
+        level: Level,
+        pages: Vec<Fences>,
+    },
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -137,7 +150,7 @@ pub enum Chore {
     RightLinks,
     /// Answering a misled search with the forwarding fact of a handoff.
     Forwarding,
-    /// The same work as `Moves`. A check holds it under this name, so that it cannot shorten an operator's hold.
+    /// The same work as `Moves`. The `check` of format 7 holds it under this name, so that it cannot shorten an operator's hold.
     MovesDuringCheck,
 }
 
@@ -176,6 +189,13 @@ pub enum AdminReply {
     Drafts(Vec<ClusterId>),
     Upgrade(UpgradeStatus),
     Naming(NamingReply),
+    /// No node was read before the log index `applied`.
+    Summary {
+        applied: Index,
+        summary: Summary,
+        next: Option<Key>,
+    },
+    RunDigests(Vec<u64>),
 }
 
 impl AdminRequest {
@@ -188,6 +208,8 @@ impl AdminRequest {
             self,
             AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
                 | AdminRequest::AwaitQuorum(_)
+                | AdminRequest::Summary { .. }
+                | AdminRequest::RunDigests { .. }
                 | AdminRequest::Upgrade(UpgradeRequest::Status)
                 | AdminRequest::Naming(NamingRequest::ListUnnamed)
         )

@@ -1,6 +1,8 @@
 //! What a machine reports about the tree's nodes, for `check`.
 
-use rightlink_tree::{Fact, Fences, Key, Link};
+use std::hash::Hasher;
+
+use rightlink_tree::{Fact, Fences, Key, Link, Records, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
@@ -35,6 +37,70 @@ pub enum ContentsReport {
     },
     /// A page of the leaf is damaged and not yet repaired.
     Unreadable,
+}
+
+impl ContentsReport {
+    pub fn of_leaf(records: &Records) -> ContentsReport {
+        let mut digest = xxhash_rust::xxh3::Xxh3Default::new();
+        for record in records.iter() {
+            for field in [record.key, record.value.unwrap_or_default()] {
+                digest.write(&(field.len() as u32).to_le_bytes());
+                digest.write(field);
+            }
+            // A record of format 7 keeps its digest, which `check` may compare with an older release's.
+            if record.revision != Default::default() {
+                digest.write(&record.revision.0.to_le_bytes());
+            }
+        }
+        let ends = records.iter().next().zip(records.iter().next_back());
+        let keys = ends.map(|(first, last)| (first.key.into(), last.key.into()));
+        ContentsReport::Leaf { records: records.len() as u64, digest: digest.finish(), keys }
+    }
+
+    /// Returns the report of a leaf that has nothing but this page. A page with deletions is not a leaf as it stands.
+    pub fn of_page(records: &Records) -> Option<ContentsReport> {
+        (!records.has_deletions()).then(|| ContentsReport::of_leaf(records))
+    }
+}
+
+/// What a machine has found in a page of one replica's nodes on one level. It grows with runs, and hardly with nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The nodes that the group serves, in key order.
+    pub stretches: Vec<Stretch>,
+    /// What those nodes say of their children.
+    pub children: Vec<FactSum>,
+    /// The keys of the nodes that are flawed, unreadable or leaving, or have news to tell.
+    pub irregular: Vec<Fences>,
+}
+
+/// Neighbouring nodes of one run, each of which is rightly linked to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub facts: FactSum,
+    /// The version of the first node, and the right link of the last.
+    pub first_version: Version,
+    pub right: Option<Link>,
+    /// The sum of the hashes of the nodes' reports.
+    pub digest: u64,
+    pub counts: NodeCounts,
+}
+
+/// Neighbouring facts of one run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FactSum {
+    pub run: Fact,
+    /// A checksum of each key's version and home. It is the same into however many pieces a fact is cut.
+    pub sum: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounts {
+    pub nodes: u64,
+    pub empty_leaves: u64,
+    pub records: u64,
+    /// The children of the widest node.
+    pub most_children: u64,
 }
 
 /// One machine's copy of the interior nodes of one level, inside some fences. Their children are given as runs.

@@ -39,6 +39,7 @@ impl Progress {
                     self.unlogged.pop_front();
                 }
             }
+            DiskEvent::Digested(..) => unreachable!("no digest is asked for"),
             DiskEvent::Stored => self.storing = false,
             DiskEvent::Read(_, records) => self.reads_done += records.map(|_| 1).expect("a stored page"),
             DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited => {

@@ -1,9 +1,6 @@
 //! A replica's nodes, as `rightlink check` and the simulator see them.
 
-use std::hash::Hasher;
-use std::sync::Arc;
-
-use rightlink_tree::{Fences, GroupId, Key, Level, MAX_KEY_BYTES, Records};
+use rightlink_tree::{Fences, GroupId, Key, Level, MAX_KEY_BYTES};
 
 use crate::admin::{AdminReply, ContentsReport, NodeReport};
 use crate::base::codec;
@@ -14,9 +11,9 @@ use crate::state::{Body, Leaf, Node};
 use crate::{ClientId, Index, Limits};
 
 /// Bound the pause that one page of a `check` causes.
-const NODES_A_PAGE: usize = 1024;
-const BYTES_A_PAGE: usize = 2 << 20;
-const MAX_INSPECTIONS: usize = 256;
+pub(super) const NODES_A_PAGE: usize = 1024;
+pub(super) const BYTES_A_PAGE: usize = 2 << 20;
+pub(super) const MAX_INSPECTIONS: usize = 256;
 
 /// Pages of nodes that wait for their leaves to be read.
 #[derive(Default)]
@@ -37,18 +34,23 @@ impl Inspections {
 
     pub fn begin(&mut self, asker: (ClientId, u64), core: &Core, level: Level, keys: &Fences, env: &mut Env) {
         let inspection = Inspection::new(asker, core, level, keys, &env.limits);
-        // What a cache holds, this machine's or the system's, says nothing about what a restart would find.
-        let pages = inspection.nodes.iter().filter_map(Node::leaf).flat_map(Leaf::pages);
-        pages.for_each(|page| env.storage.pages.verify(page));
+        inspection.nodes.iter().for_each(|node| verify_pages(node, &mut env.storage.pages));
         self.0.push(inspection);
     }
 
+    /// Answers at most one, so that many checks at once do not lengthen a turn.
     pub fn poll(&mut self, env: &mut Env) {
-        let read: Vec<_> =
-            self.0.extract_if(.., |inspection| inspection.read(&mut env.storage.pages)).collect();
-        for Inspection { asker: (client, id), group, applied, nodes, next } in read {
+        let mut first_read = None;
+        for (place, inspection) in self.0.iter_mut().enumerate() {
+            if inspection.read(&mut env.storage.pages) {
+                first_read.get_or_insert(place);
+            }
+        }
+        if let Some(place) = first_read {
+            let Inspection { asker: (client, id), group, applied, nodes, next } = self.0.remove(place);
             let nodes = nodes.iter().map(|node| report(node, group)).collect();
             env.reply(client, id, AdminReply::Nodes { applied, nodes, next }.into());
+            env.wake_at(env.now);
         }
     }
 }
@@ -70,14 +72,20 @@ impl Inspection {
 
     /// Returns whether every leaf is now in memory or known to be damaged.
     fn read(&mut self, pages: &mut Pages) -> bool {
-        let mut all_read = true;
-        for node in &mut self.nodes {
-            if let Body::Leaf(leaf) = &mut node.body {
-                all_read &= !matches!(leaf.fetch(pages), Err(Unread::Reading(_)));
-            }
-        }
-        all_read
+        self.nodes.iter_mut().map(|node| is_read(node, pages)).filter(|is_read| !is_read).count() == 0
     }
+}
+
+/// Has a leaf read from the device. What a cache holds, this machine's or the system's, says nothing about what a restart
+/// would find.
+pub(super) fn verify_pages(node: &Node, pages: &mut Pages) {
+    node.leaf().into_iter().flat_map(Leaf::pages).for_each(|page| pages.verify(page));
+}
+
+/// Takes in the pages that have come, and returns whether the node is now in memory or known to be damaged.
+pub(super) fn is_read(node: &mut Node, pages: &mut Pages) -> bool {
+    let Body::Leaf(leaf) = &mut node.body else { return true };
+    !matches!(leaf.fetch(pages), Err(Unread::Reading(_)))
 }
 
 pub fn inspect(core: &Core) -> (GroupId, Index, Vec<NodeReport>) {
@@ -94,7 +102,7 @@ fn report_bytes(node: &Node) -> usize {
     SMALL_FIELDS + codec::encoded_len(&node.header) + contents
 }
 
-fn report(node: &Node, group: GroupId) -> NodeReport {
+pub(super) fn report(node: &Node, group: GroupId) -> NodeReport {
     NodeReport {
         fact: node.header.fact(group),
         right: node.header.right,
@@ -107,24 +115,9 @@ fn report(node: &Node, group: GroupId) -> NodeReport {
             Body::Interior(children) => {
                 ContentsReport::Interior { children: children.iter().cloned().collect() }
             }
-            Body::Leaf(leaf) => leaf.image().map_or(ContentsReport::Unreadable, summarise),
+            Body::Leaf(leaf) => {
+                leaf.image().map_or(ContentsReport::Unreadable, |image| ContentsReport::of_leaf(image))
+            }
         },
     }
-}
-
-fn summarise(records: &Arc<Records>) -> ContentsReport {
-    let mut digest = xxhash_rust::xxh3::Xxh3Default::new();
-    for record in records.iter() {
-        for field in [record.key, record.value.unwrap_or_default()] {
-            digest.write(&(field.len() as u32).to_le_bytes());
-            digest.write(field);
-        }
-        // A record of format 7 keeps its digest, which `check` may compare with an older release's.
-        if record.revision != Default::default() {
-            digest.write(&record.revision.0.to_le_bytes());
-        }
-    }
-    let ends = records.iter().next().zip(records.iter().next_back());
-    let keys = ends.map(|(first, last)| (first.key.into(), last.key.into()));
-    ContentsReport::Leaf { records: records.len() as u64, digest: digest.finish(), keys }
 }

@@ -14,6 +14,7 @@ pub(crate) mod overload;
 mod races;
 mod replicas;
 mod requests;
+mod summaries;
 #[cfg(test)]
 mod tests;
 mod tickets;
@@ -35,6 +36,7 @@ use self::identity::roster_sync::RosterSync;
 use self::inspection::Inspections;
 use self::overload::intake::Intake;
 use self::replicas::Replicas;
+use self::summaries::Summaries;
 use self::tickets::Tickets;
 use crate::RequestQueue;
 use crate::admin::traffic::Traffic;
@@ -101,6 +103,7 @@ pub struct Machine {
     rivals: Rivals,
     leaving: Leaving,
     inspections: Inspections,
+    summaries: Summaries,
     inquirers: Inquirers,
     admissions: Admissions,
     /// The size of the reports that each party has been given since the last poll.
@@ -195,6 +198,7 @@ impl Machine {
             rivals: Rivals::new(now),
             leaving: Leaving::default(),
             inspections: Inspections::default(),
+            summaries: Summaries::default(),
             inquirers: Inquirers::default(),
             admissions: Admissions::new(&env.roster),
             reported_bytes: BTreeMap::new(),
@@ -230,6 +234,10 @@ impl Machine {
             DiskEvent::Read(page, records) => {
                 env.counters.pages_read += 1;
                 env.counters.pages_damaged += u64::from(env.storage.pages.handle_read(now, page, records));
+            }
+            DiskEvent::Digested(id, reports) => {
+                env.counters.pages_read += reports.iter().flatten().count() as u64;
+                self.summaries.handle_digested(id, reports, &mut env.storage.pages);
             }
             DiskEvent::Full(full) => {
                 // Clients take a refusal for want of room as final, so leaders should hear at once that there is some.
@@ -360,6 +368,7 @@ impl Machine {
         }
         self.run_rounds();
         self.admissions.poll(&mut self.env);
+        self.summaries.poll(&self.replicas, &mut self.env, |request| effects.push(Effect::Disk(request)));
         if std::mem::take(&mut self.env.heartbeat_now) {
             self.replicas.pulse(&mut self.env);
         }

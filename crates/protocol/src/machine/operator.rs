@@ -10,7 +10,8 @@ use super::tickets::Lead;
 use crate::ClientId;
 use crate::Format;
 use crate::admin::{
-    AdminReply, AdminRequest, CopyReport, MachineStatus, MachineStatusExt, Move, RevocationsVersion,
+    AdminReply, AdminRequest, CopyReport, MAX_RUN_DIGESTS, MachineStatus, MachineStatusExt, Move,
+    RevocationsVersion,
 };
 use crate::base::codec;
 use crate::base::deadline::Deadline;
@@ -183,8 +184,20 @@ impl Machine {
                 Sequel::Reply(AdminReply::Status(Box::new(status)))
             }
             AdminRequest::Nodes { group, level, keys } => {
-                self.begin_inspection(asker, group, level, &keys)?
+                let replica = self.replicas.get(group).ok_or_else(|| no_replica(group)).and_then(readable)?;
+                refuse_if_full(self.inspections.is_full())?;
+                self.inspections.begin(asker, replica.core(), level, &keys, &mut self.env);
+                Sequel::Inspecting
             }
+            AdminRequest::Summary { group, level, keys } => {
+                roster.require(Format::V8, "a summary").map_err(invalid)?;
+                check_range(&keys)?;
+                self.replicas.get(group).ok_or_else(|| no_replica(group)).and_then(readable)?;
+                refuse_if_full(self.summaries.is_full())?;
+                self.summaries.begin(asker, group, level, keys);
+                Sequel::Inspecting
+            }
+            AdminRequest::RunDigests { level, pages } => Sequel::Reply(self.run_digests(level, &pages)?),
             AdminRequest::Copies { level, keys } => Sequel::Reply(self.copies_over(level, &keys)?),
             AdminRequest::Extents { group, from } => Sequel::Reply(self.extents_from(group, &from)?),
             AdminRequest::Move(wish) => self.check_move(wish)?,
@@ -233,19 +246,18 @@ impl Machine {
         Sequel::Refer(AdminReply::Revocations { version, names }.into(), holders)
     }
 
-    fn begin_inspection(
-        &mut self,
-        asker: (ClientId, u64),
-        group: GroupId,
-        level: Level,
-        keys: &Fences,
-    ) -> Result<Sequel, Outcome> {
-        let replica = self.replicas.get(group).ok_or_else(|| no_replica(group)).and_then(readable)?;
-        if self.inspections.is_full() {
-            return Err(Outcome::failed(FailureKind::Overloaded, "too many checks are under way"));
+    fn run_digests(&self, level: Level, pages: &[Fences]) -> Result<AdminReply, Outcome> {
+        self.env.roster.require(Format::V8, "a digest of runs").map_err(invalid)?;
+        let are_in_order = pages.is_sorted_by(|left, right| !left.high.is_above(&right.low));
+        if pages.len() > MAX_RUN_DIGESTS || !are_in_order || pages.iter().any(Fences::is_empty) {
+            return Err(invalid(format!(
+                "name at most {MAX_RUN_DIGESTS} ranges, in key order and none empty"
+            )));
         }
-        self.inspections.begin(asker, replica.core(), level, keys, &mut self.env);
-        Ok(Sequel::Inspecting)
+        let runs = self.copies.level(level);
+        Ok(AdminReply::RunDigests(
+            pages.iter().map(|page| runs.map_or(0, |runs| runs.digest(page))).collect(),
+        ))
     }
 
     fn check_move(&self, wish: Move) -> Result<Sequel, Outcome> {
@@ -323,6 +335,14 @@ impl Machine {
         let fences =
             Fences { low: keys.low.clone(), high: next.clone().map_or(keys.high.clone(), High::Key) };
         Ok(AdminReply::Copies { copy: CopyReport { fences, children }, next })
+    }
+}
+
+fn refuse_if_full(is_full: bool) -> Result<(), Outcome> {
+    if is_full {
+        Err(Outcome::failed(FailureKind::Overloaded, "too many checks are under way"))
+    } else {
+        Ok(())
     }
 }
 

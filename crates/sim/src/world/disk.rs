@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use rightlink_protocol::admin::ContentsReport;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::{
-    DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LogBatch, LogSeq, Mark, PageId, Recovered,
-    STORE_RESERVE_BYTES, StoreWrite, WatermarkPlace,
+    DigestId, DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LogBatch, LogSeq, Mark, PageId,
+    Recovered, STORE_RESERVE_BYTES, StoreWrite, WatermarkPlace,
 };
 use rightlink_protocol::{Format, Start};
 use rightlink_tree::Records;
@@ -220,6 +221,8 @@ pub enum Job {
     Sync(usize),
     Store,
     Read(PageId),
+    /// The oldest of the queued batches.
+    Digest,
 }
 
 pub struct Disk {
@@ -242,6 +245,8 @@ pub struct Disk {
     appends: VecDeque<LogBatch>,
     stores: VecDeque<StoreWrite>,
     reads: Vec<PageId>,
+    digests: VecDeque<(DigestId, Vec<PageId>)>,
+    digesting: bool,
     syncing: bool,
     storing: bool,
 }
@@ -265,6 +270,8 @@ impl Disk {
             appends,
             stores,
             reads,
+            digests: VecDeque::new(),
+            digesting: false,
             syncing,
             storing,
         }
@@ -345,6 +352,8 @@ impl Disk {
                 self.hung_reads += 1
             }
             DiskRequest::Read(page) | DiskRequest::Verify(page) => self.reads.push(page),
+            DiskRequest::Digest(_, pages) if pages.iter().any(|page| self.image.hung.contains(page)) => {}
+            DiskRequest::Digest(id, pages) => self.digests.push_back((id, pages)),
             DiskRequest::ReleaseSetAside => {}
         }
     }
@@ -383,6 +392,8 @@ impl Disk {
         let usual = self.sync_time * factor;
         let (usual, job) = if let Some(page) = self.reads.pop() {
             (usual / 2, Job::Read(page))
+        } else if !self.digests.is_empty() && !std::mem::replace(&mut self.digesting, true) {
+            (usual, Job::Digest)
         } else if logs && !self.appends.is_empty() && !std::mem::replace(&mut self.syncing, true) {
             (usual, Job::Sync(self.appends.len()))
         } else if stores && !self.stores.is_empty() && !std::mem::replace(&mut self.storing, true) {
@@ -413,6 +424,20 @@ impl Disk {
                 self.storing = false;
                 self.image.store(self.stores.pop_front().expect("it was queued"))?;
                 Ok(DiskEvent::Stored)
+            }
+            Job::Digest => {
+                self.digesting = false;
+                let (id, pages) = self.digests.pop_front().expect("it was queued");
+                let report = |id| {
+                    let page = self
+                        .image
+                        .pages
+                        .get(id)?
+                        .clone()
+                        .filter(|_| self.health != DiskHealth::FailingReads)?;
+                    ContentsReport::of_page(&page.try_into().expect("it was written whole"))
+                };
+                Ok(DiskEvent::Digested(id, pages.iter().map(report).collect()))
             }
             Job::Read(id) => {
                 let missing = || Broken::Storage.by(format!("{id:?} was read, and is not in the store"));

@@ -16,8 +16,11 @@ pub struct Verdict {
     pub report: Report,
     pub fanout: u32,
     pub stray_replicas: usize,
+    /// Groups without a leader that could be read. What their other replicas hold may be out of date.
     pub unreachable: BTreeSet<GroupId>,
+    /// The members that gave no replica, or only part of it.
     pub unread: BTreeSet<(Address, GroupId)>,
+    /// The members that lacked writes from before the check. Those were compared with nothing.
     pub behind: BTreeSet<(Address, GroupId)>,
     pub unread_copies: BTreeMap<Address, String>,
     /// For naming the machines of the report.
@@ -25,18 +28,6 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    /// Joins the verdicts on different slices.
-    pub fn and(mut self, other: Verdict) -> Verdict {
-        self.report.add(other.report);
-        self.stray_replicas = self.stray_replicas.max(other.stray_replicas);
-        self.unreachable.extend(other.unreachable);
-        self.unread.extend(other.unread);
-        self.behind.extend(other.behind);
-        self.unread_copies.extend(other.unread_copies);
-        self.addresses.extend(other.addresses);
-        self
-    }
-
     /// Every key was read from its leader, and no replica that was read is wrong or damaged.
     pub fn is_ok(&self) -> bool {
         self.report.is_whole() && self.report.damaged.is_empty() && self.unreachable.is_empty()

@@ -43,6 +43,7 @@ impl Disk {
             DiskRequest::Read(page) | DiskRequest::Verify(page) => {
                 Some(DiskEvent::Read(page, self.pages.get(&page).cloned()))
             }
+            DiskRequest::Digest(id, pages) => Some(DiskEvent::Digested(id, vec![None; pages.len()])),
             DiskRequest::ReleaseSetAside => {
                 self.has_set_aside = false;
                 None

@@ -12,6 +12,7 @@ use crate::storage::PageId;
 
 /// At twenty ticks a second, the scrub reads 5 GB in about twenty minutes.
 const SCRUBS_A_TICK: usize = 8;
+const SCRUB_BYTES_A_TICK: usize = 256 << 10;
 /// After damage has been found, the rest of it must be found before another replica fails. Then the scrub keeps
 /// pace with the mending, in leaves and in bytes.
 const ALARMED_SCRUBS_A_TICK: usize = 2 * MENDS_A_TICK;
@@ -23,6 +24,8 @@ pub struct Scrub {
     next: Key,
     /// The keys whose pages were asked for last, and the last of those pages.
     reading: Option<(Fences, PageId)>,
+    /// Bytes that were read and that no tick has paid for yet. One large node is followed by several idle ticks.
+    owed_bytes: usize,
     began: Option<Time>,
     rest_until: Time,
     /// Damage has been found since the last pass began. It seldom comes alone, so another follows at once.
@@ -43,7 +46,9 @@ impl Scrub {
             return None;
         }
         let verified = self.reading.take().map(|(keys, _)| keys);
-        if env.now >= self.rest_until || self.is_alarmed {
+        self.owed_bytes = self.owed_bytes.saturating_sub(SCRUB_BYTES_A_TICK);
+        let is_due = env.now >= self.rest_until && (self.is_hurried || self.owed_bytes < SCRUB_BYTES_A_TICK);
+        if is_due || self.is_alarmed {
             self.read_on(core, env);
         }
         verified
@@ -57,15 +62,19 @@ impl Scrub {
         let began = *self.began.get_or_insert(env.now);
         let mut keys = Fences::new(&self.next, None);
         let mut leaves = core.state.nodes.overlapping(Level::LEAF, &keys);
-        let most = if self.is_hurried { ALARMED_SCRUBS_A_TICK } else { SCRUBS_A_TICK };
+        let (most, most_bytes) = match self.is_hurried {
+            true => (ALARMED_SCRUBS_A_TICK, 2 * MEND_BYTES_A_TICK),
+            false => (SCRUBS_A_TICK, SCRUB_BYTES_A_TICK),
+        };
         let (mut bytes, mut last) = (0, None);
         for leaf in leaves.by_ref().take(most).filter_map(Node::leaf) {
             last = leaf.pages().inspect(|&page| env.storage.pages.verify(page)).last().or(last);
             bytes += leaf.size().bytes;
-            if bytes >= 2 * MEND_BYTES_A_TICK {
+            if bytes >= most_bytes {
                 break;
             }
         }
+        self.owed_bytes += bytes;
         match leaves.next() {
             Some(node) => {
                 self.next = node.fences().low.clone();

@@ -157,6 +157,14 @@ impl Leaf {
         self.layers.iter().map(|layer| layer.page.id())
     }
 
+    /// Returns its page, if it has only one and that holds exactly its records.
+    pub fn sole_page(&self) -> Option<PageId> {
+        match &self.layers[..] {
+            [Layer { page, clip: None, .. }] if self.patch().is_none() => Some(page.id()),
+            _ => None,
+        }
+    }
+
     pub fn write(&mut self, change: Record<'_>) {
         match &mut self.image {
             Some(image) => {
