@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
 use bytes::Bytes;
@@ -126,6 +127,73 @@ async fn a_check_is_not_complete_while_a_replica_has_none_of_the_records() {
         let report = ran.json();
         assert!(report["complete"] == false && report["unverified"].to_string().contains(&name), "{report}");
     }
+}
+
+/// After a drain, some groups are still taking in new members. Each refuses at first, while it installs its copy.
+#[tokio::test]
+async fn a_check_asks_a_replica_again_that_was_not_ready() {
+    static HAS_REFUSED: AtomicBool = AtomicBool::new(false);
+    let cluster = Cluster::up(3, "--leaf-records 4");
+    put_all(&cluster.client().await, &(0..20).map(|_| (key(1), "v".into())).collect()).await;
+    cluster.converged().await;
+    let refuse_once = |reply| match reply {
+        AdminReply::Summary { .. } | AdminReply::Nodes { .. } if !HAS_REFUSED.swap(true, SeqCst) => {
+            Outcome::failed(FailureKind::Busy, "the machine is installing a new copy of the group")
+        }
+        reply => reply.into(),
+    };
+    let report = check_with(&cluster, 1, "--json --settle 60s", refuse_once).0.json();
+    assert!(HAS_REFUSED.load(SeqCst) && report["complete"] == true, "{report}");
+}
+
+#[tokio::test]
+async fn a_check_finds_a_replica_whose_records_differ() {
+    let cluster = Cluster::up(3, "--leaf-records 4");
+    put_all(&cluster.client().await, &(0..20).map(|_| (key(1), "v".into())).collect()).await;
+    cluster.converged().await;
+    let alter = |mut reply| {
+        if let AdminReply::Summary { summary, .. } = &mut reply {
+            summary.stretches.iter_mut().for_each(|stretch| stretch.digest ^= 1);
+        }
+        if let AdminReply::Nodes { nodes, .. } = &mut reply {
+            for node in nodes {
+                if let ContentsReport::Leaf { digest, .. } = &mut node.contents {
+                    *digest ^= 1;
+                }
+            }
+        }
+        Outcome::from(reply)
+    };
+    for node in 0..3 {
+        let report =
+            check_with(&cluster, node, "--json --settle 60s", alter).0.fails(1, "the check failed").json();
+        assert!(report["problems"].to_string().contains("differ on this node"), "{report}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leaves_that_move_during_a_check_are_each_counted_once() {
+    const KEYS: u64 = 600;
+    let cluster = Cluster::up(3, "--leaf-records 2 --fanout 8");
+    let (client, key) = (cluster.client().await, |n: u64| Bytes::from(format!("{n:04}")));
+    put_all(&client, &(0..KEYS).map(|n| (key(n), Bytes::new())).collect()).await;
+    cluster.converged().await;
+    let mover = tokio::spawn(async move {
+        for n in 0u64.. {
+            let (key, to) = (key(n * 37 % KEYS), GroupId(1 + n as u32 % 5));
+            let wish = Move { level: Level(u8::from(n % 7 == 0)), key: key[..].into(), neighbours: 2, to };
+            let leader = client.locate(key).await.unwrap().route.leader;
+            _ = client.admin(&leader, AdminRequest::Move(wish)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    });
+    let before = cluster.counter("handoffs");
+    until("many leaves have moved", || {
+        assert_eq!(cluster.check()["records"], KEYS);
+        cluster.counter("handoffs") > before + 60
+    })
+    .await;
+    mover.abort();
 }
 
 #[tokio::test]

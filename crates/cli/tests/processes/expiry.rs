@@ -23,7 +23,6 @@ fn scans(from: u64, each: u64) -> Records {
 }
 
 async fn until_it_holds(cluster: &Cluster, expected: &Records) {
-    // Not by `check`, which holds retention back while it reads.
     let count = || cluster.run("scan").succeeds().lines().count();
     until("the old records expired", || count() <= expected.len()).await;
     assert_holds_exactly(cluster, expected).await;

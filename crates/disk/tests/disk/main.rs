@@ -4,6 +4,7 @@ mod crashes;
 mod damaged_log;
 mod damaged_store;
 mod decoders;
+mod digests;
 mod failures;
 mod formats;
 mod full;

@@ -193,13 +193,16 @@ fn an_operator_gets_nodes_and_copies_with_long_keys_in_small_pages() -> Result<(
     for request in [
         AdminRequest::Nodes { group, level: Level::LEAF, keys: keys.clone() },
         AdminRequest::Nodes { group, level: parents, keys: keys.clone() },
+        AdminRequest::Summary { group, level: Level::LEAF, keys: keys.clone() },
         AdminRequest::Copies { level: parents, keys },
     ] {
         let reply = world.ask(leader, &request)?.expect("the machine answers");
         assert!(codec::encoded_len(&reply) < 2 * limits.frame_bytes, "{request:?}");
         assert!(matches!(
             reply,
-            AdminReply::Nodes { next: Some(_), .. } | AdminReply::Copies { next: Some(_), .. }
+            AdminReply::Nodes { next: Some(_), .. }
+                | AdminReply::Summary { next: Some(_), .. }
+                | AdminReply::Copies { next: Some(_), .. }
         ));
     }
     Ok(())

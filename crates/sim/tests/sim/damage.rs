@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_census::diagnosis::{Advice, LostLeaves, advice, problems};
-use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ContentsReport, Move};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ContentsReport, Move, Summary};
 use rightlink_protocol::recovery::{
     Consent, Doubtful, Failure, GroupRequest, RecoveryReply, RecoveryRequest, Reversion,
 };
@@ -217,6 +217,64 @@ fn a_check_reads_the_pages_of_leaves_that_are_in_the_cache() -> Result {
     stage.world.run_for(2 * Limits::default().checkpoint_interval)?;
     stage.restart_all()?;
     assert!(stage.reads(key("k", 0))?);
+    Ok(())
+}
+
+fn summary_of_leaves(machine: MachineId, world: &mut World) -> Result<Option<Summary>> {
+    let request = AdminRequest::Summary { group: FIRST_GROUP, level: Level::LEAF, keys: Fences::all() };
+    Ok(match world.ask(machine, &request)? {
+        Some(AdminReply::Summary { summary, next: None, .. }) => Some(summary),
+        _ => None,
+    })
+}
+
+/// The leaves fill two batches. Some have one page, some a patch above it, and some no page yet.
+#[test]
+fn a_summary_says_what_the_reports_of_its_nodes_do() -> Result {
+    let mut stage = Stage::with_leaves_of(2, Setup::default().latency)?;
+    stage.fill("a", 100, 30_000)?;
+    for key in [key("a", 3), key("b", 0), key("b", 1), key("b", 2)] {
+        assert!(stage.succeeds(Op::Write { id: None, write: Write::Put { key, value: Bytes::new() } })?);
+    }
+    stage.world.run_for(SECOND / 4)?;
+    for machine in stage.world.machines() {
+        let summary = summary_of_leaves(machine, &mut stage.world)?.expect("it fits in one page");
+        let (mut all, mut rest) = (Vec::new(), Some(Key::first()));
+        while let Some(from) = rest {
+            let request = AdminRequest::Nodes {
+                group: FIRST_GROUP,
+                level: Level::LEAF,
+                keys: Fences::new(&from, None),
+            };
+            let Some(AdminReply::Nodes { nodes, next, .. }) = stage.world.ask(machine, &request)? else {
+                panic!()
+            };
+            all.extend(nodes);
+            rest = next;
+        }
+        assert_eq!(summary, rightlink_check::summarise(FIRST_GROUP, &all));
+        assert_eq!(summary.stretches.iter().map(|stretch| stretch.counts.records).sum::<u64>(), 103);
+        assert_eq!(summary.irregular, []);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_summary_shows_pages_that_are_damaged_or_hang_and_has_them_repaired() -> Result {
+    for injury in [Injury::DamagePages(0.3), Injury::HangPages(0.3)] {
+        let mut stage = Stage::new()?;
+        stage.fill("a", 20, 1)?;
+        let machine = stage.follower_of(FIRST_GROUP);
+        let sound = summary_of_leaves(machine, &mut stage.world)?;
+        stage.world.inject(Fault::Injure(machine, injury))?;
+        let injured = summary_of_leaves(machine, &mut stage.world)?;
+        assert!(injured.is_none_or(|summary| !summary.irregular.is_empty()), "{injury:?} went unnoticed");
+        stage.world.run_for(20 * SECOND)?;
+        assert!(
+            sound.is_some() && summary_of_leaves(machine, &mut stage.world)? == sound,
+            "{injury:?} is still there"
+        );
+    }
     Ok(())
 }
 

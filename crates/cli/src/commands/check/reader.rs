@@ -65,7 +65,8 @@ impl Seats {
         // A seat moves long after a drain has ended. Until its new holder votes, the copies that count are the old ones.
         let has_all_voters = group.voters().len() >= group.members.len();
         let is_due = |member: &&MachineId| !has_all_voters || !group.entry.arriving().contains(member);
-        let members: BTreeSet<_> = group.members.iter().filter(is_due).chain(group.voters()).copied().collect();
+        let members: BTreeSet<_> =
+            group.members.iter().filter(is_due).chain(group.voters()).copied().collect();
         let mut holders: Vec<_> = replicas.iter().map(|&(machine, _)| machine).collect();
         holders
             .extend(members.iter().filter(|member| !replicas.iter().any(|(machine, _)| machine == *member)));

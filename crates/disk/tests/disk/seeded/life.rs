@@ -218,6 +218,7 @@ impl Life<'_> {
                     None => self.world.note_lost_page(id),
                 }
             }
+            Notice::Disk(Ok(DiskEvent::Digested(..))) => unreachable!("no digest is asked for"),
             Notice::Disk(Ok(DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited)) => {}
         }
         Ok(())

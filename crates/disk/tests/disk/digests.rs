@@ -1,0 +1,54 @@
+//! Batches of pages that are read only to report on their contents.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use rightlink_disk::fs::{Call, MemoryFs};
+use rightlink_protocol::admin::ContentsReport;
+use rightlink_protocol::storage::*;
+use rightlink_tree::{Record, Records};
+
+use crate::rig::*;
+
+fn leaf(id: u64) -> Records {
+    let mut records = Records::default();
+    records.insert(Record::new(&id.to_be_bytes(), Some(&noise(id, 1000))));
+    records
+}
+
+fn store_leaves(open: &Open, count: u64) {
+    let pages = (0..count).map(|id| (PageId(id), Arc::new(leaf(id)))).collect();
+    open.store(StoreWrite { pages, ..StoreWrite::default() });
+}
+
+fn digest(open: &Open, ids: impl Iterator<Item = u64>) -> Vec<Option<ContentsReport>> {
+    open.disk.submit(DiskRequest::Digest(DigestId(7), ids.map(PageId).collect()));
+    let DiskEvent::Digested(DigestId(7), reports) = open.event() else { panic!("another event came") };
+    reports
+}
+
+#[test]
+fn a_digest_leaves_out_only_the_pages_that_are_damaged_or_missing_or_have_deletions() {
+    let rig = Rig::new();
+    let (open, _) = rig.open();
+    store_leaves(&open, 50);
+    assert!(page(50).has_deletions());
+    open.store(adding(50..51));
+    rig.flip("pages", rig.find("pages", &noise(20, 1000)), 0);
+    let expected = (0..52).rev().map(|id| (id < 50 && id != 20).then(|| ContentsReport::of_leaf(&leaf(id))));
+    assert_eq!(digest(&open, (0..52).rev()), expected.collect::<Vec<_>>());
+}
+
+#[test]
+fn pages_that_lie_together_share_their_reads() {
+    let (fs, reads) = (MemoryFs::new(1 << 30, 1), Arc::new(AtomicUsize::new(0)));
+    let (open, _) = Rig::on(&fs).open();
+    store_leaves(&open, 3000);
+    let counter = reads.clone();
+    fs.set_hook(move |call, path| {
+        counter.fetch_add(usize::from(call == Call::Read && path.ends_with("pages")), SeqCst);
+        Ok(())
+    });
+    assert!(digest(&open, (0..3000).step_by(2)).iter().all(Option::is_some));
+    assert_eq!(reads.load(SeqCst), 3);
+}
