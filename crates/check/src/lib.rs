@@ -82,7 +82,9 @@ fn judge(
 }
 
 fn note_damage(replica: &Replica, slice: &Fences, report: &mut Report) {
-    let nodes = replica.nodes().filter(|node| slice.contains(&node.fact.fences.low));
+    let nodes = replica
+        .nodes()
+        .filter(|node| node.fact.level == Level::LEAF && slice.contains(&node.fact.fences.low));
     let leaves = nodes.filter(|node| node.contents == ContentsReport::Unreadable).count() as u64;
     if leaves > 0 {
         report.damaged.insert((replica.machine, replica.group), leaves);

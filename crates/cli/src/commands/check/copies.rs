@@ -34,8 +34,9 @@ pub struct Compared {
 pub async fn compare(reader: &Reader<'_>, top: Level, overview: &RefCell<Overview>) -> Compared {
     let expected = |level| {
         let runs = overview.borrow_mut().runs(level);
-        let pages = runs.pages(&Key::first(), BLOCKS_PER_PAGE).map(|page| (page.clone(), runs.digest(&page)));
-        Expected { level, pages: pages.collect(), runs }
+        let digested = |page: Fences| (page.clone(), runs.digest(&page));
+        let pages = runs.pages(&Key::first(), BLOCKS_PER_PAGE).map(digested).collect();
+        Expected { level, runs, pages }
     };
     let (levels, roll): (Vec<_>, _) = ((0..top.0).map(Level).map(expected).collect(), reader.roll());
     let compare = async |machine| {
