@@ -111,8 +111,8 @@ pub enum Command {
     /// Verify the whole tree. Exits with 1 if it is unsound, a replica is damaged, or a group is not serving
     ///
     /// Reads every replica that is up, and checks that each level's fences tile the key space, that right links and
-    /// parents agree with the nodes, and that replicas hold the same data. It is safe under load: moves between
-    /// groups wait meanwhile, and requests do not. Unposted splits and stale copies cost only hops.
+    /// parents agree with the nodes, and that replicas hold the same data. Each machine reads its own disk, and
+    /// requests and moves go on meanwhile. Unposted splits and stale copies cost only hops.
     ///
     /// A machine that is down does not fail the check while its groups serve. The check names it as not verified,
     /// and its JSON then has "complete": false.
