@@ -115,14 +115,19 @@ impl<T: Copy> Sockets<T> {
         unsent
     }
 
-    /// Sends what is queued, then waits until something arrives, or until `deadline`.
-    pub fn wait(&mut self, deadline: Instant, events: &mut Vec<(T, Event)>) {
+    /// Sends what is queued.
+    pub fn send(&mut self, events: &mut Vec<(T, Event)>) {
         for SocketId(id) in self.unflushed.drain(..) {
             let Some(socket) = self.sockets.get_mut(id) else { continue };
             if let Err(error) = socket.flush() {
                 events.push((socket.owner, Event::Closed(error)));
             }
         }
+    }
+
+    /// Sends what is queued, then waits until something arrives, or until `deadline`.
+    pub fn wait(&mut self, deadline: Instant, events: &mut Vec<(T, Event)>) {
+        self.send(events);
         let timeout = if events.is_empty() { self.alarm.set(deadline) } else { Some(Duration::ZERO) };
         match self.poll.poll(&mut self.ready, timeout) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return,
