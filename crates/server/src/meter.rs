@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_protocol::traffic::{Kind, MOST_HOPS, Place, Traffic};
 use rightlink_protocol::{ClientId, TimeOfDay};
-use rightlink_wire::{FailureKind, Outcome, Request, Response};
+use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// What each thread aims at. If a window has taken this many, the rest of it is sampled more thinly.
@@ -20,6 +20,8 @@ const SAMPLES_A_WINDOW: u64 = 512;
 const MOST_ZEROS: u32 = 14;
 /// It is reached only if the machine stops answering.
 const MAX_TIMED: usize = 16 * 1024;
+/// One request in two to the power of this has its stages logged.
+const STAGE_ZEROS: u32 = 9;
 
 /// What all of a machine's meters have measured.
 #[derive(Clone, Default)]
@@ -111,6 +113,7 @@ impl Meter {
 
     #[inline]
     pub fn note_request(&mut self, now: Instant, client: ClientId, request: &Request) {
+        note_stage(if matches!(request.op, Op::Write { .. }) { "write" } else { "read" }, client, request.id);
         let hash = hash(client, request.id);
         if hash.trailing_zeros() >= self.zeros {
             self.sample(now, hash, request);
@@ -122,6 +125,7 @@ impl Meter {
         if let Outcome::Failed(failure) = &response.outcome {
             self.note_failure(failure.kind);
         }
+        note_stage("encoded", client, response.id);
         let hash = hash(client, response.id);
         if hash.trailing_zeros() >= self.fewest_zeros {
             self.finish(hash, response);
@@ -169,6 +173,22 @@ impl Window {
     }
 }
 
+/// At the level `debug`, logs that a request has reached this stage, if it is one of the few whose stages are timed.
+/// `tools/measure --stages` reads these lines.
+#[inline]
+pub fn note_stage(stage: &'static str, client: ClientId, id: u64) {
+    if tracing::level_enabled!(tracing::Level::DEBUG) {
+        log_stage(stage, hash(client, id));
+    }
+}
+
+#[inline(never)]
+fn log_stage(stage: &'static str, request: u64) {
+    if request.trailing_zeros() >= STAGE_ZEROS {
+        tracing::debug!(event = "stage", stage, request);
+    }
+}
+
 /// Clients count their ids up, and may take turns between kinds of request, so every bit must be stirred.
 #[inline]
 fn hash(client: ClientId, id: u64) -> u64 {
@@ -179,8 +199,6 @@ fn hash(client: ClientId, id: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use rightlink_wire::Op;
-
     use super::*;
 
     const CLIENT: ClientId = ClientId(1 << 24);

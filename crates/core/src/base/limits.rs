@@ -10,6 +10,8 @@ pub struct Limits {
     pub tail_bytes: usize,
     /// A leader's entry of this size gains nothing by waiting for more commands.
     pub entry_bytes: usize,
+    /// A replica applies this much of its log in one poll, which takes a few tenths of a millisecond.
+    pub apply_bytes: usize,
     /// With this much proposed and not yet applied, a leader refuses more.
     pub queue_bytes: usize,
     /// This much log is replayed in a fraction of a second, and bounds the leaves that exist only in memory.
@@ -97,6 +99,7 @@ impl Default for Limits {
         Limits {
             tail_bytes: 8 << 20,
             entry_bytes: 256 << 10,
+            apply_bytes: 48 << 10,
             queue_bytes: 8 << 20,
             checkpoint_bytes: 64 << 20,
             checkpoint_interval: Duration::from_secs(5),

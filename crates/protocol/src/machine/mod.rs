@@ -504,6 +504,11 @@ impl Machine {
         self.env.identity.alarms.report()
     }
 
+    /// Returns how long the oldest batch of the log that is not synced has waited.
+    pub fn log_lag(&self, now: Time) -> std::time::Duration {
+        self.env.storage.log.lag(now)
+    }
+
     pub fn leads_any_group(&self) -> bool {
         self.replicas.iter().any(|replica| replica.leads())
     }

@@ -15,12 +15,25 @@ use crate::{Index, ops};
 /// A start applies a long log in one poll. It lets go of the entries at this interval, or it would hold all of it twice.
 const TRIM_INTERVAL_BYTES: usize = 4 << 20;
 
-pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, snapshots: &Snapshots, env: &mut Env) {
-    let mut untrimmed_bytes = 0;
+/// A poll applies at least one in so many of the entries that wait, so a replica is never more than a few polls behind.
+const POLLS_BEHIND: u64 = 8;
+
+/// Applies committed entries until they come to `most_bytes`, and asks for another poll if some may be left.
+pub fn committed(
+    most_bytes: usize,
+    core: &mut Core,
+    mut leader: Option<&mut Leader>,
+    snapshots: &Snapshots,
+    env: &mut Env,
+) {
+    let (first, last) = (core.consensus.applied().index.0, core.consensus.committed().0);
+    let least = Index(first + last.saturating_sub(first) / POLLS_BEHIND);
+    let (mut bytes, mut untrimmed_bytes) = (0, 0);
     while let Some((index, payload)) = core.consensus.next_committed() {
         match payload {
             Payload::Commands(encoded) => {
                 entry(index, &encoded, core, leader.as_deref_mut(), env);
+                bytes += encoded.len();
                 untrimmed_bytes += encoded.len();
             }
             // Raft has applied it already.
@@ -32,6 +45,9 @@ pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, snapshots
         if untrimmed_bytes >= TRIM_INTERVAL_BYTES {
             core.trim_log(snapshots, env);
             untrimmed_bytes = 0;
+        }
+        if bytes >= most_bytes && index >= least {
+            return env.wake_at(env.now);
         }
     }
 }

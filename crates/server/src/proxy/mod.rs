@@ -33,7 +33,6 @@ use crate::net::naming::Naming;
 use crate::net::{address, listener};
 use crate::runtime::mailbox::{EventLoop, Mailbox, Worker};
 use crate::runtime::notice::Notice;
-use crate::runtime::pacer::{Pacer, Tempo};
 use crate::{ServerError, Stopper, Web};
 
 /// How long a proxy that was told to stop goes on for the requests that are under way.
@@ -84,7 +83,6 @@ pub struct ProxyServer {
     /// Set once the proxy has been told to stop.
     stop_at: Option<Instant>,
     was_ready: bool,
-    pacer: Pacer,
     requests: VecDeque<(ClientId, Request)>,
     effects: Vec<Effect>,
 }
@@ -151,7 +149,6 @@ impl ProxyServer {
             due: epoch,
             stop_at: None,
             was_ready: false,
-            pacer: Pacer::new(1),
             requests: VecDeque::new(),
             effects: Vec::new(),
         })
@@ -171,10 +168,8 @@ impl ProxyServer {
 
     fn wait(&mut self) {
         let due = self.stop_at.map_or(self.due, |at| at.min(self.due));
-        let is_busy = self.clients.is_busy() || self.upstream.is_busy();
-        let timeout = if is_busy { Duration::ZERO } else { due.saturating_duration_since(Instant::now()) };
-        let mut loops: Vec<_> = self.clients.event_loops().chain([&mut self.events]).collect();
-        EventLoop::sleep_on_all(&mut loops, Some(timeout));
+        let due = if self.upstream.is_busy() { Instant::now() } else { due };
+        self.clients.wait(&mut self.events, Some(due));
         self.events.take_ready().for_each(|event| self.upstream.handle_event(event));
     }
 
@@ -216,18 +211,7 @@ impl ProxyServer {
         self.due = self.upstream.flush(now).map_or(proxy_due, |due| due.min(proxy_due));
         self.clients.flush();
         self.report(time);
-        self.pace(taken);
-    }
-
-    /// Ends a turn that took in so many requests. While the thread serves many sockets itself, it naps as an I/O thread
-    /// does, so that requests and responses gather and nobody has to wake it for each.
-    fn pace(&mut self, taken: usize) {
-        let now = Instant::now();
-        self.clients.follow_load(now, taken);
-        self.pacer.note_requests(now, taken, self.clients.connections(), Tempo::SOCKETS);
-        if self.clients.is_inline() && !self.clients.is_busy() && !self.upstream.is_busy() {
-            self.pacer.nap();
-        }
+        self.clients.follow_load(Instant::now(), taken);
     }
 
     fn handle_notices(&mut self, now: Instant) {

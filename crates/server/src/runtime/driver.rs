@@ -1,7 +1,9 @@
 //! The loop of the machine's own thread.
 //!
-//! Each turn gathers whatever has arrived, hands it all to the machine, and then acts once. The busier
-//! the machine, the longer a turn, and the more that each sync and write carries.
+//! Each turn gathers whatever has arrived, hands it to the machine, and then acts once. The busier the machine, the
+//! more that each sync and write carries. But a request waits for several turns, here and on a follower, so every part of a
+//! turn is bounded: the requests that it takes in, the entries that it applies and the answers that it builds. A backlog
+//! then waits once, in the queue of requests, where it is measured.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -28,12 +30,11 @@ use crate::overload::saturation::SaturationMeter;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
 use crate::runtime::member::{Equipment, Member, Memory};
 use crate::runtime::notice::Notice;
-use crate::runtime::pacer::{Pacer, Tempo};
 
-/// Keeps a turn to a millisecond or two, so that a flood of requests cannot delay heartbeats and commits.
-const REQUESTS_PER_TURN: usize = 2048;
+/// Serving so many takes about half a millisecond.
+const REQUESTS_PER_TURN: usize = 256;
 /// A turn that takes this long is logged, at the level `debug`.
-const LONG_TURN: Duration = Duration::from_millis(10);
+const LONG_TURN: Duration = Duration::from_millis(3);
 /// How long a planned stop waits for other machines to take over its groups.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long it then goes on answering, for the requests that were under way.
@@ -117,7 +118,6 @@ pub struct Driver {
     requests: VecDeque<(ClientId, Request)>,
     /// When the next turn must begin even if nothing arrives.
     due: Option<Instant>,
-    pacer: Pacer,
     saturation: SaturationMeter,
     is_told_to_stop: bool,
     has_logged: bool,
@@ -132,7 +132,6 @@ impl Driver {
             notices,
             requests,
             due: Some(Instant::now()),
-            pacer: Pacer::new(1),
             saturation: SaturationMeter::new(Instant::now()),
             is_told_to_stop: false,
             has_logged: false,
@@ -192,29 +191,33 @@ impl Driver {
     }
 
     fn turn(&mut self, deadline: Option<Instant>) -> Result<(), ServerError> {
-        let takes_requests = self.wait(deadline);
+        self.wait(deadline);
         let now = Instant::now();
 
         self.host.notices.take_all(&mut self.notices);
         while let Some(notice) = self.notices.pop_front() {
             self.handle_notice(now, notice)?;
         }
-        if takes_requests {
-            self.host.clients.receive(&mut self.requests);
-        }
+        self.host.clients.receive(&mut self.requests);
         self.answer_while_waiting(now)?;
 
         self.due = None;
-        let taken = self.requests.len().min(REQUESTS_PER_TURN);
+        let (waiting, mut laps) = (self.requests.len(), [now; 4]);
         if let Phase::Member(member) = &mut self.phase {
+            laps[0] = Instant::now();
             member.receive_from_peers(now);
+            laps[1] = Instant::now();
+            let taken = waiting.min(REQUESTS_PER_TURN);
             member.handle_requests(now, &mut self.requests, taken, &mut self.host.clients);
+            laps[2] = Instant::now();
             self.due = member.act(now, &mut self.host.clients)?;
+            laps[3] = Instant::now();
             member.check_not_evicted()?;
         }
         self.host.clients.flush();
-        self.pace(now, taken);
+        self.end_turn(now, laps, waiting);
         if let Phase::Member(member) = &mut self.phase
+            && self.requests.is_empty()
             && !self.host.events.was_full()
             && !self.host.clients.is_busy()
         {
@@ -223,12 +226,18 @@ impl Driver {
         Ok(())
     }
 
-    /// Ends a turn that began at `began` and took in so many requests.
-    fn pace(&mut self, began: Instant, taken: usize) {
+    /// Ends a turn that began at `began`, and found so many requests `waiting`. `laps` are the ends of its first four parts.
+    fn end_turn(&mut self, began: Instant, laps: [Instant; 4], waiting: usize) {
         let (clients, now) = (&mut self.host.clients, Instant::now());
         if now - began >= LONG_TURN {
+            let micros = |from: Instant, to: Instant| (to - from).as_micros();
             tracing::debug!(
                 event = "long_turn",
+                read_us = micros(began, laps[0]),
+                peers_us = micros(laps[0], laps[1]),
+                requests_us = micros(laps[1], laps[2]),
+                poll_us = micros(laps[2], laps[3]),
+                write_us = micros(laps[3], now),
                 ms = (now - began).as_millis(),
                 "requests waited for one turn"
             );
@@ -238,44 +247,21 @@ impl Driver {
         {
             member.handle_saturation(share);
         }
-        clients.follow_load(now, taken);
-        if clients.is_inline() {
-            self.pacer.note_requests(now, taken, clients.connections(), Tempo::INLINE);
-            if taken > 0 {
-                self.pacer.begin_interval(began);
-            }
-        } else {
-            // A machine this busy would be woken many times in each interval, so its peers and its disk wait too.
-            self.pacer.note_requests(now, taken, clients.connections(), Tempo::MACHINE);
-            self.pacer.nap();
-        }
+        clients.follow_load(now, waiting);
     }
 
-    /// Sleeps until there is something to do, and returns whether the turn should take in clients' requests.
-    fn wait(&mut self, deadline: Option<Instant>) -> bool {
+    /// Sleeps until there is something to do.
+    fn wait(&mut self, deadline: Option<Instant>) {
         let Host { events, clients, .. } = &mut self.host;
-        let has_backlog = !self.requests.is_empty() || clients.is_busy();
-        let due = if has_backlog { Some(Instant::now()) } else { self.due.into_iter().chain(deadline).min() };
-        let timeout = || due.map(|due| due.saturating_duration_since(Instant::now()));
-        let mut takes_requests = true;
-        if clients.is_inline() {
-            // While requests gather in their sockets, only other machines, the disk and timers begin a turn.
-            if let Some(gathering) = self.pacer.remaining(Instant::now()).filter(|_| !has_backlog) {
-                let timer = timeout().filter(|&timer| timer < gathering);
-                let has_news = EventLoop::sleep_on_all(&mut [events], timer.or(Some(gathering)));
-                takes_requests = !has_news && timer.is_none();
-            }
-            if takes_requests {
-                let mut loops: Vec<_> = clients.event_loops().chain([&mut *events]).collect();
-                EventLoop::sleep_on_all(&mut loops, timeout());
-            }
+        let due = if self.requests.is_empty() {
+            self.due.into_iter().chain(deadline).min()
         } else {
-            events.sleep(timeout());
-        }
+            Some(Instant::now())
+        };
+        clients.wait(events, due);
         if let Phase::Member(member) = &mut self.phase {
             events.take_ready().for_each(|event| member.handle_event(event));
         }
-        takes_requests
     }
 
     fn handle_notice(&mut self, now: Instant, notice: Notice) -> Result<(), ServerError> {

@@ -87,6 +87,10 @@ impl EventLoop {
     /// Sleeps as [`EventLoop::sleep`] does, for several loops at once and with a timer that is finer than a millisecond.
     /// Returns whether anything happened before the time was up.
     pub fn sleep_on_all(loops: &mut [&mut EventLoop], timeout: Option<Duration>) -> bool {
+        if let ([events], Some(Duration::ZERO)) = (&mut *loops, timeout) {
+            events.collect_events(timeout);
+            return events.bell.end_sleep() | !events.events.is_empty();
+        }
         let is_rung = !loops.iter().all(|events| events.bell.begin_sleep());
         let timeout = if is_rung { Some(Duration::ZERO) } else { timeout };
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());

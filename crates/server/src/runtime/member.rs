@@ -26,7 +26,7 @@ use crate::identity::directory::{IDENTITY, IDENTITY_MIRROR};
 use crate::identity::file::{Identity, Owner};
 use crate::identity::mark_lock::MarkLock;
 use crate::identity::{seeds, waiting};
-use crate::meter::Readings;
+use crate::meter::{Readings, note_stage};
 use crate::net::cert_reloader::Revocations;
 use crate::net::clients::{Clients, MAX_QUEUE, is_bound};
 use crate::net::format::StatedFormat;
@@ -45,6 +45,8 @@ const LONELY_AFTER: Duration = Duration::from_secs(30);
 /// How often the machine is told how busy its thread is, for balancing, and how long it waits for a core, for its health.
 const BUSY_SPAN: Duration = Duration::from_secs(1);
 const CPU_WAIT_SPAN: Duration = Duration::from_millis(250);
+/// A batch of the log that waits this long for its sync is logged, at the level `debug`.
+const SLOW_SYNC: Duration = Duration::from_millis(5);
 const LOOK_AHEAD: usize = 8;
 
 /// What a member needs besides its identity.
@@ -236,6 +238,10 @@ impl Member {
     }
 
     pub fn handle_disk(&mut self, now: Instant, event: DiskEvent) {
+        let wait = self.machine.log_lag(self.time(now));
+        if matches!(event, DiskEvent::Logged(_)) && wait >= SLOW_SYNC {
+            tracing::debug!(event = "slow_sync", ms = wait.as_millis(), "writes waited for the log");
+        }
         self.machine.handle_disk(self.time(now), event);
         self.machine.note_free_bytes(self.disk.free_bytes());
         self.machine.note_headroom(self.disk.headroom_bytes());
@@ -288,6 +294,7 @@ impl Member {
         request: Request,
         clients: &mut Clients,
     ) {
+        note_stage("taken", client, request.id);
         if !is_bound(client) {
             return clients.reply(client, waiting::greet_again(&request));
         }
@@ -368,6 +375,7 @@ impl Member {
         }
         for effect in effects {
             let Effect::Reply(client, response) = effect else { unreachable!("replies come last") };
+            note_stage("answered", client, response.id);
             clients.reply(client, response);
         }
         self.seeds.iter_mut().for_each(|seeds| seeds.poll(now, &self.machine));

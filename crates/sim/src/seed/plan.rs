@@ -186,5 +186,13 @@ fn draw_limits(rng: &mut Rng) -> Limits {
     let copying = &mut rng.clone().fork();
     let copy_batch_bytes = pick(&[1, 300, 3000, real.copy_batch_bytes], copying);
     let nodes_a_step = pick(&[1, 3, real.nodes_a_step], copying);
-    Limits { batch_rate, copy_batch_bytes, nodes_a_step, shortest_stay: limits.balance_window, ..limits }
+    let apply_bytes = limits.entry_bytes.min(real.apply_bytes);
+    Limits {
+        apply_bytes,
+        batch_rate,
+        copy_batch_bytes,
+        nodes_a_step,
+        shortest_stay: limits.balance_window,
+        ..limits
+    }
 }

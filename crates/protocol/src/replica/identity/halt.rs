@@ -96,7 +96,7 @@ impl Replica {
         assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
         let last = self.core.consensus.last();
         self.core.consensus.learn_committed(last);
-        apply::all_committed(&mut self.core, None, &self.snapshots, env);
+        apply::committed(usize::MAX, &mut self.core, None, &self.snapshots, env);
         self.core.consensus.applied().index >= last.index
     }
 }

@@ -14,12 +14,13 @@ use crate::env::Env;
 use crate::message::query::{Answer, Ask, Origin, Query};
 use crate::{MachineId, PartyId};
 
-/// Takes about a millisecond to build, and is far below what a link to a peer may have unsent.
-const BYTES_A_POLL: usize = 2 << 20;
+/// Takes about half a millisecond to build, and is far below what a link to a peer may have unsent.
+const BYTES_A_POLL: usize = 512 << 10;
 const BYTES_A_TURN: usize = 256 << 10;
 /// A scan may look at hundreds of leaves and find nothing.
 const LEAST_SCAN_BYTES: usize = 1024;
-const LEAST_READ_BYTES: usize = 64;
+/// Finding a key takes as long as copying this much.
+const LEAST_READ_BYTES: usize = 512;
 /// An asker's reads are refused beyond this many, or once they have waited for so long. A search then has time to report that.
 const MAX_READS_A_QUEUE: usize = 32_768;
 const LONGEST_WAIT: Duration = Duration::from_secs(1);

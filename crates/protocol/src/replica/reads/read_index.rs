@@ -17,6 +17,8 @@ use crate::{Index, MachineId, Term, Time};
 
 /// The longest that a confirmation waits for the acknowledgment of entries, with which it then shares a packet.
 const PIGGYBACK_WAIT: Duration = Duration::from_millis(2);
+/// A leader with this many requests a second has so many in each round that a packet of its own costs them little.
+const BATCHING_RATE: f32 = 10_000.0;
 
 /// The leader's half.
 #[derive(Default)]
@@ -84,7 +86,8 @@ pub fn confirm(leader: MachineId, term: Term, round: Round, core: &Core, env: &m
         // Reads do not wait for a disk that is slow.
         let acknowledges_soon =
             !core.consensus.is_synced() && env.storage.log.sync_time(env.now) < PIGGYBACK_WAIT;
-        let deadline = if acknowledges_soon { env.now + PIGGYBACK_WAIT } else { Time::ZERO };
+        let is_light = || core.burden_of(leader, env).is_none_or(|burden| burden.rate < BATCHING_RATE);
+        let deadline = if acknowledges_soon && is_light() { env.now + PIGGYBACK_WAIT } else { Time::ZERO };
         core.send_by(leader, ReplicaMessage::Confirmed(term, round), deadline, env);
     }
 }

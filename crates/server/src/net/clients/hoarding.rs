@@ -65,9 +65,7 @@ impl Machine {
     /// Returns whether anything happened within `timeout`.
     fn turn(&mut self, timeout: Duration) -> bool {
         let is_busy = self.clients.is_busy();
-        let mut loops: Vec<_> = self.clients.event_loops().chain([&mut self.driver]).collect();
-        let has_news =
-            EventLoop::sleep_on_all(&mut loops, Some(if is_busy { Duration::ZERO } else { timeout }));
+        let has_news = self.clients.wait(&mut self.driver, Some(Instant::now() + timeout));
         let mut requests = VecDeque::new();
         self.clients.receive(&mut requests);
         for (client, request) in requests {

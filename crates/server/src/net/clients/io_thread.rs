@@ -1,4 +1,4 @@
-//! A thread that borrows a room while the machine is busy, and does its clients' system calls, decoding and encoding.
+//! A thread that borrows rooms while the machine is busy, and does its clients' system calls, decoding and encoding.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,11 +11,10 @@ use std::{io, mem, thread};
 use rightlink_protocol::{ClientId, PartyId};
 use rightlink_wire::{FailureKind, Outcome, Request, Response};
 
-use super::PolledRoom;
 use super::lending::CpuMeter;
 use super::room::Backlog;
+use super::room_set::RoomSet;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
-use crate::runtime::pacer::{Pacer, Tempo};
 
 /// Replies count against their party only once the thread has written them. While it is this far behind, reads lose their
 /// answers, unless those are small.
@@ -35,13 +34,12 @@ pub struct Shared {
     pub taken_bytes: AtomicUsize,
     /// The connections in rooms that are lent.
     pub connections: AtomicUsize,
-    threads: usize,
     cpu_micros: AtomicU64,
     work_micros: AtomicU64,
 }
 
 impl Shared {
-    pub fn new(driver: &EventLoop, threads: usize) -> Shared {
+    pub fn new(driver: &EventLoop) -> Shared {
         let (taken, posted_bytes, taken_bytes, connections, cpu_micros, work_micros) = Default::default();
         Shared {
             requests: driver.mailbox(),
@@ -49,7 +47,6 @@ impl Shared {
             posted_bytes,
             taken_bytes,
             connections,
-            threads,
             cpu_micros,
             work_micros,
         }
@@ -67,23 +64,23 @@ impl Shared {
         Duration::from_micros(self.cpu_micros.load(Relaxed))
     }
 
-    /// Returns how long the average I/O thread has spent in its turns so far, by the clock.
+    /// Returns how long they have spent in their turns so far, between them and by the clock.
     pub fn work_time(&self) -> Duration {
-        Duration::from_micros(self.work_micros.load(Relaxed) / self.threads.max(1) as u64)
+        Duration::from_micros(self.work_micros.load(Relaxed))
     }
 }
 
 /// The driver's handle on one I/O thread. The thread ends when this is dropped.
 pub struct IoThread {
-    loans: Sender<PolledRoom>,
-    returns: Receiver<PolledRoom>,
+    loans: Sender<RoomSet>,
+    returns: Receiver<RoomSet>,
     inbox: Inbox,
     batch: VecDeque<(ClientId, Response)>,
     /// The size of the large replies that each party has been given since the thread fell behind.
     given_while_behind: BTreeMap<PartyId, usize>,
 }
 
-/// What the driver sends to a thread that has its room.
+/// What the driver sends to a thread that has rooms.
 #[derive(Clone)]
 struct Inbox {
     /// It is bounded by the connections' windows.
@@ -94,8 +91,9 @@ struct Inbox {
 }
 
 impl IoThread {
-    /// Starts a thread that sleeps until it is lent the room to which `events` belongs.
-    pub fn spawn(number: usize, events: &EventLoop, shared: Arc<Shared>) -> io::Result<IoThread> {
+    /// Starts a thread that sleeps until it is lent rooms.
+    pub fn spawn(number: usize, shared: Arc<Shared>) -> io::Result<IoThread> {
+        let mut events = EventLoop::new()?;
         let ((loans, lent), (give_back, returns)) = (mpsc::channel(), mpsc::channel());
         let inbox =
             Inbox { replies: events.mailbox(), unwritten_bytes: Arc::default(), recall: events.mailbox() };
@@ -107,17 +105,17 @@ impl IoThread {
             given_while_behind: BTreeMap::new(),
         };
         thread::Builder::new().name(format!("io-{number}")).spawn(move || {
-            for mut polled in lent {
-                serve_until_recalled(&mut polled, &inbox, &shared);
-                drop(give_back.send(polled));
+            for mut rooms in lent {
+                serve_until_recalled(&mut rooms, &mut events, &inbox, &shared);
+                drop(give_back.send(rooms));
             }
         })?;
         Ok(handle)
     }
 
-    pub fn lend(&self, polled: PolledRoom) {
+    pub fn lend(&self, rooms: RoomSet) {
         // The thread is gone only if it panicked, which has been reported already.
-        drop(self.loans.send(polled));
+        drop(self.loans.send(rooms));
     }
 
     /// Queues a reply, which [`IoThread::flush`] hands to the thread.
@@ -151,13 +149,13 @@ impl IoThread {
         self.inbox.replies.post_all(&mut self.batch);
     }
 
-    /// Asks for the room back. The thread first writes every reply that it has been handed.
+    /// Asks for the rooms back. The thread first writes every reply that it has been handed.
     pub fn recall(&self) {
         self.inbox.recall.post(());
     }
 
-    /// Waits for a recalled room, which takes one turn of the thread. Returns `None` if the thread has panicked.
-    pub fn take_back(&self) -> Option<PolledRoom> {
+    /// Waits for the recalled rooms, which takes one turn of the thread. Returns `None` if the thread has panicked.
+    pub fn take_back(&self) -> Option<RoomSet> {
         self.returns.recv().ok()
     }
 }
@@ -167,27 +165,24 @@ fn large_bytes(response: &Response) -> usize {
     Some(response.outcome.payload_bytes()).filter(|&bytes| bytes > SMALL_REPLY_BYTES).unwrap_or(0)
 }
 
-fn serve_until_recalled(polled: &mut PolledRoom, inbox: &Inbox, shared: &Shared) {
+fn serve_until_recalled(rooms: &mut RoomSet, events: &mut EventLoop, inbox: &Inbox, shared: &Shared) {
     let (mut requests, mut responses, mut recalls) = (VecDeque::new(), VecDeque::new(), VecDeque::new());
-    let (mut pacer, mut cpu) = (Pacer::new(shared.threads), CpuMeter::new(Instant::now()));
-    let mut counted = 0;
+    let (mut cpu, mut counted) = (CpuMeter::new(Instant::now()), 0);
     loop {
         let began = Instant::now();
         // Before the replies are taken, so that none which was posted ahead of the recall is left behind.
         inbox.recall.take_all(&mut recalls);
-        polled.handle_events();
         // Requests first, so that the driver works on them while we write.
         let before = shared.backlog();
         let mut backlog = before;
-        polled.room.read(&mut requests, &mut backlog);
-        let read = requests.len();
+        rooms.read(&mut requests, &mut backlog);
         // Before they are posted, so that the driver never takes off more than has been added.
         shared.posted_bytes.fetch_add(backlog.value_bytes - before.value_bytes, Relaxed);
         shared.requests.post_all(&mut requests);
         inbox.replies.take_all(&mut responses);
         let bytes = responses.iter().map(|(_, response)| large_bytes(response)).sum();
-        polled.room.reply_to_all(&mut responses);
-        polled.room.flush();
+        rooms.reply_to_all(&mut responses);
+        rooms.flush();
         inbox.unwritten_bytes.fetch_sub(bytes, Relaxed);
         if !recalls.is_empty() {
             shared.connections.fetch_sub(counted, Relaxed);
@@ -199,12 +194,9 @@ fn serve_until_recalled(polled: &mut PolledRoom, inbox: &Inbox, shared: &Shared)
         if let Some(usage) = cpu.read(now) {
             shared.cpu_micros.fetch_add(usage.cpu.as_micros() as u64, Relaxed);
         }
-        let change =
-            polled.room.connections().wrapping_sub(mem::replace(&mut counted, polled.room.connections()));
-        let connections = shared.connections.fetch_add(change, Relaxed).wrapping_add(change);
-        pacer.note_requests(now, read, connections, Tempo::SOCKETS);
-        pacer.nap();
-        polled.events.sleep(polled.room.is_busy().then_some(Duration::ZERO));
+        let change = rooms.connections().wrapping_sub(mem::replace(&mut counted, rooms.connections()));
+        shared.connections.fetch_add(change, Relaxed);
+        rooms.wait(events, None);
     }
 }
 
@@ -216,7 +208,7 @@ mod tests {
     fn a_thread_that_is_behind_refuses_only_the_party_that_has_been_given_much() {
         let events = EventLoop::new().unwrap();
         // It is lent no room, so it writes nothing.
-        let mut thread = IoThread::spawn(0, &events, Arc::new(Shared::new(&events, 1))).unwrap();
+        let mut thread = IoThread::spawn(0, Arc::new(Shared::new(&events))).unwrap();
         let value = Outcome::Value(Some(vec![7; 1 << 16].into()));
         let mut is_served = |client| {
             thread.reply(ClientId(client), Response::plain(1, value.clone()));

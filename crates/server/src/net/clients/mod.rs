@@ -2,7 +2,7 @@
 //!
 //! The connections are divided among a few [`Room`]s. While the machine is lightly loaded, the driver's own thread
 //! serves them all, because handing a request to another thread and back would cost more than serving it. When that
-//! thread runs short of time, it lends each room to an I/O thread, and it takes them back when the load has fallen.
+//! thread runs short of time, it lends the rooms to as few I/O threads as will do, and it takes them back when the load has fallen.
 
 mod connection;
 mod forecast;
@@ -12,6 +12,7 @@ mod incomplete;
 mod io_thread;
 mod lending;
 mod room;
+mod room_set;
 
 use std::collections::VecDeque;
 use std::io;
@@ -25,34 +26,24 @@ use rightlink_wire::{Request, Response};
 pub use self::connection::Arrival;
 use self::io_thread::{IoThread, Shared};
 pub use self::lending::IoThreads;
-use self::lending::Lending;
+use self::lending::{IoTime, Lending};
 use self::room::{Backlog, MAX_ROOMS, Room, large_value_bytes};
 pub use self::room::{MAX_QUEUE, is_bound};
+use self::room_set::{PolledRoom, RoomSet};
 use crate::meter::Readings;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
 
 /// All the connections of clients.
 pub struct Clients {
     /// The rooms, while the driver's thread serves them. It is empty while they are lent.
-    inline: Vec<PolledRoom>,
+    inline: RoomSet,
     /// One for each room, or none if the rooms are never lent.
     threads: Vec<IoThread>,
+    /// How many of them have rooms at present.
+    lent_to: usize,
     shared: Arc<Shared>,
     lending: Lending,
     entrances: Vec<Mailbox<Arrival>>,
-}
-
-/// A room with the event loop that watches its sockets. The two move between threads together.
-struct PolledRoom {
-    room: Room,
-    events: EventLoop,
-}
-
-impl PolledRoom {
-    /// Tells the room of the sockets that its event loop has found ready.
-    fn handle_events(&mut self) {
-        self.events.take_ready().for_each(|event| self.room.handle_event(event));
-    }
 }
 
 impl Clients {
@@ -67,7 +58,8 @@ impl Clients {
         readings: &Readings,
         departed: Option<Mailbox<ClientId>>,
     ) -> io::Result<Clients> {
-        let count = io_threads.count().min(MAX_ROOMS);
+        let io_threads = io_threads.at_most(MAX_ROOMS);
+        let count = io_threads.count();
         let open_room = |number| {
             let events = EventLoop::new()?;
             let mut room = Room::new(number, &events, readings.clone())?;
@@ -75,14 +67,14 @@ impl Clients {
             Ok(PolledRoom { room, events })
         };
         let inline: Vec<_> = (0..count.max(1)).map(open_room).collect::<io::Result<_>>()?;
-        let shared = Arc::new(Shared::new(driver, count));
-        let threads =
-            (0..count).map(|number| IoThread::spawn(number, &inline[number].events, shared.clone()));
+        let shared = Arc::new(Shared::new(driver));
+        let threads = (0..count).map(|number| IoThread::spawn(number, shared.clone()));
         let mut clients = Clients {
             threads: threads.collect::<io::Result<_>>()?,
             entrances: inline.iter().map(|polled| polled.room.entrance()).collect(),
             lending: Lending::new(io_threads, Instant::now()),
-            inline,
+            inline: RoomSet::new(inline, 1),
+            lent_to: 0,
             shared,
         };
         clients.follow_load(Instant::now(), 0);
@@ -93,30 +85,24 @@ impl Clients {
         self.entrances.clone()
     }
 
-    /// Whether the driver's thread serves the sockets at present.
-    pub fn is_inline(&self) -> bool {
-        !self.inline.is_empty()
-    }
-
-    /// Returns the event loops on which the driver must wait for requests, besides its own.
-    pub fn event_loops(&mut self) -> impl Iterator<Item = &mut EventLoop> {
-        self.inline.iter_mut().map(|polled| &mut polled.events)
+    /// Sleeps until the `driver`'s own loop has news, there are requests to receive, or the time is up. Returns whether
+    /// anything happened before that.
+    pub fn wait(&mut self, driver: &mut EventLoop, due: Option<Instant>) -> bool {
+        self.inline.wait(driver, due)
     }
 
     /// Whether more requests can be taken without waiting for any event.
     pub fn is_busy(&self) -> bool {
-        self.inline.iter().any(|polled| polled.room.is_busy() || polled.events.was_full())
-            || self.shared.requests.backlog() > 0
+        self.inline.is_busy() || self.shared.requests.backlog() > 0
     }
 
     pub fn connections(&self) -> usize {
-        let inline: usize = self.inline.iter().map(|polled| polled.room.connections()).sum();
-        inline + self.shared.connections.load(Relaxed)
+        self.inline.connections() + self.shared.connections.load(Relaxed)
     }
 
-    /// Returns how long the average I/O thread has worked so far.
+    /// Returns how long the average I/O thread has worked so far, counting those that have no rooms.
     pub fn io_work_time(&self) -> Duration {
-        self.shared.work_time()
+        self.shared.work_time() / self.threads.len().max(1) as u32
     }
 
     /// Appends the requests that have arrived.
@@ -131,41 +117,47 @@ impl Clients {
         let posted_bytes =
             if self.shared.posted_bytes.load(Relaxed) > 0 { bytes_from(left, queue) } else { 0 };
         let mut backlog = Backlog { requests: queue.len(), value_bytes: left_bytes + posted_bytes };
-        for polled in &mut self.inline {
-            polled.handle_events();
-            polled.room.read(queue, &mut backlog);
-        }
+        self.inline.read(queue, &mut backlog);
         self.shared.taken.store(queue.len(), Relaxed);
         self.shared.taken_bytes.store(backlog.value_bytes, Relaxed);
         self.shared.posted_bytes.fetch_sub(posted_bytes, Relaxed);
     }
 
+    #[inline]
     pub fn reply(&mut self, client: ClientId, response: Response) {
-        match self.inline.get_mut(room::room_of(client)) {
-            Some(polled) => polled.room.reply(client, response),
-            None => self.threads[room::room_of(client)].reply(client, response),
+        match room::room_of(client).checked_rem(self.lent_to) {
+            None => self.inline.reply(client, response),
+            Some(thread) => self.threads[thread].reply(client, response),
         }
     }
 
     /// Sends the replies on their way.
     pub fn flush(&mut self) {
-        self.inline.iter_mut().for_each(|polled| polled.room.flush());
-        self.threads.iter_mut().for_each(IoThread::flush);
+        self.inline.flush();
+        self.threads[..self.lent_to].iter_mut().for_each(IoThread::flush);
     }
 
-    /// Lends the rooms or takes them back, if the load calls for it. Call it on the driver's thread, at the end of
-    /// a turn that took in so many `requests`.
+    /// Lends the rooms or takes them back, if the load calls for it. Call it on the driver's thread, after a flush, at
+    /// the end of a turn that found so many `requests` waiting.
     pub fn follow_load(&mut self, now: Instant, requests: usize) {
-        let should_lend = self.lending.should_lend(now, requests, self.shared.cpu_time());
-        self.set_lent(should_lend);
+        let spent = IoTime { cpu: self.shared.cpu_time(), work: self.shared.work_time() };
+        let threads = self.lending.threads_wanted(now, requests, spent);
+        self.lend_to(threads);
     }
 
-    fn set_lent(&mut self, is_lent: bool) {
-        if is_lent {
-            self.inline.drain(..).zip(&self.threads).for_each(|(polled, thread)| thread.lend(polled));
-        } else if !self.is_inline() {
-            self.threads.iter().for_each(IoThread::recall);
-            self.inline.extend(self.threads.iter().filter_map(IoThread::take_back));
+    fn lend_to(&mut self, threads: usize) {
+        if threads == self.lent_to {
+            return;
+        }
+        tracing::debug!(event = "io_threads", threads, "so many I/O threads now serve the clients");
+        let borrowers = &self.threads[..std::mem::replace(&mut self.lent_to, threads)];
+        if !borrowers.is_empty() {
+            borrowers.iter().for_each(IoThread::recall);
+            self.inline = RoomSet::merge(borrowers.iter().filter_map(IoThread::take_back));
+        }
+        if threads > 0 {
+            let sets = std::mem::replace(&mut self.inline, RoomSet::new(Vec::new(), 1)).deal(threads);
+            sets.into_iter().zip(&self.threads).for_each(|(rooms, thread)| thread.lend(rooms));
         }
     }
 }
@@ -173,7 +165,7 @@ impl Clients {
 impl Drop for Clients {
     /// The I/O threads write the last replies as they give their rooms back.
     fn drop(&mut self) {
-        self.set_lent(false);
+        self.lend_to(0);
     }
 }
 
@@ -262,8 +254,7 @@ mod tests {
         while queue.iter().filter(|(_, request)| matches!(request.op, Op::Get { .. })).count() < senders.len()
         {
             assert!(Instant::now() < deadline, "a lookup was refused");
-            let mut loops: Vec<_> = clients.event_loops().chain([&mut driver]).collect();
-            EventLoop::sleep_on_all(&mut loops, Some(Duration::from_millis(1)));
+            clients.wait(&mut driver, Some(Instant::now() + Duration::from_millis(1)));
             clients.receive(&mut queue);
             clients.flush();
         }
@@ -306,8 +297,7 @@ mod tests {
                 .any(|(_, request): &(_, Request)| matches!(request.op, Op::Get { .. }))
             {
                 assert!(Instant::now() < deadline, "a lookup was refused");
-                let mut loops: Vec<_> = clients.event_loops().chain([&mut driver]).collect();
-                EventLoop::sleep_on_all(&mut loops, Some(Duration::from_millis(1)));
+                clients.wait(&mut driver, Some(Instant::now() + Duration::from_millis(1)));
                 clients.receive(&mut queue);
                 clients.flush();
             }
@@ -337,8 +327,7 @@ mod tests {
             (VecDeque::new(), 0, askers.len() * REQUESTS as usize);
         while unanswered > 0 {
             let timeout = if clients.is_busy() { Duration::ZERO } else { PATIENCE };
-            let mut loops: Vec<_> = clients.event_loops().chain([&mut driver]).collect();
-            let is_woken = EventLoop::sleep_on_all(&mut loops, Some(timeout));
+            let is_woken = clients.wait(&mut driver, Some(Instant::now() + timeout));
             assert!(is_woken || timeout.is_zero(), "a wake-up was lost");
             clients.receive(&mut requests);
             unanswered -= requests.len();
@@ -347,7 +336,7 @@ mod tests {
             }
             clients.flush();
             turns += 1;
-            clients.set_lent(turns % 5 < 2);
+            clients.lend_to([2, 2, 0, 0, 1, 2, 1, 0][turns % 8]);
         }
         askers.into_iter().for_each(|asker| asker.join().unwrap());
     }

@@ -21,7 +21,6 @@ pub const MAX_QUEUE: usize = 64 * 1024;
 /// The length of that queue bounds what values of up to this size can add up to.
 const PETTY_VALUE_BYTES: usize = VALUE_BUDGET_BYTES / MAX_QUEUE;
 const READ_BYTES: usize = 64 * 1024;
-const LOOK_AHEAD: usize = 4;
 
 // From its high bits down, a `ClientId` holds its party's number, a flag, a serial number, a slot and a room. The last two
 // find the connection without a search, and the serial number keeps a late reply from the slot's next tenant.
@@ -115,6 +114,10 @@ impl Room {
         })
     }
 
+    pub fn number(&self) -> usize {
+        self.number
+    }
+
     pub fn entrance(&self) -> Mailbox<Arrival> {
         self.entrance.clone()
     }
@@ -179,18 +182,14 @@ impl Room {
         }
     }
 
-    /// The answers were made on another core, so each is fetched a few replies before it is needed.
-    pub fn reply_to_all(&mut self, responses: &mut VecDeque<(ClientId, Response)>) {
-        while let Some((client, response)) = responses.pop_front() {
-            if let Some((client, response)) = responses.get(LOOK_AHEAD) {
-                self.seats.get(slot_of(*client)).inspect(|seat| prefetch(*seat));
-                match &response.outcome {
-                    Outcome::Value(Some(value)) | Outcome::Found { value, .. } => prefetch_bytes(value),
-                    Outcome::Page(page) => page.rows.prefetch(),
-                    _ => {}
-                }
-            }
-            self.reply(client, response);
+    /// Begins to fetch the memory that [`Room::reply`] will need.
+    #[inline]
+    pub fn prefetch(&self, client: ClientId, response: &Response) {
+        self.seats.get(slot_of(client)).inspect(|seat| prefetch(*seat));
+        match &response.outcome {
+            Outcome::Value(Some(value)) | Outcome::Found { value, .. } => prefetch_bytes(value),
+            Outcome::Page(page) => page.rows.prefetch(),
+            _ => {}
         }
     }
 
