@@ -40,17 +40,15 @@ impl Inspections {
 
     /// Answers at most one, so that many checks at once do not lengthen a turn.
     pub fn poll(&mut self, env: &mut Env) {
-        let mut first_read = None;
-        for (place, inspection) in self.0.iter_mut().enumerate() {
-            if inspection.read(&mut env.storage.pages) {
-                first_read.get_or_insert(place);
-            }
+        let pages = &mut env.storage.pages;
+        let read: Vec<_> = (0..self.0.len()).filter(|&place| self.0[place].read(pages)).collect();
+        if read.len() > 1 {
+            env.wake_at(env.now);
         }
-        if let Some(place) = first_read {
+        if let Some(&place) = read.first() {
             let Inspection { asker: (client, id), group, applied, nodes, next } = self.0.remove(place);
             let nodes = nodes.iter().map(|node| report(node, group)).collect();
             env.reply(client, id, AdminReply::Nodes { applied, nodes, next }.into());
-            env.wake_at(env.now);
         }
     }
 }
