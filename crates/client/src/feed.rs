@@ -3,15 +3,17 @@
 use futures_util::future::{BoxFuture, FutureExt};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rightlink_core::Time;
-use rightlink_core::client::feed::{Cursor, Poller, Span, Until, WrongEpoch};
+use rightlink_core::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
 use rightlink_tree::Fences;
-use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Scan, Seen};
+use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Receipt, Scan};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::mismatch;
+use crate::driver::Answer;
 use crate::{Client, Error, ScanKey};
 
 const STALE_CURSOR: &str = "the cursor is stale";
+const BEGIN_AGAIN: &str = "Discard your copy, and begin again without a cursor";
 
 /// What a feed has learnt of some of its keys.
 #[derive(Clone, Debug)]
@@ -28,7 +30,7 @@ pub struct Feed {
     poller: Poller,
     began: Instant,
     page_bytes: u32,
-    calls: FuturesUnordered<BoxFuture<'static, (Span, Result<Outcome, Error>)>>,
+    calls: FuturesUnordered<BoxFuture<'static, (Span, Result<Answer, Error>)>>,
 }
 
 impl Client {
@@ -63,11 +65,11 @@ impl Feed {
     pub async fn next_update(&mut self) -> Result<Option<Update>, Error> {
         while !self.poller.has_ended() {
             let now = self.now();
-            while let Some((span, mut request)) = self.poller.poll(now) {
+            while let Some(Poll { span, mut request, seen }) = self.poller.poll(now) {
                 request.scan.max_bytes = self.page_bytes;
                 let (client, op) = (self.client.clone(), Op::Changes(Box::new(request)));
-                let call = async move { client.call_presenting(op, Seen::default()).await };
-                self.calls.push(call.map(|answer| (span, answer.map(|answer| answer.outcome))).boxed());
+                let call = async move { client.call_presenting(op, seen).await };
+                self.calls.push(call.map(|answer| (span, answer)).boxed());
             }
             let pause = self.poller.wake_at() - now;
             if self.calls.is_empty() {
@@ -98,38 +100,43 @@ impl Feed {
         Time::ZERO + self.began.elapsed()
     }
 
-    fn handle_answer(&mut self, span: Span, answer: Result<Outcome, Error>) -> Result<Update, Error> {
+    fn handle_answer(&mut self, span: Span, answer: Result<Answer, Error>) -> Result<Update, Error> {
         let (error, refused) = match answer {
-            Ok(Outcome::Changes(page)) => return self.handle_page(span, page),
-            Ok(Outcome::Failed(failure)) => (Error::from_failure(false, &failure), failure.range),
+            Ok(Answer { outcome: Outcome::Changes(page), receipt, .. }) => {
+                return self.handle_page(span, page, receipt);
+            }
+            Ok(Answer { outcome: Outcome::Failed(failure), .. }) => {
+                (Error::from_failure(false, &failure), failure.range)
+            }
             Ok(_) => (mismatch(false), None),
             Err(error) => (error, None),
         };
         let keys = self.poller.handle_failure(self.now(), span, refused.as_ref());
         match error {
+            Error::Refused { reason, kind: kind @ Some(FailureKind::RolledBack) } => {
+                Err(Error::Refused { reason: format!("{reason}. {BEGIN_AGAIN}"), kind })
+            }
             Error::Invalid { .. }
-            | Error::Refused {
-                kind: Some(FailureKind::Denied | FailureKind::RolledBack | FailureKind::Invalid),
-                ..
-            } => Err(error),
+            | Error::Refused { kind: Some(FailureKind::Denied | FailureKind::Invalid), .. } => Err(error),
             error => Ok(Update::HeldBack { keys, error }),
         }
     }
 
-    fn handle_page(&mut self, span: Span, page: Box<ChangePage>) -> Result<Update, Error> {
+    fn handle_page(
+        &mut self,
+        span: Span,
+        page: Box<ChangePage>,
+        receipt: Option<Receipt>,
+    ) -> Result<Update, Error> {
         let keys = span.keys().clone();
-        match self.poller.handle_page(self.now(), span, &page) {
+        match self.poller.handle_page(self.now(), span, &page, receipt) {
             Ok(()) => Ok(Update::Page(page)),
             Err(wrong @ WrongEpoch::GroupIsBehind) => {
                 let error =
                     Error::Refused { reason: wrong.to_string(), kind: Some(FailureKind::Unavailable) };
                 Ok(Update::HeldBack { keys, error })
             }
-            Err(wrong) => Err(Error::Invalid {
-                reason: format!(
-                    "{STALE_CURSOR}: {wrong}. Discard your copy, and begin again without a cursor"
-                ),
-            }),
+            Err(wrong) => Err(Error::Invalid { reason: format!("{STALE_CURSOR}: {wrong}. {BEGIN_AGAIN}") }),
         }
     }
 }

@@ -11,12 +11,15 @@
 //!   a refused write that took effect are all found here.
 //! - The revisions of each key rise with its writes, and each condition was judged rightly (`revisions`).
 //!
+//! The copy that a reader of the change feed keeps is judged as the scans that it stands for (`feed`).
+//!
 //! The cost is O(n log n) in the number of such reads and writes, however many overlap on one key. The last check is
 //! quadratic in the accesses to a key, and is made only where some operation has a revision or a condition.
 
 mod by_key;
 mod contender;
 mod export;
+mod feed;
 mod loss;
 mod page;
 mod record;
@@ -26,6 +29,7 @@ mod shrink;
 mod violation;
 
 pub use contender::Contender;
+pub use feed::FeedCopy;
 pub use record::{Ending, History, Timing};
 pub use violation::{Violation, ViolationKind};
 

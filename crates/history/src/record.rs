@@ -1,7 +1,7 @@
 //! The record itself, kept small enough for tens of millions of operations: each key is stored once, and
 //! values only as digests.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
 
@@ -41,6 +41,8 @@ pub struct History {
     rows: Vec<Row>,
     /// Only operations with a revision or a condition have one.
     pub(crate) notes: HashMap<OperationId, Note, FixedState>,
+    /// The keys that retention may remove.
+    expiring: HashSet<u32, FixedState>,
     pub(crate) losses: Vec<crate::loss::Loss>,
 }
 
@@ -145,8 +147,14 @@ impl History {
     /// no client.
     pub fn allow_expiry(&mut self, key: &[u8], due: u64) {
         let timing = Timing { client: u32::MAX, invoked: due, completed: due };
-        let action = Action::Delete { key: self.intern(key) };
-        self.operations.push(Operation { timing, status: Status::Unknown, action });
+        let key = self.intern(key);
+        self.expiring.insert(key.0);
+        self.operations.push(Operation { timing, status: Status::Unknown, action: Action::Delete { key } });
+    }
+
+    /// Whether [`History::allow_expiry`] has named this key.
+    pub fn may_expire(&self, key: &[u8]) -> bool {
+        self.keys.get_index_of(key).is_some_and(|id| self.expiring.contains(&(id as u32)))
     }
 
     /// How many operations are on record. Failed reads say nothing, and are not kept.

@@ -69,6 +69,7 @@ mod hunt {
             Bug::ForgetRevisionsOnMove => "revisions-rise-across-a-move",
             Bug::ConditionIgnoresProposals => "conditions-one-claim-wins",
             Bug::FeedIgnoresDeletes | Bug::FeedSkipsNextRevision => "feed-across-moves",
+            Bug::FeedTailOutlastsHandoff => "feed-meets-a-handoff",
             Bug::FeedIgnoresSteps => "feed-under-load",
             Bug::FeedIgnoresLoss => "feed-after-a-loss",
             Bug::ColdLeafIsEmpty => "conditions-on-a-cold-leaf",

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_bench::{Driver, Ticket};
 use rightlink_history::Contender;
+use rightlink_tree::Fences;
 use rightlink_wire::{Op, Scan, Write};
 use slab::Slab;
 
@@ -24,6 +25,11 @@ const HOT_KEYS: u8 = 4;
 const GENERATIONS_KEPT: u64 = 4;
 /// Generations are dated far ahead, so that only these clients remove them.
 const BEYOND_RETENTION: u64 = 1 << 60;
+
+/// Returns the range in which these clients work.
+pub fn keys() -> Fences {
+    Fences::new(&DEPOTS.start.to_be_bytes(), Some(&DEPOTS.end.to_be_bytes()))
+}
 
 /// Runs some clients. If they are `conditional`, their operations on single keys deal in revisions.
 pub fn run(mut driver: impl Driver, seed: u64, rate: u32, duration: Duration, conditional: bool) {

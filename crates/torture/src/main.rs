@@ -11,6 +11,7 @@ mod contention;
 mod departure;
 mod disaster;
 mod disk;
+mod follower;
 mod load;
 mod nemesis;
 mod network;
@@ -30,6 +31,7 @@ use clap::Parser;
 
 use crate::cluster::Cluster;
 use crate::disaster::Disaster;
+use crate::follower::Follower;
 use crate::load::Load;
 use crate::nemesis::{Fault, Nemesis};
 use crate::network::Network;
@@ -136,7 +138,9 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     let recorder = Recorder::new(cluster.id()?, cluster.addresses(), cluster.tls.clone(), stopwatch.clone());
     let mut proxies = args.proxies.map(|count| Proxies::start(cluster, count, stopwatch)).transpose()?;
     let addresses = proxies.as_ref().map_or_else(|| cluster.addresses(), Proxies::addresses);
-    let load = Load::start(&recorder.knowing(addresses), args.seed, args.rate, args.duration, args.hot)?;
+    let clients = recorder.knowing(addresses);
+    let follower = Follower::start(&clients, stopwatch)?;
+    let load = Load::start(&clients, args.seed, args.rate, args.duration, args.hot)?;
 
     let mut excusable_delay = Duration::ZERO;
     let survived = std::thread::scope(|scope| {
@@ -157,7 +161,8 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     });
     let survived = survived
         .and_then(|()| load.finish())
-        .and_then(|()| verdict::recover(cluster, &recorder, excusable_delay, stopwatch));
+        .and_then(|()| verdict::recover(cluster, &recorder, excusable_delay, stopwatch))
+        .and_then(|()| follower.finish());
 
     // A wrong answer is the worse news, and may be the cause of the other, so look for one in any case.
     stopwatch.sleep(Duration::ZERO)?;

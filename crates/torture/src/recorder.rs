@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use rightlink_bench::{ClusterDriver, Completion, Driver, Failed, Share, Ticket};
 use rightlink_client::{Binding, ClusterId, Credentials};
-use rightlink_history::{Ending, History, Timing};
+use rightlink_history::{Ending, FeedCopy, History, Timing};
+use rightlink_tree::Fences;
 use rightlink_wire::Op;
 
 use crate::stopwatch::Stopwatch;
@@ -69,13 +70,21 @@ impl Recorder {
     }
 
     pub fn connect(&self, timeout: Duration, share: Share) -> io::Result<RecordingDriver> {
-        let inner = ClusterDriver::new(&self.addresses, timeout, self.tls.as_ref(), share)?
-            .bound_by(&Binding::to(self.cluster));
+        let inner = self.connect_unrecorded(timeout, share)?;
         let mut record = self.lock();
         let (number, first_client) = (record.drivers, record.clients);
         record.drivers += 1;
         record.clients += share.clients as u32;
         Ok(RecordingDriver { inner, timeout, recorder: self.clone(), number, first_client })
+    }
+
+    pub fn connect_unrecorded(&self, timeout: Duration, share: Share) -> io::Result<ClusterDriver> {
+        let driver = ClusterDriver::new(&self.addresses, timeout, self.tls.as_ref(), share)?;
+        Ok(driver.bound_by(&Binding::to(self.cluster)))
+    }
+
+    pub fn record_copy(&self, timing: Timing, copy: &FeedCopy, keys: &Fences) {
+        self.lock().history.record_copy(timing, copy, keys);
     }
 
     pub fn allow_expiry(&self, key: &[u8], after: Duration) {

@@ -15,16 +15,29 @@ pub struct Changes {
     pub since: Revision,
     /// The keys from which another such revision holds, in ascending order.
     pub steps: Vec<(Bytes, Revision)>,
+    /// The cluster that gave these revisions, and the request's receipts. Any other ignores those receipts.
+    pub cluster: Option<u64>,
 }
 
 impl Changes {
     pub const MAX_STEPS: usize = 32;
 
+    /// Returns the request of a reader that has seen all of the range before one revision.
+    pub fn since(scan: Scan, since: Revision) -> Changes {
+        Changes { scan, since, steps: Vec::new(), cluster: None }
+    }
+
+    /// Returns the least revision of `key` that the reader has yet to see.
+    #[inline]
+    pub fn least_unseen(&self, key: &[u8]) -> Revision {
+        let passed = &self.steps[..self.steps.partition_point(|(low, _)| low[..] <= *key)];
+        passed.last().map_or(self.since, |&(_, since)| since)
+    }
+
     /// Returns the least unseen revision at `key`, and the end of the keys for which that holds.
     pub fn since_at(&self, key: &[u8]) -> (Revision, High) {
-        let (passed, coming) = self.steps.split_at(self.steps.partition_point(|(low, _)| low[..] <= *key));
-        let end = coming.first().map(|(low, _)| &low[..]).or(self.scan.to.as_deref());
-        (passed.last().map_or(self.since, |&(_, since)| since), High::from_bound(end))
+        let next_step = self.steps.iter().map(|(low, _)| &low[..]).find(|&low| low > key);
+        (self.least_unseen(key), High::from_bound(next_step.or(self.scan.to.as_deref())))
     }
 
     pub(crate) fn validate(&self) -> Result<(), String> {
@@ -61,6 +74,11 @@ impl ChangePage {
     /// Returns each record's key, value and revision, in key order.
     pub fn entries(&self) -> impl Iterator<Item = (&[u8], &[u8], Revision)> {
         self.records.iter().filter_map(|record| Some((record.key, record.value?, record.public_revision())))
+    }
+
+    /// Returns the keys for which it speaks, of those that were `asked` for.
+    pub fn covered(&self, asked: &Fences) -> Fences {
+        Fences::new(&asked.low, self.end.as_deref().or(asked.high.key().map(|high| &high[..])))
     }
 
     /// Whether nothing has changed.

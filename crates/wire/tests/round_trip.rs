@@ -64,6 +64,7 @@ fn request() -> impl Strategy<Value = Request> {
         )
             .prop_map(|(scan, since, steps)| {
                 Op::Changes(Box::new(rightlink_wire::Changes {
+                    cluster: Some(7),
                     scan: Scan { max_rows: 3, max_bytes: 4, ..scan },
                     since: Revision(since),
                     steps,

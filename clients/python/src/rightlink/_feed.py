@@ -52,6 +52,8 @@ class Feed(Iterator[Update]):
         # A stream that is interrupted may lose a response, so it is kept only once its response has been taken.
         stream, self._stream = self._stream, None
         response, stream = self._next_response(stream)
+        # A large cursor does not come with every response.
+        response.cursor = response.cursor or self._latest.cursor
         update = update_of(response)
         self._latest, self._stream = response, stream
         return update

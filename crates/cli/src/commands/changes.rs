@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use rightlink_client::{ChangePage, Feed, Until, Update};
@@ -56,35 +57,69 @@ pub async fn run(
     let until = if follow { Until::Dropped } else { Until::CaughtUp };
     let mut feed = target.client().await?.changes(&from, to.as_deref(), cursor.as_deref(), until)?;
     // A cursor that cannot be saved should be found out before anything is printed.
-    save(&feed, &path).map_err(|error| file_error(Exit::BadInput, error))?;
-    let (mut saved_at, mut is_complete) = (Instant::now(), true);
+    save(&feed.cursor(), &path).map_err(|error| file_error(Exit::BadInput, error))?;
+    let (mut saver, mut is_complete) = (Saver::new(&path), true);
     while let Some(update) = feed.next_update().await? {
         match update {
+            Update::Page(page) if page.is_empty() => {}
             Update::Page(page) => {
                 if output::text(&lines(&page, json, notation))? == Reader::Gone {
                     return Ok(());
                 }
+                saver.has_printed = true;
             }
             Update::HeldBack { keys, error } => {
                 output::note(format!("{} is held back: {}", notation.show_range(&keys), error.reason()));
                 is_complete = false;
             }
         }
-        if saved_at.elapsed() >= SAVE_EVERY {
-            save(&feed, &path).map_err(|error| file_error(Exit::Unknown, error))?;
-            saved_at = Instant::now();
-        }
+        saver.save_if_due(&feed).map_err(|error| file_error(Exit::Unknown, error))?;
     }
-    save(&feed, &path).map_err(|error| file_error(Exit::Unknown, error))?;
+    saver
+        .wait()
+        .and_then(|()| save(&feed.cursor(), &path))
+        .map_err(|error| file_error(Exit::Unknown, error))?;
     let advice =
         "Some keys could not be read, and nothing was skipped. Run the same command again for their changes.";
     is_complete.then_some(()).ok_or_else(|| Exit::Refused.because(advice))
 }
 
+/// Saves the cursor on a thread of its own, so that a slow sync holds up no line.
+struct Saver {
+    path: PathBuf,
+    began_at: Instant,
+    /// Whether there have been lines since then. An idle follower writes nothing.
+    has_printed: bool,
+    thread: Option<JoinHandle<io::Result<()>>>,
+}
+
+impl Saver {
+    fn new(path: &Path) -> Saver {
+        Saver { path: path.into(), began_at: Instant::now(), has_printed: false, thread: None }
+    }
+
+    fn save_if_due(&mut self, feed: &Feed) -> io::Result<()> {
+        if self.thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
+            return Ok(());
+        }
+        self.wait()?;
+        if self.has_printed && self.began_at.elapsed() >= SAVE_EVERY {
+            let (cursor, path) = (feed.cursor(), self.path.clone());
+            let thread = Some(thread::Builder::new().spawn(move || save(&cursor, &path))?);
+            *self = Saver { thread, ..Saver::new(&self.path) };
+        }
+        Ok(())
+    }
+
+    fn wait(&mut self) -> io::Result<()> {
+        self.thread.take().map_or(Ok(()), |thread| thread.join().expect("saving does not panic"))
+    }
+}
+
 /// Replaces the file in one step, so that a crash leaves the old cursor or the new one.
-fn save(feed: &Feed, path: &Path) -> io::Result<()> {
+fn save(cursor: &[u8], path: &Path) -> io::Result<()> {
     let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-    file.write_all(&feed.cursor())?;
+    file.write_all(cursor)?;
     file.as_file().sync_data()?;
     Ok(file.persist(path).map(drop)?)
 }

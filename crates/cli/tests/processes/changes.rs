@@ -24,6 +24,9 @@ fn the_command_prints_late_uploads_and_deletes_and_refuses_a_cursor_that_does_no
     cluster.local.start(&[0]).unwrap();
     assert_eq!(values(), ["late"]);
     cluster.run("delete 17/2027-01-01T08:00:00Z/A").succeeds();
+    // A leader that had stayed up might name the one key. This one has only its leaf to go by.
+    cluster.local.kill(&[0]).unwrap();
+    cluster.local.start(&[0]).unwrap();
     let [replace, rest] = changes().try_into().unwrap();
     assert_eq!(
         [&replace["replace"]["from"], &replace["replace"]["to"], &rest["value"]],

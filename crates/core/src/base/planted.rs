@@ -70,6 +70,7 @@ mod switch {
         FeedIgnoresSteps,
         FeedSkipsNextRevision,
         FeedIgnoresLoss,
+        FeedTailOutlastsHandoff,
         RetryIsJudgedAfresh,
         TakeAnyHandoff,
         ReceiptCoversEveryHandoff,

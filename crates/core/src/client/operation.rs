@@ -453,7 +453,7 @@ impl<T> Operation<T> {
     }
 
     pub fn is_fresh_read(&self) -> bool {
-        self.hops == 0 && matches!(self.op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Changes(_))
+        self.hops == 0 && matches!(self.op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_))
     }
 
     /// Returns the machines that have lately failed it, the latest last.

@@ -1,4 +1,4 @@
-//! The change feed as a stream. Each response has the cursor, so any machine can carry on after it.
+//! The change feed as a stream. Any machine can carry on from a cursor that it has sent.
 
 use std::time::{Duration, Instant};
 
@@ -15,9 +15,12 @@ use super::proto::{ChangedRow, ChangesRequest, ChangesResponse, Failure, HeldBac
 /// An empty response is sent after this long, so that a caller is never left waiting in silence.
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// A stream reads several pages at once, and holds them while its caller does not read.
-const PAGE_BYTES: u32 = 64 * 1024;
+const PAGE_BYTES: u32 = 32 * 1024;
 /// A feed takes about so many bytes of memory for each byte of its cursor.
 const CURSOR_GROWTH: usize = 16;
+/// A cursor grows with the number of extents. A larger one than this is sent once as many bytes of rows have been, and with
+/// each heartbeat.
+const SMALL_CURSOR_BYTES: usize = 1024;
 
 pub type Responses = BoxStream<'static, Result<ChangesResponse, Status>>;
 
@@ -27,7 +30,13 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
     let until = if follow { Until::Dropped } else { Until::CaughtUp };
     let cursor = Some(&cursor[..]).filter(|cursor| !cursor.is_empty());
     let feed = caller.admit(&mut whole)?.changes(&start, end.as_deref(), cursor, until)?;
-    let mut reader = Reader { feed: feed.with_page_bytes(PAGE_BYTES), caller, whole, charged: 0 };
+    let mut reader = Reader {
+        feed: feed.with_page_bytes(PAGE_BYTES),
+        caller,
+        whole,
+        charged: 0,
+        cursor: SentCursor::default(),
+    };
     // The first is sent even if it is empty, since it tells the caller that its cursor was accepted.
     let first = reader.respond(Duration::ZERO).await?;
     let rest = stream::try_unfold((!first.is_last).then_some(reader), |reader| async move {
@@ -46,14 +55,37 @@ struct Reader {
     whole: Op,
     /// The most bytes that the feed has held so far.
     charged: usize,
+    cursor: SentCursor,
+}
+
+/// What is known of the cursor that was sent last.
+#[derive(Default)]
+struct SentCursor {
+    bytes: usize,
+    at: Option<Instant>,
+    row_bytes_since: usize,
+}
+
+impl SentCursor {
+    /// Adds the cursor to a response, if it is due.
+    fn attach(&mut self, response: &mut ChangesResponse, cursor: impl FnOnce() -> Vec<u8>) {
+        self.row_bytes_since +=
+            response.rows.iter().map(|row| row.key.len() + row.value.len()).sum::<usize>();
+        let is_cheap = self.bytes <= SMALL_CURSOR_BYTES.max(self.row_bytes_since);
+        if is_cheap || response.is_last || self.at.is_none_or(|at| at.elapsed() >= HEARTBEAT) {
+            response.cursor = cursor().into();
+            *self = SentCursor { bytes: response.cursor.len(), at: Some(Instant::now()), row_bytes_since: 0 };
+        }
+    }
 }
 
 impl Reader {
     async fn respond(&mut self, patience: Duration) -> Result<ChangesResponse, Failure> {
-        let response = next_response(&mut self.feed, patience).await?;
+        let mut response = next_response(&mut self.feed, patience).await?;
+        self.cursor.attach(&mut response, || self.feed.cursor());
         // The stream may outlast its caller's certificate.
         self.caller.admit(&mut self.whole)?;
-        let held = self.feed.bytes_in_flight() + CURSOR_GROWTH * response.cursor.len();
+        let held = self.feed.bytes_in_flight() + CURSOR_GROWTH * self.cursor.bytes;
         if held > self.charged {
             self.caller.keep(held - std::mem::replace(&mut self.charged, held))?;
         }
@@ -81,10 +113,24 @@ async fn next_response(feed: &mut Feed, patience: Duration) -> Result<ChangesRes
             }
             None => response.is_last = true,
         }
-        return Ok(ChangesResponse { cursor: feed.cursor().into(), ..response });
+        return Ok(response);
     }
 }
 
 fn range(keys: &Fences) -> KeyRange {
     KeyRange { start: keys.low.clone().into(), end: keys.high.key().cloned().map(Bytes::from) }
+}
+
+#[test]
+fn a_large_cursor_is_sent_first_and_last_and_after_as_many_bytes_of_rows() {
+    // No heartbeat comes due, however slowly this runs.
+    let (mut sent, far_ahead) = (SentCursor::default(), Instant::now() + Duration::from_secs(3600));
+    let has_cursor = (0..10).map(|place| {
+        let row = ChangedRow { value: vec![0; 3000].into(), ..ChangedRow::default() };
+        let mut response = ChangesResponse { rows: vec![row], is_last: place == 9, ..Default::default() };
+        sent.attach(&mut response, || vec![0; 10_000]);
+        sent.at = Some(far_ahead);
+        u8::from(!response.cursor.is_empty())
+    });
+    assert_eq!(has_cursor.collect::<Vec<_>>(), [1, 0, 0, 0, 1, 0, 0, 0, 1, 1]);
 }

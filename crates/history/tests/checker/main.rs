@@ -1,6 +1,7 @@
 //! The checker must pass what a correct store does and catch what a broken one does.
 
 mod conditions;
+mod feed;
 mod generate;
 mod porcupine;
 mod recorded;

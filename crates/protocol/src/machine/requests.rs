@@ -18,7 +18,7 @@ impl Machine {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.set_time(now);
         self.beat.stir(now);
-        let Request { id, group, any_replica, caller, time_left, validity, seen, mut op } = request;
+        let Request { id, group, any_replica, caller, time_left, validity, mut seen, mut op } = request;
         if let Err(problem) = op.validate() {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
@@ -57,6 +57,12 @@ impl Machine {
             id.session = id.session.of_caller();
         }
 
+        // Its reader will find the cursor stale. Until then, another cluster's receipts must raise no alarm here.
+        if matches!(&op, Op::Changes(asked) if asked.cluster.is_some_and(|id| id != self.env.roster.cluster.0))
+        {
+            seen = Seen::default();
+        }
+
         let query = |op, seen, knows_route| Query {
             asker: Origin::Client { client, id, caller, knows_route },
             ask: Ask::Op(op),
@@ -65,8 +71,7 @@ impl Machine {
             claim: Claim::None,
             seen,
         };
-        let is_shared_read =
-            any_replica && matches!(op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Changes(_));
+        let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_));
         // It is a search that gives a write its id, and that knows the path to a key.
         let needs_search = matches!(op, Op::Write { id: None, .. } | Op::Locate { .. });
         if is_shared_read && let Some(replica) = group.and_then(|group| self.replicas.get_mut(group)) {

@@ -77,7 +77,12 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
                 crate::ops::records::clear::uncache_cut_leaves(fences, &mut core.state.nodes);
             }
             let id = if let Command::Logged(write) = &command { Some(write.attempt.id) } else { None };
+            let last_revision = core.state.ledger.last_revision();
+            let coming = leader.as_mut().and_then(|leader| leader.tail.before(&command, last_revision));
             let applied = ops::apply(command, index, &mut core.state, &env.limits);
+            if let (Some(leader), Some(coming)) = (&mut leader, coming) {
+                leader.tail.after_write(coming, core.state.ledger.last_revision());
+            }
             if let (Some(leader), Some(waiters)) = (&mut leader, &mut waiters) {
                 let waiter = waiters.next().expect("an entry has more commands than waiters");
                 assert_eq!(waiter.as_ref().and_then(Query::write_id), id, "a write has met another's waiter");

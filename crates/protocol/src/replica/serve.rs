@@ -1,7 +1,7 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
 use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit};
-use rightlink_wire::{Epoch, FailureKind, Op, Outcome, Receipt, Write};
+use rightlink_wire::{Changes, FailureKind, Op, Outcome, Receipt, Write};
 
 use super::Core;
 use crate::Format;
@@ -10,6 +10,7 @@ use crate::env::Env;
 use crate::message::query::{Answer, Ask, Found, Origin, Query};
 use crate::ops::identity::recover;
 use crate::ops::records::read::{Miss, Reader};
+use crate::ops::records::tail::Tail;
 use crate::ops::records::{changes, logged};
 use crate::ops::{Command, WriteEffect};
 use crate::recovery::GroupRequest;
@@ -76,36 +77,41 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
     if let Some(listing) = query.ask.listing() {
         return recover::list(listing, &mut state.nodes, env).map_err(Miss::Unread);
     }
-    let mut reader = Reader {
-        nodes: &mut state.nodes,
-        pages: &mut env.storage.pages,
-        cache: &mut env.storage.cache,
-        limits: &env.limits,
-    };
+    let (format, mut reader) = (state.ledger.format(), reader(state, env));
     match &query.ask {
         // In format 7, a record could change and keep its revision.
-        Ask::Op(Op::Lookup { key }) if state.ledger.format() >= Format::V8 => reader.lookup(key),
+        Ask::Op(Op::Lookup { key }) if format >= Format::V8 => reader.lookup(key),
         Ask::Op(Op::Get { key } | Op::Lookup { key }) => reader.get(key),
         Ask::Op(Op::Scan(scan)) => reader.scan(scan, patient),
-        Ask::Op(Op::Changes(_)) if state.ledger.format() < Format::V8 => {
-            Ok(Outcome::failed(FailureKind::Busy, "the group has yet to move to format 8"))
-        }
-        Ask::Op(Op::Changes(request)) => {
-            // A group logs a recovery's fence before that changes its keys, but the roster may come later.
-            let recovery = u16::from(env.roster.recoveries().max(state.ledger.handoffs.fenced_by())).into();
-            let epoch = Epoch { cluster: env.roster.cluster.0, recovery };
-            let source = changes::Source {
-                group: reader.nodes.group(),
-                epoch,
-                last_revision: state.ledger.last_revision(),
-            };
-            changes::read(request, source, patient, &mut reader)
-        }
         Ask::Op(Op::Locate { key }) if reader.nodes.serves(Level::LEAF, Point::At(key)) => {
             Ok(Outcome::Located { path: Vec::new() })
         }
         _ => Err(Miss::Elsewhere),
     }
+}
+
+/// Serves a confirmed request for changes, which only a leader does.
+pub fn changes(
+    request: &Changes,
+    patient: bool,
+    tail: &mut Tail,
+    state: &mut GroupState,
+    env: &mut Env,
+) -> Result<Outcome, Miss> {
+    if state.ledger.format() < Format::V8 {
+        return Ok(Outcome::failed(FailureKind::Busy, "the group has yet to move to format 8"));
+    }
+    let source = changes::Source::of(state, &env.roster);
+    match tail.read(request, source, &state.nodes, env.now) {
+        Some(page) => Ok(Outcome::Changes(Box::new(page))),
+        None => changes::read(request, source, patient, &mut reader(state, env)),
+    }
+}
+
+#[inline]
+fn reader<'a>(state: &'a mut GroupState, env: &'a mut Env) -> Reader<'a> {
+    let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
+    Reader { nodes: &mut state.nodes, pages, cache, limits: &env.limits }
 }
 
 /// Answers with `outcome`, and with the facts that spare the asker its next search.

@@ -1,12 +1,15 @@
-//! A reader of the change feed, who keeps a copy of every record. The copy must end up as what a scan finds.
+//! A reader of the change feed, who keeps a copy of every record. The history judges the copy as it grows, and
+//! it must end up as what a scan finds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_protocol::client::feed::{Cursor, Poller, Span, Until, WrongEpoch};
+use rightlink_history::{FeedCopy, Timing};
+use rightlink_protocol::Time;
+use rightlink_protocol::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
 use rightlink_protocol::client::{Cause, Error};
-use rightlink_tree::{Fences, Key, Revision};
-use rightlink_wire::{ChangePage, Op, Outcome, Scan};
+use rightlink_tree::{Fences, Key};
+use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Scan};
 
 use crate::world::{ClientKind, ClientNo, Ticket, World};
 use crate::{Broken, Violation};
@@ -15,14 +18,16 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const STEP: Duration = Duration::from_micros(500);
 /// Pages take these sizes in turn, so that many end within a leaf.
 const PAGE_ROWS: [u32; 3] = [3, 50, 0];
+/// The history is told of the copy after one page in so many. A change that was missed stays missed.
+const JUDGED_EVERY: usize = 7;
 
 pub struct Mirror {
     poller: Poller,
     client: Option<ClientNo>,
-    calls: Vec<(Ticket, Span)>,
+    calls: Vec<(Ticket, Span, Time)>,
     requests: usize,
-    copy: BTreeMap<Key, Vec<u8>>,
-    revisions: BTreeMap<Key, Revision>,
+    pages: usize,
+    copy: FeedCopy,
     tally: Tally,
 }
 
@@ -33,13 +38,15 @@ pub struct Tally {
     pub held_back: usize,
     /// Its cursor was refused, so it began again.
     pub began_again: bool,
+    /// A group lacked what a receipt in its cursor names.
+    pub is_rolled_back: bool,
 }
 
 impl Default for Mirror {
     fn default() -> Mirror {
-        let (client, calls, requests, copy, revisions, tally) = Default::default();
+        let (client, calls, requests, pages, copy, tally) = Default::default();
         let poller = Poller::new(Cursor::new(b"", None), Until::Dropped);
-        Mirror { poller, client, calls, requests, copy, revisions, tally }
+        Mirror { poller, client, calls, requests, pages, copy, tally }
     }
 }
 
@@ -47,36 +54,45 @@ impl Mirror {
     /// Applies the pages that have come, and sends the requests that are due.
     pub fn step(&mut self, world: &mut World, until: Until) -> Result<(), Violation> {
         let now = world.now();
-        for (ticket, span) in std::mem::take(&mut self.calls) {
-            match world.take_ended(ticket).map(|ended| ended.result) {
-                None => self.calls.push((ticket, span)),
-                Some(Ok(Outcome::Changes(page))) => match self.poller.handle_page(now, span, &page) {
-                    Ok(()) => self.apply(&page)?,
-                    Err(WrongEpoch::GroupIsBehind) => self.tally.held_back += 1,
-                    Err(_) => {
-                        *self = Mirror {
-                            poller: Poller::new(Cursor::new(b"", None), until),
-                            ..Mirror::default()
-                        };
-                        self.tally.began_again = true;
-                        break;
+        for (ticket, span, sent_at) in std::mem::take(&mut self.calls) {
+            let Some(ended) = world.take_ended(ticket) else {
+                self.calls.push((ticket, span, sent_at));
+                continue;
+            };
+            let asked = span.keys().clone();
+            match ended.result {
+                Ok(Outcome::Changes(page)) => {
+                    match self.poller.handle_page(now, span, &page, ended.receipt) {
+                        Ok(()) => self.apply(&page, asked, sent_at, world)?,
+                        Err(WrongEpoch::GroupIsBehind) => self.tally.held_back += 1,
+                        Err(_) => {
+                            *self = Mirror {
+                                poller: Poller::new(Cursor::new(b"", None), until),
+                                ..Mirror::default()
+                            };
+                            self.tally.began_again = true;
+                            break;
+                        }
                     }
-                },
-                Some(Ok(other)) => return Err(Broken::History.by(format!("a feed was given {other:?}"))),
-                Some(Err(error)) => {
-                    let refused =
-                        if let Error::Refused(Cause::Failed(failure)) = error { failure.range } else { None };
-                    self.poller.handle_failure(now, span, refused.as_ref());
+                }
+                Ok(other) => return Err(Broken::History.by(format!("a feed was given {other:?}"))),
+                Err(error) => {
+                    let failure =
+                        if let Error::Refused(Cause::Failed(failure)) = error { Some(failure) } else { None };
+                    self.tally.is_rolled_back |=
+                        failure.as_ref().is_some_and(|it| it.kind == FailureKind::RolledBack);
+                    self.poller.handle_failure(now, span, failure.and_then(|failure| failure.range).as_ref());
                     self.tally.held_back += 1;
                 }
             }
         }
         let client =
             *self.client.get_or_insert_with(|| world.add_client(ClientKind::Smart(world.machines())));
-        while let Some((span, mut request)) = self.poller.poll(now) {
+        while let Some(Poll { span, mut request, seen }) = self.poller.poll(now) {
             request.scan.max_rows = PAGE_ROWS[self.requests % PAGE_ROWS.len()];
             self.requests += 1;
-            self.calls.push((world.submit(client, Op::Changes(Box::new(request)), TIMEOUT), span));
+            let ticket = world.submit_presenting(client, Op::Changes(Box::new(request)), seen, TIMEOUT);
+            self.calls.push((ticket, span, now));
         }
         Ok(())
     }
@@ -102,26 +118,30 @@ impl Mirror {
         if tally.held_back > 0 {
             return Err(Broken::Progress.by("a feed is held back in a healed cluster"));
         }
-        let is_wrong =
-            |&key: &&Key| before.get(key) == after.get(key) && self.copy.get(key) != after.get(key);
-        match self.copy.keys().chain(after.keys()).find(is_wrong) {
+        let (copy, history) = (self.copy.records(), world.history());
+        let is_wrong = |&key: &&Key| {
+            let has_expired = !after.contains_key(key) && history.may_expire(key);
+            before.get(key) == after.get(key) && copy.get(key) != after.get(key) && !has_expired
+        };
+        match copy.keys().chain(after.keys()).find(is_wrong) {
             Some(key) => Err(Broken::History.by(format!("a feed has missed a change of {key:?}"))),
             None => Ok(tally),
         }
     }
 
-    fn apply(&mut self, page: &ChangePage) -> Result<(), Violation> {
-        for keys in &page.replaced {
-            self.copy.retain(|key, _| !keys.contains(key));
-        }
-        for (key, value, revision) in page.entries() {
-            let was_kept = self.copy.insert(key.into(), value.into()).is_some();
-            let before = self.revisions.insert(key.into(), revision);
-            if before > Some(revision) || (was_kept && before == Some(revision)) {
-                return Err(Broken::History
-                    .by(format!("a feed gave {:?} at {revision} after {before:?}", Key::from(key))));
-            }
-            self.tally.records += 1;
+    fn apply(
+        &mut self,
+        page: &ChangePage,
+        asked: Fences,
+        sent_at: Time,
+        world: &mut World,
+    ) -> Result<(), Violation> {
+        self.copy.apply(page).map_err(|problem| Broken::History.by(problem))?;
+        self.tally.records += page.records.len();
+        self.pages += 1;
+        if let Some(ClientNo(client)) = self.client.filter(|_| self.pages.is_multiple_of(JUDGED_EVERY)) {
+            let timing = Timing { client, invoked: sent_at.as_micros(), completed: world.now().as_micros() };
+            world.history().record_copy(timing, &self.copy, &page.covered(&asked));
         }
         Ok(())
     }

@@ -5,8 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::client::Error;
+use rightlink_protocol::client::feed::Until;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
+use rightlink_sim::seed::Mirror;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, World};
 use rightlink_wire::{EXPIRED, Op, Outcome, Write};
 
@@ -120,6 +122,32 @@ fn a_put_of_an_expired_key_is_refused_but_not_by_one_fast_clock() -> Result {
         );
     }
     Ok(())
+}
+
+#[test]
+fn a_feed_misses_nothing_while_its_leaves_expire_and_merge_and_gives_no_record_that_has_gone() -> Result {
+    let (mut stage, mut follower, mut away) =
+        (Stage::new(Setup::default())?, Mirror::default(), Mirror::default());
+    let (mut rng, mut keys) = (fastrand::Rng::with_seed(1), Vec::new());
+    stage.retain(10 * SECOND)?;
+    away.judge(&mut stage.world)?;
+    for number in 0..400 {
+        let age = if number % 4 == 0 { Duration::from_millis(rng.u64(..9000)) } else { Duration::ZERO };
+        keys.push(stage.key(age, &number.to_string()));
+        stage.world.allow_expiry(&keys[number], stage.world.now() + (10 * SECOND - age));
+        stage.put(&keys[number])?;
+        if number % 9 == 0 {
+            let write = Write::Delete { key: keys[rng.usize(..=number)].clone() };
+            stage.world.call(stage.client, Op::Write { id: None, write }, 5 * SECOND)?;
+        }
+        follower.step(&mut stage.world, Until::Dropped)?;
+        stage.world.run_for(SECOND / 10)?;
+    }
+    assert!(!stage.holds(&keys[1])? && stage.holds(&keys[399])?);
+    assert!(follower.judge(&mut stage.world)?.records < 20);
+    // The leader still has all 400 puts in memory, if nothing but expiry has told it to drop them.
+    assert!((50..150).contains(&away.judge(&mut stage.world)?.records));
+    stage.world.check_history()
 }
 
 /// With slow disks, the put is in the log and not yet applied when the leader finds that its leaf can go unread.

@@ -87,10 +87,15 @@ fn a_feed_gives_an_exact_copy_through_faults_moves_losses_and_the_upgrade() {
 #[test]
 fn a_feed_with_a_planted_bug_is_caught_by_some_seed() {
     use rightlink_protocol::planted::Bug;
-    for bug in [Bug::FeedIgnoresDeletes, Bug::FeedIgnoresSteps, Bug::FeedSkipsNextRevision] {
+    for bug in [
+        Bug::FeedIgnoresDeletes,
+        Bug::FeedIgnoresSteps,
+        Bug::FeedSkipsNextRevision,
+        Bug::FeedTailOutlastsHandoff,
+    ] {
         let is_caught = |&seed: &u64| {
             let verdict = bug.plant_during(|| seed::run_mirrored(seed, Detail::Nothing)).verdict;
-            verdict.is_err_and(|violation| violation.to_string().contains("a feed"))
+            verdict.is_err_and(|violation| violation.broken == rightlink_sim::Broken::History)
         };
         let first = (0..60).find(is_caught).unwrap_or_else(|| panic!("no seed catches {bug:?}"));
         println!("{bug:?}: seed {first}");

@@ -6,18 +6,21 @@ use super::response::{fences_from_proto, fences_to_proto};
 use crate::{ChangePage, Changes, Epoch, Scan, WireError, proto};
 
 impl From<Changes> for proto::Changes {
-    fn from(Changes { scan, since, steps }: Changes) -> proto::Changes {
+    fn from(Changes { scan, since, steps, cluster }: Changes) -> proto::Changes {
         let Scan { from, to, max_rows, max_bytes, .. } = scan;
         let steps = steps.into_iter().map(|(from, since)| proto::changes::Step { from, since: since.0 });
-        proto::Changes { from, to, max_rows, max_bytes, since: since.0, steps: steps.collect() }
+        proto::Changes { from, to, max_rows, max_bytes, since: since.0, steps: steps.collect(), cluster }
     }
 }
 
 impl From<proto::Changes> for Changes {
-    fn from(proto::Changes { from, to, max_rows, max_bytes, since, steps }: proto::Changes) -> Changes {
+    fn from(
+        proto::Changes { from, to, max_rows, max_bytes, since, steps, cluster }: proto::Changes,
+    ) -> Changes {
         Changes {
             scan: Scan { from, to, reverse: false, max_rows, max_bytes },
             since: Revision(since),
+            cluster,
             steps: steps.into_iter().map(|step| (step.from, Revision(step.since))).collect(),
         }
     }

@@ -1,10 +1,11 @@
 //! What a reader of changes has seen. It is all the state that a feed has, and the reader keeps it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use rightlink_tree::{Fences, GroupId, High, Key, Revision};
-use rightlink_wire::{ChangePage, Changes, Epoch, Scan};
+use rightlink_tree::{Fences, High, Key, Revision};
+use rightlink_wire::{ChangePage, Changes, Epoch, Receipt, Scan, Seen};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,8 +26,9 @@ pub struct Cursor {
 struct Piece {
     /// The least revision that the reader has yet to see.
     since: Revision,
-    /// The group that last served these keys. It only decides which pieces are asked for together.
-    group: Option<GroupId>,
+    /// That of the last page which covered these keys. If its group goes back in time, it gives out revisions that this
+    /// reader would skip, so it must refuse the reader.
+    receipt: Option<Receipt>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,7 +70,7 @@ impl Cursor {
     /// Returns the runs of keys that one group last served.
     pub(super) fn extents(&self) -> Vec<Fences> {
         let mut lows: Vec<_> = self.pieces.iter().collect();
-        lows.dedup_by_key(|(_, piece)| piece.group);
+        lows.dedup_by_key(|(_, piece)| piece.receipt.map(|receipt| receipt.group));
         let highs = lows[1..].iter().map(|&(low, _)| High::Key(low.clone())).chain([self.range.high.clone()]);
         let extents = lows.iter().zip(highs).map(|(&(low, _), high)| Fences { low: low.clone(), high });
         extents.filter(|keys| !keys.is_empty()).collect()
@@ -81,18 +83,29 @@ impl Cursor {
         let steps = steps.map(|(low, piece)| (low.clone().into(), piece.since)).collect();
         let mut scan = Scan::of(keys);
         scan.to = inner.next().map(|(low, _)| low.clone().into()).or(scan.to);
-        Changes { scan, since: self.piece_at(&keys.low).since, steps }
+        let cluster = self.epoch.map(|epoch| epoch.cluster);
+        Changes { scan, since: self.piece_at(&keys.low).since, steps, cluster }
+    }
+
+    /// Returns what a request for these keys presents.
+    pub(super) fn seen(&self, keys: &Fences) -> Seen {
+        let pieces = self.pieces_inside(keys).map(|(_, &piece)| piece).chain([self.piece_at(&keys.low)]);
+        let mut receipts: Vec<_> = pieces.filter_map(|piece| piece.receipt).collect();
+        receipts.sort_unstable_by_key(|receipt| (Reverse(receipt.index), receipt.hash));
+        receipts.dedup_by(|older, newer| newer.implies(older));
+        receipts.truncate(Seen::MAX_OF_A_CLIENT);
+        Seen::new(receipts.iter().map(|receipt| receipt.recovery).max().unwrap_or(0), receipts)
     }
 
     /// Notes that `page` has covered these keys. They become one piece, which keeps the cursor from growing.
-    pub(super) fn advance(&mut self, keys: &Fences, page: &ChangePage) {
+    pub(super) fn advance(&mut self, keys: &Fences, page: &ChangePage, receipt: Option<Receipt>) {
         if let Some(high) = keys.high.key().filter(|high| self.range.contains(high)) {
             self.pieces.insert(high.clone(), self.piece_at(high));
         }
         for low in self.pieces_inside(keys).map(|(low, _)| low.clone()).collect::<Vec<_>>() {
             self.pieces.remove(&low);
         }
-        let piece = Piece { since: page.next_revision, group: Some(page.group) };
+        let piece = Piece { since: page.next_revision, receipt };
         self.pieces.remove(&keys.low);
         if keys.low == self.range.low || self.piece_at(&keys.low) != piece {
             self.pieces.insert(keys.low.clone(), piece);

@@ -4,24 +4,22 @@
 //! which they were read, and a span that is down holds back no other. Time decides only when a span is asked again.
 
 mod cursor;
+mod pace;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, High, Key};
-use rightlink_wire::{ChangePage, Changes};
+use rightlink_wire::{ChangePage, Changes, Receipt, Seen};
 
 pub use self::cursor::{Cursor, DamagedCursor};
+use self::pace::{LONGEST_PAUSE, Pace};
 use crate::base::planted::planted;
 use crate::{ClusterId, Time};
 
-/// A span that had changes is asked again after this long. Each empty answer doubles its pause.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// Spans that are down have as many places again, so that they cannot take those of the others.
-const MAX_IN_FLIGHT: usize = 16;
+const MAX_IN_FLIGHT: usize = 32;
 
 /// How long a feed goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +49,16 @@ pub struct Poller {
     waiting: BTreeMap<Key, Span>,
     /// One for the spans that are up, and one for those that are down.
     queues: [Queue; 2],
+    /// The key of the latest change. The next is most likely to be near it.
+    latest: Option<Key>,
+}
+
+/// A request that is due. Its answer goes back to the [`Poller`], together with its span.
+pub struct Poll {
+    pub span: Span,
+    pub request: Changes,
+    /// What to present with it.
+    pub seen: Seen,
 }
 
 #[derive(Default)]
@@ -70,7 +78,7 @@ impl Queue {
 pub struct Span {
     keys: Fences,
     due: Time,
-    pause: Duration,
+    pace: Pace,
     /// The group that served all of it the last time.
     group: Option<GroupId>,
     is_down: bool,
@@ -84,9 +92,10 @@ impl Span {
 
 impl Poller {
     pub fn new(cursor: Cursor, until: Until) -> Poller {
-        let mut poller = Poller { cursor, until, waiting: BTreeMap::new(), queues: Default::default() };
+        let mut poller =
+            Poller { cursor, until, waiting: BTreeMap::new(), queues: Default::default(), latest: None };
         for keys in poller.cursor.extents() {
-            poller.add(Span { keys, due: Time::ZERO, pause: SHORTEST_PAUSE, group: None, is_down: false });
+            poller.add(Span { keys, due: Time::ZERO, pace: Pace::default(), group: None, is_down: false });
         }
         poller
     }
@@ -106,36 +115,44 @@ impl Poller {
     }
 
     /// Returns a request that is due.
-    pub fn poll(&mut self, now: Time) -> Option<(Span, Changes)> {
+    pub fn poll(&mut self, now: Time) -> Option<Poll> {
         let queue = self.queues.iter_mut().find(|queue| queue.wake_at() <= now)?;
         let (_, low) = queue.due.first()?.clone();
         queue.in_flight += 1;
         let mut span = self.remove(&low);
         let request = self.cursor.request(&span.keys);
         self.split_off(&mut span, request.scan.to.as_deref(), now);
-        Some((span, request))
+        Some(Poll { seen: self.cursor.seen(&span.keys), span, request })
     }
 
     /// Moves the cursor past a page, unless that must not be used.
-    pub fn handle_page(&mut self, now: Time, mut span: Span, page: &ChangePage) -> Result<(), WrongEpoch> {
+    pub fn handle_page(
+        &mut self,
+        now: Time,
+        mut span: Span,
+        page: &ChangePage,
+        receipt: Option<Receipt>,
+    ) -> Result<(), WrongEpoch> {
         if let Err(wrong) = self.check_epoch(page) {
             self.handle_failure(now, span, None);
             return Err(wrong);
         }
         self.queues[usize::from(span.is_down)].in_flight -= 1;
         self.split_off(&mut span, page.end.as_deref(), now);
-        self.cursor.advance(&span.keys, page);
-        // New scans come at a depot's edge, so the keys before the first change need not be asked about so often.
-        let first_record = page.records.iter().next().map(|record| record.key);
-        let first_change =
-            page.replaced.first().map(|keys| &keys.low[..]).into_iter().chain(first_record).min();
-        let quiet = Fences::new(&[], first_change);
-        let parts = span.keys.intersect(&quiet).map(|keys| (keys, (2 * span.pause).min(LONGEST_PAUSE)));
-        for (keys, pause) in
-            parts.into_iter().chain(span.keys.without(&quiet).map(|keys| (keys, SHORTEST_PAUSE)))
-        {
-            self.repeat(Span { keys, due: now + pause, pause, group: Some(page.group), is_down: false });
+        self.cursor.advance(&span.keys, page, receipt);
+        let last_record = page.records.iter().next_back().map(|record| record.key.into());
+        if let Some(key) = last_record.or_else(|| Some(page.replaced.last()?.low.clone())) {
+            self.latest = Some(key);
         }
+        let is_last = span.keys.high == self.cursor.range().high;
+        let has_latest = self.latest.as_ref().map_or(is_last, |key| span.keys.contains(key));
+        span.pace.note(now, page.records.len() + page.replaced.len());
+        self.repeat(Span {
+            due: now + span.pace.pause(has_latest),
+            group: Some(page.group),
+            is_down: false,
+            ..span
+        });
         Ok(())
     }
 
@@ -163,16 +180,17 @@ impl Poller {
         }
     }
 
-    /// Makes the keys from `end` onwards a span of their own, which is due now.
+    /// Makes the keys from `end` onwards a span of their own, which is due now. It keeps the pace, since an edge moves to
+    /// another group just before the new keys reach it.
     fn split_off(&mut self, span: &mut Span, end: Option<&[u8]>, now: Time) {
         if let Some(end) = end.filter(|end| span.keys.contains(end)) {
             let high = std::mem::replace(&mut span.keys.high, High::Key(end.into()));
             let keys = Fences { low: end.into(), high };
-            self.add(Span { keys, due: now, pause: span.pause, group: None, is_down: false });
+            self.add(Span { keys, due: now, pace: span.pace, group: None, is_down: false });
         }
     }
 
-    /// Has the span asked about again if the feed goes on, together with neighbours of the same group and pause.
+    /// Has the span asked about again if the feed goes on, together with neighbours of the same group.
     fn repeat(&mut self, mut span: Span) {
         if self.until == Until::CaughtUp {
             return;
@@ -180,13 +198,12 @@ impl Poller {
         let left = self.waiting.range::<Key, _>(..&span.keys.low).next_back().map(|(_, left)| left);
         let left = left.filter(|left| left.keys.high.is(&span.keys.low));
         let right = span.keys.high.key().and_then(|high| self.waiting.get(high));
-        let is_alike =
-            |other: &&Span| span.group.is_some() && (other.group, other.pause) == (span.group, span.pause);
+        let is_alike = |other: &&Span| span.group.is_some() && other.group == span.group;
         let lows = [left, right].map(|other| other.filter(is_alike).map(|other| other.keys.low.clone()));
         for low in lows.into_iter().flatten() {
             let other = self.remove(&low);
             span.keys = Fences { low: span.keys.low.min(low), high: span.keys.high.max(other.keys.high) };
-            span.due = span.due.min(other.due);
+            (span.due, span.pace) = (span.due.min(other.due), span.pace.busier(other.pace));
         }
         self.add(span);
     }

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 use rightlink_tree::{Record, Records, Revision};
 use rightlink_wire::Epoch;
@@ -21,9 +23,9 @@ fn the_pieces_of_a_long_first_read_become_one_in_two_more() {
     let mut poller = Poller::new(Cursor::new(b"", None), Until::CaughtUp);
     let mut sizes = Vec::new();
     for revision in 1000..2000u16 {
-        let (span, _) = poller.poll(Time::ZERO).unwrap();
+        let Poll { span, .. } = poller.poll(Time::ZERO).unwrap();
         let end = (revision < 1500).then(|| revision.to_be_bytes().to_vec().into());
-        poller.handle_page(Time::ZERO, span, &page(end, revision.into())).unwrap();
+        poller.handle_page(Time::ZERO, span, &page(end, revision.into()), None).unwrap();
         if poller.has_ended() {
             let bytes = poller.cursor().encode();
             poller = Poller::new(Cursor::decode(&bytes).unwrap(), Until::CaughtUp);
@@ -36,37 +38,88 @@ fn the_pieces_of_a_long_first_read_become_one_in_two_more() {
 #[test]
 fn a_range_that_is_down_holds_back_only_itself() {
     let mut poller = Poller::new(Cursor::new(b"a", None), Until::Dropped);
-    let (span, _) = poller.poll(Time::ZERO).unwrap();
+    let Poll { span, .. } = poller.poll(Time::ZERO).unwrap();
     let held = poller.handle_failure(Time::ZERO, span, Some(&Fences::new(b"", Some(b"m"))));
     assert_eq!(held, Fences::new(b"a", Some(b"m")));
-    assert_eq!(poller.poll(Time::ZERO).unwrap().0.keys, Fences::new(b"m", None));
+    assert_eq!(poller.poll(Time::ZERO).unwrap().span.keys, Fences::new(b"m", None));
     assert!(poller.poll(Time::ZERO).is_none());
-    let (span, request) = poller.poll(Time::ZERO + LONGEST_PAUSE).unwrap();
+    let Poll { span, request, .. } = poller.poll(Time::ZERO + LONGEST_PAUSE).unwrap();
     assert_eq!((span.keys, request.since), (held, Revision::NONE));
 }
 
-#[test]
-fn an_edge_is_asked_about_often_and_old_keys_once_a_second() {
+/// Follows two extents, which meet at the key `m`, for a minute. `changes` is given the time and whether the extent is the
+/// second, and returns its changes a second. Returns the times at which each was asked about.
+fn follow(changes: impl Fn(Duration, bool) -> f64) -> [Vec<Duration>; 2] {
     let mut poller = Poller::new(Cursor::new(b"", None), Until::Dropped);
-    let (mut at_edge, mut at_start, mut requests) = (0, 0, 0);
+    let (mut asked, mut owed) = ([vec![Duration::ZERO], vec![Duration::ZERO]], [0.0; 2]);
     while let now = poller.wake_at()
-        && now < Time::ZERO + Duration::from_secs(100)
+        && now < Time::ZERO + Duration::from_secs(60)
     {
-        let (span, _) = poller.poll(now).unwrap();
-        let (key, mut page) = (now.as_micros().to_be_bytes(), page(None, now.as_micros() + 1));
-        if span.keys.high == High::End {
-            page.records.push(Record::new(&key, Some(b"")));
-            at_edge += 1;
+        let Poll { span, .. } = poller.poll(now).unwrap();
+        let (elapsed, extent) = (now - Time::ZERO, usize::from(!span.keys.low.is_empty()));
+        let end = (extent == 0 && span.keys.high == High::End).then(|| "m".into());
+        let mut page = ChangePage { group: GroupId(extent as u32), ..page(end, now.as_micros() + 1) };
+        owed[extent] +=
+            changes(elapsed, extent == 1) * (elapsed - *asked[extent].last().unwrap()).as_secs_f64();
+        while owed[extent] >= 1.0 {
+            page.records.push(Record::new(
+                &[&span.keys.low[..], &page.records.len().to_be_bytes()].concat(),
+                Some(b""),
+            ));
+            owed[extent] -= 1.0;
         }
-        at_start += u32::from(span.keys.low.is_empty());
-        requests += 1;
-        poller.handle_page(now, span, &page).unwrap();
+        asked[extent].push(elapsed);
+        poller.handle_page(now, span, &page, None).unwrap();
     }
+    assert!(poller.cursor().encode().len() < 100);
+    asked
+}
+
+fn longest_pause_after_ten_seconds(asked: &[Duration]) -> Duration {
+    asked.windows(2).filter(|pair| pair[0].as_secs() >= 10).map(|pair| pair[1] - pair[0]).max().unwrap()
+}
+
+#[test]
+fn a_busy_edge_is_asked_about_often_even_after_a_stall_and_old_keys_seldom() {
+    let is_stalled = |at: Duration| at.as_secs() == 30 && at.subsec_millis() < 500;
+    let [old, edge] = follow(|at, is_edge| {
+        if is_stalled(at) {
+            0.0
+        } else if is_edge {
+            25_000.0
+        } else {
+            10.0
+        }
+    });
+    assert!(longest_pause_after_ten_seconds(&edge) < Duration::from_millis(15) && edge.len() <= 6001);
+    assert!(longest_pause_after_ten_seconds(&old) <= LONGEST_PAUSE && old.len() < 700, "{}", old.len());
+}
+
+#[test]
+fn an_idle_reader_asks_promptly_at_its_last_keys_and_once_a_second_elsewhere() {
+    let [old, edge] = follow(|_, _| 0.0);
     assert!(
-        at_edge == 10_000 && (100..250).contains(&at_start) && requests < 40_000,
-        "{at_edge} {at_start} {requests}"
+        (60..80).contains(&old.len()) && (600..610).contains(&edge.len()),
+        "{} {}",
+        old.len(),
+        edge.len()
     );
-    assert!(poller.cursor().encode().len() < 1000);
+}
+
+#[test]
+fn a_cursor_presents_the_latest_receipt_of_each_history_that_served_its_keys() {
+    let receipt = |hash, index| Receipt { group: GroupId(1), index, hash, recovery: 1 };
+    let mut poller = Poller::new(Cursor::new(b"", None), Until::CaughtUp);
+    for (end, receipt) in [(Some("a"), receipt(7, 1)), (Some("b"), receipt(7, 2)), (None, receipt(8, 5))] {
+        let Poll { span, seen, request } = poller.poll(Time::ZERO).unwrap();
+        assert!(seen.is_empty() && request.since == Revision::NONE);
+        poller
+            .handle_page(Time::ZERO, span, &page(end.map(Bytes::from), receipt.index), Some(receipt))
+            .unwrap();
+    }
+    let mut poller = Poller::new(Cursor::decode(&poller.cursor().encode()).unwrap(), Until::CaughtUp);
+    let Poll { seen, request, .. } = poller.poll(Time::ZERO).unwrap();
+    assert_eq!((seen, request.cluster), (Seen::new(1, vec![receipt(8, 5), receipt(7, 2)]), Some(1)));
 }
 
 #[test]
@@ -74,9 +127,9 @@ fn a_page_of_another_epoch_does_not_move_the_cursor() {
     let mut poller = Poller::new(Cursor::new(b"", None), Until::Dropped);
     let mut answer = |cluster, recovery, revision| {
         let now = poller.wake_at();
-        let (span, request) = poller.poll(now).unwrap();
+        let Poll { span, request, .. } = poller.poll(now).unwrap();
         let page = ChangePage { epoch: Epoch { cluster, recovery }, ..page(None, revision) };
-        (request.since.0, poller.handle_page(now, span, &page))
+        (request.since.0, poller.handle_page(now, span, &page, None))
     };
     assert_eq!(answer(1, 1, 5), (0, Ok(())));
     assert_eq!(answer(2, 1, 6), (5, Err(WrongEpoch::OtherCluster(ClusterId(1), ClusterId(2)))));

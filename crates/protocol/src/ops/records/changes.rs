@@ -7,6 +7,8 @@ use rightlink_wire::{ChangePage, Changes, Epoch, Outcome};
 
 use super::read::{Miss, Reader};
 use crate::base::planted::planted;
+use crate::roster::Roster;
+use crate::state::GroupState;
 
 /// Bounds the work of one page. It is counted in leaves that are skipped.
 const WORK_A_PAGE: usize = 4096;
@@ -14,10 +16,34 @@ const WORK_A_PAGE: usize = 4096;
 const WORK_OF_READING: usize = 32;
 
 /// What a page says of the state from which it was read.
+#[derive(Clone, Copy)]
 pub struct Source {
     pub group: GroupId,
     pub epoch: Epoch,
     pub last_revision: Revision,
+}
+
+impl Source {
+    pub fn of(state: &GroupState, roster: &Roster) -> Source {
+        // A group logs a recovery's fence before that changes its keys, but the roster may come later.
+        let recovery = u16::from(roster.recoveries().max(state.ledger.handoffs.fenced_by())).into();
+        let epoch = Epoch { cluster: roster.cluster.0, recovery };
+        Source { group: state.group(), epoch, last_revision: state.ledger.last_revision() }
+    }
+
+    pub(super) fn empty_page(self) -> ChangePage {
+        let Source { group, epoch, last_revision } = self;
+        let next_revision =
+            if planted!(FeedSkipsNextRevision) { last_revision.next() } else { last_revision }.next();
+        ChangePage {
+            replaced: Vec::new(),
+            records: Records::default(),
+            end: None,
+            next_revision,
+            group,
+            epoch,
+        }
+    }
 }
 
 /// Reads one page from this group's neighbouring leaves. `patient` means what it does for [`Reader::scan`].
@@ -27,18 +53,7 @@ pub fn read(
     patient: bool,
     reader: &mut Reader<'_>,
 ) -> Result<Outcome, Miss> {
-    let Source { group, epoch, last_revision } = source;
-    let next_revision =
-        if planted!(FeedSkipsNextRevision) { last_revision.next() } else { last_revision }.next();
-    let mut page = ChangePage {
-        replaced: Vec::new(),
-        records: Records::default(),
-        end: None,
-        next_revision,
-        group,
-        epoch,
-    };
-    let mut room = Room { rows: request.scan.row_limit(), bytes: request.scan.byte_limit() };
+    let (mut page, mut room) = (source.empty_page(), Room::of(request));
     let (mut low, mut work) = (Key::from(&request.scan.from[..]), 0);
     let end = High::from_bound(request.scan.to.as_deref());
     page.end = loop {
@@ -57,17 +72,21 @@ pub fn read(
 }
 
 /// What a page may still take.
-struct Room {
+pub(super) struct Room {
     rows: usize,
     bytes: usize,
 }
 
 impl Room {
-    fn spend(&mut self, rows: usize, bytes: usize) {
+    pub fn of(request: &Changes) -> Room {
+        Room { rows: request.scan.row_limit(), bytes: request.scan.byte_limit() }
+    }
+
+    pub fn spend(&mut self, rows: usize, bytes: usize) {
         (self.rows, self.bytes) = (self.rows.saturating_sub(rows), self.bytes.saturating_sub(bytes));
     }
 
-    fn is_used_up(&self) -> bool {
+    pub fn is_used_up(&self) -> bool {
         self.rows == 0 || self.bytes == 0
     }
 }

@@ -10,4 +10,5 @@ pub mod logged;
 pub mod read;
 pub mod revisions;
 pub mod revocations;
+pub mod tail;
 pub mod write;

@@ -45,6 +45,8 @@ pub struct Ended {
     pub hops: u32,
     pub root_restarts: u32,
     pub took: Duration,
+    /// Only a smart client keeps it.
+    pub receipt: Option<Receipt>,
 }
 
 #[derive(Default)]
@@ -63,7 +65,7 @@ pub struct Clients {
 
 enum Client {
     Smart {
-        router: Box<Router<Ticket>>,
+        router: Box<Router<(Ticket, Seen)>>,
         connections: BTreeMap<ConnectionId, ConnectionNo>,
         wake_at: Time,
     },
@@ -97,7 +99,8 @@ impl World {
             ClientKind::Smart(machines) => {
                 let addresses: Vec<Address> =
                     machines.iter().map(|id| self.hosts[id].address.clone()).collect();
-                let router = Box::new(Router::new(self.rng.u64(..), &addresses));
+                let router = Router::new(self.rng.u64(..), &addresses);
+                let router = Box::new(router.presenting(|(_, seen): &(Ticket, Seen)| Some(seen)));
                 Client::Smart { router, connections: BTreeMap::new(), wake_at: Time::NEVER }
             }
         })
@@ -105,13 +108,18 @@ impl World {
 
     /// Begins an operation, which ends within `timeout`. No two puts of one key may carry the same value.
     pub fn submit(&mut self, client: ClientNo, op: Op, timeout: Duration) -> Ticket {
+        self.submit_presenting(client, op, Seen::default(), timeout)
+    }
+
+    /// Does the same, and has a smart client present `seen` beside its own receipts.
+    pub fn submit_presenting(&mut self, client: ClientNo, op: Op, seen: Seen, timeout: Duration) -> Ticket {
         self.clients.tickets += 1;
         let (ticket, deadline) = (Ticket(self.clients.tickets), self.now + timeout);
         trace!(self, Story, "c{} #{} {}", client.0, ticket.0, Brief(&op));
         self.clients.pending.insert(ticket, Pending { client, op: op.clone(), invoked: self.now, deadline });
         match &mut self.clients.clients[client.0 as usize] {
             Client::Smart { router, .. } => {
-                router.submit(self.now, op, deadline, ticket);
+                router.submit(self.now, op, deadline, (ticket, seen));
                 self.poll_router(client);
             }
             &mut Client::Simple { machine, .. } => {
@@ -171,6 +179,10 @@ impl World {
         self.clients.history.check().map(drop).map_err(|violation| Broken::History.by(violation))
     }
 
+    pub fn history(&mut self) -> &mut History {
+        &mut self.clients.history
+    }
+
     /// From `due` on, the history accepts that the key's record vanishes, once.
     pub fn allow_expiry(&mut self, key: &[u8], due: Time) {
         self.clients.history.allow_expiry(key, due.as_micros());
@@ -188,9 +200,10 @@ impl World {
             Timing { client: client.0, invoked: invoked.as_micros(), completed: self.now.as_micros() };
         self.clients.history.record(timing, &op, ending);
         self.coverage.operations += 1;
-        self.clients
-            .ended
-            .insert(ticket, Ended { op, result, hops, root_restarts, took: self.now - invoked });
+        self.clients.ended.insert(
+            ticket,
+            Ended { op, result, hops, root_restarts, took: self.now - invoked, receipt: None },
+        );
     }
 
     pub(super) fn wake_client(&mut self, client: ClientNo) {
@@ -232,9 +245,10 @@ impl World {
                     None => self.request_of_proxy(client, id, request),
                 },
                 Effect::Close(id) => drop(self.connections_of(client).remove(&id)),
-                Effect::Done(ticket, done) => {
+                Effect::Done((ticket, _), done) => {
                     self.clients.last_receipt = done.receipt.or(self.clients.last_receipt);
-                    self.end(ticket, done.result, done.hops, done.root_restarts)
+                    self.end(ticket, done.result, done.hops, done.root_restarts);
+                    self.clients.ended.entry(ticket).and_modify(|ended| ended.receipt = done.receipt);
                 }
             }
         }

@@ -1,0 +1,261 @@
+//! A leader's latest changes, kept in memory while somebody follows them.
+//!
+//! [`changes::read`](super::changes::read) must look at every leaf of a range, and read those that late uploads have changed. A
+//! reader that keeps up is answered from here instead, at a cost that does not grow with the group's history. This is only a
+//! cache: it is dropped by any command that it cannot describe, and a reader that it does not reach back to is left to the leaves.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rightlink_tree::{Fences, High, Key, Level, Point, Record, Revision};
+use rightlink_wire::{ChangePage, Changes};
+
+use super::changes::{Room, Source};
+use super::expire::Expiry;
+use crate::Time;
+use crate::base::planted::planted;
+use crate::ops::{Command, LoggedWrite, WriteEffect};
+use crate::state::Nodes;
+
+/// Together these hold about two seconds of a group that takes 50,000 inserts a second.
+const BLOCKS: usize = 8;
+const BLOCK_BYTES: usize = 2 << 20;
+/// A block lists its changes by depot, in so many buckets.
+const BUCKETS: usize = 256;
+/// Bounds the work of one page for a reader that is far behind.
+const MOST_SORTED: usize = 2048;
+/// A follower asks at least once a second.
+const KEPT_UNREAD: Duration = Duration::from_secs(5);
+
+/// See the [module](self). It costs nothing until it is first read.
+#[derive(Default)]
+pub struct Tail {
+    /// Oldest first. There are none while nobody follows.
+    blocks: VecDeque<Block>,
+    read_at: Time,
+}
+
+/// Every put and delete from one revision up to the next block's.
+struct Block {
+    first: Revision,
+    packed: Vec<u8>,
+    /// Each is in the order of revisions.
+    buckets: Vec<Vec<Slot>>,
+    slots: usize,
+}
+
+struct Slot {
+    revision: Revision,
+    offset: usize,
+}
+
+/// A put or a delete that is about to be applied, and the group's last revision before it.
+pub struct Coming<'a>(Record<'a>, Revision);
+
+impl Tail {
+    /// Must be called before each command is applied. What it returns goes to [`Tail::after_write`].
+    #[inline]
+    pub fn before<'a>(&mut self, command: &Command<'a>, last_revision: Revision) -> Option<Coming<'a>> {
+        if self.blocks.is_empty() {
+            return None;
+        }
+        let keeps_records = match command {
+            Command::Logged(LoggedWrite { effect, .. }) => match *effect {
+                WriteEffect::Put { key, value } => {
+                    return Some(Coming(Record::new(key, Some(value)), last_revision));
+                }
+                WriteEffect::Delete { key } => return Some(Coming(Record::new(key, None), last_revision)),
+                WriteEffect::Keep { .. } => true,
+                WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) => false,
+            },
+            // Expiry is no change, but a record that has gone must not be served.
+            Command::Expire(Expiry::Range(keys)) => self.since(Revision::NONE, keys).next().is_none(),
+            Command::Expire(Expiry::Keys(keys)) => keys.first().zip(keys.last()).is_none_or(|(low, last)| {
+                self.since(Revision::NONE, &Fences::new(low, Some(&Key::after(last)))).next().is_none()
+            }),
+            Command::AdvanceRevisions(_)
+            | Command::ForgetSessions { .. }
+            | Command::Split(_)
+            | Command::Cut(_)
+            | Command::Merge(_)
+            | Command::Post(_)
+            | Command::Relink(_)
+            | Command::Told(..)
+            | Command::LetGo(..)
+            | Command::Arrived { .. }
+            | Command::Probe => true,
+            Command::TakeOver { .. } => planted!(FeedTailOutlastsHandoff),
+            _ => false,
+        };
+        if !keeps_records {
+            self.blocks.clear();
+        }
+        None
+    }
+
+    /// Keeps a write that has been applied, unless it took no revision, as a retry does.
+    pub fn after_write(&mut self, Coming(change, before): Coming<'_>, revision: Revision) {
+        if revision == before || (change.value.is_none() && planted!(FeedIgnoresDeletes)) {
+            return;
+        }
+        if self.blocks.back().is_some_and(Block::is_full) {
+            self.blocks.drain(..self.blocks.len().saturating_sub(BLOCKS - 1));
+            self.blocks.push_back(Block::new(revision));
+        }
+        let block = self.blocks.back_mut().expect("there was one before the write");
+        block.buckets[depot_of(change.key) % BUCKETS].push(Slot { revision, offset: block.packed.len() });
+        block.slots += 1;
+        Record { revision, ..change }.pack_into(&mut block.packed);
+    }
+
+    /// Returns the page for `request`, if the group serves its first key and all that the reader lacks is here.
+    pub fn read<'a>(
+        &'a mut self,
+        request: &Changes,
+        source: Source,
+        nodes: &Nodes,
+        now: Time,
+    ) -> Option<ChangePage> {
+        self.read_at = now;
+        if self.blocks.is_empty() {
+            self.blocks.push_back(Block::new(source.last_revision.next()));
+        }
+        let asked = Fences::new(&request.scan.from, request.scan.to.as_deref());
+        let mut keys = nodes.extent(Level::LEAF, Point::At(&asked.low))?.intersect(&asked)?;
+        let steps = request.steps.iter().filter(|(low, _)| keys.contains(low));
+        let least = steps.fold(request.since, |least, &(_, since)| least.min(since));
+        if least < self.blocks[0].first {
+            return None;
+        }
+        let is_unseen = |change: &Record<'_>| {
+            change.revision >= request.least_unseen(change.key) || planted!(FeedIgnoresSteps)
+        };
+        let mut changes: Vec<_> = self.since(least, &keys).filter(is_unseen).collect();
+        let order = |change: &Record<'a>| (change.key, Reverse(change.revision));
+        if changes.len() > MOST_SORTED {
+            let (_, last, _) = changes.select_nth_unstable_by_key(MOST_SORTED - 1, order);
+            keys.high = High::Key(Key::after(last.key));
+            changes.truncate(MOST_SORTED);
+        }
+        changes.sort_unstable_by_key(order);
+        changes.dedup_by_key(|change| change.key);
+
+        let (mut page, mut room) = (source.empty_page(), Room::of(request));
+        for change in changes {
+            if change.value.is_some() {
+                assert!(page.records.push(change), "the changes are sorted");
+            } else {
+                page.replaced.push(Fences::new(change.key, Some(&Key::after(change.key))));
+            }
+            room.spend(1, change.packed_len());
+            if room.is_used_up() {
+                keys.high = High::Key(Key::after(change.key));
+                break;
+            }
+        }
+        page.end = keys.high.key().filter(|_| keys.high < asked.high).cloned().map(Into::into);
+        Some(page)
+    }
+
+    /// Drops the changes once nobody follows them.
+    pub fn tick(&mut self, now: Time) {
+        if now - self.read_at > KEPT_UNREAD {
+            self.blocks.clear();
+        }
+    }
+
+    /// Returns the changes of these keys that have at least this revision, in no order.
+    fn since<'a>(&'a self, least: Revision, keys: &Fences) -> impl Iterator<Item = Record<'a>> {
+        let passed = self.blocks.partition_point(|block| block.first <= least).saturating_sub(1);
+        let changes = self.blocks.range(passed..).flat_map(move |block| {
+            let slots = depots_of(keys).take(BUCKETS).flat_map(move |depot| {
+                let bucket = &block.buckets[depot % BUCKETS];
+                &bucket[bucket.partition_point(|slot| slot.revision < least)..]
+            });
+            slots.map(|slot| Record::unpack(&block.packed[slot.offset..]).expect("this module packed it"))
+        });
+        changes.filter(|change| keys.contains(change.key))
+    }
+}
+
+impl Block {
+    fn new(first: Revision) -> Block {
+        Block { first, packed: Vec::new(), buckets: (0..BUCKETS).map(|_| Vec::new()).collect(), slots: 0 }
+    }
+
+    /// It leaves room for one more record, so that `packed` does not double past its share.
+    fn is_full(&self) -> bool {
+        self.packed.len() + 2 * self.slots * size_of::<Slot>() > BLOCK_BYTES - BLOCK_BYTES / 16
+    }
+}
+
+/// Returns a number that rises with the key, and is its depot if it has one.
+fn depot_of(key: &[u8]) -> usize {
+    key.first_chunk().map_or_else(|| depot_before(key), |&depot| u32::from_be_bytes(depot) as usize)
+}
+
+/// Returns the depot of the keys just before a bound of at most four bytes.
+fn depot_before(bound: &[u8]) -> usize {
+    let padded = std::array::from_fn(|place| bound.get(place).copied().unwrap_or(0));
+    (u32::from_be_bytes(padded) as usize).saturating_sub(1)
+}
+
+fn depots_of(keys: &Fences) -> RangeInclusive<usize> {
+    let last = |high: &Key| if high.len() > 4 { depot_of(high) } else { depot_before(high) };
+    depot_of(&keys.low)..=keys.high.key().map_or(u32::MAX as usize, last)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rightlink_wire::{Epoch, Scan};
+
+    use super::*;
+    use crate::roster::{FIRST_GROUP, Settings};
+    use crate::state::GroupState;
+
+    #[test]
+    fn a_page_has_the_latest_change_of_each_key_for_as_long_as_the_tail_reaches_back() {
+        let mut state = GroupState::empty(FIRST_GROUP, &Settings::default());
+        state.found(None);
+        let (mut rng, mut tail, mut latest) = (fastrand::Rng::with_seed(1), Tail::default(), BTreeMap::new());
+        let key = |rng: &mut fastrand::Rng| (0..rng.usize(..7)).map(|_| rng.u8(..2)).collect::<Vec<_>>();
+        let (value, mut served, mut declined) = (vec![0; 20_000], 0, 0);
+        for last in 1..6000u64 {
+            // At first the values are small, so that more changes match than are sorted.
+            let value = &value[..if last < 4000 { 1 } else { value.len() }];
+            let (keys, since) =
+                (Fences::new(&key(&mut rng), Some(&key(&mut rng))), Revision(rng.u64(2..last + 2)));
+            let request = Changes::since(Scan::of(&keys), since);
+            let epoch = Epoch { cluster: 1, recovery: 0 };
+            let source = Source { group: FIRST_GROUP, epoch, last_revision: Revision(last) };
+            if let Some(page) = tail.read(&request, source, &state.nodes, Time::ZERO) {
+                let covered = page.covered(&keys);
+                let expected = latest.iter().filter(|&(key, &(at, _)): &(&Vec<u8>, &(Revision, bool))| {
+                    covered.contains(key) && at >= since
+                });
+                let (puts, deletes): (Vec<_>, Vec<_>) = expected.partition(|(_, (_, is_put))| *is_put);
+                let found = page.entries().map(|(key, _, at)| (key, at));
+                assert!(found.eq(puts.iter().map(|(key, (at, _))| (&key[..], *at))));
+                assert!(
+                    page.replaced
+                        .iter()
+                        .map(|keys| &keys.low[..])
+                        .eq(deletes.iter().map(|(key, _)| &key[..]))
+                );
+                served += 1;
+            } else if !keys.is_empty() {
+                assert!(last - since.0 > 500, "it holds some 14 MB");
+                declined += 1;
+            }
+            let (key, is_put) = (key(&mut rng), rng.u8(..4) > 0);
+            let coming = Coming(Record::new(&key, is_put.then_some(value)), Revision(last));
+            tail.after_write(coming, Revision(last + 1));
+            latest.insert(key, (Revision(last + 1), is_put));
+        }
+        assert!(served > 300 && declined > 100 && tail.blocks.len() == BLOCKS, "{served} {declined}");
+    }
+}

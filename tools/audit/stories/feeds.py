@@ -1,0 +1,112 @@
+"""Readers follow the change feed, and are killed, while machines fail and ranges move."""
+
+import collections
+import json
+import random
+import subprocess
+import threading
+from collections.abc import Iterable, Iterator
+from time import time
+from typing import Any
+
+from rig import FIRST, PROXY, Rig, key, now
+
+from .steps import SINGLE, jolt, join, power_cut, story
+
+Line = dict[str, Any]
+
+
+class Reader:
+    """One cursor, and the copy that the lines of `rightlink changes` make."""
+
+    def __init__(self, r: Rig, name: str, at: Iterable[int] | None = None) -> None:
+        self.r, self.name, self.at = r, name, at
+        self.words = ["changes", "--hex", "--json", "--cursor", f"{name}.cursor"]
+        self.lines: list[Line] = []
+
+    def catch_up(self) -> subprocess.CompletedProcess[str]:
+        done: subprocess.CompletedProcess[str] = self.r.run(*self.words, at=self.at, quiet=True)
+        self.lines += map(json.loads, done.stdout.splitlines())
+        return done
+
+    def follow(self, done: threading.Event) -> None:
+        """Follows in processes that are each killed after a few seconds."""
+        while not done.is_set():
+            with open(f"{self.name}.out", "w+") as out:
+                process = subprocess.Popen(self.r.command(*self.words, "--follow", at=self.at), stdout=out, stderr=subprocess.DEVNULL)
+                done.wait(random.uniform(0.5, 8))
+                process.kill()
+                process.wait()
+                out.seek(0)
+                self.lines += (json.loads(line) for line in out if line.endswith("\n"))
+
+
+def faults_of(lines: list[Line], stored: dict[str, str]) -> Iterator[tuple[str, str]]:
+    """What is wrong with a reader's lines, if the cluster ended with these records."""
+    copy: dict[str, str] = {}
+    revisions: dict[str, int] = collections.defaultdict(int)
+    for line in lines:
+        if keys := line.get("replace"):
+            for k in [k for k in copy if keys["from_hex"] <= k < (keys["to_hex"] or "g")]:
+                del copy[k]
+            continue
+        k, revision = line["key_hex"], int(line["revision"])
+        if revision < revisions[k]:
+            yield "a revision went back", k
+        copy[k], revisions[k] = line["value_hex"], revision
+    yield from (("a record is missing", k) for k in stored.keys() - copy.keys())
+    yield from (("a deleted record has stayed", k) for k in copy.keys() - stored.keys())
+    yield from (("a value is old", k) for k in copy.keys() & stored.keys() if copy[k] != stored[k])
+
+
+def judge(r: Rig, readers: list[Reader]) -> None:
+    def scan() -> dict[str, str]:
+        lines = map(json.loads, r.run("scan", "--hex", "--json", quiet=True).stdout.splitlines())
+        return {line["key_hex"]: line["value_hex"] for line in lines}
+
+    before, codes, after = scan(), [reader.catch_up().returncode for reader in readers], scan()
+    r.expect("D121", not any(codes), "a healed cluster holds no feed back", codes)
+    r.need(len(after) > 10_000, "too few records were followed")
+    for reader in readers:
+        # A write that its client has given up may land at any time.
+        faults = [(what, k) for what, k in faults_of(reader.lines, after) if before.get(k) == after.get(k)]
+        r.expect("D121", not faults, f"the copy of `{reader.name}` is exact", faults[:5])
+
+
+@story(110, safe="D121", volatile=True)
+def feeds(r: Rig) -> None:
+    forged = [{"key_hex": k, "value_hex": "00", "revision": revision} for k, revision in [("0a", 2), ("0a", 1), ("0b", 1)]]
+    r.need(len({what for what, _ in faults_of(forged, {"0a": "01", "0c": "01"})}) == 4, "the judge misses a forged fault")
+    r.found(range(6), leaf=8)
+    r.start_proxy(PROXY)
+    load = r.load("-past=20", ways="native hasty grpc cli".split() * 2)
+    followers, away, done = [Reader(r, "direct"), Reader(r, "proxied", [PROXY])], Reader(r, "away"), threading.Event()
+    away.catch_up()
+    threads = [threading.Thread(target=reader.follow, args=[done], daemon=True) for reader in followers]
+    for thread in threads:
+        thread.start()
+    for step in (r.fill, lambda: power_cut(r), lambda: join(r, 6), lambda: r.fill(parcel="more")):
+        step()
+        r.settle()
+        ends = time() + 12
+        while time() < ends:
+            jolt(r, kinds=SINGLE)
+            r.settle()
+    r.unload(load)
+    r.need(all(thread.is_alive() for thread in threads), "a reader failed")
+    done.set()
+    for thread in threads:
+        thread.join()
+    judge(r, [*followers, away])
+
+    victims = r.groups()[0][:2]
+    keys = [key(FIRST + depot, now() - minutes * 60_000_000, "late") for depot in range(r.depots) for minutes in (1, 30, 59)]
+    r.need(all(r.put(k) == 0 for k in keys), "a put failed")
+    r.kill(*victims)
+    is_up = {k: r.run("get", "--hex", k, "--timeout=2s", quiet=True).returncode == 0 for k in keys}
+    held, given = away.catch_up(), {line.get("key_hex") for line in away.lines}
+    r.expect("D122", held.returncode == 3 and "held back" in held.stderr, "a range that is down is reported", held.stderr[-300:])
+    r.expect("D122", all(k in given for k in keys if is_up[k]), "the other ranges go on")
+    r.start(*victims)
+    r.settle()
+    judge(r, [away])
