@@ -81,6 +81,8 @@ pub struct Span {
     pace: Pace,
     /// The group that served all of it the last time.
     group: Option<GroupId>,
+    /// The first bytes of its last change.
+    last_depot: Option<[u8; 4]>,
     is_down: bool,
 }
 
@@ -95,7 +97,14 @@ impl Poller {
         let mut poller =
             Poller { cursor, until, waiting: BTreeMap::new(), queues: Default::default(), latest: None };
         for keys in poller.cursor.extents() {
-            poller.add(Span { keys, due: Time::ZERO, pace: Pace::default(), group: None, is_down: false });
+            poller.add(Span {
+                keys,
+                due: Time::ZERO,
+                pace: Pace::default(),
+                group: None,
+                last_depot: None,
+                is_down: false,
+            });
         }
         poller
     }
@@ -141,9 +150,10 @@ impl Poller {
         self.split_off(&mut span, page.end.as_deref(), now);
         self.cursor.advance(&span.keys, page, receipt);
         let last_record = page.records.iter().next_back().map(|record| record.key.into());
-        if let Some(key) = last_record.or_else(|| Some(page.replaced.last()?.low.clone())) {
-            self.latest = Some(key);
-        }
+        let last_change = last_record.or_else(|| Some(page.replaced.last()?.low.clone()));
+        span.last_depot =
+            last_change.as_ref().and_then(|key: &Key| key.first_chunk().copied()).or(span.last_depot);
+        self.latest = last_change.or(self.latest.take());
         let is_last = span.keys.high == self.cursor.range().high;
         let has_latest = self.latest.as_ref().map_or(is_last, |key| span.keys.contains(key));
         span.pace.note(now, page.records.len() + page.replaced.len());
@@ -180,13 +190,12 @@ impl Poller {
         }
     }
 
-    /// Makes the keys from `end` onwards a span of their own, which is due now. It keeps the pace, since an edge moves to
-    /// another group just before the new keys reach it.
+    /// Makes the keys from `end` onwards a span of their own, which is due now.
     fn split_off(&mut self, span: &mut Span, end: Option<&[u8]>, now: Time) {
         if let Some(end) = end.filter(|end| span.keys.contains(end)) {
             let high = std::mem::replace(&mut span.keys.high, High::Key(end.into()));
             let keys = Fences { low: end.into(), high };
-            self.add(Span { keys, due: now, pace: span.pace, group: None, is_down: false });
+            self.add(Span { keys, due: now, pace: span.pace, group: None, last_depot: None, is_down: false });
         }
     }
 
@@ -205,7 +214,21 @@ impl Poller {
             span.keys = Fences { low: span.keys.low.min(low), high: span.keys.high.max(other.keys.high) };
             (span.due, span.pace) = (span.due.min(other.due), span.pace.busier(other.pace));
         }
+        self.hasten_next(&span);
         self.add(span);
+    }
+
+    /// Has the next span of the same depot asked about no later than this one. A depot's edge moves into keys that may have
+    /// been empty for long.
+    fn hasten_next(&mut self, span: &Span) {
+        let next = span.keys.high.key().and_then(|high| self.waiting.get(high));
+        let is_late = |next: &&Span| !next.is_down && next.due > span.due;
+        if let Some(low) = next.filter(is_late).map(|next| next.keys.low.clone())
+            && span.last_depot.is_some_and(|depot| low.starts_with(&depot))
+        {
+            let next = self.remove(&low);
+            self.add(Span { due: span.due, ..next });
+        }
     }
 
     fn add(&mut self, span: Span) {

@@ -47,7 +47,7 @@ fn a_range_that_is_down_holds_back_only_itself() {
     assert_eq!((span.keys, request.since), (held, Revision::NONE));
 }
 
-/// Follows two extents, which meet at the key `m`, for a minute. `changes` is given the time and whether the extent is the
+/// Follows two extents, which meet within a depot, for a minute. `changes` is given the time and whether the extent is the
 /// second, and returns its changes a second. Returns the times at which each was asked about.
 fn follow(changes: impl Fn(Duration, bool) -> f64) -> [Vec<Duration>; 2] {
     let mut poller = Poller::new(Cursor::new(b"", None), Until::Dropped);
@@ -57,13 +57,13 @@ fn follow(changes: impl Fn(Duration, bool) -> f64) -> [Vec<Duration>; 2] {
     {
         let Poll { span, .. } = poller.poll(now).unwrap();
         let (elapsed, extent) = (now - Time::ZERO, usize::from(!span.keys.low.is_empty()));
-        let end = (extent == 0 && span.keys.high == High::End).then(|| "m".into());
+        let end = (extent == 0 && span.keys.high == High::End).then(|| "depot-m".into());
         let mut page = ChangePage { group: GroupId(extent as u32), ..page(end, now.as_micros() + 1) };
         owed[extent] +=
             changes(elapsed, extent == 1) * (elapsed - *asked[extent].last().unwrap()).as_secs_f64();
         while owed[extent] >= 1.0 {
             page.records.push(Record::new(
-                &[&span.keys.low[..], &page.records.len().to_be_bytes()].concat(),
+                &[&b"depot-"[..], &[b"am"[extent]], &page.records.len().to_be_bytes()].concat(),
                 Some(b""),
             ));
             owed[extent] -= 1.0;
@@ -93,6 +93,12 @@ fn a_busy_edge_is_asked_about_often_even_after_a_stall_and_old_keys_seldom() {
     });
     assert!(longest_pause_after_ten_seconds(&edge) < Duration::from_millis(15) && edge.len() <= 6001);
     assert!(longest_pause_after_ten_seconds(&old) <= LONGEST_PAUSE && old.len() < 700, "{}", old.len());
+}
+
+#[test]
+fn an_edge_that_moves_into_keys_that_were_empty_for_long_is_followed_at_once() {
+    let [_, next] = follow(|at, is_next| if is_next == (at.as_secs() >= 30) { 25_000.0 } else { 0.0 });
+    assert!(longest_pause_after_ten_seconds(&next) < Duration::from_millis(50));
 }
 
 #[test]
