@@ -46,6 +46,7 @@ use rightlink_protocol::storage::{DiskEvent, DiskRequest, FileTrouble, LogBatch,
 use crate::context::Context;
 pub use crate::error::DiskError;
 use crate::fs::{FileSystem, OsFs};
+use crate::identity::keeper::Keeper;
 pub use crate::identity::mark::{mark_dir, mark_path, mark_path_in};
 pub use crate::identity::shows_unfit_place;
 use crate::identity::watermark::Watermark;
@@ -137,13 +138,10 @@ impl Disk {
             writers: Vec::new(),
             _lock: lock,
         };
-        let mut to_watermark = None;
-        if let Some(watermark) = watermark {
-            let (sender, marks) = mpsc::channel();
-            to_watermark = Some(sender);
-            disk.writers.push(context.spawn("watermark", move || watermark.run(&marks))?);
-        }
-        disk.writers.push(context.spawn("log", move || log.run(&batches, to_watermark))?);
+        let (keeper, thread) =
+            watermark.map(|watermark| Keeper::start(watermark, &context)).transpose()?.unzip();
+        disk.writers.extend(thread);
+        disk.writers.push(context.spawn("log", move || log.run(&batches, keeper))?);
         disk.writers.push(context.spawn("store", move || store.run(&jobs, &small_files))?);
         Ok((disk, recovered))
     }

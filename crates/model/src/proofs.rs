@@ -19,6 +19,7 @@ type Id = usize;
 pub const NOTHING_LOST: &str = "two processes that serve have every acknowledged write";
 
 pub const VOUCHED: &str = "an operator's word would let a process take part";
+pub const LAG_HIDES: &str = "a power cut would hide that a disk has gone back by a write";
 pub const TIED: &str = "two claims of one number meet";
 pub const SPARE_SERVES: &str = "the spare takes part";
 
@@ -86,6 +87,8 @@ struct Computer {
     disk: Disk,
     mark: Mark,
     watermark: Mark,
+    /// The log that the watermark would name after a power cut, since a write does not wait for its sync.
+    synced_log: u8,
     /// `None` until a process has started.
     evidence: Option<Evidence>,
     /// Set once the process has claimed an incarnation.
@@ -116,6 +119,8 @@ pub struct World {
 pub enum Fault {
     Crash,
     Reboot,
+    PowerCut,
+    PowerCutAndRestoreData,
     BareComputer,
     RestoreData,
     RebootAndRestoreData,
@@ -152,6 +157,16 @@ impl Mark {
 
 impl Computer {
     fn sync(&mut self) {
+        self.write_marks();
+        self.synced_log = self.disk.contents.log;
+    }
+
+    fn after_power_cut(mut self) -> Computer {
+        (self.mark, self.watermark.contents.log) = (Mark::default(), self.synced_log);
+        self
+    }
+
+    fn write_marks(&mut self) {
         let mark = |needed| Mark { contents: self.disk.contents, is_proof: self.evidence >= Some(needed) };
         (self.mark, self.watermark) = (mark(Evidence::Proven), mark(Evidence::Watermark));
     }
@@ -193,6 +208,8 @@ impl Proofs {
         let mut after = match fault {
             Fault::Crash => before.evidence.and(Some(before))?,
             Fault::Reboot => before.evidence.and(Some(Computer { mark: bare.mark, ..before }))?,
+            Fault::PowerCut => before.evidence.and(Some(before.after_power_cut()))?,
+            Fault::PowerCutAndRestoreData => Computer { disk: image?.0, ..before.after_power_cut() },
             Fault::BareComputer => Computer { disk: Disk { has_lost_data: true, ..bare.disk }, ..bare },
             Fault::RestoreData => Computer { disk: image?.0, ..before },
             Fault::RebootAndRestoreData => Computer { disk: image?.0, mark: bare.mark, ..before },
@@ -201,7 +218,7 @@ impl Proofs {
         };
         self.start(&mut after);
         let seems_sound = |computer: Computer| computer.evidence >= Some(Evidence::Watermark);
-        let is_rollback = !matches!(fault, Fault::Crash | Fault::Reboot)
+        let is_rollback = !matches!(fault, Fault::Crash | Fault::Reboot | Fault::PowerCut)
             && seems_sound(after)
             && (after.disk != before.disk || !seems_sound(before) || id == SPARE);
         world.computers[id] = Computer { is_rolled_back: before.is_rolled_back || is_rollback, ..after };
@@ -284,7 +301,7 @@ impl Proofs {
         world.acknowledged = WRITES.min(world.acknowledged + 1);
         for computer in pair {
             computer.disk.contents.log = world.acknowledged;
-            computer.sync();
+            computer.write_marks();
         }
         Some(())
     }
@@ -305,6 +322,8 @@ impl Model for Proofs {
         let faults = [
             Crash,
             Reboot,
+            PowerCut,
+            PowerCutAndRestoreData,
             BareComputer,
             RestoreData,
             RebootAndRestoreData,
@@ -351,6 +370,13 @@ impl Model for Proofs {
             Check::always(NOTHING_LOST, |_, world| !world.has_lost_a_write),
             Check::sometimes(VOUCHED, |model, world| {
                 world.acknowledged > 0 && model.vouch(&mut world.clone(), 0).is_some()
+            }),
+            Check::sometimes(LAG_HIDES, |model, world| {
+                let is_rollback = |fault| {
+                    let mut after = world.clone();
+                    model.suffer(&mut after, 0, fault).is_some() && after.rollbacks > world.rollbacks
+                };
+                is_rollback(Fault::PowerCutAndRestoreData) && !is_rollback(Fault::RebootAndRestoreData)
             }),
             Check::sometimes(TIED, |_, world| world.computers[1].disk.contents.claims[0].claimant == NOBODY),
             Check::sometimes(SPARE_SERVES, |_, world| world.computers[SPARE].is_proven()),

@@ -50,6 +50,7 @@ mod switch {
         VoteIgnoresWitnesses,
         WitnessLogsNothing,
         RosterIsNoWitness,
+        TrustedWatermarkLags,
         RosterProvenBeforeCheck,
         CheckpointLacksReceipts,
         LostReceiptIsKept,

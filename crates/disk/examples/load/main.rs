@@ -98,7 +98,7 @@ fn run(
             untouched: Vec::new(),
             pledge: Default::default(),
         };
-        disk.submit(DiskRequest::Append(LogBatch { seq, bytes: bytes.clone(), mark }));
+        disk.submit(DiskRequest::Append(LogBatch { seq, bytes: bytes.clone(), mark, is_routine: true }));
         if !storing {
             readable = workload.lasting.len();
         }

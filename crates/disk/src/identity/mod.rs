@@ -1,5 +1,6 @@
 //! The small files that tell a current disk from an old one.
 
+pub(crate) mod keeper;
 pub(crate) mod mark;
 pub(crate) mod superblock;
 pub(crate) mod watermark;

@@ -1,9 +1,7 @@
 //! The watermark: a copy of the mark that is synced to another disk, and so outlives a reboot.
 //!
 //! It is written after the log's sync and before that sync is reported, so it covers everything that the machine
-//! has promised and nothing that the log may lack. The two syncs cannot run side by side: a log that ended one frame
-//! short of the watermark could then be either a power cut or a restored copy. But the watermark has a thread of its
-//! own, so the log syncs its next frame in the meantime.
+//! has promised and nothing that the log may lack. Most batches do not wait for its sync: see [`super::keeper`].
 //!
 //! A watermark that some start did not keep would vouch for an old copy of the disk. So each start that keeps it
 //! raises an epoch in the watermark, and then in a file of the data directory, the *link*. A watermark whose epoch
@@ -23,16 +21,15 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
 use std::time::UNIX_EPOCH;
 
-use rightlink_protocol::storage::{DiskEvent, Mark, WatermarkPlace};
-use rightlink_protocol::{ClusterId, MachineId};
+use rightlink_protocol::storage::{LogSeq, Mark, WatermarkPlace};
+use rightlink_protocol::{ClusterId, MachineId, Start};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::error::{DiskError, Doing, Result};
-use crate::fs::{File, FileSystem, Lock, SECTOR_BYTES, aligned, create_dir_durably, retry_read};
+use crate::fs::{File, FileSystem, Lock, SECTOR_BYTES, create_dir_durably, retry_read};
 use crate::identity::mark::MarkFile;
 use crate::note::Note;
 use crate::seal::{seal, unseal};
@@ -40,6 +37,8 @@ use crate::seal::{seal, unseal};
 const LINK_FILE: &str = "watermark.link";
 /// The file has two slots of this size, which are written in turn, so that a torn write spares the last value.
 const SLOT_BYTES: usize = 64 << 10;
+/// Neither slot uses its last sector. That of the second holds the [`Progress`].
+const PROGRESS_OFFSET: usize = 2 * SLOT_BYTES - SECTOR_BYTES;
 /// The types that `statfs` gives for ext4, XFS and tmpfs, on which a file is known to keep its time of creation. On Btrfs,
 /// older kernels lose that time when they replay the log after a power cut, and an overlay may hide any file system.
 const KEEP_TIMES_OF_CREATION: [u32; 3] = [0xef53, 0x5846_5342, 0x0102_1994];
@@ -70,7 +69,7 @@ struct Link {
 struct WatermarkId(u64);
 
 /// One value of the watermark. On disk it is followed by [`Watermark::created`], which earlier builds neither write nor read.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Slot {
     id: WatermarkId,
     epoch: u64,
@@ -83,13 +82,12 @@ struct Slot {
 pub(crate) struct Watermark {
     context: Arc<Context>,
     path: PathBuf,
-    file: Box<dyn File>,
+    file: Arc<dyn File>,
     /// The second in which the file was created, if its file system is known to keep that.
     created: Option<u64>,
     /// What was found in the file had been written to another.
     is_copy: bool,
     slot: Slot,
-    buffer: Vec<u8>,
     link: Arc<Note>,
     _lock: Lock,
 }
@@ -160,14 +158,19 @@ impl Watermark {
         file.sync().doing("sync", path)?;
         fs.sync_dir(dir).doing("sync", dir)?;
         let size = file.size().doing("measure", path)? as usize;
-        let mut bytes = vec![0; size.min(2 * SLOT_BYTES)];
+        let mut bytes = vec![0; size.min(PROGRESS_OFFSET)];
         retry_read(|| file.read_device(0, &mut bytes)).doing("read", path)?;
         let slots = bytes.chunks(SLOT_BYTES).filter_map(|bytes| {
             let without_time = |_| unseal::<Slot>(bytes).map(|slot| (slot, None));
             unseal::<(Slot, Option<u64>)>(bytes).or_else(without_time).ok()
         });
         let blank = || (Slot { id: WatermarkId(fastrand::u64(..)), epoch: 0, number: 0, mark: None }, None);
-        let (slot, recorded) = slots.max_by_key(|(slot, _)| slot.number).unwrap_or_else(blank);
+        let (mut slot, recorded) = slots.max_by_key(|(slot, _)| slot.number).unwrap_or_else(blank);
+        if let Some((mark, (start, synced))) = slot.mark.as_mut().zip(Progress::read(&*file))
+            && mark.start == start
+        {
+            mark.synced = mark.synced.max(synced);
+        }
         // If an error passed for an unknown time, a copy would be taken for the original.
         let created =
             unless_absent(path.metadata().and_then(|about| about.created())).doing("examine", path)?;
@@ -181,9 +184,8 @@ impl Watermark {
             is_copy: recorded.zip(created).is_some_and(|(recorded, created)| recorded != created),
             context: context.clone(),
             path: path.to_owned(),
-            file,
+            file: file.into(),
             slot,
-            buffer: Vec::new(),
             link,
             _lock,
         })
@@ -209,35 +211,72 @@ impl Watermark {
         }
     }
 
-    /// Saves the newest of the marks that are waiting, and reports its batch as logged, until the log's thread ends.
-    /// A failure stops the machine, because a watermark that has fallen behind must not be left to vouch for it.
-    pub fn run(mut self, marks: &Receiver<Mark>) -> Result<()> {
-        while let Ok(oldest) = marks.recv() {
-            let newest = marks.try_iter().last().unwrap_or(oldest);
-            let synced = newest.synced;
-            self.slot.mark = Some(newest);
-            self.write_next_slot(SECTOR_BYTES)?;
-            self.context.report(DiskEvent::Logged(synced));
-        }
+    /// Returns the sector in which the log's progress is noted between two syncs.
+    pub fn progress(&self) -> Progress {
+        Progress { file: self.file.clone(), path: self.path.clone() }
+    }
+
+    /// Makes `mark` durable.
+    pub fn save(&mut self, mark: Mark) -> Result<()> {
+        self.slot.mark = Some(mark);
+        self.write_next_slot(SECTOR_BYTES)
+    }
+
+    /// Makes it durable that the start of the last mark has synced this batch.
+    pub fn advance(&mut self, synced: LogSeq) -> Result<()> {
+        let behind = self.slot.mark.clone().filter(|mark| mark.synced < synced);
+        behind.map_or(Ok(()), |mark| self.save(Mark { synced, ..mark }))
+    }
+
+    /// Also gives the file all of its space, so that no later write needs any.
+    fn write_both_slots(&mut self) -> Result<()> {
+        self.write_next_slot(SLOT_BYTES - SECTOR_BYTES)?;
+        // What this held is durable in that slot now.
+        self.progress().write(&[])?;
+        self.write_next_slot(SLOT_BYTES - SECTOR_BYTES)
+    }
+
+    /// Overwrites the older slot, padded to a multiple of `unit` bytes, and syncs it. If that fails, it stays the older.
+    fn write_next_slot(&mut self, unit: usize) -> Result<()> {
+        let next = Slot { number: self.slot.number + 1, ..self.slot.clone() };
+        let mut sealed = seal(&(&next, self.created));
+        assert!(
+            sealed.len() <= SLOT_BYTES - SECTOR_BYTES,
+            "a machine has far fewer groups than fit in a slot"
+        );
+        sealed.resize(sealed.len().next_multiple_of(unit), 0);
+        // A direct write would lock the file against the log's thread for as long as the device takes.
+        self.file.write(next.number % 2 * SLOT_BYTES as u64, &sealed).doing("write", &self.path)?;
+        self.context.before_sync(&self.path).and_then(|()| self.file.sync()).doing("sync", &self.path)?;
+        self.slot = next;
         Ok(())
     }
+}
 
-    /// Also gives both slots all of their space, so that no later write needs any.
-    fn write_both_slots(&mut self) -> Result<()> {
-        (0..2).try_for_each(|_| self.write_next_slot(SLOT_BYTES))
+/// The watermark's last sector, which names the latest batch and its start. It is written only to the system's cache, and
+/// so outlives a crash and an orderly reboot. It can only raise the batch of a slot that names the same start.
+pub(crate) struct Progress {
+    file: Arc<dyn File>,
+    path: PathBuf,
+}
+
+impl Progress {
+    pub fn note(&self, mark: &Mark) -> Result<()> {
+        self.write(&seal(&(mark.start, mark.synced)))
     }
 
-    /// Overwrites the older slot, padded to a multiple of `unit` bytes, and syncs it.
-    fn write_next_slot(&mut self, unit: usize) -> Result<()> {
-        self.slot.number += 1;
-        let sealed = seal(&(&self.slot, self.created));
-        assert!(sealed.len() <= SLOT_BYTES, "a machine has far fewer groups than fit in a slot");
-        let sectors = aligned(&mut self.buffer, sealed.len().next_multiple_of(unit));
-        sectors.fill(0);
-        sectors[..sealed.len()].copy_from_slice(&sealed);
-        let offset = self.slot.number % 2 * SLOT_BYTES as u64;
-        self.file.write_device(offset, sectors).doing("write", &self.path)?;
-        self.context.before_sync(&self.path).and_then(|()| self.file.sync()).doing("sync", &self.path)
+    /// Writes the whole sector, so that the system never has to read it first.
+    fn write(&self, sealed: &[u8]) -> Result<()> {
+        let mut sector = [0; SECTOR_BYTES];
+        sector[..sealed.len()].copy_from_slice(sealed);
+        self.file.write(PROGRESS_OFFSET as u64, &sector).doing("write", &self.path)
+    }
+
+    /// Returns `None` if there is none, or a power cut has torn it, in which case the read may fail too.
+    fn read(file: &dyn File) -> Option<(Start, LogSeq)> {
+        let mut sector = [0; SECTOR_BYTES];
+        retry_read(|| file.read_device(PROGRESS_OFFSET as u64, &mut sector)).ok()?;
+        unseal(&sector).ok()
     }
 }
 

@@ -165,7 +165,12 @@ impl Open {
     }
 
     pub fn submit_batch(&self, seq: u64, bytes: Bytes) {
-        self.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(seq), bytes, mark: mark(seq) }));
+        self.disk.submit(DiskRequest::Append(LogBatch {
+            seq: LogSeq(seq),
+            bytes,
+            mark: mark(seq),
+            is_routine: false,
+        }));
     }
 
     pub fn append(&self, seq: u64, bytes: Bytes) {

@@ -149,6 +149,7 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
         clock_error: pick(&[1.0, 1.01, 1.2, 1.5], rng),
         costs: None,
         trusts_watermarks: false,
+        watermarks_lag: false,
         detail: Detail::Nothing,
     }
 }

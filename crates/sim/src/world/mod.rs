@@ -85,6 +85,8 @@ pub struct Setup {
     pub costs: Option<Costs>,
     /// Whether the operator has said that they are never restored from images.
     pub trusts_watermarks: bool,
+    /// A power cut leaves each watermark as far behind as it may be. A disk that then goes back may be a rollback.
+    pub watermarks_lag: bool,
     /// How long a recovery waits for silent members of the lost groups. With none, faults that are timed from its
     /// beginning strike its steps and not its wait.
     pub recovery_grace: Duration,
@@ -106,6 +108,7 @@ impl Default for Setup {
             clock_error: 1.0,
             costs: None,
             trusts_watermarks: false,
+            watermarks_lag: false,
             recovery_grace: Duration::ZERO,
             detail: Detail::Nothing,
         }
