@@ -8,13 +8,17 @@
 //! A sync that fails is never reported here: the driver stops the machine. Nor is a read that fails during a
 //! start: the start fails, and the next one finds the same data.
 
+pub mod segment;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_tree::{GroupId, Records};
+use rightlink_tree::{GroupId, LeafLimits, Records};
 use serde::{Deserialize, Serialize};
 
+use self::segment::{PagePart, PartRequest};
 use crate::Start;
 use crate::admin::ContentsReport;
 use crate::roster::{ElectorId, Epoch, RecoveryNumber};
@@ -165,6 +169,8 @@ pub enum DiskRequest {
     Store(StoreWrite),
     /// Reads may finish in any order, and must not wait behind writes. Only stored pages are asked for.
     Read(PageId),
+    /// Reads only some leaves of a segment. Of any other page it reads all.
+    ReadParts(PageId, Vec<PartRequest>),
     /// A read that the system's cache may not serve, so that it shows what a reboot would find.
     Verify(PageId),
     /// Reads these pages as `Verify` does, and reports only on their contents. It must not hold up other reads. The caller
@@ -204,6 +210,8 @@ impl LogBatch {
 pub struct StoreWrite {
     /// A page may hold deletions as well as values.
     pub pages: Vec<(PageId, Arc<Records>)>,
+    /// Those of the pages that are [segments](segment), with the limits of the cluster's leaves. They need format 8.
+    pub segments: BTreeMap<PageId, LeafLimits>,
     /// Pages that will not be read again. Unknown ids are ignored.
     pub free: Vec<PageId>,
     /// Rows to set, or with `None` to remove, in this order.
@@ -231,6 +239,8 @@ pub enum DiskEvent {
     Read(PageId, Option<Records>),
     /// Answers a [`DiskRequest::Digest`] with [`ContentsReport::of_page`] for each page, or `None` where it could not be read.
     Digested(DigestId, Vec<Option<ContentsReport>>),
+    /// Answers a [`DiskRequest::ReadParts`] in the same way.
+    Parts(PageId, Option<Vec<PagePart>>),
     /// The disk is nearly full, or has room again. While it is full, writes may wait, but they do not fail.
     Full(bool),
     /// The disk is down to the blocks that it holds in reserve, and the log had room for only so many `bytes` when it had

@@ -5,7 +5,7 @@
 //! | `log` | Frames of batches, written over space that older frames have used |
 //! | `log.head` | The log's length, and which of its frames count |
 //! | `log.head.mirror` | The same, for when that is lost |
-//! | `pages` | Pages of records, wherever there was room |
+//! | `pages` | Pages of records and segments, wherever there was room |
 //! | `index` | The rows, and the place and checksum of each page, in sorted runs |
 //! | `index.mirror` | A second copy of the index |
 //! | `stamp` | Which commit of the index counts, and its checksum |
@@ -54,7 +54,7 @@ pub use crate::identity::watermark::{linked_watermark, watermark_path};
 use crate::note::Note;
 pub use crate::recovery::check_format;
 use crate::scrub::SmallFiles;
-use crate::store::{Job, Readers, Source};
+use crate::store::{Job, Readers, Source, Wanted};
 
 /// Called with a file's path before each sync of it. An error stands for the failure of that sync.
 pub type SyncHook = Arc<dyn Fn(&Path) -> io::Result<()> + Send + Sync>;
@@ -182,9 +182,12 @@ impl Disk {
         match request {
             DiskRequest::Append(batch) => drop(self.log.send(Some(batch))),
             DiskRequest::Store(write) => drop(self.store.send(Job::Write(write))),
-            DiskRequest::Read(page) => self.readers.submit(page, Source::Cache),
-            DiskRequest::Verify(page) => self.readers.submit(page, Source::Device),
             DiskRequest::Digest(id, pages) => self.readers.digest(id, pages),
+            DiskRequest::Read(page) => self.readers.submit(page, Source::Cache, Wanted::All),
+            DiskRequest::ReadParts(page, parts) => {
+                self.readers.submit(page, Source::Cache, Wanted::Parts(parts))
+            }
+            DiskRequest::Verify(page) => self.readers.submit(page, Source::Device, Wanted::All),
             DiskRequest::ReleaseSetAside => self.context.room.release_set_aside(),
         }
     }

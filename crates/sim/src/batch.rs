@@ -20,6 +20,7 @@ pub(crate) const CRASH_POINTS: EnumSet<Moment> = enum_set!(
     Moment::SplitProposed
         | Moment::LeafSplit
         | Moment::InteriorSplit
+        | Moment::SegmentSealed
         | Moment::PostSent
         | Moment::PostTaken
         | Moment::PostDischarged

@@ -102,24 +102,40 @@ async fn a_machine_joins_by_address_and_takes_a_share() {
     cluster.converged().await;
 }
 
-/// Small leaves stand in for a large disk. All these records would be a million leaves, and take 600 MiB.
+/// Checks that the first node has never had more memory than a cache of this size allows.
+fn assert_within_bound(cluster: &Cluster, cache_mib: usize) {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.local.pid(0).unwrap())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let peak_mib = peak.trim().trim_end_matches(" kB").parse::<usize>().unwrap() >> 10;
+    assert!(peak_mib <= cache_mib + 256, "the node took {peak_mib} MiB");
+}
+
+/// Small leaves stand in for a large disk. Unsealed, these would be twice as many as the node may keep track of.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_machine_holds_more_leaves_than_its_memory_can_keep_track_of_by_sealing_them() {
+    let cluster = Cluster::up(1, "--cache-mb 16 --leaf-records 2");
+    let records = "--seed 1 --value-bytes 16 --timeout 5m";
+    cluster.run(&format!("bench --preload 700000 --duration 0s {records}")).succeeds();
+    cluster.local.kill(&[0]).unwrap();
+    cluster.local_command("up").succeeds();
+    cluster.run(&format!("bench --preloaded 700000 --duration 0s --read-back 0.01 {records}")).succeeds();
+    assert_eq!(cluster.check()["records"], 700_000);
+    assert_within_bound(&cluster, 16);
+}
+
+/// All these records would be a million leaves, and take 600 MiB. None is sealed until its parent has been told of it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
 async fn a_machine_refuses_more_leaves_than_its_memory_can_keep_track_of() {
     const CACHE_MIB: usize = 64;
     let cluster = Cluster::up(1, &format!("--cache-mb {CACHE_MIB} --leaf-records 4"));
-    let assert_within_bound = || {
-        let status =
-            std::fs::read_to_string(format!("/proc/{}/status", cluster.local.pid(0).unwrap())).unwrap();
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-        let peak_mib = peak.trim().trim_end_matches(" kB").parse::<usize>().unwrap() >> 10;
-        assert!(peak_mib <= CACHE_MIB + 256, "the node took {peak_mib} MiB");
-    };
     cluster.run("put first value").succeeds();
+    cluster.run("hold posts 1h").succeeds();
     cluster
         .run("bench --preload 3000000 --value-bytes 16 --duration 0s")
         .fails(4, "needs a larger --cache-mb");
-    assert_within_bound();
+    assert_within_bound(&cluster, CACHE_MIB);
 
     cluster.local.kill(&[0]).unwrap();
     cluster.local_command("up").succeeds();
@@ -129,5 +145,5 @@ async fn a_machine_refuses_more_leaves_than_its_memory_can_keep_track_of() {
     })
     .await;
     cluster.run("delete first").succeeds();
-    assert_within_bound();
+    assert_within_bound(&cluster, CACHE_MIB);
 }

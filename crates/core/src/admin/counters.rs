@@ -64,5 +64,6 @@ pub struct Counters {
 extension! {
     #[derive(Eq)]
     pub struct CountersExt for Counters {
+        1 => pub segments_sealed: u64,
     }
 }

@@ -38,6 +38,13 @@ pub struct Limits {
     pub nodes_a_step: usize,
     /// A run is out of service while it moves, so runs are kept small and a large move is many of them.
     pub run_bytes: usize,
+    /// A group with no more leaves and segments than this seals none.
+    pub unsealed_nodes: usize,
+    /// A segment is sealed from at most so many leaves, and so many bytes of records.
+    pub segment_leaves: usize,
+    pub segment_bytes: usize,
+    /// A leaf that has not changed for this long may be sealed.
+    pub cold_after: Duration,
     /// A search that finds no forwarding fact asks the level above, which by then has long been told.
     pub forwarding_facts_kept: usize,
     pub facts_a_post: usize,
@@ -112,6 +119,10 @@ impl Default for Limits {
             copy_batch_bytes: 16 << 20,
             nodes_a_step: 128,
             run_bytes: 2 << 20,
+            unsealed_nodes: 32_768,
+            segment_leaves: 256,
+            segment_bytes: 2 << 20,
+            cold_after: Duration::from_secs(30),
             forwarding_facts_kept: 512,
             facts_a_post: 256,
             leaves_a_clear: 512,

@@ -67,6 +67,11 @@ pub enum Moment {
     InteriorMerged,
     /// The node changed after the leader had found it sparse.
     MergeOutdated,
+    SegmentSealed,
+    /// A segment has been split into ordinary leaves.
+    SegmentUnsealed,
+    /// A copy has fetched only the late changes of a segment.
+    SegmentAmended,
     AdoptionAgreed,
     LeavesExpired,
     KeysExpired,

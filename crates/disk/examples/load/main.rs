@@ -42,6 +42,7 @@ impl Progress {
             DiskEvent::Digested(..) => unreachable!("no digest is asked for"),
             DiskEvent::Stored => self.storing = false,
             DiskEvent::Read(_, records) => self.reads_done += records.map(|_| 1).expect("a stored page"),
+            DiskEvent::Parts(..) => unreachable!("it reads whole pages"),
             DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited => {
                 panic!("the disk is full")
             }

@@ -33,7 +33,7 @@ impl Workload {
     /// records, and one is a leaf that the next checkpoint writes again.
     pub fn checkpoint(&mut self, total_bytes: u64, covers: LogSeq) -> StoreWrite {
         let (free, rows) = self.doomed.drain(..).map(|(id, key)| (id, (key, None))).unzip();
-        let mut write = StoreWrite { pages: Vec::new(), free, rows, covers: Some(covers) };
+        let mut write = StoreWrite { free, rows, covers: Some(covers), ..StoreWrite::default() };
         while self.live_bytes < total_bytes {
             self.next_id += 1;
             let (id, kind) = (PageId(self.next_id), self.rng.u8(..12));

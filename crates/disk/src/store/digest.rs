@@ -6,9 +6,8 @@ use rightlink_protocol::admin::ContentsReport;
 use rightlink_protocol::storage::PageId;
 
 use super::directory::Directory;
-use super::page;
+use super::segment;
 use crate::file::DataFile;
-use crate::seal::checksum;
 use crate::space::Place;
 
 /// Pages that are at most this far apart share a read, since asking the device twice costs more than the bytes between.
@@ -44,9 +43,8 @@ pub(super) fn read(
         }
         for &(slot, Place { extent, sum }) in together {
             let bytes = &buffer[(extent.offset - start) as usize..][..extent.len as usize];
-            if checksum(ids[slot].0, bytes) == sum {
-                reports[slot] = page::decode(bytes).as_ref().and_then(ContentsReport::of_page);
-            }
+            reports[slot] =
+                segment::decode_any(ids[slot], sum, bytes).as_ref().and_then(ContentsReport::of_page);
         }
     }
     reports

@@ -7,6 +7,9 @@
 //! All numbers are LEB128. The checksum is kept in the index, where it also shows up a write that the disk
 //! lost or put in the wrong place.
 
+use std::borrow::Cow;
+use std::ops::Range;
+
 use rightlink_tree::{Record, Records, Revision};
 
 /// The flags are followed by the plain length and an LZ4 block.
@@ -18,10 +21,15 @@ const BEST_RATIO: usize = 255;
 
 /// Appends to `out`.
 pub fn encode(records: &Records, out: &mut Vec<u8>) {
-    let has_revisions = records.iter().any(|record| record.revision != Revision::NONE);
+    encode_leaf(records, 0..records.len(), out);
+}
+
+/// Does the same for the records at some positions.
+pub fn encode_leaf(records: &Records, positions: Range<usize>, out: &mut Vec<u8>) {
+    let has_revisions = records.slice(positions.clone()).any(|record| record.revision != Revision::NONE);
     out.push(if has_revisions { HAS_REVISIONS } else { 0 });
     let start = out.len();
-    encode_plain(records, has_revisions, out);
+    encode_plain(records, positions, has_revisions, out);
     let (plain_len, block) = (out.len() - start, lz4_flex::compress(&out[start..]));
     // Every cold read pays to undo it, so a small gain is not taken.
     if block.len() < plain_len - plain_len / 8 {
@@ -32,24 +40,26 @@ pub fn encode(records: &Records, out: &mut Vec<u8>) {
     }
 }
 
-pub fn decode(mut bytes: &[u8]) -> Option<Records> {
-    let flags = *bytes.split_off_first()?;
-    let has_revisions = flags & HAS_REVISIONS != 0;
-    match flags & !HAS_REVISIONS {
-        0 => decode_plain(bytes, has_revisions),
-        COMPRESSED => {
-            let plain_len = take_number(&mut bytes).filter(|&len| len <= bytes.len() * BEST_RATIO)?;
-            decode_plain(&lz4_flex::decompress(bytes, plain_len).ok()?, has_revisions)
-        }
-        _ => None,
-    }
+pub fn decode(bytes: &[u8]) -> Option<Records> {
+    decode_joined(&[bytes])
 }
 
-fn encode_plain(records: &Records, has_revisions: bool, out: &mut Vec<u8>) {
-    put_number(records.len(), out);
-    put_number(records.bytes(), out);
+/// Decodes pages whose keys ascend from each to the next, as one.
+pub fn decode_joined(pages: &[&[u8]]) -> Option<Records> {
+    let pages: Vec<_> = pages.iter().map(|page| Plain::of(page)).collect::<Option<_>>()?;
+    // The room to spare is for late records, so that the leaf need not be copied to take its patch.
+    let expected: usize = pages.iter().map(|page| page.count.min(page.bytes.len())).sum();
+    let room: usize = pages.iter().map(|page| page.size.min(8 * page.bytes.len())).sum();
+    let mut packed = Vec::with_capacity(room + room / 32);
+    pages.iter().try_for_each(|page| page.unpack_into(&mut packed))?;
+    Records::from_packed(packed, expected + expected / 32).ok()
+}
+
+fn encode_plain(records: &Records, positions: Range<usize>, has_revisions: bool, out: &mut Vec<u8>) {
+    put_number(positions.len(), out);
+    put_number(records.slice(positions.clone()).map(|record| record.packed_len()).sum(), out);
     let (mut previous, mut previous_revision): (&[u8], _) = (&[], Revision::NONE);
-    for Record { key, value, revision } in records.iter() {
+    for Record { key, value, revision } in records.slice(positions) {
         let shared = previous.iter().zip(key).take_while(|(a, b)| a == b).count();
         put_number(shared, out);
         put_number(key.len() - shared, out);
@@ -64,33 +74,62 @@ fn encode_plain(records: &Records, has_revisions: bool, out: &mut Vec<u8>) {
     }
 }
 
-fn decode_plain(mut bytes: &[u8], has_revisions: bool) -> Option<Records> {
-    let (count, size) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
-    // The room to spare is for late records, so that the leaf need not be copied to take its patch.
-    let (expected, room) = (count.min(bytes.len()), size.min(8 * bytes.len()));
-    let mut packed = Vec::with_capacity(room + room / 32);
-    let (mut key, mut revision) = (Vec::with_capacity(64), Revision::NONE);
-    for _ in 0..count {
-        let shared = take_number(&mut bytes).filter(|&shared| shared <= key.len())?;
-        let (rest_len, value_len) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
-        key.truncate(shared);
-        key.extend_from_slice(bytes.split_off(..rest_len)?);
-        let value = match value_len.checked_sub(1) {
-            Some(len) => Some(bytes.split_off(..len)?),
-            None => None,
+/// A page that is no longer compressed.
+struct Plain<'a> {
+    bytes: Cow<'a, [u8]>,
+    /// Where the records begin, after their number and their unpacked size.
+    start: usize,
+    count: usize,
+    size: usize,
+    has_revisions: bool,
+}
+
+impl Plain<'_> {
+    fn of(mut page: &[u8]) -> Option<Plain<'_>> {
+        let flags = *page.split_off_first()?;
+        let bytes = match flags & !HAS_REVISIONS {
+            0 => Cow::Borrowed(page),
+            COMPRESSED => {
+                let plain_len = take_number(&mut page).filter(|&len| len <= page.len() * BEST_RATIO)?;
+                Cow::Owned(lz4_flex::decompress(page, plain_len).ok()?)
+            }
+            _ => return None,
         };
-        if has_revisions {
-            let zigzag = take_wide_number(&mut bytes)?;
-            revision.0 = revision.0.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
-        }
-        let record = Record { key: &key, value, revision };
-        if key.len() > Record::MAX_KEY_BYTES || packed.len() + record.packed_len() > size {
-            return None;
-        }
-        record.pack_into(&mut packed);
+        let mut rest = &bytes[..];
+        let (count, size) = (take_number(&mut rest)?, take_number(&mut rest)?);
+        Some(Plain {
+            start: bytes.len() - rest.len(),
+            bytes,
+            count,
+            size,
+            has_revisions: flags & HAS_REVISIONS != 0,
+        })
     }
-    (bytes.is_empty() && packed.len() == size)
-        .then(|| Records::from_packed(packed, expected + expected / 32).ok())?
+
+    fn unpack_into(&self, packed: &mut Vec<u8>) -> Option<()> {
+        let (mut bytes, end) = (&self.bytes[self.start..], packed.len() + self.size);
+        let (mut key, mut revision) = (Vec::with_capacity(64), Revision::NONE);
+        for _ in 0..self.count {
+            let shared = take_number(&mut bytes).filter(|&shared| shared <= key.len())?;
+            let (rest_len, value_len) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
+            key.truncate(shared);
+            key.extend_from_slice(bytes.split_off(..rest_len)?);
+            let value = match value_len.checked_sub(1) {
+                Some(len) => Some(bytes.split_off(..len)?),
+                None => None,
+            };
+            if self.has_revisions {
+                let zigzag = take_wide_number(&mut bytes)?;
+                revision.0 = revision.0.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+            }
+            let record = Record { key: &key, value, revision };
+            if key.len() > Record::MAX_KEY_BYTES || packed.len() + record.packed_len() > end {
+                return None;
+            }
+            record.pack_into(packed);
+        }
+        (bytes.is_empty() && packed.len() == end).then_some(())
+    }
 }
 
 fn put_number(number: usize, out: &mut Vec<u8>) {

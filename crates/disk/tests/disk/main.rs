@@ -18,4 +18,5 @@ mod recovery;
 mod reserves;
 mod rig;
 mod seeded;
+mod segments;
 mod watermarks;

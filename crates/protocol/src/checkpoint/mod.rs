@@ -24,7 +24,9 @@ use crate::persist::identity::Token;
 use crate::persist::wal::Witnessed;
 use crate::persist::{Lineage, Pages};
 use crate::roster::Roster;
-use crate::state::{Body, GroupMeta, GroupState, LeafRow, Node, NodeKey, Nodes, Phase, Staging, everything};
+use crate::state::{
+    Body, GroupMeta, GroupState, Leaf, LeafRow, Node, NodeKey, Nodes, Phase, Staging, everything,
+};
 use crate::storage::{DiskRequest, StoreWrite};
 use crate::{Format, Moment, Start, Time};
 
@@ -146,7 +148,9 @@ impl Checkpoint {
                 None => return self.remove(staged_key(group, &key)),
                 Some(Staging::Gap(end)) => Staging::Gap(end.clone()),
                 Some(Staging::Node(node)) => {
-                    bytes += node.bytes() + ROW_WEIGHT_BYTES;
+                    // An amended segment shares its first page with the old one.
+                    let is_fetched = !node.leaf().is_some_and(Leaf::shares_a_page);
+                    bytes += ROW_WEIGHT_BYTES + if is_fetched { node.bytes() } else { 0 };
                     Staging::Node(Box::new(save(node, pages)))
                 }
             };
@@ -167,15 +171,16 @@ impl Checkpoint {
 
 /// Returns the node as its row has it, and puts any records that are only in memory into a page.
 fn save(node: &mut Node, pages: &mut Pages) -> Node<LeafRow> {
-    let body = match &mut node.body {
+    let body = match &node.body {
         Body::Interior(children) => Body::Interior(children.clone()),
-        Body::Leaf(leaf) => Body::Leaf(leaf.save(node.changed_at, pages)),
+        Body::Leaf(_) => Body::Leaf(node.save_leaf(pages)),
     };
     let Node { duties, leaving, changed_at, ext, .. } = *node;
     Node {
         header: node.header.clone(),
         duties,
         leaving,
+        is_unsaved: false,
         changed_at,
         undated: node.undated.clone(),
         body,

@@ -95,6 +95,7 @@ impl Recovery {
             pages: Pages::default(),
             receipts: HeldReceipts::new(),
         };
+        recovery.pages.set_leaf_limits(recovery.roster.settings.leaf_limits());
         recovery.load_checkpoint(disk.rows, disk.pages);
         let mut misfits = BTreeSet::new();
         recovery.lineage.advance(disk.covered);

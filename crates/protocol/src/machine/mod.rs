@@ -239,6 +239,10 @@ impl Machine {
                 env.counters.pages_read += reports.iter().flatten().count() as u64;
                 self.summaries.handle_digested(id, reports, &mut env.storage.pages);
             }
+            DiskEvent::Parts(page, parts) => {
+                env.counters.pages_read += 1;
+                env.counters.pages_damaged += u64::from(env.storage.pages.handle_parts(now, page, parts));
+            }
             DiskEvent::Full(full) => {
                 // Clients take a refusal for want of room as final, so leaders should hear at once that there is some.
                 env.heartbeat_now |= env.health.disk_full && !full;

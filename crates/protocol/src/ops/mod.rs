@@ -22,7 +22,7 @@ use self::identity::recover;
 pub use self::proposals::{Probe, Proposals};
 pub use self::records::logged::{LoggedWrite, Target, WriteEffect};
 use self::records::{clear_in_place, expire, logged};
-use self::tree::{handoff, merge, post, retire, split};
+use self::tree::{handoff, merge, post, retire, seal, split};
 use crate::admin::Counters;
 use crate::base::codec;
 use crate::base::ids::HandoffNumber;
@@ -99,6 +99,7 @@ pub enum Command<'a> {
     Revoked(Revoked),
     /// Makes every later revision greater than this one.
     AdvanceRevisions(Revision),
+    SealSegment(seal::Seal),
 }
 
 /// Decodes the commands of one entry.
@@ -157,6 +158,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         }
         Command::Split(split) => split.apply(at, &mut state.nodes),
         Command::Merge(merge) => merge.apply(at, &mut state.nodes),
+        Command::SealSegment(seal) => seal.apply(at, &mut state.nodes),
         Command::Expire(expiry) => expiry.apply(at, &mut state.nodes),
         Command::Cut(key) => split::cut(&key, at, &mut state.nodes),
         Command::Post(facts) => post::take(facts, at, &mut state.nodes),

@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 pub use self::handoffs::{Handoffs, Outgoing, Tally};
 pub use self::incoming::Incoming;
 pub use self::leaves::leaf::{Leaf, LeafRow, Size};
-pub use self::leaves::node::{Body, Duties, Node, NodeImage, Span, everything, read_ahead, span_of};
+pub use self::leaves::node::{
+    Body, Duties, Node, NodeImage, Span, everything, read_ahead, read_ahead_by, span_of,
+};
 pub use self::leaves::nodes::{NodeKey, Nodes};
 pub use self::leaves::view::{Source, View};
 pub use self::progress::Progress;

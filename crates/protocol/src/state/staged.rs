@@ -120,8 +120,21 @@ impl Staged {
 
     /// Removes one entry that overlaps `span`, and says whether there was any.
     pub fn displace(&mut self, span: &Span) -> bool {
-        let last = self.entries.range(..&span.end).next_back().filter(|(_, entry)| entry.end() > span.start);
-        last.map(|(key, _)| key.clone()).map(|key| self.remove(key)).is_some()
+        self.last_overlapping(span).map(|(key, _)| key.clone()).map(|key| self.remove(key)).is_some()
+    }
+
+    fn last_overlapping(&self, span: &Span) -> Option<(&NodeKey, &Staging)> {
+        self.entries.range(..&span.end).next_back().filter(|(_, entry)| entry.end() > span.start)
+    }
+
+    /// Returns the node that has exactly this span in the new state, as far as that has been copied.
+    pub fn node_at<'a>(&'a self, span: &Span, old: &'a Nodes) -> Option<&'a Node> {
+        let node = match self.last_overlapping(span) {
+            Some((_, Staging::Node(node))) => Some(&**node),
+            Some((_, Staging::Gap(_))) => None,
+            None => old.get(&span.start),
+        };
+        node.filter(|node| node.span() == *span)
     }
 
     /// Adds an entry, which must overlap no other.

@@ -79,11 +79,12 @@ impl Plan {
         })
     }
 
-    /// Draws a plan with tiny records, the real frame size, no mix-ups and no costs. Drawing sizes shifts every later draw, so
+    /// Draws a plan with tiny records, the real frame size, and no mix-ups, costs or segments. Drawing sizes shifts every later draw, so
     /// only this gives the older of the seeds that once failed the plans with which they did.
     pub fn draw_basic(rng: &mut Rng) -> Plan {
         let plan = Plan::draw_with_sizes(rng, |_, _| Sizes::default());
-        Plan { mischief: plan.mischief - MIX_UPS, setup: Setup { costs: None, ..plan.setup }, ..plan }
+        let limits = Limits { unsealed_nodes: Limits::default().unsealed_nodes, ..plan.setup.limits };
+        Plan { mischief: plan.mischief - MIX_UPS, setup: Setup { costs: None, limits, ..plan.setup }, ..plan }
     }
 
     fn draw_with_sizes(rng: &mut Rng, draw_sizes: fn(&mut Limits, &mut Rng) -> Sizes) -> Plan {
@@ -107,6 +108,9 @@ impl Plan {
         mischief.extend(MIX_UPS.iter().filter(|_| own_rng.f64() < share));
         setup.costs = (own_rng.u8(..6) == 0).then(|| draw_costs(machines, &mut own_rng));
         setup.limits.electors_polled_by_each *= own_rng.usize(..2);
+        if own_rng.u8(..3) == 0 {
+            draw_segments(&mut setup.limits, &mut own_rng);
+        }
         // An outage is staged against groups that keep their members.
         let upkeep = theme != Outage && setup.seed.is_multiple_of(3);
         if upkeep {
@@ -152,6 +156,13 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
         watermarks_lag: false,
         detail: Detail::Nothing,
     }
+}
+
+/// Draws limits under which leaves are sealed all the time, and segments are crowded soon after.
+fn draw_segments(limits: &mut Limits, rng: &mut Rng) {
+    limits.unsealed_nodes = pick(&[0, 0, 8], rng);
+    limits.segment_leaves = pick(&[2, 4, 16], rng);
+    limits.cold_after = millis(&[0, 50, 400], rng);
 }
 
 /// Draws costs under which machines wait for cores and queue requests, and can still serve all that the workload asks.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use rightlink_protocol::Limits;
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::{MachineId, Time};
 use rightlink_tree::{Fact, Level, MAX_KEY_BYTES};
@@ -151,9 +152,15 @@ impl Probe<'_> {
             |leaf: &&Fact| key(leaf, 255).len() <= MAX_KEY_BYTES && leaf.fences.contains(&key(leaf, 255));
         let roomy: Vec<_> = healthy.iter().filter(is_roomy).collect();
         let Some(leaf) = self.rng.choice(roomy) else { return Ok(()) };
-        let puts: Vec<Op> = (0..=self.world.setup().settings.leaf_records)
-            .map(|n| self.workload.put(key(leaf, n).into()))
-            .collect();
+        let (leaf_records, limits) = (self.world.setup().settings.leaf_records, self.world.setup().limits);
+        let mut keys: Vec<_> = (0..=leaf_records).map(|n| key(leaf, n)).collect();
+        if limits.unsealed_nodes < Limits::default().unsealed_nodes {
+            // It may be a segment, which takes 16 KiB of late records before it is crowded.
+            let longest =
+                |n| key(leaf, n).into_iter().chain(std::iter::repeat(0)).take(MAX_KEY_BYTES).collect();
+            keys.extend((200..216).map(longest));
+        }
+        let puts: Vec<Op> = keys.into_iter().map(|key| self.workload.put(key.into())).collect();
         for ticket in puts.into_iter().map(|put| self.submit(put)).collect::<Vec<_>>() {
             let failed =
                 |error| Broken::Availability.by(format!("filling a healthy leaf was {error}: {ticket:?}"));
@@ -176,7 +183,6 @@ impl Probe<'_> {
 
 #[cfg(test)]
 mod tests {
-    use rightlink_protocol::Limits;
     use rightlink_wire::Failure;
 
     use super::*;

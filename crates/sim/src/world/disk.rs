@@ -7,12 +7,13 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::admin::ContentsReport;
 use rightlink_protocol::roster::Roster;
+use rightlink_protocol::storage::segment::{self, PartRequest};
 use rightlink_protocol::storage::{
     DigestId, DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LONGEST_WATERMARK_LAG, LogBatch,
     LogSeq, Mark, PageId, Recovered, STORE_RESERVE_BYTES, StoreWrite, WatermarkPlace,
 };
 use rightlink_protocol::{Format, Start, Time};
-use rightlink_tree::Records;
+use rightlink_tree::{LeafLimits, Records};
 
 use super::around;
 use crate::{Broken, Violation};
@@ -62,6 +63,8 @@ pub struct Image {
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
     /// `None` for a damaged page.
     pages: BTreeMap<PageId, Option<Bytes>>,
+    /// Those that were written as segments.
+    segments: BTreeMap<PageId, LeafLimits>,
     /// The pages whose reads never finish.
     hung: BTreeSet<PageId>,
     covered: LogSeq,
@@ -107,6 +110,7 @@ impl Image {
             roster,
             rows,
             pages,
+            segments: BTreeMap::new(),
             hung,
             covered,
             log,
@@ -142,7 +146,14 @@ impl Image {
     }
 
     fn store(&mut self, write: StoreWrite) -> Result<(), Violation> {
+        if self.format < Format::V8 && !write.segments.is_empty() {
+            return Err(Broken::Storage.by("a segment was written to a directory of format 7"));
+        }
         for (id, records) in write.pages {
+            match write.segments.get(&id) {
+                Some(&limits) => self.segments.insert(id, limits),
+                None => self.segments.remove(&id),
+            };
             if self.pages.insert(id, Some(Records::clone(&records).into())).is_some() {
                 return Err(Broken::Storage.by(format!("{id:?} was written while the store held it")));
             }
@@ -249,6 +260,8 @@ pub struct Disk {
     reads: Vec<PageId>,
     digests: VecDeque<(DigestId, Vec<PageId>)>,
     digesting: bool,
+    /// The parts that are wanted of those pages which are not being read whole.
+    wanted_parts: BTreeMap<PageId, Vec<PartRequest>>,
     syncing: bool,
     storing: bool,
 }
@@ -275,6 +288,7 @@ impl Disk {
             reads,
             digests: VecDeque::new(),
             digesting: false,
+            wanted_parts: BTreeMap::new(),
             syncing,
             storing,
         }
@@ -351,6 +365,10 @@ impl Disk {
         match request {
             DiskRequest::Append(batch) => self.appends.push_back(batch),
             DiskRequest::Store(write) => self.stores.push_back(write),
+            DiskRequest::ReadParts(page, parts) => {
+                self.wanted_parts.insert(page, parts);
+                self.submit(DiskRequest::Read(page));
+            }
             DiskRequest::Read(_) | DiskRequest::Verify(_) if self.hung_reads >= self.most_hung_reads => {}
             DiskRequest::Read(page) | DiskRequest::Verify(page) if self.image.hung.contains(&page) => {
                 self.hung_reads += 1
@@ -452,7 +470,12 @@ impl Disk {
                 let missing = || Broken::Storage.by(format!("{id:?} was read, and is not in the store"));
                 let page = self.image.pages.get(&id).ok_or_else(missing)?.clone();
                 let page = page.filter(|_| self.health != DiskHealth::FailingReads);
-                Ok(DiskEvent::Read(id, page.map(|bytes| bytes.try_into().expect("it was written whole"))))
+                let page: Option<Records> = page.map(|bytes| bytes.try_into().expect("it was written whole"));
+                let Some(requests) = self.wanted_parts.remove(&id) else {
+                    return Ok(DiskEvent::Read(id, page));
+                };
+                let limits = self.image.segments.get(&id).copied();
+                Ok(DiskEvent::Parts(id, page.map(|page| segment::parts(&page, limits, &requests))))
             }
         }
     }
@@ -475,7 +498,7 @@ impl Disk {
     /// The process is gone. Of the writes that it had not been told of, the first few may have landed.
     pub fn crash(&mut self, rng: &mut Rng) -> Result<(), Violation> {
         let (appends, stores) = (std::mem::take(&mut self.appends), std::mem::take(&mut self.stores));
-        (self.reads, self.hung_reads, self.syncing, self.storing) = Default::default();
+        (self.reads, self.wanted_parts, self.hung_reads, self.syncing, self.storing) = Default::default();
         let landed = (rng.usize(..=appends.len()), rng.usize(..=stores.len()));
         let fits = self.health != DiskHealth::LogFull || frame_bytes(&appends) <= self.log_room_bytes;
         appends

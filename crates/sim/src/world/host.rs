@@ -518,6 +518,7 @@ fn summarise(request: &DiskRequest) -> String {
     match request {
         DiskRequest::Append(batch) => format!("append {} bytes, {:?}", batch.bytes.len(), batch.mark),
         DiskRequest::Read(page) => format!("read {page:?}"),
+        DiskRequest::ReadParts(page, parts) => format!("read {parts:?} of {page:?}"),
         DiskRequest::Verify(page) => format!("verify {page:?}"),
         DiskRequest::Digest(_, pages) => format!("digest {pages:?}"),
         DiskRequest::ReleaseSetAside => "release what was set aside".into(),

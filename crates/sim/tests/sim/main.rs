@@ -36,6 +36,7 @@ mod retention;
 mod roster_proof;
 mod salvage;
 mod seeds;
+mod segments;
 mod sessions;
 mod settling;
 mod slow_handoffs;

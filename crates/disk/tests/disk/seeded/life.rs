@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use rightlink_disk::fs::Call;
 use rightlink_disk::{Disk, DiskError, Options};
+use rightlink_protocol::storage::segment::PartRequest;
 use rightlink_protocol::storage::*;
+use rightlink_tree::{LeafLimits, Point};
 
 use super::faults::{Caller, Faults, Rule};
 use super::marks::{MARK, WATERMARK};
@@ -155,6 +157,9 @@ impl Life<'_> {
         for _ in 0..rng.u8(..6) {
             *last_page += 1;
             write.pages.push((PageId(*last_page), Arc::new(page(*last_page))));
+            write
+                .segments
+                .extend(segment_limits(PageId(*last_page)).map(|limits| (PageId(*last_page), limits)));
         }
         if rng.u8(..4) > 0 {
             write.free = oracle.readable_pages().into_iter().filter(|_| rng.u8(..4) == 0).collect();
@@ -172,10 +177,10 @@ impl Life<'_> {
         let mut pages = self.world.oracle.readable_pages();
         self.world.rng.shuffle(&mut pages);
         for id in pages.into_iter().take(most) {
-            self.disk.submit(if self.world.rng.bool() {
-                DiskRequest::Read(id)
-            } else {
-                DiskRequest::Verify(id)
+            self.disk.submit(match self.world.rng.bool() {
+                true if id.0 % 2 == 0 => DiskRequest::ReadParts(id, some_parts()),
+                true => DiskRequest::Read(id),
+                false => DiskRequest::Verify(id),
             });
             self.unanswered_reads += 1;
         }
@@ -199,6 +204,17 @@ impl Life<'_> {
         Ok(())
     }
 
+    /// `is_right` is `None` if the read failed.
+    fn judge_read(&mut self, id: PageId, is_right: Option<bool>) {
+        self.unanswered_reads -= 1;
+        match is_right {
+            Some(is_right) => assert!(is_right, "a page was read wrongly: {id:?}"),
+            None if self.faults.has_died()
+                || self.faults.failed().contains(&(Caller::Reader, Call::Read)) => {}
+            None => self.world.note_lost_page(id),
+        }
+    }
+
     fn handle(&mut self, notice: Notice) -> Step {
         match notice {
             Notice::Died => return Err(Ended),
@@ -215,17 +231,24 @@ impl Life<'_> {
             Notice::Disk(Ok(DiskEvent::Logged(seq))) => self.world.oracle.confirm_batches(seq.0),
             Notice::Disk(Ok(DiskEvent::Stored)) => self.world.oracle.confirm_write(),
             Notice::Disk(Ok(DiskEvent::Read(id, records))) => {
-                self.unanswered_reads -= 1;
-                match records {
-                    Some(records) => assert!(records == page(id.0), "a page was read wrongly: {id:?}"),
-                    None if self.faults.has_died()
-                        || self.faults.failed().contains(&(Caller::Reader, Call::Read)) => {}
-                    None => self.world.note_lost_page(id),
-                }
+                self.judge_read(id, records.map(|records| records == page(id.0)))
+            }
+            Notice::Disk(Ok(DiskEvent::Parts(id, parts))) => {
+                let expected = segment::parts(&page(id.0), segment_limits(id), &some_parts());
+                self.judge_read(id, parts.map(|parts| parts == expected))
             }
             Notice::Disk(Ok(DiskEvent::Digested(..))) => unreachable!("no digest is asked for"),
             Notice::Disk(Ok(DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited)) => {}
         }
         Ok(())
     }
+}
+
+/// Every third page is written as a segment.
+fn segment_limits(id: PageId) -> Option<LeafLimits> {
+    id.0.is_multiple_of(3).then_some(LeafLimits { records: 20, bytes: usize::MAX })
+}
+
+fn some_parts() -> Vec<PartRequest> {
+    vec![PartRequest::new(Point::End, 1)]
 }

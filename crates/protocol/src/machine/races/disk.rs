@@ -6,7 +6,7 @@ use rightlink_tree::Records;
 
 use crate::base::codec;
 use crate::persist::LogRecord;
-use crate::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, PageId, Recovered};
+use crate::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, PageId, Recovered, segment};
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -44,6 +44,10 @@ impl Disk {
                 Some(DiskEvent::Read(page, self.pages.get(&page).cloned()))
             }
             DiskRequest::Digest(id, pages) => Some(DiskEvent::Digested(id, vec![None; pages.len()])),
+            DiskRequest::ReadParts(page, requests) => {
+                let parts = self.pages.get(&page).map(|records| segment::parts(records, None, &requests));
+                Some(DiskEvent::Parts(page, parts))
+            }
             DiskRequest::ReleaseSetAside => {
                 self.has_set_aside = false;
                 None
@@ -66,7 +70,7 @@ impl Disk {
     fn holds(&self, request: &DiskRequest) -> bool {
         match request {
             DiskRequest::Store(_) => self.holds_writes,
-            DiskRequest::Read(_) | DiskRequest::Verify(_) => self.holds_reads,
+            DiskRequest::Read(_) | DiskRequest::ReadParts(..) | DiskRequest::Verify(_) => self.holds_reads,
             _ => false,
         }
     }

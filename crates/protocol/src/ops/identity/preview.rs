@@ -53,6 +53,7 @@ fn nodes_named_by<'a>(command: &Command<'_>, nodes: &'a Nodes, limits: &Limits) 
             }
         },
         Command::LetGo(run, _) => nodes.overlapping(run.level, &run.fences).collect(),
+        Command::SealSegment(seal) => nodes.overlapping(Level::LEAF, &seal.fences).collect(),
         Command::Merge(merge) => {
             let (level, low) = merge.node();
             let points = [Point::below(Some(low)), Point::At(low)];

@@ -26,7 +26,7 @@ use crate::recovery::{
     overhead,
 };
 use crate::roster::RecoveryNumber;
-use crate::state::{Body, Duties, GroupMeta, GroupState, Leaf, Node, Nodes};
+use crate::state::{Body, Duties, GroupMeta, GroupState, Leaf, Node, Nodes, read_ahead_by};
 use crate::{Format, Index, Moment};
 
 /// With the longest keys, so many facts take about 256 KiB.
@@ -164,7 +164,11 @@ pub fn read_sound_part(keys: &Fences, nodes: &Nodes, pages: &mut Pages) -> Resul
     let Some((node, mut keys)) = node.and_then(|node| Some((node, node.fences().intersect(keys)?))) else {
         return Ok(RecoveryReply::Outdated);
     };
-    let mut part = node.leaf().expect("the lowest level").sound_part(&keys, node.changed_at, pages)?;
+    let leaf = node.leaf().expect("the lowest level");
+    if node.is_segment() {
+        keys = leaf.same_pages_around(Point::At(&keys.low), &keys);
+    }
+    let mut part = leaf.sound_part(&keys, node.changed_at, pages)?;
     keys.high = end_of_part(&part.changes(), &keys, SOUND_PART_BYTES);
     part.deltas.iter_mut().for_each(|delta| delta.changes = delta.changes.clip(&keys));
     Ok(RecoveryReply::SoundPart { keys, changed_at: node.changed_at, part })
@@ -270,8 +274,7 @@ fn page_of_leaves(
     // A run needs a page from every lost group before it can name any leaf. Reading ahead for them all must not stall the disk.
     let spare_reads = MAX_HUNG_READS.saturating_sub(env.storage.pages.unfinished_reads());
     let ahead = (LEAVES_PER_PAGE * spare_reads).div_ceil(MAX_HUNG_READS);
-    let leaves = nodes.overlapping(Level::LEAF, keys).take(ahead);
-    leaves.filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(&mut env.storage.pages));
+    read_ahead_by(ahead, nodes.overlapping(Level::LEAF, keys), &mut env.storage.pages);
     let (mut remnants, mut room, mut rest) = (Vec::new(), env.limits.piece_bytes, Some(keys.clone()));
     let mut unreadable = Vec::new();
     for passed in 0..LEAVES_PER_PAGE {

@@ -109,7 +109,7 @@ fn read_part(
     }
     // A reader that has seen nothing has nothing to delete.
     let is_replaced = since > Revision::NONE && bounds.erased >= since && !planted!(FeedIgnoresDeletes);
-    let (_, records) = reader.leaf(Point::At(low))?;
+    let records = reader.changed_since(Point::At(low), if is_replaced { Revision::NONE } else { since })?;
     for record in records.within(&part).filter(|record| is_replaced || record.revision >= since) {
         assert!(page.records.push(record), "leaves are read from left to right");
         room.spend(1, record.packed_len());

@@ -63,19 +63,20 @@ impl ConditionalWrites {
             }
             let write = write_of(&query);
             let (key, condition) = (write.key(), write.condition().expect("only these wait here"));
-            let holds = match nodes.fetch(Point::At(key), &mut env.storage.pages, &mut env.storage.cache) {
-                Some((leaf, Err(_))) if !leaf.leaving && planted!(ColdLeafIsEmpty) => {
-                    Some(condition.holds(None, None))
-                }
-                Some((leaf, records)) if !leaf.leaving => {
-                    let value = write.value().map(|value| &value[..]);
-                    records.ok().map(|records| condition.holds(records.get(key), value))
-                }
-                _ => {
-                    elsewhere.push(query);
-                    continue;
-                }
-            };
+            let holds =
+                match nodes.fetch_part(Point::At(key), 0, &mut env.storage.pages, &mut env.storage.cache) {
+                    Some((leaf, Err(_))) if !leaf.leaving && planted!(ColdLeafIsEmpty) => {
+                        Some(condition.holds(None, None))
+                    }
+                    Some((leaf, records)) if !leaf.leaving => {
+                        let value = write.value().map(|value| &value[..]);
+                        records.ok().map(|(_, records)| condition.holds(records.get(key), value))
+                    }
+                    _ => {
+                        elsewhere.push(query);
+                        continue;
+                    }
+                };
             match holds {
                 Some(true) if unapplied.may_break(condition, key) && !planted!(ConditionIgnoresProposals) => {
                     env.moments |= Moment::ConditionAwaitedWrite;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{clear, write};
 use crate::env::Env;
+use crate::ops::tree::split::Split;
 use crate::ops::{Applied, Command, Proposals};
 use crate::persist::Unread;
 use crate::state::{Leaf, Node, Nodes};
@@ -103,10 +104,14 @@ impl Expirer {
         let overdue = horizon.earlier_by(period * PERIODS_OF_GRACE);
         self.to_trim.retain(|low| {
             match nodes.fetch(Point::At(low), &mut env.storage.pages, &mut env.storage.cache) {
-                Some((_, Ok(records))) => {
+                Some((leaf, Ok(records))) => {
                     if expired(records, retention, overdue).next().is_some() {
-                        let keys = expired(records, retention, horizon).map(Key::from).collect();
-                        proposals.push(&Command::Expire(Expiry::Keys(keys)));
+                        let keys = || expired(records, retention, horizon).map(Key::from).collect();
+                        // The next pass can then drop whole leaves.
+                        proposals.push(&match leaf.is_segment() {
+                            true => Command::Split(Split::of_segment(leaf, records, env)),
+                            false => Command::Expire(Expiry::Keys(keys())),
+                        });
                     }
                     false
                 }

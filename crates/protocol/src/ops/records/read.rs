@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rightlink_tree::{Fences, Key, Point, Record, Records, Rows, RowsBuilder};
+use rightlink_tree::{Fences, Key, Level, Point, Record, Records, Revision, Rows, RowsBuilder};
 use rightlink_wire::{Outcome, Page, Scan};
 
 use crate::Limits;
@@ -33,13 +33,13 @@ pub struct Reader<'a> {
 
 impl Reader<'_> {
     pub fn get(&mut self, key: &[u8]) -> Result<Outcome, Miss> {
-        let (_, records) = self.leaf(Point::At(key))?;
+        let (.., records) = self.part(Point::At(key), 0)?;
         Ok(Outcome::Value(records.get(key).and_then(|record| record.value).map(Bytes::copy_from_slice)))
     }
 
     /// Reads a record with its revision.
     pub fn lookup(&mut self, key: &[u8]) -> Result<Outcome, Miss> {
-        let Some(record) = self.leaf(Point::At(key))?.1.get(key) else { return Ok(Outcome::Value(None)) };
+        let Some(record) = self.part(Point::At(key), 0)?.2.get(key) else { return Ok(Outcome::Value(None)) };
         let value = Bytes::copy_from_slice(record.value.expect("an image holds no deletions"));
         Ok(Outcome::Found { value, revision: record.public_revision() })
     }
@@ -52,21 +52,21 @@ impl Reader<'_> {
         for _ in 0..LEAVES_A_PAGE {
             let (from, to) = rest_of(scan, cursor.as_deref());
             let point = if scan.reverse { Point::below(to) } else { Point::At(from) };
-            let (node, records) = match self.leaf(point) {
+            let (node, fences, records) = match self.part(point, page.max_rows - page.rows.rows()) {
                 Ok(leaf) => leaf,
                 Err(miss) if cursor.is_none() => return Err(miss),
                 Err(miss @ Miss::Unread(_)) if patient => return Err(miss),
                 Err(_) => break,
             };
             // Most scans end far beyond the leaf, and need no second search of it.
-            let positions = records.positions(from, to.filter(|to| node.fences().high.is_above(to)));
+            let positions = records.positions(from, to.filter(|to| fences.high.is_above(to)));
             let is_quiet = quiet_since.is_some_and(|since| node.changed_at.0 <= since);
             cursor = if scan.reverse {
-                page.take_leftwards(records, positions, node.fences())
+                page.take_leftwards(records, positions, fences)
             } else if is_quiet && page.is_filled_by_rows(positions.len(), records) {
                 return Ok(lend(records, positions.start..positions.start + page.max_rows, scan));
             } else {
-                page.take_rightwards(records, positions, node.fences())
+                page.take_rightwards(records, positions, fences)
             };
             if cursor.as_ref().is_none_or(|cursor| !has_keys_beyond(scan, cursor)) || page.is_full() {
                 break;
@@ -75,6 +75,36 @@ impl Reader<'_> {
         Ok(page_of(page.rows.finish(), cursor, scan))
     }
 
+    /// Returns the leaf at `point`, with its fences. In a segment, that is one of its leaves. See [`Nodes::fetch_part`].
+    #[inline]
+    pub(super) fn part(
+        &mut self,
+        point: Point<'_>,
+        rows: usize,
+    ) -> Result<(&Node, &Fences, &Arc<Records>), Miss> {
+        match self.nodes.fetch_part(point, rows, self.pages, self.cache) {
+            Some((node, read)) if !node.leaving => {
+                read.map(|(fences, records)| (node, fences, records)).map_err(Miss::Unread)
+            }
+            _ => Err(Miss::Elsewhere),
+        }
+    }
+
+    /// Returns at least those records of the node at `point` whose revisions are `since` or greater.
+    pub(super) fn changed_since(&mut self, point: Point<'_>, since: Revision) -> Result<Arc<Records>, Miss> {
+        let node = self
+            .nodes
+            .serving(Level::LEAF, point)
+            .filter(|node| node.is_segment() && node.ext.sealed < since);
+        match node.and_then(Node::leaf).filter(|leaf| leaf.is_laid_out()) {
+            Some(leaf) => {
+                leaf.late_changes(false, self.pages, self.cache).map(Arc::new).map_err(Miss::Unread)
+            }
+            None => Ok(self.leaf(point)?.1.clone()),
+        }
+    }
+
+    /// Returns the node at `point` with all its records, even if it is a segment.
     pub(super) fn leaf(&mut self, point: Point<'_>) -> Result<(&Node, &Arc<Records>), Miss> {
         match self.nodes.fetch(point, self.pages, self.cache) {
             Some((node, records)) if !node.leaving => Ok((node, records.map_err(Miss::Unread)?)),

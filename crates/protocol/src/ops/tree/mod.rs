@@ -4,4 +4,5 @@ pub mod handoff;
 pub mod merge;
 pub mod post;
 pub mod retire;
+pub mod seal;
 pub mod split;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Header, Key, Level, Point, Version, interior_cuts, leaf_cuts};
+use rightlink_tree::{Header, Key, Level, Point, Records, Revision, Version, interior_cuts, leaf_cuts};
 use serde::{Deserialize, Serialize};
 
 use crate::base::codec;
@@ -24,11 +24,29 @@ pub struct Split {
 }
 
 impl Split {
+    /// Returns the split that makes ordinary leaves of a segment with these records.
+    pub fn of_segment(segment: &Node, records: &Records, env: &Env) -> Split {
+        let limits = env.roster.settings.leaf_limits();
+        let is_too_large = limits.exceeded_by(records.len(), records.bytes());
+        Split::new(segment, if is_too_large { leaf_cuts(records, limits) } else { Vec::new() }, env)
+    }
+
+    fn new(node: &Node, mut cuts: Vec<Key>, env: &Env) -> Split {
+        // The command must stay small. The last part then remains too large, and is split in its turn.
+        codec::truncate_to(&mut cuts, env.limits.piece_bytes);
+        Split { node: node.key(), version: node.header.version, cuts }
+    }
+
     pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
         if nodes.get(&self.node).is_none_or(|node| node.leaving || node.header.version != self.version) {
             return Applied::Nothing;
         }
-        half_split(&self.node, &self.cuts, at, nodes);
+        let mut whole = nodes.remove(&self.node);
+        if whole.is_segment() {
+            whole.ext.sealed = Revision::NONE;
+            nodes.note(Moment::SegmentUnsealed);
+        }
+        insert_parts(whole, &self.cuts, at, nodes);
         match self.node.0.below() {
             None => Applied::Reshaped(|counters| &mut counters.leaf_splits),
             Some(_) => Applied::Reshaped(|counters| &mut counters.interior_splits),
@@ -45,10 +63,15 @@ pub fn cut(key: &Key, at: Index, nodes: &mut Nodes) -> Applied {
     Applied::Reshaped(|counters| &mut counters.leaf_splits)
 }
 
+/// The parts of a segment are segments.
 pub fn half_split(key: &NodeKey, cuts: &[Key], at: Index, nodes: &mut Nodes) {
-    let (group, whole) = (nodes.group(), nodes.remove(key));
+    insert_parts(nodes.remove(key), cuts, at, nodes);
+}
+
+fn insert_parts(whole: Node, cuts: &[Key], at: Index, nodes: &mut Nodes) {
+    let group = nodes.group();
     let headers = whole.header.half_split(cuts, group);
-    nodes.note(if key.0 == Level::LEAF { Moment::LeafSplit } else { Moment::InteriorSplit });
+    nodes.note(if whole.header.level == Level::LEAF { Moment::LeafSplit } else { Moment::InteriorSplit });
     if whole.header.is_root {
         nodes.note(Moment::RootSplit);
         // The same entry makes the new root, so there is never a level without a parent.
@@ -95,8 +118,7 @@ impl Splitter {
 /// `None` while a leaf is being read, or if reading it shows that it is not too large after all.
 fn plan(key: NodeKey, nodes: &mut Nodes, env: &mut Env) -> Option<Split> {
     let (node, settings) = (nodes.get(&key)?, &env.roster.settings);
-    let version = node.header.version;
-    let mut cuts = match node.children() {
+    let cuts = match node.children() {
         Some(children) => interior_cuts(children, settings.fanout as usize),
         None => {
             let records =
@@ -105,7 +127,5 @@ fn plan(key: NodeKey, nodes: &mut Nodes, env: &mut Env) -> Option<Split> {
             limits.exceeded_by(records.len(), records.bytes()).then(|| leaf_cuts(records, limits))?
         }
     };
-    // The command must stay small. The last part then remains too large, and is split in its turn.
-    codec::truncate_to(&mut cuts, env.limits.piece_bytes);
-    Some(Split { node: key, version, cuts })
+    Some(Split::new(nodes.get(&key)?, cuts, env))
 }

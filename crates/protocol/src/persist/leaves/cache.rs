@@ -2,10 +2,13 @@
 
 use std::collections::VecDeque;
 
-use rightlink_tree::{GroupId, Key};
+use rightlink_tree::{GroupId, Key, Point};
 
+use super::parts::Parts;
 use crate::Limits;
 use crate::admin::MetadataUse;
+use crate::storage::PageId;
+use crate::storage::segment::PagePart;
 
 /// What a machine may use besides its cache: for connections, logs, unsaved leaves, the heap's gaps, and an entry for
 /// every leaf. Whatever goes beyond this is taken from the cache. It leaves a margin below the 256 MiB that are
@@ -20,12 +23,23 @@ const LEAST_SHARE: usize = 4;
 const VISITS_A_TRIM: usize = 64;
 /// Some leaves stay, so it takes several visits to make room for a new one.
 const VISITS_AN_ADMISSION: usize = 4;
+/// What a part takes besides its records: its entries here, and its fences.
+const PART_BYTES: usize = 192;
+
+/// What holds a cached image.
+enum Holder {
+    Leaf(GroupId),
+    /// The cache itself, which has the image as a part of this page.
+    Page(PageId),
+}
 
 /// A second-chance queue of the leaves that are both in memory and on disk. The leaves keep their own
 /// records; this only decides who lets go of them. An entry may outlive its leaf, which errs on the side of
-/// using less memory.
+/// using less memory. Only the leaves of segments, which have no entry of their own, are kept here.
 pub struct Cache {
-    queue: VecDeque<(GroupId, Key, usize)>,
+    queue: VecDeque<(Holder, Key, usize)>,
+    /// Each with whether it was read since the cache last looked.
+    parts: Parts<bool>,
     bytes: usize,
     /// As the operator set it.
     size: usize,
@@ -39,6 +53,7 @@ impl Cache {
     pub fn new(size: usize) -> Cache {
         Cache {
             queue: VecDeque::new(),
+            parts: Parts::default(),
             bytes: 0,
             size,
             limit: size,
@@ -80,8 +95,34 @@ impl Cache {
     }
 
     pub fn admit(&mut self, group: GroupId, low: Key, bytes: usize) {
+        self.push(Holder::Leaf(group), low, bytes);
+    }
+
+    pub fn admit_part(&mut self, page: PageId, part: PagePart) {
+        let (low, bytes) = (part.fences.low.clone(), part.records.memory() + PART_BYTES);
+        if self.parts.insert(page, part, false) {
+            self.push(Holder::Page(page), low, bytes);
+        }
+    }
+
+    pub fn part(&mut self, page: PageId, point: Point<'_>) -> Option<PagePart> {
+        let (part, used) = self.parts.covering(page, point)?;
+        *used = true;
+        Some(part.clone())
+    }
+
+    /// Drops a part unless it was read lately, and says whether it stays.
+    fn keeps_part(&mut self, key: &(PageId, Key)) -> bool {
+        let was_used = self.parts.0.get_mut(key).is_some_and(|(_, used)| std::mem::take(used));
+        if !was_used {
+            self.parts.0.remove(key);
+        }
+        was_used
+    }
+
+    fn push(&mut self, holder: Holder, low: Key, bytes: usize) {
         self.bytes += bytes;
-        self.queue.push_back((group, low, bytes));
+        self.queue.push_back((holder, low, bytes));
         self.admitted_since_trim += 1;
     }
 
@@ -91,10 +132,14 @@ impl Cache {
             if self.bytes <= self.limit {
                 break;
             }
-            let (group, low, bytes) = self.queue.pop_front().expect("the bytes belong to entries");
+            let (holder, low, bytes) = self.queue.pop_front().expect("the bytes belong to entries");
             self.bytes -= bytes;
-            if let Some(bytes) = evict(group, &low) {
-                self.admit(group, low, bytes);
+            let kept = match holder {
+                Holder::Leaf(group) => evict(group, &low),
+                Holder::Page(page) => self.keeps_part(&(page, low.clone())).then_some(bytes),
+            };
+            if let Some(bytes) = kept {
+                self.push(holder, low, bytes);
             }
         }
         self.admitted_since_trim = 0;

@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use rightlink_tree::Records;
+use rightlink_tree::{Key, LeafLimits, Point, Records};
 
+use super::parts::Parts;
 use crate::Time;
 use crate::base::planted::planted;
+use crate::roster::Settings;
+use crate::storage::segment::{PagePart, PartRequest};
 use crate::storage::{DiskRequest, PageId, StoreWrite};
 
 /// A page that was read for somebody who has not come back for it is dropped after this long.
@@ -39,7 +42,6 @@ impl Page {
         self.0.id
     }
 
-    #[cfg(test)]
     pub fn is_shared(&self) -> bool {
         Arc::strong_count(&self.0) > 1
     }
@@ -70,6 +72,9 @@ pub struct Pages {
     unstored_bytes: usize,
     unsubmitted: Vec<PageId>,
     unsubmitted_bytes: usize,
+    unsubmitted_segments: Vec<PageId>,
+    /// The limits of the cluster's leaves, unless they are the default ones.
+    leaf_limits: Option<LeafLimits>,
     /// For each write that the store has not reported, its pages, and whether it is a checkpoint.
     submitted: VecDeque<(Vec<PageId>, bool)>,
     /// The reads that are outstanding, each with the last tick before it began.
@@ -95,6 +100,9 @@ pub struct Pages {
     ticked_at: Time,
     to_read: Vec<DiskRequest>,
     arrived: BTreeMap<PageId, (Arc<Records>, Time)>,
+    /// A page has one read at a time, so the parts that one poll wants of it are asked for together.
+    wanted_parts: BTreeMap<PageId, BTreeSet<PartRequest>>,
+    arrived_parts: Parts<Time>,
     damaged: BTreeSet<PageId>,
     /// When the next of the damaged pages are read again, and the id from which they are taken.
     retry_at: Time,
@@ -122,6 +130,46 @@ impl Pages {
         self.unsubmitted.push(page.id());
         self.unstored.insert(page.id(), records);
         page
+    }
+
+    pub fn set_leaf_limits(&mut self, limits: LeafLimits) {
+        self.leaf_limits = Some(limits);
+    }
+
+    /// Saves a page whose leaves can be read one at a time.
+    pub fn save_segment(&mut self, records: Arc<Records>) -> Page {
+        let page = self.save(records);
+        self.unsubmitted_segments.push(page.id());
+        page
+    }
+
+    /// Returns the part of a page that covers `point`, or asks for it and so many of its `neighbours`.
+    pub fn request_part(
+        &mut self,
+        id: PageId,
+        point: Point<'_>,
+        neighbours: usize,
+    ) -> Result<PagePart, Unread> {
+        // What is at hand stays so, since the caller may still be waiting for another page.
+        if let Some((part, at)) = self.arrived_parts.covering(id, point) {
+            *at = self.ticked_at.max(*at);
+            return Ok(part.clone());
+        }
+        if let Some(records) = self.arrived.get(&id).map(|(records, _)| records).or(self.unstored.get(&id)) {
+            return Ok(PagePart::whole(records.clone()));
+        }
+        if self.is_damaged(id) {
+            return Err(Unread::Damaged(id));
+        }
+        if !self.reading.contains_key(&id) {
+            self.wanted_parts.entry(id).or_default().insert(PartRequest::new(point, neighbours));
+        }
+        Err(Unread::Reading(id))
+    }
+
+    /// Takes the part that begins at `low`, if it has been read and is still here.
+    pub fn take_part(&mut self, id: PageId, low: &Key) -> Option<PagePart> {
+        self.arrived_parts.0.remove(&(id, low.clone())).map(|(part, _)| part)
     }
 
     /// Begins to read those of the pages that are not at hand, and says whether all are.
@@ -160,7 +208,7 @@ impl Pages {
     }
 
     /// Asks the disk for a page, unless it has been asked already.
-    fn begin_read(&mut self, id: PageId, request: fn(PageId) -> DiskRequest) {
+    fn begin_read(&mut self, id: PageId, request: impl FnOnce(PageId) -> DiskRequest) {
         if !self.reading.contains_key(&id) && !self.stuck.contains_key(&id) {
             self.reading.insert(id, self.ticked_at);
             self.to_read.push(request(id));
@@ -289,23 +337,41 @@ impl Pages {
 
     /// Takes in the outcome of a read. Returns whether it has found damage that was not yet known.
     pub fn handle_read(&mut self, now: Time, id: PageId, records: Option<Records>) -> bool {
-        let began = self.reading.remove(&id).or_else(|| self.stuck.remove(&id));
-        self.served_up_to = self.served_up_to.max(began.unwrap_or_default());
-        self.progress_at = now;
+        let began = self.end_read(now, id);
         if self.canary.take_if(|canary| canary.id() == id).is_some() {
-            self.canary_read_at = began.unwrap_or_default();
+            self.canary_read_at = began;
             self.failed_reads = if records.is_some() { 0 } else { self.failed_reads };
             return false;
         }
         let Some(records) = records.or_else(|| planted!(ServeDamagedPage).then(Records::default)) else {
-            let is_news = self.damaged.insert(id);
-            self.failed_reads = (self.failed_reads + u32::from(is_news)).min(2 * FAILING_READS);
-            return is_news;
+            return self.note_damage(id);
         };
         self.failed_reads = self.failed_reads.saturating_sub(1);
         self.damaged.remove(&id);
         self.arrived.insert(id, (Arc::new(records), now));
         false
+    }
+
+    /// Does the same for a read of some parts. That those are sound does not show that the page is.
+    pub fn handle_parts(&mut self, now: Time, id: PageId, parts: Option<Vec<PagePart>>) -> bool {
+        self.end_read(now, id);
+        let Some(parts) = parts else { return self.note_damage(id) };
+        self.failed_reads = self.failed_reads.saturating_sub(1);
+        parts.into_iter().for_each(|part| _ = self.arrived_parts.insert(id, part, now));
+        false
+    }
+
+    /// Returns when the read began.
+    fn end_read(&mut self, now: Time, id: PageId) -> Time {
+        let began = self.reading.remove(&id).or_else(|| self.stuck.remove(&id)).unwrap_or_default();
+        (self.served_up_to, self.progress_at) = (self.served_up_to.max(began), now);
+        began
+    }
+
+    fn note_damage(&mut self, id: PageId) -> bool {
+        let is_news = self.damaged.insert(id);
+        self.failed_reads = (self.failed_reads + u32::from(is_news)).min(2 * FAILING_READS);
+        is_news
     }
 
     /// Returns whether the write that is now durable was a checkpoint.
@@ -327,6 +393,7 @@ impl Pages {
             self.stored_at = now;
         }
         self.arrived.retain(|_, (_, at)| now - *at < UNCLAIMED);
+        self.arrived_parts.0.retain(|_, (_, at)| now - *at < UNCLAIMED);
         if now >= self.retry_at {
             self.retry_at = now + RETRY_INTERVAL;
             self.retry_damaged();
@@ -361,13 +428,18 @@ impl Pages {
         let ids = std::mem::take(&mut self.unsubmitted);
         self.unsubmitted_bytes = 0;
         write.pages = ids.iter().map(|id| (*id, self.unstored[id].clone())).collect();
+        let limits = self.leaf_limits.unwrap_or_else(|| Settings::default().leaf_limits());
+        write.segments = self.unsubmitted_segments.drain(..).map(|id| (id, limits)).collect();
         // The disk writes whole blocks, and small pages share them only if they come together.
         write.pages.sort_by_key(|(_, records)| records.bytes());
         if write.covers.is_some() || planted!(FreePageEarly) {
             // Only a checkpoint may free a page: until then, the rows on disk may still name it.
             let mut released = self.released.lock().expect("no holder panics");
             let is_in_use = |id: &PageId| {
-                self.reading.contains_key(id) || self.stuck.contains_key(id) || self.unstored.contains_key(id)
+                self.reading.contains_key(id)
+                    || self.stuck.contains_key(id)
+                    || self.unstored.contains_key(id)
+                    || self.wanted_parts.contains_key(id)
             };
             write.free = released.extract_if(.., |id| !is_in_use(id)).collect();
             let stuck = released.iter().filter(|id| self.stuck.contains_key(id));
@@ -378,6 +450,9 @@ impl Pages {
     }
 
     pub fn poll(&mut self, stage_bytes: usize, mut request: impl FnMut(DiskRequest)) {
+        while let Some((id, parts)) = self.wanted_parts.pop_first() {
+            self.begin_read(id, |id| DiskRequest::ReadParts(id, parts.into_iter().collect()));
+        }
         self.to_read.drain(..).for_each(&mut request);
         // Each write costs several syncs, so behind a slow one they gather. A checkpoint would wait for them all.
         let has_canary = self.canary.as_ref().is_some_and(|canary| self.unstored.contains_key(&canary.id()));

@@ -13,6 +13,8 @@ use crate::state::{Leaf, Node, NodeKey, Nodes};
 
 /// Clients' reads queue behind the reads of so many leaves. This also bounds the work of one poll.
 const TIDIES_AT_ONCE: usize = 32;
+/// Laying out a segment counts as so many.
+const TIDIES_A_SEGMENT: usize = 4;
 const MAX_UNTIDY: usize = 1 << 16;
 /// Among how many leaves one tick looks for those that are missing from the queue.
 const LOOKS_A_TICK: usize = 4096;
@@ -20,7 +22,8 @@ const LOOKS_A_TICK: usize = 4096;
 pub struct LeafCompactor {
     /// Their low keys.
     untidy: VecDeque<Key>,
-    reading: Vec<(Key, Unread)>,
+    /// Each with its weight, in tidies.
+    reading: Vec<(Key, usize, Unread)>,
     /// Some untidy leaves may be missing from the queue, as after a start or once it has been full.
     has_missed_some: bool,
     /// How far the look for those has come, if it is under way.
@@ -59,15 +62,20 @@ impl LeafCompactor {
     }
 
     pub fn poll(&mut self, nodes: &mut Nodes, env: &mut Env) {
-        let read = self.reading.extract_if(.., |(_, unread)| !env.storage.pages.is_still(*unread));
-        read.for_each(|(low, _)| self.untidy.push_front(low));
-        for _ in self.reading.len()..TIDIES_AT_ONCE {
-            if env.storage.pages.is_store_busy() || !env.storage.log.room.may_rewrite() {
-                return;
-            }
+        nodes.take_new_segments().into_iter().for_each(|low| self.untidy.push_back(low));
+        let read = self.reading.extract_if(.., |(.., unread)| !env.storage.pages.is_still(*unread));
+        read.for_each(|(low, ..)| self.untidy.push_front(low));
+        let mut work: usize = self.reading.iter().map(|(_, weight, _)| weight).sum();
+        while work < TIDIES_AT_ONCE
+            && !env.storage.pages.is_store_busy()
+            && env.storage.log.room.may_rewrite()
+        {
             let Some(low) = self.untidy.pop_front() else { return };
+            let is_large = nodes.covering(Level::LEAF, Point::At(&low)).is_some_and(Node::awaits_layout);
+            let weight = if is_large { TIDIES_A_SEGMENT } else { 1 };
+            work += weight;
             if let Err(unread @ Unread::Reading(_)) = tidy(Point::At(&low), nodes, env) {
-                self.reading.push((low, unread));
+                self.reading.push((low, weight, unread));
             }
         }
     }
@@ -82,15 +90,19 @@ pub fn obstacle_to_write(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> 
 
 /// Rewrites the leaf at `point` if it is untidy, or says what that is waiting for.
 fn tidy(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> Result<(), Unread> {
-    if leaf_at(point, nodes).is_some_and(Leaf::is_untidy) {
+    let is_due = |node: &&Node| node.awaits_layout() || node.leaf().is_some_and(Leaf::is_untidy);
+    let Some(node) = nodes.covering(Level::LEAF, point).filter(is_due) else { return Ok(()) };
+    // The new page is made now and not by the next checkpoint, so that it counts among those that wait for the store.
+    let unstored_bytes = env.storage.pages.unstored_bytes();
+    if node.is_segment() {
+        nodes.tidy_segment(point, &mut env.storage.pages)?;
+    } else {
         let (node, fetched) =
             nodes.fetch(point, &mut env.storage.pages, &mut env.storage.cache).expect("the leaf is here");
         let changed_at = fetched.map(|_| node.changed_at)?;
-        // The new page is made now and not by the next checkpoint, so that it counts among those that wait for the store.
-        let unstored_bytes = env.storage.pages.unstored_bytes();
         nodes.rearrange(point, |leaf| drop(leaf.save(changed_at, &mut env.storage.pages)));
-        env.storage.log.room.note_rewrite(env.storage.pages.unstored_bytes() - unstored_bytes);
     }
+    env.storage.log.room.note_rewrite(env.storage.pages.unstored_bytes() - unstored_bytes);
     Ok(())
 }
 

@@ -99,6 +99,7 @@ impl Undecided {
             | Command::Split(_)
             | Command::Cut(_)
             | Command::Merge(_)
+            | Command::SealSegment(_)
             | Command::Post(_)
             | Command::Relink(_)
             | Command::Told(..)

@@ -10,7 +10,7 @@ use crate::env::Env;
 use crate::message::leaves::{Part, Request, SnapshotMessage};
 use crate::message::replica::ReplicaMessage;
 use crate::replica::Core;
-use crate::state::{Leaf, Sessions, Span, Staged, Staging, everything, span_of};
+use crate::state::{Node, Sessions, Span, Staged, Staging, everything, span_of};
 use crate::transfer::{Decoder, Piece, Receiver};
 use crate::{Index, MachineId, Moment};
 
@@ -106,7 +106,7 @@ impl Incoming {
             }
             let staged = &mut core.state.staged;
             let span = match self.items.front() {
-                Some(SnapshotItem::Changed(node)) => node.span(),
+                Some(SnapshotItem::Changed(node) | SnapshotItem::Amended(node, _)) => node.span(),
                 Some(SnapshotItem::Unchanged(level, run)) => span_of(*level, run),
                 Some(_) => {
                     self.take_item(core, env)?;
@@ -174,14 +174,30 @@ impl Incoming {
             SnapshotItem::At(term, _) if term > core.consensus.term() => return Break(End::Unfit),
             SnapshotItem::At(_, state) => staged.progress_mut().see(state),
             SnapshotItem::Changed(image) => {
-                let changed_at = image.changed_at;
-                let node =
-                    image.map_leaf(|records| Leaf::spilled(records, changed_at, &mut env.storage.pages));
+                let node = Node::spilled(image, &mut env.storage.pages);
                 staged.progress_mut().count(node.bytes());
                 staged.insert(node.key(), Staging::Node(Box::new(node)));
                 if self.descends() {
                     env.moments |= Moment::CopiedFromFollower;
                 }
+            }
+            SnapshotItem::Amended(image, size) => {
+                let own = staged.node_at(&image.span(), &core.state.nodes);
+                let Some(own) = own.filter(|own| own.changed_at <= image.changed_at).and_then(Node::leaf)
+                else {
+                    // Another source was further ahead, so the next pass brings these keys again.
+                    assert!(
+                        !matches!(self.part, Part::Snapshot),
+                        "a snapshot amends a segment that is not here"
+                    );
+                    return Continue(());
+                };
+                let bytes = image.leaf().map_or(0, |changes| changes.bytes());
+                let node = image.map_leaf(|changes| own.amended(&changes, size));
+                staged.progress_mut().count(bytes);
+                staged.displace(&node.span());
+                staged.insert(node.key(), Staging::Node(Box::new(node)));
+                env.moments |= Moment::SegmentAmended;
             }
             SnapshotItem::Unchanged(level, run) => {
                 // A leader of format 7 may name a run after the changed nodes that follow it.

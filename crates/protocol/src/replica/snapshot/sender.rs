@@ -11,9 +11,9 @@ use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::leaves::{Part, Request, SnapshotMessage};
 use crate::message::replica::ReplicaMessage;
-use crate::persist::{Pages, Unread};
+use crate::persist::Unread;
 use crate::replica::Core;
-use crate::state::{Node, Nodes, Sessions, Source, Span, View, read_ahead};
+use crate::state::{Leaf, Node, Nodes, Sessions, Source, Span, View, read_ahead};
 use crate::transfer::{Pull, Sender};
 use crate::{Index, MachineId, Moment, Time, transfer};
 
@@ -229,7 +229,7 @@ impl Writer {
     /// Writes the next nodes of a view, and says whether those were the last.
     fn write_view(&mut self, view: &mut View, nodes: &Nodes, env: &mut Env) -> ControlFlow<Pause, bool> {
         let progress = view.advance(nodes, NODES_PER_POLL, |node, source| {
-            let written = self.write_node(node, &mut env.storage.pages);
+            let written = self.write_node(node, env);
             match (&written, source) {
                 (Break(Pause::Unread(Unread::Damaged(_))), Source::Copy) => {
                     return Break(Pause::Unrecoverable);
@@ -256,7 +256,7 @@ impl Writer {
         let mut coming = std::iter::from_fn(|| if descends { within.next_back() } else { within.next() });
         let progress = (0..NODES_PER_POLL).try_for_each(|_| {
             let Some(node) = coming.next() else { return Break(None) };
-            let written = self.write_node(node, &mut env.storage.pages);
+            let written = self.write_node(node, env);
             match written {
                 Break(Pause::Unread(_)) => self.read_ahead(coming.by_ref(), env),
                 Break(_) => {}
@@ -272,7 +272,7 @@ impl Writer {
         }
     }
 
-    fn write_node(&mut self, node: &Node, pages: &mut Pages) -> ControlFlow<Pause> {
+    fn write_node(&mut self, node: &Node, env: &mut Env) -> ControlFlow<Pause> {
         if !self.sender.has_room() {
             return Break(Pause::StreamIsFull);
         }
@@ -280,8 +280,8 @@ impl Writer {
         match &mut self.run {
             _ if node.changed_at > self.since => {
                 self.end_run();
-                match node.image(pages) {
-                    Ok(image) => self.sender.push(&SnapshotItem::Changed(image)),
+                match self.item_for(node, env) {
+                    Ok(item) => self.sender.push(&item),
                     Err(unread) => return Break(Pause::Unread(unread)),
                 }
             }
@@ -295,6 +295,18 @@ impl Writer {
         Continue(())
     }
 
+    fn item_for(&self, node: &Node, env: &mut Env) -> Result<SnapshotItem, Unread> {
+        let Some(segment) = self.as_amended(node) else {
+            return node.image(&mut env.storage.pages).map(SnapshotItem::Changed);
+        };
+        let changes = segment.late_changes(true, &mut env.storage.pages, &mut env.storage.cache)?;
+        Ok(SnapshotItem::Amended(node.clone().map_leaf(|_| changes.into()), segment.size()))
+    }
+
+    fn as_amended<'a>(&self, node: &'a Node) -> Option<&'a Leaf> {
+        node.leaf().filter(|leaf| leaf.is_only_amended_after(self.since))
+    }
+
     fn end_run(&mut self) {
         if let Some((level, run)) = self.run.take() {
             self.sender.push(&SnapshotItem::Unchanged(level, run));
@@ -303,6 +315,9 @@ impl Writer {
 
     fn read_ahead<'a>(&self, coming: impl Iterator<Item = &'a Node>, env: &mut Env) {
         let changed = coming.take(NODES_PER_POLL / 2).filter(|node| node.changed_at > self.since);
-        read_ahead(changed, &mut env.storage.pages);
+        let (amended, whole): (Vec<_>, Vec<_>) = changed.partition(|node| self.as_amended(node).is_some());
+        read_ahead(whole.into_iter(), &mut env.storage.pages);
+        let late = amended.into_iter().filter_map(Node::leaf).flat_map(|segment| segment.pages().skip(1));
+        _ = env.storage.pages.request(late);
     }
 }

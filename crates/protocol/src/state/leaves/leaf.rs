@@ -5,9 +5,11 @@
 //! cold leaf that splits share its pages. So a slow or damaged page never holds up a group's log, and a late
 //! upload costs a small page rather than a rewritten leaf.
 
+mod segment;
+
 use std::sync::Arc;
 
-use rightlink_tree::{Fences, Record, Records};
+use rightlink_tree::{Fences, Point, Record, Records};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -40,6 +42,9 @@ pub struct Leaf {
     merged_at: Index,
     /// Read since the cache last looked.
     used: bool,
+    /// Whether its node is a [segment], and whether that has too many late records.
+    is_segment: bool,
+    is_crowded: bool,
     /// How many bytes of the image the cache has counted.
     cached: u32,
 }
@@ -77,6 +82,18 @@ impl<P> Layer<P> {
     }
 }
 
+impl Layer<Page> {
+    /// Returns the same page for only those of its keys that are within `fences`, if there are any.
+    fn clipped_to(&self, fences: &Fences) -> Option<Layer<Page>> {
+        let clip = self.clip.as_ref().map_or(Some(fences.clone()), |clip| clip.intersect(fences))?;
+        Some(Layer { page: self.page.clone(), clip: Some(Box::new(clip)), as_of: self.as_of })
+    }
+
+    fn covers(&self, point: Point<'_>) -> bool {
+        self.clip.as_ref().is_none_or(|clip| clip.covers(point))
+    }
+}
+
 impl Size {
     fn of(records: &Records) -> Size {
         Size { records: records.len(), bytes: records.bytes() }
@@ -98,14 +115,6 @@ impl Leaf {
         Leaf { image: Some(image), ..leaf }
     }
 
-    /// A leaf that goes straight to disk.
-    pub fn spilled(image: Arc<Records>, changed_at: Index, pages: &mut Pages) -> Leaf {
-        let mut leaf = Leaf::new(image);
-        leaf.save(changed_at, pages);
-        leaf.evict();
-        leaf
-    }
-
     pub fn from_row(row: LeafRow, mut adopt: impl FnMut(PageId) -> Page) -> Leaf {
         if row.layers.is_empty() {
             return Leaf::empty();
@@ -125,6 +134,8 @@ impl Leaf {
             bytes,
             merged_at,
             used: false,
+            is_segment: false,
+            is_crowded: false,
             cached: 0,
         }
     }
@@ -144,7 +155,6 @@ impl Leaf {
     }
 
     /// Whether something else holds one of its pages, as a clone of the leaf does.
-    #[cfg(test)]
     pub fn shares_a_page(&self) -> bool {
         self.layers.iter().any(|layer| layer.page.is_shared())
     }
@@ -181,7 +191,11 @@ impl Leaf {
             self.reopen_upper();
             let patch = Arc::make_mut(self.changes.get_or_insert_default());
             patch.insert(change);
-            if patch.bytes() > self.size().bytes / 4 {
+            let is_large = patch.bytes() > self.size().bytes / 4;
+            if self.is_segment {
+                self.note_crowding();
+            }
+            if is_large {
                 self.flatten();
             }
         }
@@ -213,12 +227,9 @@ impl Leaf {
             };
             return Leaf::new(Arc::new(image.clip_with_room(fences, room)));
         }
-        let share = |layer: &Layer<Page>| {
-            let clip = layer.clip.as_ref().map_or(Some(fences.clone()), |clip| clip.intersect(fences))?;
-            Some(Layer { page: layer.page.clone(), clip: Some(Box::new(clip)), as_of: layer.as_of })
-        };
         let size = Size { records: self.size().records / parts, bytes: self.size().bytes / parts };
-        let mut part = Leaf::stacked(self.layers.iter().filter_map(share).collect(), size);
+        let mut part =
+            Leaf::stacked(self.layers.iter().filter_map(|layer| layer.clipped_to(fences)).collect(), size);
         part.merged_at = self.merged_at;
         part.changes = self.patch().map(|patch| Arc::new(patch.clip(fences)));
         if part.layers.is_empty() { Leaf::new(part.combine(Vec::new())) } else { part }
@@ -226,11 +237,15 @@ impl Leaf {
 
     /// The same leaf, without the records that its pages can bring back.
     pub fn uncached(mut self) -> Leaf {
+        self.uncache();
+        self
+    }
+
+    pub fn uncache(&mut self) {
         if !self.layers.is_empty() {
             self.image = None;
             self.forget_upper();
         }
-        self
     }
 
     /// Asks for the pages that [`Leaf::fetch`] needs, and says whether they are all at hand.
@@ -243,8 +258,8 @@ impl Leaf {
         self.request_pages(pages)?;
         if self.image.is_none() {
             let read = |layer: &Layer<Page>| match layer.clip {
-                Some(_) => pages.share(layer.page.id()),
-                None => pages.take(layer.page.id()),
+                Some(_) if layer.page.is_shared() => pages.share(layer.page.id()),
+                _ => pages.take(layer.page.id()),
             };
             let pages: Vec<_> = self.layers.iter().map(read).collect();
             if pages.len() > 1 && !self.is_clipped() {
@@ -273,6 +288,17 @@ impl Leaf {
 
     /// Lays the patch over `pages`, which are those of the layers.
     fn combine(&self, pages: Vec<Arc<Records>>) -> Arc<Records> {
+        if self.is_segment && !self.is_laid_out() {
+            let all = Fences::all();
+            let saved = pages
+                .iter()
+                .zip(&self.layers)
+                .flat_map(|(page, layer)| page.within(layer.clip.as_deref().unwrap_or(&all)));
+            return Arc::new(segment::overlay(
+                saved.chain(self.patch().into_iter().flat_map(|patch| patch.iter())),
+                false,
+            ));
+        }
         let clipped = pages.into_iter().zip(&self.layers).map(|(page, layer)| match &layer.clip {
             Some(clip) => Arc::new(page.clip(clip)),
             None => page,
@@ -287,7 +313,8 @@ impl Leaf {
         image
     }
 
-    /// Reads the pages that are not damaged, and returns what they and the patch hold within `keys`.
+    /// Reads the pages that are not damaged, and returns what they and the patch hold within `keys`. In a segment, those
+    /// must all have the [same pages](Leaf::same_pages_around).
     pub fn sound_part(
         &self,
         keys: &Fences,
@@ -299,14 +326,17 @@ impl Leaf {
             let deltas = vec![Delta { changes: image.clip(keys), ..begin(None) }];
             return Ok(SoundPart { deltas, merged_at: self.merged_at });
         }
-        let sound: Vec<_> = self.pages().filter(|page| !pages.damaged().contains(page)).collect();
+        let layers =
+            || self.layers.iter().filter(|layer| !self.is_segment || layer.covers(Point::At(&keys.low)));
+        let sound: Vec<_> =
+            layers().map(|layer| layer.page.id()).filter(|page| !pages.damaged().contains(page)).collect();
         pages.request(sound.iter().copied())?;
         let (mut deltas, mut top, mut beneath) = (Vec::<Delta>::new(), begin(None), None);
         let add = |change: Record<'_>, top: &mut Delta, earlier: &mut Vec<Delta>| {
             earlier.iter_mut().for_each(|delta| delta.changes.remove(change.key));
             top.changes.insert(change);
         };
-        for layer in &self.layers {
+        for layer in layers() {
             if !sound.contains(&layer.page.id()) {
                 let ended = std::mem::replace(&mut top, begin(Some(layer.as_of)));
                 deltas.extend(beneath.take().map(|up_to| Delta { up_to, ..ended }));
@@ -328,12 +358,14 @@ impl Leaf {
 
     /// Whether reading the leaf and writing it again would save reads or free a shared page.
     pub fn is_untidy(&self) -> bool {
-        self.has_most_pages() || self.is_clipped()
+        self.has_most_pages() || self.is_clipped() || (self.is_segment && self.layers.len() > 2)
     }
 
     /// Whether it has as many pages as a read may need, so that it should be tidied before it is changed again.
     pub fn has_most_pages(&self) -> bool {
-        self.layers.len() > MAX_LAYERS
+        // The pages that a segment was sealed from lie side by side.
+        let is_stacked = |layer: &&Layer<Page>| !self.is_segment || layer.clip.is_none();
+        self.layers.len() > MAX_LAYERS && self.layers.iter().filter(is_stacked).count() > MAX_LAYERS
     }
 
     fn is_clipped(&self) -> bool {
@@ -407,9 +439,8 @@ impl Leaf {
     /// Drops the image unless it was read lately or is the only copy. Returns its memory if it stays cached.
     pub fn evict(&mut self) -> Option<usize> {
         self.cached = 0;
-        if !std::mem::take(&mut self.used) && !self.layers.is_empty() {
-            self.image = None;
-            self.forget_upper();
+        if !std::mem::take(&mut self.used) {
+            self.uncache();
         }
         self.offer_to_cache()
     }

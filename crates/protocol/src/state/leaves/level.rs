@@ -14,8 +14,6 @@ pub struct LevelNodes {
 
 pub struct Slot {
     pub node: Node,
-    /// Whether it has changed since it was last saved.
-    pub unsaved: bool,
 }
 
 impl LevelNodes {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rightlink_tree::{FactMap, Fences, Header, Key, LeafRevisions, Level, Records};
+use rightlink_tree::{FactMap, Fences, Header, Key, LeafRevisions, Level, Records, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
@@ -13,6 +13,7 @@ use crate::state::{Leaf, LeafRow, NodeKey};
 
 /// How many leaves to ask the disk for at once, when many are read in turn.
 const READ_AHEAD: usize = 32;
+const READ_AHEAD_BYTES: usize = 4 << 20;
 /// What a node with short keys takes, with its entries in the map of nodes, in its parent and in the disk's directory of
 /// pages. A leaf's first page is included. The journal of bug 71 has the measurements.
 const METADATA_BYTES: usize = 432;
@@ -40,6 +41,9 @@ pub struct Node<L = Leaf> {
     pub duties: Duties,
     /// The group has let go of this node. It serves nothing and changes no more.
     pub leaving: bool,
+    /// Whether it has changed since this replica last saved it.
+    #[serde(skip)]
+    pub is_unsaved: bool,
     /// The last log entry that changed anything here.
     pub changed_at: Index,
     /// Encloses every key here that has no date. Retention may drop a leaf unread only if there is none.
@@ -53,6 +57,8 @@ extension! {
     #[derive(Copy)]
     pub struct NodeExt for NodeImage {
         1 => pub revisions: LeafRevisions,
+        /// Set on a [segment](crate::ops::tree::seal). The records with greater revisions were written after it was sealed.
+        2 => pub sealed: Revision,
     }
 }
 extension!(NodeExt for NodeRow);
@@ -87,13 +93,17 @@ impl Duties {
 impl<L> Node<L> {
     pub fn new(header: Header, body: Body<L>, changed_at: Index) -> Node<L> {
         let (duties, ext) = Default::default();
-        Node { header, duties, leaving: false, changed_at, undated: None, body, ext }
+        Node { header, duties, leaving: false, is_unsaved: false, changed_at, undated: None, body, ext }
     }
 
     /// Returns the node with its revisions raised to cover these too.
     pub fn with_revisions(mut self, revisions: LeafRevisions) -> Node<L> {
         self.ext.revisions = self.ext.revisions.join(revisions);
         self
+    }
+
+    pub fn is_segment(&self) -> bool {
+        self.ext.sealed != Revision::NONE
     }
 
     pub fn fences(&self) -> &Fences {
@@ -142,6 +152,7 @@ impl<L> Node<L> {
             header: self.header,
             duties: self.duties,
             leaving: self.leaving,
+            is_unsaved: self.is_unsaved,
             changed_at: self.changed_at,
             undated: self.undated,
             body,
@@ -151,6 +162,39 @@ impl<L> Node<L> {
 }
 
 impl Node {
+    /// Returns a node whose records go straight to disk.
+    pub fn spilled(image: NodeImage, pages: &mut Pages) -> Node {
+        let mut node = image.map_leaf(Leaf::new);
+        if node.leaf().is_some() {
+            node.save_leaf(pages);
+            node.leaf_mut().uncache();
+        }
+        node
+    }
+
+    /// Returns the body of a node on the lowest level.
+    pub fn leaf_mut(&mut self) -> &mut Leaf {
+        match &mut self.body {
+            Body::Leaf(leaf) => leaf,
+            Body::Interior(_) => unreachable!("the lowest level holds only leaves"),
+        }
+    }
+
+    /// Puts whatever a leaf or a segment has only in memory into pages.
+    pub fn save_leaf(&mut self, pages: &mut Pages) -> LeafRow {
+        let (changed_at, sealed) = (self.changed_at, self.ext.sealed);
+        if self.is_segment() {
+            self.leaf_mut().lay_out(sealed, changed_at, pages);
+        }
+        self.leaf_mut().save(changed_at, pages)
+    }
+
+    /// Whether it is a segment that has yet to be written as one.
+    pub fn awaits_layout(&self) -> bool {
+        let awaits = |leaf: &Leaf| !leaf.is_laid_out() && leaf.image().is_none_or(|image| !image.is_empty());
+        self.is_segment() && self.leaf().is_some_and(awaits)
+    }
+
     /// Returns the node with all its records, or asks for the pages that those are waiting for. What is read does not
     /// enter the cache.
     pub fn image(&self, pages: &mut Pages) -> Result<NodeImage, Unread> {
@@ -184,5 +228,17 @@ impl Node {
 
 /// Asks the disk for the first few leaves among `coming`, so that they are at hand when their turn comes.
 pub fn read_ahead<'a>(coming: impl Iterator<Item = &'a Node>, pages: &mut Pages) {
-    coming.take(READ_AHEAD).filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(pages));
+    read_ahead_by(READ_AHEAD, coming, pages);
+}
+
+/// Does the same for at most so many `leaves`.
+pub fn read_ahead_by<'a>(leaves: usize, coming: impl Iterator<Item = &'a Node>, pages: &mut Pages) {
+    let mut bytes = 0;
+    for leaf in coming.take(leaves).filter_map(Node::leaf) {
+        _ = leaf.request_pages(pages);
+        bytes += leaf.size().bytes;
+        if bytes >= READ_AHEAD_BYTES {
+            break;
+        }
+    }
 }

@@ -11,6 +11,7 @@ use crate::base::coverage::Coverage;
 use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
 use crate::state::{Body, Leaf, Node, Size, Span};
+use crate::storage::segment::{self, PagePart};
 use crate::{Index, Moment, Moments};
 
 /// An interior node is sparse when it is down to this part of the fan-out, or to one child.
@@ -18,6 +19,9 @@ const SPARSE_DIVISOR: usize = 16;
 
 /// Bounds the work of one poll after a restart or a snapshot, when all of a group's runs are announced at once.
 const NEWS_PER_POLL: usize = 256;
+
+/// The most that a scan has read of a segment before it comes to it.
+const SCAN_AHEAD_BYTES: usize = 256 << 10;
 
 /// A node's level and low key. A low key never changes.
 pub type NodeKey = (Level, Key);
@@ -33,6 +37,10 @@ pub struct Nodes {
     views: Views,
     /// Runs that copies should hear of: of interior nodes, and of their children.
     news: Vec<Fact>,
+    /// The low keys of the segments that the compactor has yet to hear of.
+    to_lay_out: Vec<Key>,
+    /// The part of a segment that was read last.
+    opened: PagePart,
     moments: Moments,
 }
 
@@ -40,9 +48,12 @@ struct Indexes {
     leaf_limits: LeafLimits,
     fanout: usize,
     total: Size,
+    /// The leaves in segments, beyond one in each.
+    further_leaves: usize,
     metadata_bytes: usize,
     overfull: BTreeSet<NodeKey>,
     sparse: BTreeSet<NodeKey>,
+    crowded: BTreeSet<NodeKey>,
     with_duties: BTreeSet<NodeKey>,
     edited_at: Index,
     /// Changed or removed since they were last saved, each with `edited_at` as it was when it joined the queue.
@@ -53,6 +64,7 @@ struct Indexes {
 #[derive(Clone, Copy, Default)]
 struct Entry {
     size: Size,
+    further_leaves: usize,
     metadata_bytes: usize,
     needs: Needs,
 }
@@ -61,6 +73,7 @@ struct Entry {
 struct Needs {
     overfull: bool,
     sparse: bool,
+    crowded: bool,
     has_duties: bool,
 }
 
@@ -70,9 +83,11 @@ impl Nodes {
             leaf_limits: settings.leaf_limits(),
             fanout: settings.fanout as usize,
             total: Size::default(),
+            further_leaves: 0,
             metadata_bytes: 0,
             overfull: BTreeSet::new(),
             sparse: BTreeSet::new(),
+            crowded: BTreeSet::new(),
             with_duties: BTreeSet::new(),
             edited_at: Index::default(),
             unsaved: VecDeque::new(),
@@ -85,6 +100,8 @@ impl Nodes {
             index,
             views: Views::default(),
             news: Vec::new(),
+            to_lay_out: Vec::new(),
+            opened: PagePart::whole(Arc::default()),
             moments: Moments::new(),
         }
     }
@@ -193,10 +210,14 @@ impl Nodes {
         })
     }
 
+    /// Returns how many nodes each level has. The leaves of a segment are estimated from its size.
     pub fn count_by_level(&self) -> Vec<u64> {
-        self.levels.iter().map(|shelf| shelf.slots.len() as u64).collect()
+        let mut counts: Vec<_> = self.levels.iter().map(|shelf| shelf.slots.len() as u64).collect();
+        counts.iter_mut().take(1).for_each(|leaves| *leaves += self.index.further_leaves as u64);
+        counts
     }
 
+    /// Returns how many nodes the lowest level has, with each segment counted once.
     pub fn leaf_count(&self) -> usize {
         self.levels.first().map_or(0, |leaves| leaves.slots.len())
     }
@@ -220,12 +241,22 @@ impl Nodes {
         &self.index.sparse
     }
 
+    /// The segments that have too many late records.
+    pub fn crowded(&self) -> &BTreeSet<NodeKey> {
+        &self.index.crowded
+    }
+
     pub fn with_duties(&self) -> &BTreeSet<NodeKey> {
         &self.index.with_duties
     }
 
-    pub fn insert(&mut self, node: Node) {
-        let (level, low) = node.key();
+    pub fn insert(&mut self, mut node: Node) {
+        let ((level, low), is_segment) = (node.key(), node.is_segment());
+        if let Body::Leaf(leaf) = &mut node.body {
+            leaf.set_segment(is_segment);
+        }
+        self.to_lay_out.extend(node.awaits_layout().then(|| low.clone()));
+        node.is_unsaved = true;
         while self.levels.len() <= level.index() {
             self.levels.push(LevelNodes::default());
             self.extents.push(RangeSet::default());
@@ -248,11 +279,11 @@ impl Nodes {
         self.index.update(&node, Entry::default(), self.index.entry(&node));
         self.index.edited_at = self.index.edited_at.max(node.changed_at);
         self.index.note_unsaved(node.key());
-        self.levels[level.index()].slots.insert(low, Box::new(Slot { node, unsaved: true }));
+        self.levels[level.index()].slots.insert(low, Box::new(Slot { node }));
     }
 
     pub fn remove(&mut self, key: &NodeKey) -> Node {
-        let Slot { node, .. } = *self.levels[key.0.index()].slots.remove(&key.1).expect("the node is here");
+        let Slot { node } = *self.levels[key.0.index()].slots.remove(&key.1).expect("the node is here");
         self.views.preserve(&node);
         self.extents[key.0.index()].remove(node.fences());
         if key.0 == Level::LEAF && !node.leaving {
@@ -298,7 +329,7 @@ impl Nodes {
     pub fn rearrange(&mut self, point: Point<'_>, change: impl FnOnce(&mut Leaf)) {
         if let Some(slot) = covering_slot(&mut self.levels, Level::LEAF, point) {
             self.index.mark_unsaved(slot);
-            change(leaf_of(&mut slot.node));
+            change(slot.node.leaf_mut());
         }
     }
 
@@ -310,15 +341,50 @@ impl Nodes {
         cache: &mut Cache,
     ) -> Option<(&Node, Result<&Arc<Records>, Unread>)> {
         let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
-        let mut fetch = |node: &mut Node| leaf_of(node).fetch(pages).map(drop);
-        // Only reading a leaf from disk can correct its size.
-        let is_in_memory = leaf_of(node).image().is_some();
-        let fetched = if is_in_memory { fetch(node) } else { self.index.track(node, fetch) };
-        if let Some(memory) = leaf_of(node).offer_to_cache() {
-            cache.admit(self.group, node.fences().low.clone(), memory);
-        }
+        let fetched = self.index.fetch(self.group, node, pages, cache);
         let image = node.leaf().and_then(Leaf::image);
         Some((node, fetched.map(|()| image.expect("just fetched"))))
+    }
+
+    /// Does as [`Nodes::fetch`], but reads only one leaf of a segment, and returns the fences of what it has read. The disk
+    /// also reads ahead for a scan of so many `rows`.
+    #[inline]
+    #[expect(clippy::type_complexity, reason = "it is that of `fetch`, with fences")]
+    pub fn fetch_part(
+        &mut self,
+        point: Point<'_>,
+        rows: usize,
+        pages: &mut Pages,
+        cache: &mut Cache,
+    ) -> Option<(&Node, Result<(&Fences, &Arc<Records>), Unread>)> {
+        let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
+        if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_segment()) {
+            let Size { records, bytes } = leaf.size();
+            let rows = rows.min(records * SCAN_AHEAD_BYTES / bytes.max(1));
+            let neighbours = (rows * self.index.leaves_in(leaf.size())).div_ceil(records.max(1));
+            let read =
+                leaf.read_part(node.fences(), point, neighbours, pages, cache).map(|part| self.opened = part);
+            return Some((node, read.map(|()| (&self.opened.fences, &self.opened.records))));
+        }
+        let fetched = self.index.fetch(self.group, node, pages, cache);
+        let image = node.leaf().and_then(Leaf::image);
+        Some((node, fetched.map(|()| (node.fences(), image.expect("just fetched")))))
+    }
+
+    /// Writes the segment at `point` again, or only its late records if that will do. What it reads does not enter the cache.
+    pub fn tidy_segment(&mut self, point: Point<'_>, pages: &mut Pages) -> Result<(), Unread> {
+        let Some(slot) = covering_slot(&mut self.levels, Level::LEAF, point) else { return Ok(()) };
+        let (sealed, changed_at) = (slot.node.ext.sealed, slot.node.changed_at);
+        self.index.track(&mut slot.node, |node| node.leaf_mut().tidy_segment(sealed, changed_at, pages))?;
+        self.index.mark_unsaved(slot);
+        slot.node.save_leaf(pages);
+        slot.node.leaf_mut().uncache();
+        Ok(())
+    }
+
+    /// Takes the low keys of the segments that have come to [await their layout](Node::awaits_layout).
+    pub fn take_new_segments(&mut self) -> Vec<Key> {
+        std::mem::take(&mut self.to_lay_out)
     }
 
     /// See [`LevelNodes::expect`].
@@ -335,7 +401,7 @@ impl Nodes {
 
     /// See [`Leaf::evict`].
     pub fn evict(&mut self, low: &Key) -> Option<usize> {
-        leaf_of(&mut self.levels.first_mut()?.slots.get_mut(low)?.node).evict()
+        self.levels.first_mut()?.slots.get_mut(low)?.node.leaf_mut().evict()
     }
 
     /// Visits each node that changed since it was last visited, with `None` for one that was removed.
@@ -370,9 +436,9 @@ impl Nodes {
     /// A node that was replaced is in the queue twice.
     fn visit_if_unsaved(&mut self, key: &NodeKey, visit: impl FnOnce(&NodeKey, Option<&mut Node>)) {
         match self.levels[key.0.index()].slots.get_mut(&key.1) {
-            Some(slot) if !slot.unsaved => {}
+            Some(slot) if !slot.node.is_unsaved => {}
             Some(slot) => {
-                slot.unsaved = false;
+                slot.node.is_unsaved = false;
                 visit(key, Some(&mut slot.node));
             }
             None => visit(key, None),
@@ -431,14 +497,32 @@ fn covering_slot<'a>(levels: &'a mut [LevelNodes], level: Level, point: Point<'_
     levels.get_mut(level.index())?.covering(point)
 }
 
-fn leaf_of(node: &mut Node) -> &mut Leaf {
-    match &mut node.body {
-        Body::Leaf(leaf) => leaf,
-        Body::Interior(_) => unreachable!("the lowest level holds only leaves"),
-    }
-}
-
 impl Indexes {
+    /// Brings all of a leaf or a segment into memory and the cache.
+    #[inline]
+    fn fetch(
+        &mut self,
+        group: GroupId,
+        node: &mut Node,
+        pages: &mut Pages,
+        cache: &mut Cache,
+    ) -> Result<(), Unread> {
+        let mut fetch = |node: &mut Node| node.leaf_mut().fetch(pages).map(drop);
+        // Only reading a leaf from disk can correct its size.
+        let is_in_memory = node.leaf_mut().image().is_some();
+        let fetched = if is_in_memory { fetch(node) } else { self.track(node, fetch) };
+        if let Some(memory) = node.leaf_mut().offer_to_cache() {
+            cache.admit(group, node.fences().low.clone(), memory);
+        }
+        fetched
+    }
+
+    /// Returns about how many leaves a segment of this size has.
+    fn leaves_in(&self, size: Size) -> usize {
+        let limits = segment::leaf_limits(self.leaf_limits);
+        size.records.div_ceil(limits.records).max(size.bytes.div_ceil(limits.bytes).min(size.records)).max(1)
+    }
+
     #[inline(always)]
     fn entry(&self, node: &Node) -> Entry {
         if node.leaving {
@@ -446,15 +530,17 @@ impl Indexes {
         }
         let size = node.leaf().map(Leaf::size).unwrap_or_default();
         let overfull = match &node.body {
-            Body::Leaf(_) => self.leaf_limits.exceeded_by(size.records, size.bytes),
+            Body::Leaf(_) => self.leaf_limits.exceeded_by(size.records, size.bytes) && !node.is_segment(),
             Body::Interior(children) => children.len() > self.fanout,
         };
         let sparse = match &node.body {
             Body::Leaf(_) => size.records == 0,
             Body::Interior(_) => node.distinct_children() <= (self.fanout / SPARSE_DIVISOR).max(1),
         } && !node.fences().low.is_empty();
-        let needs = Needs { overfull, sparse, has_duties: node.duties.any() };
-        Entry { size, metadata_bytes: node.metadata_bytes(), needs }
+        let crowded = node.leaf().is_some_and(Leaf::is_crowded);
+        let needs = Needs { overfull, sparse, crowded, has_duties: node.duties.any() };
+        let further_leaves = if node.is_segment() { self.leaves_in(size) - 1 } else { 0 };
+        Entry { size, further_leaves, metadata_bytes: node.metadata_bytes(), needs }
     }
 
     fn track<R>(&mut self, node: &mut Node, change: impl FnOnce(&mut Node) -> R) -> R {
@@ -468,6 +554,7 @@ impl Indexes {
     fn update(&mut self, node: &Node, before: Entry, after: Entry) {
         self.total.records = self.total.records + after.size.records - before.size.records;
         self.total.bytes = self.total.bytes + after.size.bytes - before.size.bytes;
+        self.further_leaves = self.further_leaves + after.further_leaves - before.further_leaves;
         self.metadata_bytes = self.metadata_bytes + after.metadata_bytes - before.metadata_bytes;
         if before.needs != after.needs {
             self.reindex(node, before.needs, after.needs);
@@ -478,6 +565,7 @@ impl Indexes {
         let sets = [
             (&mut self.overfull, before.overfull, after.overfull),
             (&mut self.sparse, before.sparse, after.sparse),
+            (&mut self.crowded, before.crowded, after.crowded),
             (&mut self.with_duties, before.has_duties, after.has_duties),
         ];
         for (set, was, is) in sets {
@@ -490,7 +578,7 @@ impl Indexes {
     }
 
     fn mark_unsaved(&mut self, slot: &mut Slot) {
-        if !std::mem::replace(&mut slot.unsaved, true) {
+        if !std::mem::replace(&mut slot.node.is_unsaved, true) {
             self.note_unsaved(slot.node.key());
         }
     }

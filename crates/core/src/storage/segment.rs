@@ -1,0 +1,112 @@
+//! How a segment's records are divided into leaves, and how some of those are asked for.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rightlink_tree::{Fences, High, Key, LeafLimits, Point, Records};
+
+/// A segment's leaves are no larger than this. They take no writes in place, so they need no room to spare.
+const LEAF_BYTES: usize = 8 << 10;
+
+/// Asks for the leaf of a page that covers some point, and for its neighbours in the direction of a scan.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PartRequest {
+    bound: High,
+    is_leftward: bool,
+    neighbours: usize,
+}
+
+/// All that a page holds within some fences. A page that is no segment has one part, for all keys.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PagePart {
+    pub fences: Fences,
+    pub records: Arc<Records>,
+}
+
+/// The leaves of a segment, by their low keys. The first begins below all keys, and the last has no high key.
+pub struct Directory(pub Vec<Key>);
+
+impl PartRequest {
+    pub fn new(point: Point<'_>, neighbours: usize) -> PartRequest {
+        let bound = match point {
+            Point::At(key) | Point::Below(key) => High::Key(key.into()),
+            Point::End => High::End,
+        };
+        PartRequest { bound, is_leftward: !matches!(point, Point::At(_)), neighbours }
+    }
+
+    fn point(&self) -> Point<'_> {
+        match &self.bound {
+            High::Key(key) if self.is_leftward => Point::Below(key),
+            High::Key(key) => Point::At(key),
+            High::End => Point::End,
+        }
+    }
+}
+
+impl PagePart {
+    pub fn whole(records: Arc<Records>) -> PagePart {
+        PagePart { fences: Fences::all(), records }
+    }
+}
+
+impl Directory {
+    /// `leaves` are from [`leaves`].
+    pub fn new(records: &Records, leaves: &[Range<usize>]) -> Directory {
+        let low = |leaf: &Range<usize>| match leaf.start {
+            0 => Key::first(),
+            start => Key::between(records.at(start - 1).key, records.at(start).key),
+        };
+        Directory(leaves.iter().map(low).collect())
+    }
+
+    pub fn fences(&self, leaf: usize) -> Fences {
+        Fences { low: self.0[leaf].clone(), high: self.0.get(leaf + 1).cloned().map_or(High::End, High::Key) }
+    }
+
+    /// Returns the runs of leaves that the requests ask for, in order and without repeats.
+    pub fn select(&self, requests: &[PartRequest]) -> Vec<Range<usize>> {
+        let run = |request: &PartRequest| {
+            let leaf = self.0.partition_point(|low| request.point().has_reached(low)).saturating_sub(1);
+            match request.is_leftward {
+                true => leaf.saturating_sub(request.neighbours)..leaf + 1,
+                false => leaf..self.0.len().min(leaf + 1 + request.neighbours),
+            }
+        };
+        let mut runs: Vec<_> = requests.iter().map(run).collect();
+        runs.sort_by_key(|run| run.start);
+        runs.dedup_by(|next, run| {
+            let adjoins = next.start <= run.end;
+            run.end = if adjoins { run.end.max(next.end) } else { run.end };
+            adjoins
+        });
+        runs
+    }
+}
+
+/// Returns the limits of a segment's leaves, in a cluster whose other leaves have these.
+pub fn leaf_limits(limits: LeafLimits) -> LeafLimits {
+    LeafLimits { bytes: limits.bytes.min(LEAF_BYTES), ..limits }
+}
+
+/// Returns the positions of each leaf's records. There is always a first leaf, and only that can be empty.
+pub fn leaves(records: &Records, limits: LeafLimits) -> Vec<Range<usize>> {
+    let (limits, mut leaves, mut start, mut bytes) = (leaf_limits(limits), Vec::new(), 0, 0);
+    for (position, record) in records.iter().enumerate() {
+        bytes += record.packed_len();
+        if limits.exceeded_by(position + 1 - start, bytes) {
+            leaves.push(start..position);
+            (start, bytes) = (position, record.packed_len());
+        }
+    }
+    leaves.push(start..records.len());
+    leaves
+}
+
+/// Returns what a disk answers to `requests`, for a page with these records. A segment has `limits`.
+pub fn parts(records: &Records, limits: Option<LeafLimits>, requests: &[PartRequest]) -> Vec<PagePart> {
+    let Some(limits) = limits else { return vec![PagePart::whole(Arc::new(records.clone()))] };
+    let directory = Directory::new(records, &leaves(records, limits));
+    let fences = directory.select(requests).into_iter().flatten().map(|leaf| directory.fences(leaf));
+    fences.map(|fences| PagePart { records: Arc::new(records.clip(&fences)), fences }).collect()
+}

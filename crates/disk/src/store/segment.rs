@@ -1,0 +1,109 @@
+//! The bytes of a segment: a page whose leaves can be read one at a time.
+//!
+//! It begins with the byte [`SEGMENT`] and the length of its directory (u32, little-endian). The directory follows, and then the
+//! leaves, each encoded as a [page](super::page) is. The directory has a record for each leaf: its low key, and as the value
+//! its length and its checksum (u32 each, little-endian). The checksum in the index covers all that comes before the leaves.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rightlink_protocol::storage::PageId;
+use rightlink_protocol::storage::segment::{self, Directory, PagePart};
+use rightlink_tree::{LeafLimits, Record, Records};
+
+use super::page;
+use crate::seal::checksum;
+
+/// No other page begins with this. Format 7 has no segments.
+const SEGMENT: u8 = 0x80;
+const HEADER_BYTES: usize = 1 + size_of::<u32>();
+
+/// What the start of a segment says.
+pub struct Head {
+    id: PageId,
+    pub directory: Directory,
+    /// Where each leaf is within the segment, and its checksum.
+    leaves: Vec<(Range<usize>, u32)>,
+}
+
+/// Appends to `out`.
+pub fn encode(id: PageId, records: &Records, limits: LeafLimits, out: &mut Vec<u8>) {
+    let leaves = segment::leaves(records, limits);
+    let (mut entries, mut body) = (Records::default(), Vec::with_capacity(records.bytes()));
+    for (low, leaf) in Directory::new(records, &leaves).0.iter().zip(leaves) {
+        let start = body.len();
+        page::encode_leaf(records, leaf, &mut body);
+        let entry = [(body.len() - start) as u32, leaf_checksum(id, &body[start..])].map(u32::to_le_bytes);
+        assert!(entries.push(Record::new(low, Some(entry.as_flattened()))), "low keys ascend");
+    }
+    let mut directory = Vec::new();
+    page::encode(&entries, &mut directory);
+    out.push(SEGMENT);
+    out.extend_from_slice(&(directory.len() as u32).to_le_bytes());
+    out.extend_from_slice(&directory);
+    out.extend_from_slice(&body);
+}
+
+/// Returns the length of all that comes before the leaves, if `page` begins as a segment does.
+pub fn head_len(page: &[u8]) -> Option<usize> {
+    let [SEGMENT, length @ ..] = *page.first_chunk::<HEADER_BYTES>()? else { return None };
+    Some(HEADER_BYTES + u32::from_le_bytes(length) as usize)
+}
+
+/// Returns the checksum that the index keeps for a page or a segment.
+pub fn checksum_of_any(id: PageId, page: &[u8]) -> u64 {
+    checksum(id.0, head_len(page).and_then(|len| page.get(..len)).unwrap_or(page))
+}
+
+/// Checks and decodes all of a page or a segment.
+pub fn decode_any(id: PageId, sum: u64, page: &[u8]) -> Option<Records> {
+    let Some(head_len) = head_len(page) else {
+        return (checksum_of_any(id, page) == sum).then(|| page::decode(page))?;
+    };
+    let (head, leaves) = page.split_at_checked(head_len)?;
+    let head = Head::decode(id, sum, head)?;
+    page::decode_joined(&head.checked_leaves(0..head.leaves.len(), leaves)?)
+}
+
+impl Head {
+    /// Takes the first [`head_len`] bytes of a segment, and the checksum that the index has for it.
+    pub fn decode(id: PageId, sum: u64, bytes: &[u8]) -> Option<Head> {
+        if checksum_of_any(id, bytes) != sum {
+            return None;
+        }
+        let (mut lows, mut leaves, mut offset) = (Vec::new(), Vec::new(), bytes.len());
+        for entry in page::decode(bytes.get(HEADER_BYTES..)?)?.iter() {
+            let (&[length, sum], []) = entry.value?.as_chunks() else { return None };
+            let end = offset + u32::from_le_bytes(length) as usize;
+            lows.push(entry.key.into());
+            leaves.push((offset..end, u32::from_le_bytes(sum)));
+            offset = end;
+        }
+        (!lows.is_empty()).then_some(Head { id, directory: Directory(lows), leaves })
+    }
+
+    /// Returns where a run of leaves is within the segment.
+    pub fn extent(&self, run: &Range<usize>) -> Range<usize> {
+        self.leaves[run.start].0.start..self.leaves[run.end - 1].0.end
+    }
+
+    /// Decodes a run of leaves from the bytes at its [extent](Head::extent).
+    pub fn decode_parts(&self, run: Range<usize>, bytes: &[u8]) -> Option<Vec<PagePart>> {
+        let leaves = self.checked_leaves(run.clone(), bytes)?.into_iter().zip(run);
+        let part = |(bytes, leaf)| {
+            Some(PagePart { fences: self.directory.fences(leaf), records: Arc::new(page::decode(bytes)?) })
+        };
+        leaves.map(part).collect()
+    }
+
+    fn checked_leaves<'a>(&self, run: Range<usize>, mut bytes: &'a [u8]) -> Option<Vec<&'a [u8]>> {
+        let leaves = self.leaves[run].iter().map(|(extent, sum)| {
+            bytes.split_off(..extent.len()).filter(|leaf| leaf_checksum(self.id, leaf) == *sum)
+        });
+        leaves.collect()
+    }
+}
+
+fn leaf_checksum(id: PageId, bytes: &[u8]) -> u32 {
+    checksum(id.0, bytes) as u32
+}

@@ -1,0 +1,78 @@
+//! A segment can be read whole or a few leaves at a time, and no damage to it gives a wrong record.
+
+use std::sync::Arc;
+
+use rightlink_protocol::storage::segment::{self, PagePart, PartRequest};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, PageId, StoreWrite};
+use rightlink_tree::{LeafLimits, Point, Record, Records, Revision};
+
+use crate::rig::*;
+
+const LIMITS: LeafLimits = LeafLimits { records: 50, bytes: 32 << 10 };
+const ID: PageId = PageId(1);
+
+/// Only the last bytes of the keys differ, and with `has_long_fences` also those of a random beginning.
+fn records(count: u64, has_long_fences: bool) -> Records {
+    let mut records = Records::default();
+    for nth in 0..count {
+        let stem = noise(nth / 100, if has_long_fences { 500 } else { 0 });
+        let key = [&(nth / 100).to_be_bytes(), &stem[..], &nth.to_be_bytes()].concat();
+        let value = if nth % 1000 < 500 { noise(nth, 100) } else { format!("{{\"scan\":{nth:090}}}").into() };
+        records.push(Record { key: &key, value: Some(&value), revision: Revision(nth + 1) });
+    }
+    records
+}
+
+fn store(records: &Records, limits: Option<LeafLimits>, open: &Open) {
+    let (pages, segments) =
+        (vec![(ID, Arc::new(records.clone()))], limits.iter().map(|&limits| (ID, limits)));
+    open.store(covering(0, StoreWrite { pages, segments: segments.collect(), ..StoreWrite::default() }));
+}
+
+fn read_parts(requests: &[PartRequest], open: &Open) -> Option<Vec<PagePart>> {
+    open.disk.submit(DiskRequest::ReadParts(ID, requests.to_vec()));
+    let DiskEvent::Parts(ID, parts) = open.event() else { panic!("another event came") };
+    parts
+}
+
+#[test]
+fn a_read_of_parts_gives_the_leaves_that_were_asked_for() {
+    for (count, has_long_fences) in [(1, false), (120, false), (12_000, false), (3000, true)] {
+        for limits in [Some(LIMITS), None] {
+            let (rig, records) = (Rig::in_memory(), records(count, has_long_fences));
+            store(&records, limits, &rig.open().0);
+            let (open, _) = rig.open();
+            assert!(open.verify(ID.0).is_some_and(|read| read == records));
+            for key in records.iter().step_by(487).map(|record| record.key) {
+                let points = [Point::At(key), Point::Below(key), Point::At(&[]), Point::End];
+                let requests: Vec<_> =
+                    (0..).zip(points).map(|(ahead, point)| PartRequest::new(point, ahead)).collect();
+                let parts = read_parts(&requests, &open).unwrap();
+                assert!(parts == segment::parts(&records, limits, &requests));
+                assert!(points.iter().all(|&point| parts.iter().any(|part| part.fences.covers(point))));
+                let alone = read_parts(&requests[..1], &open).unwrap();
+                assert!(matches!(&alone[..], [part] if part.records.get(key) == records.get(key)));
+                assert!(limits.is_none() || alone[0].records.len() <= LIMITS.records);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_fails_the_reads_that_meet_it_and_changes_no_other() {
+    let (rig, records) = (Rig::in_memory(), records(1500, false));
+    let (open, _) = rig.open();
+    store(&records, Some(LIMITS), &open);
+    let length = std::fs::metadata(rig.path("pages")).unwrap().len() as usize;
+    let requests = [PartRequest::new(Point::At(records.at(1200).key), 0)];
+    let (expected, mut outcomes) = (segment::parts(&records, Some(LIMITS), &requests), [0; 2]);
+    for offset in (4096..4104).chain((4104..length).step_by(211)) {
+        rig.flip("pages", offset, offset);
+        assert!(open.verify(ID.0).is_none(), "offset {offset}");
+        let parts = read_parts(&requests, &open);
+        assert!(parts.as_ref().is_none_or(|parts| *parts == expected), "offset {offset}");
+        outcomes[usize::from(parts.is_some())] += 1;
+        rig.flip("pages", offset, offset);
+    }
+    assert!(outcomes[0] > 0 && outcomes[1] > 10 * outcomes[0], "{outcomes:?}");
+}

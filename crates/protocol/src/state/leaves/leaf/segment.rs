@@ -1,0 +1,223 @@
+//! The pages of a [segment](crate::ops::tree::seal).
+//!
+//! A segment that has just been sealed is a stack of its leaves' old pages, each clipped to its leaf. So sealing reads nothing.
+//! The compactor then *lays it out*: one page with a directory has all its records, and the pages above it have at least all
+//! those that are newer than the seal. Those are its *late* records. A read needs the late pages and one leaf of the first.
+
+use std::sync::Arc;
+
+use rightlink_tree::{Fences, High, Key, Point, Record, Records, Revision};
+use smallvec::SmallVec;
+
+use super::{Layer, Layers, Leaf, Size};
+use crate::Index;
+use crate::persist::{Cache, Page, Pages, Unread};
+use crate::storage::segment::PagePart;
+
+/// Every cold read of a segment reads its late records too. With more of them than this, it is *crowded*.
+const LATE_BYTES: usize = 16 << 10;
+/// A part that has to be combined from several pages holds about this much of any one, at most.
+const COMBINED_BYTES: usize = 64 << 10;
+
+/// One part of each layer's page.
+type Stack<'a> = SmallVec<[(&'a Layer<Page>, PagePart); 2]>;
+
+impl Leaf {
+    /// Joins neighbouring leaves, given from left to right with their fences, as the log entry `at`.
+    pub fn sealed<'a>(leaves: impl Iterator<Item = (&'a Fences, &'a Leaf)>, at: Index) -> Leaf {
+        let (mut layers, mut patch, mut size) = (Layers::new(), Records::default(), Size::default());
+        for (fences, leaf) in leaves {
+            layers.extend(leaf.layers.iter().filter_map(|layer| layer.clipped_to(fences)));
+            let unsaved = if leaf.layers.is_empty() { leaf.image.as_ref() } else { leaf.patch() };
+            for record in unsaved.iter().flat_map(|records| records.iter()) {
+                assert!(patch.push(record), "the leaves come from left to right");
+            }
+            size =
+                Size { records: size.records + leaf.size().records, bytes: size.bytes + leaf.size().bytes };
+        }
+        layers.sort_by_key(|layer| layer.as_of);
+        let changes = (!patch.is_empty()).then(|| Arc::new(patch));
+        let leaf = Leaf { changes, ..Leaf::stacked(layers, size) };
+        let leaf = if leaf.layers.is_empty() { Leaf::new(leaf.combine(Vec::new())) } else { leaf };
+        Leaf { merged_at: at, ..leaf }
+    }
+
+    pub(crate) fn set_segment(&mut self, is_segment: bool) {
+        (self.is_segment, self.is_crowded) = (is_segment, self.is_crowded && is_segment);
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
+    /// Says whether this segment has its own first page, and no longer the pages that it was made from.
+    pub fn is_laid_out(&self) -> bool {
+        self.layers.first().is_some_and(|first| first.clip.is_none())
+    }
+
+    /// Says whether this is a segment that has had the same fences since the entry `since`, and whose later changes are
+    /// all among its [late changes](Leaf::late_changes).
+    pub fn is_only_amended_after(&self, since: Index) -> bool {
+        self.is_segment && self.is_laid_out() && self.layers[0].as_of.max(self.merged_at) <= since
+    }
+
+    /// Returns this segment with another replica's late `changes`, which leave it with this `size`.
+    pub fn amended(&self, changes: &Records, size: Size) -> Leaf {
+        let mut leaf = Leaf { cached: 0, ..self.clone().uncached() };
+        changes.iter().for_each(|change| leaf.write(change));
+        if leaf.image.is_none() {
+            (leaf.records, leaf.bytes) = size.narrowed();
+        }
+        leaf
+    }
+
+    pub(super) fn note_crowding(&mut self) {
+        let most = LATE_BYTES.min(self.size().bytes / 4);
+        self.is_crowded |= self.is_laid_out() && self.patch().is_some_and(|late| late.bytes() > most);
+    }
+
+    /// Gives a segment its pages, if it has none and is in memory. No record that it was sealed with is newer than `sealed`.
+    pub(crate) fn lay_out(&mut self, sealed: Revision, changed_at: Index, pages: &mut Pages) {
+        self.tidy();
+        let Some(image) = self.image.as_ref().filter(|image| self.layers.is_empty() && !image.is_empty())
+        else {
+            return;
+        };
+        self.layers.push(Layer { page: pages.save_segment(image.clone()), clip: None, as_of: changed_at });
+        let late = overlay(image.iter().filter(|record| record.revision > sealed), false);
+        (self.changes, self.is_upper) = ((!late.is_empty()).then(|| Arc::new(late)), false);
+    }
+
+    /// Leaves a segment with its first page and a patch of all its late records.
+    pub(crate) fn tidy_segment(
+        &mut self,
+        sealed: Revision,
+        changed_at: Index,
+        pages: &mut Pages,
+    ) -> Result<(), Unread> {
+        if self.image.is_some() || !self.is_laid_out() {
+            self.fetch(pages)?;
+            self.lay_out(sealed, changed_at, pages);
+        } else {
+            pages.request(self.pages().skip(1))?;
+            let upper: Vec<_> = self.pages().skip(1).map(|page| pages.take(page)).collect();
+            let late = overlay(upper.iter().chain(self.patch()).flat_map(|page| page.iter()), true);
+            self.layers.truncate(1);
+            (self.changes, self.is_upper) = (Some(Arc::new(late)), false);
+        }
+        self.note_crowding();
+        Ok(())
+    }
+
+    /// Returns all that lies above the first page of a segment that is laid out, with its deletions if they are wanted.
+    pub fn late_changes(
+        &self,
+        with_deletions: bool,
+        pages: &mut Pages,
+        cache: &mut Cache,
+    ) -> Result<Records, Unread> {
+        // Only the first page has a directory, so any one part of the others is all of them.
+        let parts = parts_at(self.layers[1..].iter(), Point::End, 0, pages, cache)?;
+        let stack = parts.iter().map(|(_, part)| &part.records).chain(self.patch());
+        Ok(overlay(stack.flat_map(|page| page.iter()), with_deletions))
+    }
+
+    /// Returns the records around `point` of a segment with these `fences`, for about one of its leaves. If that has to be
+    /// read, so are as many `neighbours`.
+    pub(crate) fn read_part(
+        &self,
+        fences: &Fences,
+        point: Point<'_>,
+        neighbours: usize,
+        pages: &mut Pages,
+        cache: &mut Cache,
+    ) -> Result<PagePart, Unread> {
+        let parts = parts_at(
+            self.layers.iter().filter(|layer| layer.covers(point)),
+            point,
+            neighbours,
+            pages,
+            cache,
+        )?;
+        let mut fences = self.same_pages_around(point, fences);
+        parts.iter().for_each(|(_, part)| narrow(&mut fences, &part.fences));
+        let stack = || parts.iter().map(|(_, part)| &part.records).chain(self.patch());
+        if let Some((Layer { clip: None, .. }, first)) = parts.first().filter(|_| self.is_laid_out())
+            && first.records.within(&fences).len() == first.records.len()
+            && stack().skip(1).all(|late| late.within(&fences).len() == 0)
+        {
+            return Ok(PagePart { fences, records: first.records.clone() });
+        }
+        stack().for_each(|records| narrow(&mut fences, &surroundings(point, records)));
+        let records = overlay(stack().flat_map(|records| records.within(&fences)), false);
+        Ok(PagePart { fences, records: Arc::new(records) })
+    }
+
+    /// Returns the part of `fences` around `point` in which no page's clip begins or ends.
+    pub fn same_pages_around(&self, point: Point<'_>, fences: &Fences) -> Fences {
+        let mut fences = fences.clone();
+        for bound in self.layers.iter().flat_map(|layer| layer.clip.iter().flat_map(|clip| clip.bounds())) {
+            if point.has_reached(bound) && *bound > fences.low {
+                fences.low = bound.clone();
+            } else if !point.has_reached(bound) && fences.high.is_above(bound) {
+                fences.high = High::Key(bound.clone());
+            }
+        }
+        fences
+    }
+}
+
+/// Returns the part at `point` of each layer's page, once all are at hand. Those that have just been read enter the cache.
+fn parts_at<'a>(
+    layers: impl Iterator<Item = &'a Layer<Page>>,
+    point: Point<'_>,
+    neighbours: usize,
+    pages: &mut Pages,
+    cache: &mut Cache,
+) -> Result<Stack<'a>, Unread> {
+    let (mut parts, mut unread) = (Stack::new(), None);
+    for layer in layers {
+        let page = layer.page.id();
+        match cache.part(page, point).map_or_else(|| pages.request_part(page, point, neighbours), Ok) {
+            Ok(part) => parts.push((layer, part)),
+            Err(damaged @ Unread::Damaged(_)) => return Err(damaged),
+            Err(reading) => unread = Some(reading),
+        }
+    }
+    unread.map_or(Ok(()), Err)?;
+    for (layer, part) in &parts {
+        if let Some(part) = pages.take_part(layer.page.id(), &part.fences.low) {
+            cache.admit_part(layer.page.id(), part);
+        }
+    }
+    Ok(parts)
+}
+
+fn narrow(fences: &mut Fences, to: &Fences) {
+    *fences = fences.intersect(to).expect("both cover the point");
+}
+
+/// Returns fences around `point` that enclose about [`COMBINED_BYTES`] of the records.
+fn surroundings(point: Point<'_>, records: &Records) -> Fences {
+    let reach = (records.len() * COMBINED_BYTES / 2 / records.bytes().max(1)).max(1);
+    let position = match point {
+        Point::At(key) | Point::Below(key) => records.position(key),
+        Point::End => records.len(),
+    };
+    let key_at = |position| Key::from(records.at(position).key);
+    let low = position.checked_sub(reach).filter(|&start| start > 0).map_or_else(Key::first, key_at);
+    let high = Some(position + reach).filter(|&end| end < records.len()).map(key_at);
+    Fences { low, high: high.map_or(High::End, High::Key) }
+}
+
+/// Returns the last of these records for each key. They come as a few ascending runs, which the sort merges.
+pub(super) fn overlay<'a>(records: impl Iterator<Item = Record<'a>>, with_deletions: bool) -> Records {
+    let mut all: Vec<_> = records.collect();
+    all.sort_by_key(|record| record.key);
+    let mut result = Records::with_capacity(all.len(), all.iter().map(Record::packed_len).sum());
+    let newest = all.chunk_by(|one, other| one.key == other.key).map(|versions| versions[versions.len() - 1]);
+    newest
+        .filter(|record| with_deletions || record.value.is_some())
+        .for_each(|record| _ = result.push(record));
+    result
+}

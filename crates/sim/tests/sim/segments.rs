@@ -1,0 +1,206 @@
+//! Cold leaves are sealed into segments, which cost next to no memory and still take every operation.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_protocol::admin::Chore;
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::{Format, Limits, MachineId, Moment};
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Finalizer, Injury, Setup, World};
+use rightlink_wire::{Op, Outcome, Write};
+
+type Result<T = ()> = std::result::Result<T, Violation>;
+
+const SECOND: Duration = Duration::from_secs(1);
+const RECORDS: usize = 2000;
+const SEGMENT_LEAVES: usize = 64;
+const VALUE_BYTES: usize = 200;
+/// The age of the first record. Each next one is a second younger.
+const OLDEST: Duration = Duration::from_secs(10_000);
+
+/// Three machines with no cache, whose one depot has had records at every other second.
+struct Stage {
+    world: World,
+    client: ClientNo,
+}
+
+impl Stage {
+    fn filled(format: Format) -> Result<Stage> {
+        let settings = Settings { leaf_records: 4, ..Settings::default() };
+        let limits = Limits {
+            unsealed_nodes: 0,
+            segment_leaves: SEGMENT_LEAVES,
+            cold_after: 2 * SECOND,
+            tail_bytes: 0,
+            checkpoint_interval: SECOND,
+            shortest_scrub_rest: 3600 * SECOND,
+            ..Limits::default()
+        };
+        let mut world = World::new(Setup { format, settings, limits, cache_bytes: 0, ..Setup::default() });
+        world.await_groups()?;
+        world.hold(Chore::Balance, 3600 * SECOND);
+        let client = world.add_client(ClientKind::Smart(world.machines()));
+        let mut stage = Stage { world, client };
+        stage.put((0..2 * RECORDS).step_by(2))?;
+        stage.world.run_for(10 * SECOND)?;
+        Ok(stage)
+    }
+
+    fn put(&mut self, numbers: impl Iterator<Item = usize>) -> Result {
+        for burst in numbers.collect::<Vec<_>>().chunks(50) {
+            let put = |&number: &usize| Write::Put { key: key(number), value: value(number) };
+            let ops = burst.iter().map(|number| Op::Write { id: None, write: put(number) });
+            for ticket in ops.map(|op| self.world.submit(self.client, op, 5 * SECOND)).collect::<Vec<_>>() {
+                self.world.wait(ticket)?.result.expect("the write is served");
+            }
+        }
+        Ok(())
+    }
+
+    fn holds(&mut self, number: usize) -> Result<bool> {
+        match self.world.call(self.client, Op::Get { key: key(number) }, 5 * SECOND)?.result {
+            Ok(Outcome::Value(found)) => {
+                Ok(found.inspect(|found| assert_eq!(*found, value(number))).is_some())
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn count(&self, moment: Moment) -> u64 {
+        self.world.coverage().reached.get(&moment).copied().unwrap_or(0)
+    }
+
+    /// Returns the most memory that any machine needs for its nodes.
+    fn metadata_bytes(&self) -> u64 {
+        let machines = self.world.machines().into_iter().filter_map(|id| self.world.machine(id));
+        machines.map(|machine| machine.status().metadata.bytes).max().expect("machines are up")
+    }
+
+    fn pages_read(&self) -> u64 {
+        let machines = self.world.machines().into_iter().filter_map(|id| self.world.machine(id));
+        machines.map(|machine| machine.status().counters.pages_read).sum()
+    }
+
+    fn follower(&self) -> MachineId {
+        let leader = self.world.leader_of(FIRST_GROUP);
+        self.world.machines().into_iter().find(|&id| Some(id) != leader).expect("there are three")
+    }
+
+    /// Lets the cluster settle, which compares the replicas, and checks every answer.
+    fn finish(mut self, records: usize) -> Result {
+        self.world.heal();
+        self.world.settle()?;
+        assert_eq!((self.world.read_back(false)?, self.world.read_back(true)?), (records, records));
+        self.world.check_history()
+    }
+}
+
+fn key(number: usize) -> Bytes {
+    let time = World::time_of_day(Default::default()).earlier_by(OLDEST - number as u32 * SECOND);
+    [&7u32.to_be_bytes()[..], &time.0.to_be_bytes(), b"parcel"].concat().into()
+}
+
+fn value(number: usize) -> Bytes {
+    format!("{number:VALUE_BYTES$}").into()
+}
+
+#[test]
+fn leaves_are_sealed_only_after_the_upgrade_and_then_need_little_memory_even_after_a_restart() -> Result {
+    let mut stage = Stage::filled(Format::V7)?;
+    let unsealed_bytes = stage.metadata_bytes();
+    assert_eq!(stage.count(Moment::SegmentSealed), 0);
+    Finalizer::default().finish(&mut stage.world)?;
+    stage.world.run_for(10 * SECOND)?;
+    assert!(stage.metadata_bytes() < unsealed_bytes / 20, "{} of {unsealed_bytes}", stage.metadata_bytes());
+    for id in stage.world.machines() {
+        stage.world.inject(Fault::Crash(id, Crash::Kill))?;
+    }
+    stage.world.heal();
+    stage.world.run_for(SECOND)?;
+    assert!(stage.metadata_bytes() < unsealed_bytes / 20);
+    stage.finish(RECORDS)
+}
+
+#[test]
+fn a_late_write_to_each_leaf_adds_no_node_and_one_page_to_a_lookup() -> Result {
+    let mut stage = Stage::filled(Format::NEWEST)?;
+    let before = stage.metadata_bytes();
+    for late in (1..2 * RECORDS).step_by(16) {
+        stage.put([late].into_iter())?;
+        stage.world.run_for(SECOND / 5)?;
+    }
+    stage.world.run_for(60 * SECOND)?;
+    assert!(stage.metadata_bytes() < 2 * before, "{} after {before}", stage.metadata_bytes());
+    for number in (0..2 * RECORDS).step_by(97) {
+        let read = stage.pages_read();
+        assert_eq!(stage.holds(number)?, number % 2 == 0 || number % 16 == 1);
+        assert!(stage.pages_read() <= read + 2);
+    }
+    stage.finish(RECORDS + RECORDS / 8)
+}
+
+#[test]
+fn a_segment_that_is_written_to_again_and_again_is_split_and_later_sealed_again() -> Result {
+    let mut stage = Stage::filled(Format::NEWEST)?;
+    let before = stage.metadata_bytes();
+    for first in [1001, 1003, 1005, 1007] {
+        stage.put((first..1800).step_by(8))?;
+        stage.world.run_for(SECOND / 4)?;
+    }
+    assert!(stage.count(Moment::SegmentUnsealed) > 0 && stage.metadata_bytes() > 2 * before);
+    stage.world.run_for(10 * SECOND)?;
+    assert!(stage.metadata_bytes() < 2 * before);
+    stage.finish(RECORDS + 400)
+}
+
+#[test]
+fn a_replica_that_missed_late_writes_copies_only_those() -> Result {
+    let mut stage = Stage::filled(Format::NEWEST)?;
+    let (away, late) = (stage.follower(), (1..2 * RECORDS).step_by(200));
+    stage.world.inject(Fault::Crash(away, Crash::Kill))?;
+    stage.put(late.clone())?;
+    stage.world.run_for(5 * SECOND)?;
+    stage.world.inject(Fault::Restart(away))?;
+    stage.world.run_for(5 * SECOND)?;
+    // Whole segments would have taken several pieces.
+    assert!(stage.count(Moment::SegmentAmended) > 0 && stage.count(Moment::ChunkReceived) == 0);
+    stage.finish(RECORDS + late.count())
+}
+
+#[test]
+fn damaged_segments_are_repaired_from_a_peer() -> Result {
+    let mut stage = Stage::filled(Format::NEWEST)?;
+    stage.put((1..2 * RECORDS).step_by(200))?;
+    for id in stage.world.machines() {
+        stage.world.run_for(3 * SECOND)?;
+        stage.world.inject(Fault::Injure(id, Injury::DamagePages(1.0)))?;
+        // The scrub begins at once after a start.
+        stage.world.inject(Fault::Crash(id, Crash::Kill))?;
+        stage.world.inject(Fault::Restart(id))?;
+        stage.world.run_for(10 * SECOND)?;
+    }
+    assert!(stage.count(Moment::PageMended) > 0);
+    stage.finish(RECORDS + RECORDS / 100)
+}
+
+#[test]
+fn expiry_and_a_range_delete_end_within_segments_and_free_their_pages() -> Result {
+    let mut stage = Stage::filled(Format::NEWEST)?;
+    let (machine, keys) = (stage.follower(), 3000..3500);
+    let before = stage.world.page_bytes(machine);
+    let clear = Write::Clear { from: key(keys.start), to: Some(key(keys.end)) };
+    stage
+        .world
+        .call(stage.client, Op::Write { id: None, write: clear }, 5 * SECOND)?
+        .result
+        .expect("it is served");
+    let leader = stage.world.leader_of(stage.world.roster().home()).expect("the roster has a leader");
+    let request = stage.world.retention(OLDEST - 2000 * SECOND, "7");
+    stage.world.ask(leader, &request)?.expect("the roster takes it");
+    stage.world.run_for(20 * SECOND)?;
+    let kept = [0, 1000, 2000, 2100, 2998, 3000, 3498, 3500].map(|number| stage.holds(number).unwrap());
+    assert_eq!(kept, [false, false, false, true, true, false, false, true]);
+    assert!(stage.world.page_bytes(machine) < before * 2 / 5);
+    Ok(())
+}
