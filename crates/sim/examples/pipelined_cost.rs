@@ -83,7 +83,7 @@ impl Cluster {
     fn turn(&mut self, frames: &[u8]) {
         let (began, mut input) = (Instant::now(), BytesMut::from(frames));
         while let Some(frame) = frame::split(&mut input, MAX_CLIENT_FRAME).expect("it is well formed") {
-            self.requests.push(Request::decode(Bytes::copy_from_slice(&frame)).expect("it is well formed"));
+            self.requests.push(Request::decode_copy(&frame).expect("it is well formed"));
         }
         self.times[0] += began.elapsed();
         self.exchange();

@@ -238,6 +238,13 @@ impl Records {
         copy
     }
 
+    /// Returns the record at `position`, and the packed bytes that begin with it.
+    #[inline]
+    pub(crate) fn packed_at(&self, position: usize) -> (Record<'_>, &[u8]) {
+        let offset = self.sorted[position].offset;
+        (self.unpack(offset), &self.packed[offset as usize..])
+    }
+
     pub(crate) fn slots(&self) -> &[Slot] {
         &self.sorted
     }

@@ -1,12 +1,9 @@
 //! The packed form of records. Leaves and scan replies share it, so serving a scan is a copy of bytes.
 
-use std::ops::Range;
-use std::sync::Arc;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Records, Revision, prefetch, prefetch_bytes};
+use crate::{Records, Revision, prefetch_bytes};
 
 const HEADER_BYTES: usize = 6;
 const DELETED: u32 = u32::MAX;
@@ -48,8 +45,10 @@ impl<'a> Record<'a> {
         assert!(self.key.len() <= Record::MAX_KEY_BYTES, "keys are checked on arrival");
         let has_revision = self.revision != Revision::NONE;
         let key_len = self.key.len() as u16 | if has_revision { HAS_REVISION } else { 0 };
-        out.extend_from_slice(&key_len.to_le_bytes());
-        out.extend_from_slice(&self.value.map_or(DELETED, |value| value.len() as u32).to_le_bytes());
+        let value_len = self.value.map_or(DELETED, |value| value.len() as u32);
+        out.extend_from_slice(
+            &(u64::from(key_len) | u64::from(value_len) << 16).to_le_bytes()[..HEADER_BYTES],
+        );
         out.extend_from_slice(self.key);
         out.extend_from_slice(self.value.unwrap_or_default());
         if has_revision {
@@ -77,33 +76,18 @@ impl<'a> Record<'a> {
 }
 
 /// Records that all have values and no revisions, as a scan returns them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Bytes", into = "Bytes")]
 pub struct Rows {
-    source: Source,
+    packed: Bytes,
     len: usize,
 }
 
-#[derive(Clone, Debug)]
-enum Source {
-    Packed(Bytes),
-    /// The rows from this position on. A leaf that changes while it is lent is copied first.
-    Lent(Arc<Records>, usize),
-}
-
 impl Rows {
-    /// Rows that stay in their leaf for now, so that another thread can do the copying.
-    pub fn lent(leaf: Arc<Records>, positions: Range<usize>) -> Rows {
-        Rows { source: Source::Lent(leaf, positions.start), len: positions.len() }
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let mut offset = 0;
-        (0..self.len).map(move |row| {
-            let record = match &self.source {
-                Source::Packed(packed) => Record::unpack(&packed[offset..]).expect("rows are checked"),
-                Source::Lent(leaf, first) => leaf.at(first + row),
-            };
+        (0..self.len).map(move |_| {
+            let record = Record::unpack(&self.packed[offset..]).expect("rows are checked");
             offset += record.packed_len();
             (record.key, record.value.expect("a row is no deletion"))
         })
@@ -117,48 +101,21 @@ impl Rows {
         self.len == 0
     }
 
+    #[inline]
     pub fn packed_len(&self) -> usize {
-        match &self.source {
-            Source::Packed(packed) => packed.len(),
-            Source::Lent(..) => self.iter().map(|(key, value)| HEADER_BYTES + key.len() + value.len()).sum(),
-        }
+        self.packed.len()
     }
 
-    /// Begins to fetch what [`Rows::packed`] will read first.
+    /// Begins to fetch the first rows.
     pub fn prefetch(&self) {
-        match &self.source {
-            Source::Packed(packed) => prefetch_bytes(packed),
-            Source::Lent(leaf, _) => prefetch(&**leaf),
-        }
+        prefetch_bytes(&self.packed);
     }
 
-    pub fn packed(&self) -> Bytes {
-        match &self.source {
-            Source::Packed(packed) => packed.clone(),
-            Source::Lent(leaf, first) => {
-                leaf.prefetch(*first..first + self.len);
-                let mut packed = Vec::with_capacity(self.packed_len());
-                let rows = leaf.slice(*first..first + self.len);
-                rows.for_each(|row| Record::new(row.key, row.value).pack_into(&mut packed));
-                packed.into()
-            }
-        }
+    #[inline]
+    pub fn packed(&self) -> &Bytes {
+        &self.packed
     }
 }
-
-impl Default for Rows {
-    fn default() -> Rows {
-        RowsBuilder::default().finish()
-    }
-}
-
-impl PartialEq for Rows {
-    fn eq(&self, other: &Rows) -> bool {
-        self.iter().eq(other.iter())
-    }
-}
-
-impl Eq for Rows {}
 
 impl TryFrom<Bytes> for Rows {
     type Error = &'static str;
@@ -171,13 +128,13 @@ impl TryFrom<Bytes> for Rows {
             rest = &rest[record.ok_or("a row is malformed")?.packed_len()..];
             len += 1;
         }
-        Ok(Rows { source: Source::Packed(packed), len })
+        Ok(Rows { packed, len })
     }
 }
 
 impl From<Rows> for Bytes {
     fn from(rows: Rows) -> Bytes {
-        if let Source::Packed(packed) = rows.source { packed } else { rows.packed() }
+        rows.packed
     }
 }
 
@@ -189,8 +146,33 @@ pub struct RowsBuilder {
 }
 
 impl RowsBuilder {
-    pub fn reserve(&mut self, bytes: usize) {
-        self.packed.reserve(bytes);
+    /// Adds the leaf's records at `positions`, until there are `max_rows` rows or `max_bytes` bytes. Returns the last key that
+    /// it took, if it has reached one of those.
+    #[inline]
+    pub fn fill<'a>(
+        &mut self,
+        leaf: &'a Records,
+        positions: impl Iterator<Item = usize>,
+        max_rows: usize,
+        max_bytes: usize,
+    ) -> Option<&'a [u8]> {
+        for position in positions {
+            let (record, packed) = leaf.packed_at(position);
+            let row = &packed
+                [..HEADER_BYTES + record.key.len() + record.value.expect("a row is no deletion").len()];
+            if self.len == 0 {
+                self.packed.reserve_exact((row.len() * max_rows.min(64)).min(max_bytes));
+            }
+            // A row is its record without the revision, and without the bit that announces one.
+            let start = self.packed.len();
+            self.packed.extend_from_slice(row);
+            self.packed[start..start + 2].copy_from_slice(&(record.key.len() as u16).to_le_bytes());
+            self.len += 1;
+            if self.len >= max_rows || self.packed.len() >= max_bytes {
+                return Some(record.key);
+            }
+        }
+        None
     }
 
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
@@ -207,6 +189,6 @@ impl RowsBuilder {
     }
 
     pub fn finish(self) -> Rows {
-        Rows { source: Source::Packed(self.packed.into()), len: self.len }
+        Rows { packed: self.packed.into(), len: self.len }
     }
 }

@@ -15,6 +15,7 @@ const HEADER_BYTES: usize = 4;
 /// Takes the first frame's payload out of `buffer`, or leaves it alone if the frame has not all arrived.
 ///
 /// A length beyond `max_len` fails at once, so a garbage header cannot make the caller buffer gigabytes.
+#[inline]
 pub fn split(buffer: &mut BytesMut, max_len: usize) -> Result<Option<Bytes>, WireError> {
     let Some(&header) = buffer.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     let len = u32::from_be_bytes(header) as usize;
@@ -29,6 +30,7 @@ pub fn split(buffer: &mut BytesMut, max_len: usize) -> Result<Option<Bytes>, Wir
 }
 
 /// Appends a frame whose payload is whatever `payload` appends.
+#[inline]
 pub fn write(out: &mut Vec<u8>, payload: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     out.extend_from_slice(&[0; HEADER_BYTES]);

@@ -132,6 +132,7 @@ pub enum Write {
 
 impl Write {
     /// The key by which the write is routed.
+    #[inline]
     pub fn key(&self) -> &Bytes {
         match self {
             Write::Put { key, .. } | Write::PutIfAbsent { key, .. } => key,
@@ -141,6 +142,7 @@ impl Write {
     }
 
     /// The value that the write may store.
+    #[inline]
     pub fn value(&self) -> Option<&Bytes> {
         match self {
             Write::Put { value, .. } | Write::PutIfAbsent { value, .. } => Some(value),
@@ -205,6 +207,7 @@ pub struct WriteId {
 
 impl Op {
     /// The place in the key space where the operation begins.
+    #[inline]
     pub fn point(&self) -> Option<Point<'_>> {
         match self {
             Op::Get { key } | Op::Lookup { key } | Op::Locate { key } => Some(Point::At(key)),

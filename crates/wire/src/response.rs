@@ -39,6 +39,7 @@ pub struct Response {
 
 impl Response {
     /// A response that took no search and teaches nothing.
+    #[inline]
     pub fn plain(id: u64, outcome: Outcome) -> Response {
         Response {
             id,
@@ -158,6 +159,7 @@ pub enum FailureKind {
 
 impl Outcome {
     /// Returns the size of the part that can be large, and that a small request can ask for.
+    #[inline]
     pub fn payload_bytes(&self) -> usize {
         match self {
             Outcome::Value(Some(bytes)) | Outcome::Found { value: bytes, .. } | Outcome::Admin(bytes) => {

@@ -43,7 +43,7 @@ impl Part {
     }
 
     pub(super) fn pack(&self) -> Packed {
-        let pages = self.pages.iter().map(|rows| lz4_flex::compress_prepend_size(&rows.packed()).into());
+        let pages = self.pages.iter().map(|rows| lz4_flex::compress_prepend_size(rows.packed()).into());
         Packed { origin: self.origin, fences: self.fences.clone(), pages: pages.collect() }
     }
 

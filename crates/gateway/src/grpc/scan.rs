@@ -37,7 +37,7 @@ pub async fn begin(caller: &Caller, request: ScanRequest) -> Result<Responses, S
 async fn next_response(pages: &mut Pages, wants_empty: bool) -> Result<Option<ScanResponse>, Status> {
     let page = if wants_empty { pages.next_page_even_if_empty().await } else { pages.next_page().await };
     let Some(rows) = page.map_err(stopped)? else { return Ok(None) };
-    let bytes = rows.packed();
+    let bytes = rows.packed().clone();
     let rows =
         rows.iter().map(|(key, value)| Row { key: bytes.slice_ref(key), value: bytes.slice_ref(value) });
     Ok(Some(ScanResponse {

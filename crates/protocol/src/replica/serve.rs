@@ -111,7 +111,7 @@ pub fn changes(
 #[inline]
 fn reader<'a>(state: &'a mut GroupState, env: &'a mut Env) -> Reader<'a> {
     let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
-    Reader { nodes: &mut state.nodes, pages, cache, limits: &env.limits }
+    Reader { nodes: &mut state.nodes, pages, cache }
 }
 
 /// Answers with `outcome`, and with the facts that spare the asker its next search.

@@ -1,6 +1,8 @@
 //! Between the messages as the code sees them and as the schema has them.
 
 mod changes;
+mod fields;
 mod receipt;
 mod request;
 mod response;
+mod shortcut;

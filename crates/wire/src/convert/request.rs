@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_tree::GroupId;
 
-use super::receipt;
+use super::{receipt, shortcut};
 use crate::proto::request::Op as ProtoOp;
 use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
@@ -15,12 +15,22 @@ use crate::{
 
 impl Request {
     pub fn encode_frame(&self, out: &mut Vec<u8>) {
+        if !shortcut::write_request(self, out) {
+            self.encode_generally(out);
+        }
+    }
+
+    pub(super) fn time_left_ms(&self) -> u32 {
+        self.time_left.map_or(0, |left| left.as_millis().clamp(1, u32::MAX.into()) as u32)
+    }
+
+    #[inline(never)]
+    pub(super) fn encode_generally(&self, out: &mut Vec<u8>) {
         let write_id = match &self.op {
             Op::Write { id, .. } => id.map(write_id_to_proto),
             _ => None,
         };
         let group = self.group.map(|group| group.0);
-        let time_left_ms = self.time_left.map_or(0, |left| left.as_millis().clamp(1, u32::MAX.into()) as u32);
         let Caller { number, via } = self.caller.unwrap_or_default();
         let wants_revision = match &self.op {
             Op::Write { write, .. } => write.wants_revision(),
@@ -37,7 +47,7 @@ impl Request {
                 proxies: via.proxies.iter().map(|proxy| u32::from_le_bytes(proxy.0)).collect(),
                 is_confined: via.is_confined,
                 wants_revision,
-                time_left_ms,
+                time_left_ms: self.time_left_ms(),
                 not_after: self.validity.not_after.map(|stamp| stamp.0),
                 ticket: self.validity.ticket,
                 write_id,
@@ -50,6 +60,24 @@ impl Request {
 
     /// Checks the form only. [`Op::validate`] checks the sizes, whose excess deserves an answer.
     pub fn decode(payload: Bytes) -> Result<Request, WireError> {
+        match shortcut::read_request(&payload, |part| payload.slice_ref(part)) {
+            Some(request) => Ok(request),
+            None => Request::decode_generally(payload),
+        }
+    }
+
+    /// Like [`Request::decode`], but the request shares no memory with the payload. For a small one that is also faster,
+    /// since no references have to be counted.
+    #[inline]
+    pub fn decode_copy(payload: &[u8]) -> Result<Request, WireError> {
+        match shortcut::read_request(payload, Bytes::copy_from_slice) {
+            Some(request) => Ok(request),
+            None => Request::decode_generally(Bytes::copy_from_slice(payload)),
+        }
+    }
+
+    #[inline(never)]
+    pub(super) fn decode_generally(payload: Bytes) -> Result<Request, WireError> {
         let proto::Request {
             id,
             group,

@@ -3,14 +3,22 @@
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Level, Revision, Rows, Version};
 
-use super::receipt;
+use super::{receipt, shortcut};
 use crate::proto::failure::Kind;
 use crate::proto::response::Outcome as ProtoOutcome;
 use crate::{Failure, FailureKind, Outcome, Page, Response, Route, Stamp, WireError, frame, proto};
 
 impl Response {
     /// Takes the response, since sharing its bytes would cost more than copying them.
+    #[inline]
     pub fn encode_frame(self, out: &mut Vec<u8>) {
+        if !shortcut::write_response(&self, out) {
+            self.encode_generally(out);
+        }
+    }
+
+    #[inline(never)]
+    pub(super) fn encode_generally(self, out: &mut Vec<u8>) {
         let message = proto::Response {
             id: self.id,
             stamp: self.stamp.map(|stamp| stamp.0),
@@ -29,6 +37,14 @@ impl Response {
     }
 
     pub fn decode(payload: Bytes) -> Result<Response, WireError> {
+        match shortcut::read_response(&payload) {
+            Some(response) => Ok(response),
+            None => Response::decode_generally(payload),
+        }
+    }
+
+    #[inline(never)]
+    pub(super) fn decode_generally(payload: Bytes) -> Result<Response, WireError> {
         let message: proto::Response = frame::read_message(payload)?;
         Ok(Response {
             id: message.id,

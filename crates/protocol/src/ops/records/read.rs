@@ -4,10 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rightlink_tree::{Fences, Key, Level, Point, Record, Records, Revision, Rows, RowsBuilder};
+use rightlink_tree::{Fences, Key, Level, Point, Records, Revision, Rows, RowsBuilder};
 use rightlink_wire::{Outcome, Page, Scan};
 
-use crate::Limits;
 use crate::base::planted::planted;
 use crate::persist::{Cache, Pages, Unread};
 use crate::state::{Node, Nodes};
@@ -28,7 +27,6 @@ pub struct Reader<'a> {
     pub nodes: &'a mut Nodes,
     pub pages: &'a mut Pages,
     pub cache: &'a mut Cache,
-    pub limits: &'a Limits,
 }
 
 impl Reader<'_> {
@@ -47,24 +45,20 @@ impl Reader<'_> {
     /// One page, from as many of this group's neighbouring leaves as it takes. If `patient`, a leaf that is
     /// on disk makes the whole page wait; otherwise the page ends before it.
     pub fn scan(&mut self, scan: &Scan, patient: bool) -> Result<Outcome, Miss> {
-        let (mut page, mut cursor) = (PageBuilder::new(scan), None::<Key>);
-        let quiet_since = self.nodes.edited_at().0.checked_sub(self.limits.quiet_entries);
+        let (mut page, mut cursor) = (PageBuilder::new(scan), None::<Bytes>);
         for _ in 0..LEAVES_A_PAGE {
             let (from, to) = rest_of(scan, cursor.as_deref());
             let point = if scan.reverse { Point::below(to) } else { Point::At(from) };
-            let (node, fences, records) = match self.part(point, page.max_rows - page.rows.rows()) {
-                Ok(leaf) => leaf,
+            let (fences, records) = match self.part(point, page.max_rows - page.rows.rows()) {
+                Ok((_, fences, records)) => (fences, records),
                 Err(miss) if cursor.is_none() => return Err(miss),
                 Err(miss @ Miss::Unread(_)) if patient => return Err(miss),
                 Err(_) => break,
             };
             // Most scans end far beyond the leaf, and need no second search of it.
             let positions = records.positions(from, to.filter(|to| fences.high.is_above(to)));
-            let is_quiet = quiet_since.is_some_and(|since| node.changed_at.0 <= since);
             cursor = if scan.reverse {
                 page.take_leftwards(records, positions, fences)
-            } else if is_quiet && page.is_filled_by_rows(positions.len(), records) {
-                return Ok(lend(records, positions.start..positions.start + page.max_rows, scan));
             } else {
                 page.take_rightwards(records, positions, fences)
             };
@@ -122,20 +116,12 @@ fn rest_of<'a>(scan: &'a Scan, cursor: Option<&'a [u8]>) -> (&'a [u8], Option<&'
     }
 }
 
-/// A page that leaves the copying of its rows to whoever sends it. A write to the leaf meanwhile would have to copy
-/// all of that, so only a quiet leaf is lent.
-fn lend(leaf: &Arc<Records>, rows: Range<usize>, scan: &Scan) -> Outcome {
-    let cursor = cursor_after(leaf.at(rows.end - 1).key);
-    page_of(Rows::lent(leaf.clone(), rows), Some(cursor), scan)
+fn cursor_after(last: &[u8]) -> Bytes {
+    if planted!(ScanRepeatsLastRow) { Bytes::copy_from_slice(last) } else { [last, &[0]].concat().into() }
 }
 
-fn cursor_after(last: &[u8]) -> Key {
-    if planted!(ScanRepeatsLastRow) { last.into() } else { Key::after(last) }
-}
-
-fn page_of(rows: Rows, cursor: Option<Key>, scan: &Scan) -> Outcome {
-    let cursor = cursor.filter(|cursor| has_keys_beyond(scan, cursor));
-    Outcome::Page(Page { rows, cursor: cursor.map(Bytes::from) })
+fn page_of(rows: Rows, cursor: Option<Bytes>, scan: &Scan) -> Outcome {
+    Outcome::Page(Page { rows, cursor: cursor.filter(|cursor| has_keys_beyond(scan, cursor)) })
 }
 
 fn has_keys_beyond(scan: &Scan, cursor: &[u8]) -> bool {
@@ -154,47 +140,29 @@ impl PageBuilder {
         PageBuilder { rows: RowsBuilder::default(), max_rows, max_bytes }
     }
 
-    /// Whether so many rows of `leaf` would make the whole page, whatever their sizes.
-    fn is_filled_by_rows(&self, rows: usize, leaf: &Records) -> bool {
-        self.rows.rows() == 0 && rows >= self.max_rows && leaf.bytes() < self.max_bytes
-    }
-
     fn is_full(&self) -> bool {
         self.rows.rows() >= self.max_rows || self.rows.bytes() >= self.max_bytes
     }
 
     /// Takes the rows at `positions` until it is full, and returns the cursor.
-    fn take_rightwards(&mut self, leaf: &Records, positions: Range<usize>, fences: &Fences) -> Option<Key> {
+    fn take_rightwards(&mut self, leaf: &Records, positions: Range<usize>, fences: &Fences) -> Option<Bytes> {
         leaf.prefetch(positions.start..positions.start + self.rows_to_prefetch(&positions));
-        match self.fill(leaf.slice(positions)) {
+        match self.rows.fill(leaf, positions, self.max_rows, self.max_bytes) {
             Some(last) => Some(cursor_after(last)),
-            None if planted!(ScanSkipsFenceKey) => fences.high.key().map(|high| Key::after(high)),
+            None if planted!(ScanSkipsFenceKey) => fences.high.key().map(|high| Key::after(high).into()),
             // The fence was read together with the rows, so no split can slip a key in between.
-            None => fences.high.key().cloned(),
+            None => fences.high.key().map(|high| Bytes::copy_from_slice(high)),
         }
     }
 
     /// The same, for a reverse scan.
-    fn take_leftwards(&mut self, leaf: &Records, positions: Range<usize>, fences: &Fences) -> Option<Key> {
+    fn take_leftwards(&mut self, leaf: &Records, positions: Range<usize>, fences: &Fences) -> Option<Bytes> {
         leaf.prefetch(positions.end - self.rows_to_prefetch(&positions)..positions.end);
-        Some(self.fill(leaf.slice(positions).rev()).map_or_else(|| fences.low.clone(), Key::from))
+        let last = self.rows.fill(leaf, positions.rev(), self.max_rows, self.max_bytes);
+        Some(Bytes::copy_from_slice(last.unwrap_or(&fences.low)))
     }
 
     fn rows_to_prefetch(&self, positions: &Range<usize>) -> usize {
         positions.len().min(self.max_rows - self.rows.rows()).min(ROWS_PREFETCHED)
-    }
-
-    /// Returns the last key taken, if the page filled up.
-    fn fill<'a>(&mut self, records: impl Iterator<Item = Record<'a>>) -> Option<&'a [u8]> {
-        for record in records {
-            if self.rows.rows() == 0 {
-                self.rows.reserve((record.packed_len() * self.max_rows.min(64)).min(self.max_bytes));
-            }
-            self.rows.push(record.key, record.value.expect("an image holds no deletions"));
-            if self.is_full() {
-                return Some(record.key);
-            }
-        }
-        None
     }
 }

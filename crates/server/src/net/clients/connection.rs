@@ -279,6 +279,9 @@ impl Connection {
     /// Also returns whether the party has room for the request. Its key and value keep its frame in memory, so that is
     /// charged for until they are dropped.
     fn decode(&self, frame: Bytes) -> Result<(Request, bool), WireError> {
+        if frame.len() <= PETTY_REQUEST_BYTES {
+            return Ok((Request::decode_copy(&frame)?, true));
+        }
         let frame = detach(frame)?;
         let share = self.stream.share().filter(|_| frame.len() > PETTY_REQUEST_BYTES);
         let Some(mut charge) = share.map(Share::open_charge) else {
@@ -381,12 +384,9 @@ impl Connection {
     }
 }
 
-/// Copies a request to memory of its own. A slice would keep all that was read with it for as long as the request waits,
+/// Copies a large request to memory of its own. A slice would keep all that was read with it for as long as the request waits,
 /// even the values of requests that were refused, and no budget would count that.
 fn detach(frame: Bytes) -> Result<Bytes, WireError> {
-    if frame.len() <= PETTY_REQUEST_BYTES {
-        return Ok(Bytes::copy_from_slice(&frame));
-    }
     // Encoding it again leaves out unknown and repeated fields, which no budget would count either.
     let mut copy = Vec::with_capacity(HEADER_BYTES + frame.len());
     Request::decode(frame)?.encode_frame(&mut copy);
