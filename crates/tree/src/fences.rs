@@ -5,7 +5,6 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::Key;
-use crate::key::Bytewise;
 
 /// A high key: the first key that a range does not cover.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,6 +20,7 @@ impl High {
         bound.map_or(High::End, |key| High::Key(key.into()))
     }
 
+    #[inline]
     pub fn key(&self) -> Option<&Key> {
         match self {
             High::Key(key) => Some(key),
@@ -30,7 +30,7 @@ impl High {
 
     #[inline]
     pub fn is_above(&self, key: &[u8]) -> bool {
-        self.key().is_none_or(|high| Bytewise::of(key) < Bytewise::of(high))
+        self.key().is_none_or(|high| high.compare(key).is_gt())
     }
 
     pub fn is(&self, key: &[u8]) -> bool {
@@ -41,8 +41,8 @@ impl High {
     pub fn is_passed_by(&self, point: Point<'_>) -> bool {
         let Some(high) = self.key() else { return false };
         match point {
-            Point::At(key) => Bytewise::of(key) >= Bytewise::of(high),
-            Point::Below(key) => key > &high[..],
+            Point::At(key) => high.compare(key).is_le(),
+            Point::Below(key) => high.compare(key).is_lt(),
             Point::End => true,
         }
     }
@@ -66,10 +66,10 @@ impl<'a> Point<'a> {
 
     /// Whether a range that begins at `low` begins at or before this point.
     #[inline]
-    pub fn has_reached(self, low: &[u8]) -> bool {
+    pub fn has_reached(self, low: &Key) -> bool {
         match self {
-            Point::At(key) => Bytewise::of(low) <= Bytewise::of(key),
-            Point::Below(key) => Bytewise::of(low) < Bytewise::of(key),
+            Point::At(key) => low.compare(key).is_le(),
+            Point::Below(key) => low.compare(key).is_lt(),
             Point::End => true,
         }
     }
@@ -97,9 +97,10 @@ impl Fences {
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
-        Bytewise::of(&self.low) <= Bytewise::of(key) && self.high.is_above(key)
+        self.low.compare(key).is_le() && self.high.is_above(key)
     }
 
+    #[inline]
     pub fn covers(&self, point: Point<'_>) -> bool {
         point.has_reached(&self.low) && !self.is_beyond(point)
     }
@@ -115,6 +116,7 @@ impl Fences {
     }
 
     /// Whether `point` lies to the right of these fences, so that a search for it must move right.
+    #[inline]
     pub fn is_beyond(&self, point: Point<'_>) -> bool {
         self.high.is_passed_by(point)
     }

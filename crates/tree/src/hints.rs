@@ -5,8 +5,8 @@
 
 use std::cmp::Ordering;
 
-use crate::key::Bytewise;
-use crate::{Key, first_bytes, shared_len};
+use crate::key::{Bytewise, Head, first_word, head_of};
+use crate::{Key, shared_len};
 
 /// Never less for a greater key, but different keys may share one.
 pub type Hint = u32;
@@ -28,11 +28,16 @@ impl Prefix {
 
     #[inline]
     pub fn hint(&self, key: &[u8]) -> Hint {
+        if let Some(prefix) = self.0.head()
+            && let Some(spare_bytes) = (size_of::<Head>() - size_of::<Hint>()).checked_sub(self.0.len())
+        {
+            return (head_of(key).saturating_sub(prefix) >> (8 * spare_bytes)).min(Hint::MAX.into()) as Hint;
+        }
         let (head, tail) = key.split_at(key.len().min(self.0.len()));
         match Bytewise::of(head).cmp(Bytewise::of(&self.0)) {
             Ordering::Less => Hint::MIN,
             Ordering::Greater => Hint::MAX,
-            Ordering::Equal => Hint::from_be_bytes(first_bytes(tail)),
+            Ordering::Equal => (first_word(tail) >> u32::BITS) as Hint,
         }
     }
 }

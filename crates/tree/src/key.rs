@@ -50,6 +50,22 @@ impl Key {
         Key::from(&right[..=shared_len(left, right)])
     }
 
+    /// Compares it with any bytes. An inline key is shorter than a [`Head`], so their heads and lengths decide.
+    #[inline]
+    pub fn compare(&self, other: &[u8]) -> Ordering {
+        match self.head() {
+            Some(head) => (head, self.len()).cmp(&(head_of(other), other.len())),
+            None => Bytewise::of(self).cmp(Bytewise::of(other)),
+        }
+    }
+
+    /// Returns its head, if it is inline.
+    #[inline]
+    pub(crate) fn head(&self) -> Option<Head> {
+        let Stored::Inline { bytes, .. } = &self.0 else { return None };
+        Some(head_of(bytes))
+    }
+
     /// Roughly what it takes of the heap. Its clones share that.
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
@@ -111,11 +127,12 @@ impl Borrow<[u8]> for Key {
 impl Ord for Key {
     #[inline]
     fn cmp(&self, other: &Key) -> Ordering {
-        Bytewise::of(self).cmp(Bytewise::of(other))
+        self.compare(other)
     }
 }
 
 impl PartialOrd for Key {
+    #[inline]
     fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
         Some(self.cmp(other))
     }
@@ -161,6 +178,32 @@ pub fn first_bytes<const N: usize>(key: &[u8]) -> [u8; N] {
     })
 }
 
+/// A key's first 16 bytes. A greater key never has a lesser head, and few fences are longer than that.
+pub type Head = u128;
+
+#[inline]
+pub fn head_of(key: &[u8]) -> Head {
+    match key.first_chunk() {
+        Some(&head) => Head::from_be_bytes(head),
+        None => Head::from(first_word(key)) << 64 | Head::from(first_word(key.get(8..).unwrap_or_default())),
+    }
+}
+
+/// Returns [`first_bytes`] as a number, with no loop and no call to `memcpy`.
+#[inline]
+pub fn first_word(key: &[u8]) -> u64 {
+    let len = key.len();
+    if let Some(&word) = key.first_chunk() {
+        u64::from_be_bytes(word)
+    } else if let Some((&first, &last)) = key.first_chunk().zip(key.last_chunk()) {
+        u64::from(u32::from_be_bytes(first)) << 32 | u64::from(u32::from_be_bytes(last)) << (64 - 8 * len)
+    } else if len > 0 {
+        [0, len / 2, len - 1].into_iter().fold(0, |word, at| word | u64::from(key[at]) << (56 - 8 * at))
+    } else {
+        0
+    }
+}
+
 /// Bytes in the same order as a slice's. A request is compared with dozens of fences, and they are so short
 /// that the call to `memcmp` would cost more than the comparison.
 #[derive(PartialEq, Eq, RefCast)]
@@ -184,7 +227,8 @@ impl Ord for Bytewise {
             }
             (left, right) = (l_rest, r_rest);
         }
-        left.iter().zip(right).find(|(l, r)| l != r).map_or(left.len().cmp(&right.len()), |(l, r)| l.cmp(r))
+        // One of them has under eight bytes left. If those and its zeros tie with the other's bytes, it is the other's prefix.
+        (first_word(left), left.len()).cmp(&(first_word(right), right.len()))
     }
 }
 
@@ -198,6 +242,22 @@ impl PartialOrd for Bytewise {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_of_all_short_lengths_are_in_the_order_of_their_bytes() {
+        let with_one_byte =
+            |len: usize, at: usize, byte| (0..len).map(|n| if n == at { byte } else { 0 }).collect();
+        let keys = (0..20)
+            .flat_map(|len| (0..=len).flat_map(move |at| [1, 255].map(|byte| with_one_byte(len, at, byte))));
+        let keys: Vec<Vec<u8>> = keys.collect();
+        for one in &keys {
+            assert_eq!(first_word(one), u64::from_be_bytes(first_bytes(one)));
+            for other in &keys {
+                assert_eq!(Bytewise::of(one).cmp(Bytewise::of(other)), one.cmp(other));
+                assert_eq!(Key::from(&one[..]).compare(other), one.cmp(other));
+            }
+        }
+    }
 
     #[test]
     fn a_key_is_its_bytes_whether_it_is_inline_or_not() {

@@ -4,12 +4,15 @@
 //! guesses a branch wrongly at each of its levels. Here there are two levels, and each is bisected on numbers
 //! that lie together, with no branch at all.
 
-use crate::{Fences, High, Key, Point, first_bytes};
+use std::hint::select_unpredictable;
+
+use arrayvec::ArrayVec;
+use prefetch_index::prefetch_index;
+
+use crate::key::{Head, head_of};
+use crate::{Fences, High, Key, Point, VISITS};
 
 const CHUNK: usize = 64;
-
-/// A key's first 16 bytes. A greater key never has a lesser head, and few fences are longer than that.
-type Head = u128;
 
 #[derive(Clone, Debug)]
 pub struct KeyMap<V> {
@@ -30,7 +33,7 @@ struct Chunk<V> {
 type Place = (usize, usize);
 
 /// Where an entry was. After a change to the map, another may be there, or none.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Finger(Place);
 
 impl<V> KeyMap<V> {
@@ -64,6 +67,34 @@ impl<V> KeyMap<V> {
     #[inline]
     pub fn finger_on_floor(&self, point: Point<'_>) -> Option<Finger> {
         self.place_of_floor(point).map(Finger)
+    }
+
+    /// Returns [`KeyMap::finger_on_floor`] for at most [`VISITS`] keys. The searches take each step side by side, and so wait for
+    /// memory together.
+    pub fn fingers_on_floors(&self, keys: &[&[u8]]) -> [Option<Finger>; VISITS] {
+        let (mut fingers, mut searches) = ([None; VISITS], ArrayVec::<_, VISITS>::new());
+        if self.is_empty() {
+            return fingers;
+        }
+        for key in keys {
+            let head = head_of(key);
+            let chunk = self.heads.partition_point(|&other| other <= head).saturating_sub(1);
+            let heads = &self.chunks[chunk].heads[..];
+            searches.push(Bisection { head, chunk, heads, at: 0, len: heads.len() });
+        }
+        for _ in 0..CHUNK.ilog2() {
+            searches.iter_mut().for_each(Bisection::step);
+        }
+        for ((finger, search), key) in fingers.iter_mut().zip(&searches).zip(keys) {
+            prefetch_index(&self.chunks[search.chunk].entries, search.at);
+            let is_settled = search.heads[search.at] < search.head;
+            *finger = if is_settled {
+                Some(Finger((search.chunk, search.at)))
+            } else {
+                self.finger_on_floor(Point::At(key))
+            };
+        }
+        fingers
     }
 
     #[inline]
@@ -176,6 +207,24 @@ impl<V> KeyMap<V> {
     }
 }
 
+/// A search for the last of a chunk's `heads` that is at most `head`, or else for the first.
+struct Bisection<'a> {
+    head: Head,
+    chunk: usize,
+    heads: &'a [Head],
+    at: usize,
+    len: usize,
+}
+
+impl Bisection<'_> {
+    #[inline]
+    fn step(&mut self) {
+        let middle = self.at + self.len / 2;
+        self.at = select_unpredictable(self.heads[middle] <= self.head, middle, self.at);
+        self.len -= self.len / 2;
+    }
+}
+
 /// The position of the last key that a point has reached. Only keys with the point's own head are looked at.
 #[inline]
 fn last_reached(heads: &[Head], head: Head, has_reached: impl Fn(usize) -> bool) -> Option<usize> {
@@ -189,11 +238,6 @@ fn last_reached(heads: &[Head], head: Head, has_reached: impl Fn(usize) -> bool)
         if has_reached(middle) { reached = middle + 1 } else { beyond = middle }
     }
     reached.checked_sub(1)
-}
-
-#[inline]
-fn head_of(key: &[u8]) -> Head {
-    Head::from_be_bytes(first_bytes(key))
 }
 
 fn parts<V>((key, value): &(Key, V)) -> (&Key, &V) {

@@ -6,8 +6,8 @@
 
 use std::hint::select_unpredictable;
 
+use arrayvec::ArrayVec;
 use prefetch_index::prefetch_index;
-use smallvec::SmallVec;
 
 use crate::Records;
 use crate::hints::Hint;
@@ -53,9 +53,9 @@ pub(crate) fn prefetch_record(packed: &[u8], offset: usize) {
     RECORD_LINES.iter().for_each(|line| prefetch_index(packed, offset + line));
 }
 
-/// Asks for what these visits will touch, each at its key.
+/// Asks for what at most [`VISITS`] visits will touch, each at its key.
 pub fn prefetch_visits(visits: &[(&Records, &[u8], Visit)]) {
-    let mut searches: SmallVec<[_; VISITS]> = visits
+    let mut searches: ArrayVec<_, VISITS> = visits
         .iter()
         .filter(|(leaf, ..)| !leaf.is_empty())
         .map(|&(leaf, key, visit)| Bisection { leaf, visit, hint: leaf.hint(key), first: 0, len: leaf.len() })

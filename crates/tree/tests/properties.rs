@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use rightlink_tree::{
-    Fact, FactMap, Fences, GroupId, High, Key, KeyMap, Level, Link, Point, RangeSet, Record, Records, Version,
+    Fact, FactMap, Fences, GroupId, High, Key, KeyMap, Level, Link, Point, RangeSet, Record, Records, VISITS,
+    Version,
 };
 
 const KEYS: u8 = 16;
@@ -101,6 +102,10 @@ proptest! {
             }
         }
         prop_assert!(map.len() == model.len() && map.iter().eq(&model));
+        let lows: Vec<&[u8]> = bounds.iter().map(|(low, _)| &low[..]).collect();
+        let one_by_one = lows.iter().map(|low| map.finger_on_floor(Point::At(low)));
+        let together = lows.chunks(VISITS).flat_map(|lows| map.fingers_on_floors(lows)).take(lows.len());
+        prop_assert!(together.eq(one_by_one));
         for (low, high) in bounds {
             prop_assert_eq!(map.floor(Point::At(&low)), model.iter().rfind(|(key, _)| **key <= low));
             prop_assert_eq!(map.floor(Point::Below(&low)), model.iter().rfind(|(key, _)| **key < low));

@@ -26,6 +26,7 @@ pub fn id_depot(write: &Write) -> Option<u32> {
     }
 }
 
+#[inline]
 pub fn id_depot_of_key(key: &[u8]) -> Option<u32> {
     let (depot, rest) = key.split_first_chunk()?;
     let is_scan = rest.first_chunk().is_some_and(|time| u64::from_be_bytes(*time) < END_OF_TIMES);

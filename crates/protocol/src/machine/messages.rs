@@ -16,7 +16,7 @@ use crate::cluster::identity::unanimous_check::UnanimousCheck;
 use crate::cluster::identity::witness::Witness;
 use crate::cluster::peers::{Echo, Fit, Verdict};
 use crate::env::Env;
-use crate::message::query::{Answer, Ask, LeaderStatus, Origin, Query};
+use crate::message::query::{Answer, Ask, LeaderStatus, Origin, Query, Question};
 use crate::message::{Envelope, Message};
 use crate::roster::Change;
 use crate::storage::LogSeq;
@@ -134,7 +134,8 @@ impl Machine {
                     }
                 };
                 let asker = Origin::Search { machine: from, ticket, followed, party };
-                let query = Query { asker, ask, arrived: env.now, deadline, claim: Claim::None, seen };
+                let query =
+                    Query::new(Question { asker, ask, arrived: env.now, deadline, claim: Claim::None, seen });
                 match self.replicas.get_mut(group) {
                     Some(replica) => replica.handle_query(query, env),
                     None => env.answer(query, Answer::NotLeader(LeaderStatus::NoMajority)),

@@ -18,7 +18,7 @@ use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::cluster::leader_cache::Target;
 use crate::message::Message;
-use crate::message::query::{Ask, Origin, Query};
+use crate::message::query::{Ask, Origin, Query, Question};
 use crate::recovery::RecoveryRequest;
 use crate::replica::Replica;
 use crate::roster::{Change, is_roster_group};
@@ -113,14 +113,14 @@ impl Machine {
             && let Some(replica) = self.replicas.get_mut(home)
         {
             let asker = Origin::Client { client, id, caller: None, knows_route: true };
-            let query = Query {
+            let query = Query::new(Question {
                 asker,
                 ask: Ask::Roster(change),
                 seen: Default::default(),
                 arrived: env.now,
                 deadline,
                 claim: Claim::None,
-            };
+            });
             return replica.handle_query(query, env);
         }
         let next = match env.leader_of(home) {

@@ -9,7 +9,7 @@ use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::env::Env;
 use crate::message::Message;
-use crate::message::query::{Answer, Ask, Found, Origin, Query};
+use crate::message::query::{Answer, Ask, Found, Origin, Query, Question};
 use crate::routing::{Finished, Owner};
 use crate::{ClientId, Format, MachineId, Time};
 
@@ -29,7 +29,7 @@ impl Machine {
         if let Op::Admin(request) = op {
             return self.handle_admin(client, id, validity, &request);
         }
-        if op == Op::Ping {
+        if let Op::Ping = op {
             return self.env.reply(client, id, Outcome::Pong);
         }
         if self.is_leaving() {
@@ -63,13 +63,15 @@ impl Machine {
             seen = Seen::default();
         }
 
-        let query = |op, seen, knows_route| Query {
-            asker: Origin::Client { client, id, caller, knows_route },
-            ask: Ask::Op(op),
-            arrived: now,
-            deadline,
-            claim: Claim::None,
-            seen,
+        let query = |op, seen, knows_route| {
+            Query::new(Question {
+                asker: Origin::Client { client, id, caller, knows_route },
+                ask: Ask::Op(op),
+                arrived: now,
+                deadline,
+                claim: Claim::None,
+                seen,
+            })
         };
         let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_));
         // It is a search that gives a write its id, and that knows the path to a key.
@@ -86,7 +88,8 @@ impl Machine {
     /// Passes on what this machine's replicas have answered.
     pub(super) fn deliver_answers(&mut self) {
         let mut answered = std::mem::take(&mut self.env.answered);
-        for (Query { asker, ask, deadline, seen, .. }, answer) in answered.drain(..) {
+        for (query, answer) in answered.drain(..) {
+            let Question { asker, ask, deadline, seen, .. } = *query;
             match (asker, answer) {
                 (Origin::Search { machine, ticket, .. }, answer) => {
                     self.env.send(machine, Message::Answer { ticket, answer })

@@ -12,8 +12,11 @@ use crate::recovery::{GroupRequest, Listing};
 use crate::roster::{Change, Roster};
 use crate::{ClientId, MachineId, PartyId, Time};
 
+/// A question on its way through a replica. It passes through a dozen functions and queues, so only a pointer moves.
+pub type Query = Box<Question>;
+
 #[derive(Debug)]
-pub struct Query {
+pub struct Question {
     pub asker: Origin,
     pub ask: Ask,
     pub arrived: Time,
@@ -237,7 +240,7 @@ impl From<Point<'_>> for OwnedPoint {
     }
 }
 
-impl Query {
+impl Question {
     /// Returns the id of the write that it carries, if it carries one.
     #[inline]
     pub fn write_id(&self) -> Option<WriteId> {

@@ -21,6 +21,8 @@ pub struct Proposals {
     unsent: VecDeque<Batch>,
     sent: VecDeque<(Index, Bytes, Waiters)>,
     bytes: usize,
+    /// The bytes and the commands of the last entry, as a guess at the next.
+    last_size: (usize, usize),
     /// How many commands have been accepted, and how many of those applied.
     accepted: u64,
     applied: u64,
@@ -33,7 +35,6 @@ pub struct Probe(u64);
 /// For each command of an entry, the query that it came from.
 pub type Waiters = Vec<Option<Query>>;
 
-#[derive(Default)]
 struct Batch {
     commands: Vec<u8>,
     waiters: Waiters,
@@ -48,6 +49,7 @@ impl Proposals {
             unsent: VecDeque::new(),
             sent: VecDeque::new(),
             bytes: 0,
+            last_size: (0, 0),
             accepted: 0,
             applied: 0,
         }
@@ -76,7 +78,9 @@ impl Proposals {
 
     fn encode(&mut self, command: &Command<'_>) -> &mut Waiters {
         if self.unsent.back().is_none_or(|batch| batch.commands.len() >= self.entry_bytes) {
-            self.unsent.push_back(Batch::default());
+            let (commands, waiters) =
+                (Vec::with_capacity(self.last_size.0), Vec::with_capacity(self.last_size.1));
+            self.unsent.push_back(Batch { commands, waiters });
         }
         let batch = self.unsent.back_mut().expect("just ensured");
         let start = batch.commands.len();
@@ -120,6 +124,7 @@ impl Proposals {
             })
         {
             let Batch { mut commands, waiters } = self.unsent.pop_front().expect("just seen");
+            self.last_size = (commands.len().min(self.entry_bytes), waiters.len());
             // The log's limits count an entry by its length, and a buffer that has grown may be twice as large.
             commands.shrink_to_fit();
             let commands = Bytes::from(commands);

@@ -8,7 +8,6 @@ use super::snapshot::Snapshots;
 use crate::base::identity::receipt::CommitReceipt;
 use crate::base::raft::Payload;
 use crate::env::Env;
-use crate::message::query::Query;
 use crate::ops::{Command, LoggedWrite, WriteEffect};
 use crate::{Index, ops};
 
@@ -85,7 +84,11 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
             }
             if let (Some(leader), Some(waiters)) = (&mut leader, &mut waiters) {
                 let waiter = waiters.next().expect("an entry has more commands than waiters");
-                assert_eq!(waiter.as_ref().and_then(Query::write_id), id, "a write has met another's waiter");
+                assert_eq!(
+                    waiter.as_ref().and_then(|query| query.write_id()),
+                    id,
+                    "a write has met another's waiter"
+                );
                 leader.handle_applied(waiter, applied, core, env);
             }
         }

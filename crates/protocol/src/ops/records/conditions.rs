@@ -17,7 +17,7 @@ use super::logged;
 use crate::Moment;
 use crate::base::planted::planted;
 use crate::env::Env;
-use crate::message::query::{Answer, Ask, Query};
+use crate::message::query::{Answer, Ask, Query, Question};
 use crate::ops::{Command, Proposals, WriteEffect};
 use crate::state::GroupState;
 
@@ -37,7 +37,7 @@ impl ConditionalWrites {
             let reason = "the group's leader could not tell in time what record the key has";
             return env.answer(query, Answer::failed(FailureKind::Busy, reason));
         }
-        self.bytes += size_of::<Query>() + write_of(&query).key().len() + query.ask.value_bytes();
+        self.bytes += size_of::<Question>() + write_of(&query).key().len() + query.ask.value_bytes();
         self.waiting.push(query);
     }
 

@@ -1,7 +1,7 @@
 //! The nodes of one level of one group, in key order.
 
+use arrayvec::ArrayVec;
 use rightlink_tree::{Finger, KeyMap, Point, VISITS, Visit, prefetch, prefetch_visits};
-use smallvec::SmallVec;
 
 use crate::state::Node;
 
@@ -20,9 +20,11 @@ impl LevelNodes {
     /// Readies the processor's cache for up to [`VISITS`] visits. Each loop only begins fetches for the next.
     pub fn expect<'a>(&mut self, visits: impl Iterator<Item = (&'a [u8], Visit)>) {
         self.expected.clear();
-        let mut nodes = SmallVec::<[_; VISITS]>::new();
-        for (key, visit) in visits {
-            let Some(finger) = self.slots.finger_on_floor(Point::At(key)) else { continue };
+        let mut nodes = ArrayVec::<_, VISITS>::new();
+        let visits: ArrayVec<_, VISITS> = visits.take(VISITS).collect();
+        let keys: ArrayVec<_, VISITS> = visits.iter().map(|&(key, _)| key).collect();
+        for (&(key, visit), finger) in visits.iter().zip(self.slots.fingers_on_floors(&keys)) {
+            let Some(finger) = finger else { continue };
             let node = &self.slots.at(finger).expect("just found").node;
             prefetch(&node.header);
             prefetch(&node.body);
@@ -34,7 +36,7 @@ impl LevelNodes {
         self.expected.reverse();
         let images =
             nodes.iter().filter_map(|&(node, key, visit)| Some((&**node.leaf()?.image()?, key, visit)));
-        let images: SmallVec<[_; VISITS]> = images.inspect(|(image, ..)| prefetch(*image)).collect();
+        let images: ArrayVec<_, VISITS> = images.inspect(|(image, ..)| prefetch(*image)).collect();
         prefetch_visits(&images);
     }
 

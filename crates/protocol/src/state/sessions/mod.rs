@@ -40,9 +40,11 @@ const BATCH_BYTES: usize = 64 << 10;
 /// A proxy can invent others behind it. A session tells so many of its chains apart, and keeps the rest as unknown.
 const MAX_CHAINS_A_PROXY: usize = 4;
 
+/// So few sessions stay in the processor's cache by themselves.
+const ALWAYS_CACHED: usize = 64;
+
 /// Callers choose the ids, and must not be able to choose ones that collide. The map's order does not depend on the hashes.
-#[expect(clippy::disallowed_types, reason = "nothing that a simulation can observe depends on it")]
-type SecretHasher = std::hash::RandomState;
+type SecretHasher = ahash::RandomState;
 
 #[derive(Clone, Debug, Default)]
 pub struct Sessions {
@@ -115,7 +117,36 @@ pub enum Verdict {
 
 impl Sessions {
     /// Judges a write that is routed by `key`. If it is new, it is recorded as applied, with this `ending`.
+    #[inline]
     pub fn admit(&mut self, attempt: &Attempt, key: &[u8], ending: &Ending) -> Verdict {
+        if *ending == Ending::Written && self.admit_as_next(attempt, key) {
+            return Verdict::New;
+        }
+        self.admit_any(attempt, key, ending)
+    }
+
+    /// Records a plain write that only sets a bit of a session with one part, as nearly all do. Returns whether it was one.
+    #[inline]
+    fn admit_as_next(&mut self, attempt: &Attempt, key: &[u8]) -> bool {
+        let (id, Some(via)) = (&attempt.id, attempt.via) else { return false };
+        let scope = attempt.scope(id_depot_of_key(key));
+        let of_other_kind =
+            if scope.depot.is_some() { self.by_id.len() - self.confined } else { self.confined };
+        if of_other_kind > 0
+            || id.stamp < self.floor
+            || RecoveryNumber::first_stamp_before(id.stamp) > self.floor
+        {
+            return false;
+        }
+        match self.by_id.get_mut(&scope).map(|parts| &mut parts.by_chain[..]) {
+            Some([(chain, session)]) if *chain == via.proxies => {
+                session.record_in_last_block(id, Reach::of(key))
+            }
+            _ => false,
+        }
+    }
+
+    fn admit_any(&mut self, attempt: &Attempt, key: &[u8], ending: &Ending) -> Verdict {
         let id = &attempt.id;
         if id.stamp < self.floor {
             return Verdict::TooOld;
@@ -229,6 +260,9 @@ impl Sessions {
 
     /// Looks at these sessions side by side, so that [`Sessions::admit`] finds them in the processor's cache.
     pub fn prefetch<'a>(&self, writes: impl Iterator<Item = (&'a Attempt, &'a [u8])>) {
+        if self.by_id.len() <= ALWAYS_CACHED {
+            return;
+        }
         let scopes = writes.map(|(attempt, key)| attempt.scope(id_depot_of_key(key)));
         scopes.filter_map(|scope| self.by_id.get(&scope)).for_each(prefetch);
     }

@@ -83,6 +83,7 @@ impl Default for Reach {
 }
 
 impl Reach {
+    #[inline]
     pub fn of(key: &[u8]) -> Reach {
         Reach { first: prefix(key), last: prefix(key) }
     }
@@ -154,6 +155,23 @@ impl Session {
             }
         }
         verdict
+    }
+
+    /// Does what [`Session::hear`] and [`Session::record`] would for a new write that ends as written, if that leaves the
+    /// size as it is. Returns whether it has.
+    #[inline]
+    pub fn record_in_last_block(&mut self, id: &WriteId, key: Reach) -> bool {
+        let (new, settled_below) = (Block::of(id.number), self.settled_below.max(id.settled_below));
+        let settles_nothing = self.cursors.is_empty()
+            && self.ext.revisions.is_empty()
+            && self.applied.first().is_some_and(|first| first.first / BLOCK >= settled_below / BLOCK);
+        let is_open = |last: &&mut Block| last.first == new.first && last.bits & new.bits == 0;
+        let is_usual = settles_nothing && id.number >= settled_below && self.applied.len() <= MAX_BLOCKS;
+        let Some(last) = self.applied.last_mut().filter(is_open).filter(|_| is_usual) else { return false };
+        last.bits |= new.bits;
+        (self.newest, self.settled_below) = (self.newest.max(id.stamp), settled_below);
+        self.reach.widen(key);
+        true
     }
 
     /// Returns a copy for a group that takes over these `keys`, unless the client has written none of them.

@@ -145,7 +145,6 @@ fn bursts_under_known_sessions_do_not_use_up_the_room_of_other_depots() {
 
 #[test]
 fn no_caller_can_tell_which_sessions_collide() {
-    use std::hash::BuildHasher;
     let hash = || Sessions::default().by_id.hasher().hash_one(Scope { session: SessionId(7), depot: None });
     assert_ne!(hash(), hash());
 }
@@ -331,4 +330,40 @@ fn revisions_are_kept_through_a_move_until_they_are_settled_and_are_bounded() {
     assert_eq!(receiver.put(&id(1, 1, 10), b"k"), REPEAT);
     receiver.put(&id(last + 1, last + 1, 10), b"k");
     assert_eq!(receiver.total_bytes(), SESSION_BYTES + BLOCK_BYTES);
+}
+
+#[test]
+fn the_shortcut_for_plain_writes_changes_no_verdict_and_no_state() {
+    let mut shortcuts = 0;
+    for seed in 0..200 {
+        let (mut rng, mut quick, mut general) =
+            (fastrand::Rng::with_seed(seed), Sessions::default(), Sessions::default());
+        let mut ways = [Via::DIRECT, through(&[1]), through(&[2])];
+        rng.shuffle(&mut ways);
+        for step in 0..300u64 {
+            let via = ways[if rng.u16(..300) == 0 { rng.usize(..3) } else { 0 }];
+            let id = id(
+                step + rng.u64(..20),
+                step.saturating_sub(rng.u64(..80)) + rng.u64(..8),
+                step + rng.u64(..9),
+            );
+            let key = [&rng.u32(..2).to_be_bytes()[..], &[0; 8]].concat();
+            let ending = match rng.u8(..) {
+                0 => Ending::Kept,
+                1 => Ending::Revised(Revision(step)),
+                2 => Ending::Cleared(None),
+                _ => Ending::Written,
+            };
+            if rng.u8(..) == 0 {
+                [&mut quick, &mut general]
+                    .into_iter()
+                    .for_each(|sessions| sessions.raise_floor(Stamp(step + 5)));
+            }
+            let attempt = Attempt::new(id, Some(via));
+            shortcuts += usize::from(quick.clone().admit_as_next(&attempt, &key));
+            assert_eq!(quick.admit(&attempt, &key, &ending), general.admit_any(&attempt, &key, &ending));
+            assert_eq!((codec::encode(&quick), quick.bytes), (codec::encode(&general), general.bytes));
+        }
+    }
+    assert!(shortcuts > 5_000, "{shortcuts}");
 }
