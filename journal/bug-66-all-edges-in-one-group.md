@@ -1,6 +1,6 @@
 # Bug 66: every depot's edge could sit in one group
 
-Status: partly fixed
+Status: fixed. [One planner](one-planner.md) has replaced the rules below, and closed [what they left open](#what-is-still-open).
 
 ## How it showed
 

@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use rightlink_tree::first_bytes;
+use rightlink_tree::{Fences, first_bytes};
 use rightlink_wire::Write;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,16 @@ pub fn id_depot_of_key(key: &[u8]) -> Option<u32> {
     let (depot, rest) = key.split_first_chunk()?;
     let is_scan = rest.first_chunk().is_some_and(|time| u64::from_be_bytes(*time) < END_OF_TIMES);
     Some(u32::from_be_bytes(*depot)).filter(|&depot| depot <= u16::MAX.into() || is_scan)
+}
+
+/// Returns all the keys of the depot, if `key` is a scan's. The bounds are as short as the fences between depots are.
+pub fn depot_around_scan(key: &[u8]) -> Option<Fences> {
+    fn shortened(depot: &[u8; DEPOT_BYTES]) -> &[u8] {
+        &depot[..depot.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
+    }
+    let depot = id_depot_of_key(key).filter(|_| key.len() >= SCAN_BYTES)?;
+    let next = depot.checked_add(1).map(u32::to_be_bytes);
+    Some(Fences::new(shortened(&depot.to_be_bytes()), next.as_ref().map(shortened)))
 }
 
 /// Returns the key by which a range delete's id is kept. Its bound may have only part of a time, or only part of a depot.

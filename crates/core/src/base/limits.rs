@@ -62,7 +62,7 @@ pub struct Limits {
     pub shortest_scrub_rest: Duration,
     /// How often a leader looks at its load. All the patience of balancing is counted in these.
     pub balance_window: Duration,
-    /// A leader with so many requests a second batches them well. Right edges are gathered until their leaders have that.
+    /// A leader with so many requests a second batches them well, and could bear about ten times as many.
     pub batch_rate: f32,
     /// A right edge stays with a group for at least this long before it moves on for the disks' sake.
     pub shortest_stay: Duration,
@@ -90,9 +90,9 @@ impl Limits {
         self.session_life / 4
     }
 
-    /// Returns the strain above which a leader has more load than it should bear.
-    pub fn most_strain(&self) -> f32 {
-        crate::base::limits::SPREAD_ABOVE * self.batch_rate
+    /// Returns the requests a second from which a group is busy. The planner then hears of it, and its lead does not go home.
+    pub fn busy_rate(&self) -> f32 {
+        self.batch_rate / 8.0
     }
 
     /// Returns the longest that right edges wait before they move on from machines that they have filled.
@@ -142,10 +142,6 @@ impl Default for Limits {
         }
     }
 }
-
-/// A leader spreads its load once its strain is this many times the rate to which edges are gathered. The gap keeps
-/// edges from going to and fro.
-pub const SPREAD_ABOVE: f32 = 1.7;
 
 /// A sender with no more than this many requests at once is not the cause of an overload, and is served even when
 /// the queue is full. Scanners and operators' tools are among them.

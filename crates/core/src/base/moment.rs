@@ -21,12 +21,9 @@ pub enum Moment {
     PostPassedRight,
     Relinked,
 
-    /// The balancer's own offers: of an edge or a hot leaf by an overloaded leader, of an edge to a leader that gathers
-    /// them or to one that takes them all, of a run for its requests or for its bytes, and of an interior node whose
-    /// children have left.
+    /// The balancer's offers: of an edge or a hot leaf, of a run for its requests or for its bytes, and of an interior node
+    /// whose children have left.
     SpotOffered,
-    EdgeOfferedToGather,
-    EdgeOfferedToSuccessor,
     WarmRunOffered,
     ColdRunOffered,
     InteriorOffered,
@@ -36,7 +33,7 @@ pub enum Moment {
     /// A range that a bulk load has named is offered, and has left.
     ScatterOffered,
     Scattered,
-    /// A leader hands over because a follower has more time.
+    /// A leader hands over because the planner says so.
     LeadShed,
     /// The machine was found slow by its peers, or its disk failed, and it is to lead nothing for a while.
     ProbationBegun,

@@ -167,6 +167,18 @@ impl Machine {
                 self.replicas.roll_call.hear(group, outlook);
                 env.leader_cache.hear(group, from, outlook, env.now, &env.roster)
             }
+            Message::Demand(demand) => {
+                let home = env.roster.home();
+                env.send(from, Message::LeaderStatus(home, self.replicas.outlook_for_searches(home, env)));
+                if let Some(planner) = &mut self.planner {
+                    planner.handle_demand(*demand, env.now);
+                }
+            }
+            Message::Orders(orders) => {
+                if let Some(replica) = self.replicas.active_mut(orders.group) {
+                    replica.handle_orders(*orders);
+                }
+            }
             Message::Ping => env.send(from, Message::Here),
             Message::Here => env.overlay.handle_here(from),
             Message::Survey(message) => {

@@ -57,6 +57,7 @@ use crate::cluster::identity::twins::Eviction;
 use crate::cluster::identity::witness::Witness;
 use crate::cluster::large_envelopes::LargeEnvelopes;
 use crate::cluster::liveness_reports::LivenessReports;
+use crate::cluster::load::planner::Planner;
 use crate::env::{self, Env};
 use crate::message::query::Ask;
 use crate::message::{Envelope, Message};
@@ -99,6 +100,8 @@ pub struct Machine {
     relays: Relays,
     survey: Survey,
     gossiper: Gossiper,
+    /// Exists while this machine leads the roster's group.
+    planner: Option<Planner>,
     upkeep: RosterSync,
     rivals: Rivals,
     leaving: Leaving,
@@ -194,6 +197,7 @@ impl Machine {
             relays: Relays::default(),
             survey: Survey::default(),
             gossiper: Gossiper::default(),
+            planner: None,
             upkeep: RosterSync::new(&env),
             rivals: Rivals::new(now),
             leaving: Leaving::default(),
@@ -421,6 +425,11 @@ impl Machine {
         env.peers.forget_unlisted(env.now, &env.roster);
         self.replicas.tick(env);
         self.upkeep.tick(&self.replicas, env);
+        if self.replicas.get(env.roster.home()).is_some_and(|home| home.leads()) {
+            self.planner.get_or_insert_with(|| Planner::new(env)).tick(env);
+        } else {
+            self.planner = None;
+        }
         LivenessReports::tick(env);
         Alarms::tick(env);
         Witness::tick(env);

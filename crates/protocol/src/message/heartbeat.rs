@@ -61,6 +61,8 @@ pub struct ReplicaHeartbeat {
 extension! {
     #[derive(Copy)]
     pub struct ReplicaHeartbeatExt for ReplicaHeartbeat {
+        /// How many reads clients have sent to this replica in place of its leader.
+        70 => pub follower_reads: u64,
     }
 }
 

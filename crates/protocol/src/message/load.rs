@@ -1,6 +1,8 @@
-//! Reports of load, and offers of work.
+//! Reports of load, the planner's orders, and offers of work.
 
-use rightlink_tree::GroupId;
+use std::time::Duration;
+
+use rightlink_tree::{GroupId, High};
 use rightlink_wire::{Address, Stamp};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,7 @@ pub struct MachineLoad {
     pub busy: f32,
     /// Whether work queued at the last reading: for its thread, for a core or for the network.
     pub is_congested: bool,
+    /// The capacity of a sound machine, as a multiple of what this one has shown.
     pub handicap: f32,
     /// That it can put to use.
     pub cores: f32,
@@ -39,13 +42,6 @@ impl Default for MachineLoad {
     }
 }
 
-impl MachineLoad {
-    /// Returns what the machine would have to bear with `rate` more requests a second.
-    pub fn strain_with(&self, rate: f32) -> f32 {
-        self.handicap * (self.rate + rate)
-    }
-}
-
 /// What a group's leader reports.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Load {
@@ -53,11 +49,9 @@ pub struct Load {
     pub leader: MachineId,
     /// Requests a second.
     pub rate: f32,
-    /// Those of them that read leaves in which nothing has lately been written. Only a group with edges counts them.
+    /// These three are set only by releases of format 7.
     pub old_reads: f32,
-    /// Its writes a second over the last few hundred, of which each depot counts for at most one.
     pub trickle: f32,
-    /// Whether it has so few writes that its edges may not show, and are placed by the trickle.
     pub is_quiet: bool,
     /// Whether its writes arrive at right edges, or it has agreed to take some.
     pub has_edges: bool,
@@ -80,16 +74,6 @@ pub struct Load {
 }
 
 impl Load {
-    /// Returns the requests a second of the leader's machine, times its handicap.
-    pub fn strain(&self) -> f32 {
-        self.burden.strain_with(0.0)
-    }
-
-    /// Returns the requests a second that arrive at the group's edges, if it has any.
-    pub fn edge_rate(&self) -> f32 {
-        (self.rate - self.old_reads).max(0.0)
-    }
-
     /// As it would be with so many more requests a second and bytes, or fewer.
     pub fn shifted(mut self, rate: f32, bytes: f32) -> Load {
         self.rate = (self.rate + rate).max(0.0);
@@ -97,6 +81,60 @@ impl Load {
         self.fullness = (self.fullness + bytes).max(0.0);
         self
     }
+}
+
+/// What the leader of a group that is not idle tells the planner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Demand {
+    pub load: Load,
+    pub spots: Vec<SpotDemand>,
+    /// The time since a spot last came or went.
+    pub unchanged_for: Duration,
+    /// It has offered spots that have not left yet. They are not among its own.
+    pub is_giving: bool,
+    /// Its leader's queue of requests is full or long, so its clients may want more than the rate says.
+    pub has_backlog: bool,
+    /// A member has been away or unfit for longer than a restart takes.
+    pub lacks_member: bool,
+    /// Its leader's disk could fill before its edges have had their usual stay.
+    pub is_short_of_room: bool,
+}
+
+/// A place that takes requests with it and next to no data: a right edge, or a few hot leaves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SpotDemand {
+    /// Names the spot. An edge keeps its high key however often it splits or moves.
+    pub high: High,
+    /// Requests a second.
+    pub rate: f32,
+    pub is_edge: bool,
+    pub may_move: bool,
+}
+
+/// What the planner asks of one group's leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Orders {
+    pub group: GroupId,
+    /// The stamp of the demand on which they rest.
+    pub basis: Stamp,
+    /// Edges should move before their clients have had time to connect to the next leader.
+    pub is_urgent: bool,
+    pub orders: Vec<Order>,
+}
+
+/// One move.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    Spot {
+        high: High,
+        to: GroupId,
+    },
+    /// Gives a run of other leaves, with at most so many requests a second.
+    Leaves {
+        rate: f32,
+        to: GroupId,
+    },
+    Lead(MachineId),
 }
 
 /// Why a giver offers a run, and what would go with it.
@@ -109,30 +147,12 @@ pub struct MoveProposal {
     pub bytes: f32,
 }
 
-impl MoveProposal {
-    /// Returns whether an edge or a few hot leaves are offered, which bring requests and next to no data.
-    pub fn is_for_spot(&self) -> bool {
-        matches!(self.reason, Reason::Gather | Reason::Spread | Reason::MoveOn | Reason::Disperse)
-            && self.bytes == 0.0
-    }
-
-    /// Returns how much of the giver's trickle goes with the run.
-    pub fn trickle(&self) -> f32 {
-        match self.reason {
-            Reason::Trickle => self.rate,
-            _ => self.giver.trickle * (self.rate / self.giver.rate.max(f32::MIN_POSITIVE)).min(1.0),
-        }
-    }
-}
-
-/// Why a run is offered.
+/// Why a run is offered. Only releases of format 7 give the reasons that have no comment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
-    /// The run is an edge of a leader that has too few requests to batch them.
     Gather,
-    /// The giver has more requests than it should bear.
+    /// The planner has ordered the move of some leaves for the sake of their requests.
     Spread,
-    /// The run is an edge, and all of the giver's edges are going to the receiver.
     MoveOn,
     /// The giver has more data than the receiver.
     Fuller,
@@ -140,10 +160,10 @@ pub enum Reason {
     Following,
     /// The run is empty, and a bulk load is about to fill it.
     Scatter,
-    /// The run is an edge, and too many edges depend on two of the giver's machines.
     Disperse,
-    /// The run is where some of a quiet group's writes land, and too many such writes depend on two of its machines.
     Trickle,
+    /// The planner has ordered the move of an edge.
+    Edge,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

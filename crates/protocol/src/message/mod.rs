@@ -19,7 +19,7 @@ use crate::base::identity::incarnation::IncarnationDigest;
 use crate::message::heartbeat::{MachineHeartbeat, ReplicaHeartbeat};
 use crate::message::identity::{Comparison, Descent, Seniority};
 use crate::message::leaves::HandoffMessage;
-use crate::message::load::Gossip;
+use crate::message::load::{Demand, Gossip, Orders};
 use crate::message::query::{Answer, Ask, Author, LeaderStatus, Ticket};
 use crate::message::quorum::QuorumMessage;
 use crate::message::receipts::ReceiptMessage;
@@ -113,6 +113,9 @@ pub(crate) enum Message {
     Quorum(Box<QuorumMessage>),
     /// Between a group and its outside witnesses.
     Receipts(GroupId, ReceiptMessage),
+    /// To the planner, which acknowledges it with the status of the roster's group.
+    Demand(Box<Demand>),
+    Orders(Box<Orders>),
 }
 
 impl Envelope {

@@ -136,7 +136,7 @@ fn dispersed_edges_leave_the_groups_of_a_dead_machine() -> Result<(), Violation>
 /// Gathered, these edges would stay for two minutes. A group that has only a few of them must not move on sooner.
 #[test]
 fn dispersed_edges_stay_as_long_as_gathered_ones() -> Result<(), Violation> {
-    let moves = |world: &World| world.coverage().reached.get(&Moment::EdgeOfferedToSuccessor).copied();
+    let moves = |world: &World| world.coverage().reached.get(&Moment::SpotOffered).copied();
     let mut depots = Depots::new(18, 12)?;
     depots.work(200, 30)?;
     let moves_before = moves(&depots.world);
@@ -219,11 +219,10 @@ fn two_quiet_depots_are_parted_at_their_edges() -> Result<(), Violation> {
     Ok(())
 }
 
-/// Expected to fail (bug 66). One depot has 300 writes a second, so the dispersal of requests gives it three of the six
-/// machines to itself, and leaves all the others on the other three.
+/// One depot has 300 writes a second. If only requests were counted, it would get three of the six machines to itself, and
+/// all the others would be left on the other three.
 #[test]
-#[should_panic(expected = "of 17 depots")]
-fn known_66_quiet_depots_are_dispersed_beside_a_very_busy_one() {
+fn quiet_depots_are_dispersed_beside_a_very_busy_one() {
     let mut depots = Depots::with_leaves(6, 17, Settings::default().leaf_records).unwrap();
     for tick in 0..100 * 100 {
         (0..3).for_each(|_| depots.insert(0));

@@ -82,14 +82,17 @@ fn edges_move_on_to_fill_every_disk_and_clients_hear_of_it_first() -> Result<(),
     let mut world = cluster(18, SECOND / 4)?;
     let mut load = Load::new(&mut world, 8).with_depots(2 * 4);
     load.offer(&mut world, 2 * BATCH_RATE, 10 * SECOND)?;
-    let report = load.offer(&mut world, 2 * BATCH_RATE, 40 * SECOND)?;
-    // Unless they are told, each of the eight clients is forwarded once for each edge that moves.
-    let forwards = (report.hops - 1.0) * report.goodput * 40.0;
-    assert!(
-        report.handoffs > 2 * 20 && forwards < 2.0 * report.handoffs as f64,
-        "{forwards} forwards: {report:?}"
-    );
-    assert_disks_are_even(&mut world)
+    let (mut handoffs, mut forwards) = (0, 0.0);
+    for _ in 0..2 {
+        let report = load.offer(&mut world, 2 * BATCH_RATE, 40 * SECOND)?;
+        handoffs += report.handoffs;
+        forwards += (report.hops - 1.0) * report.goodput * 40.0;
+        // Unless they are told, each of the eight clients is forwarded once for each edge that moves.
+        assert!(forwards < 2.0 * handoffs as f64, "{forwards} forwards: {report:?}");
+        assert_disks_are_even(&mut world)?;
+    }
+    assert!(handoffs > 2 * 20, "{handoffs} handoffs");
+    Ok(())
 }
 
 /// Each set of three machines has its share of the edges, so these have nowhere to move on to.

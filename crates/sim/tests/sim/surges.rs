@@ -1,37 +1,89 @@
-//! How quickly placement meets a sudden load.
+//! The planner meets a sudden load, leaves busy leads alone, and is not missed while it is down.
 
 use std::time::Duration;
 
-use rightlink_protocol::roster::Settings;
+use rightlink_protocol::admin::Chore;
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
-use rightlink_sim::world::{Costs, Setup, World};
+use rightlink_sim::world::{Costs, Crash, Fault, Setup, World};
 
 const SECOND: Duration = Duration::from_secs(1);
+const BATCH_RATE: u32 = 1000;
 
-/// Expected to fail. It passes with the planner of `journal/one-planner.md`.
-#[test]
-#[should_panic(expected = "the step was not met")]
-fn an_unannounced_tenfold_step_fails_nothing_and_is_settled_in_three_seconds() {
-    step().unwrap();
+fn cluster(machines: u32, costs: Option<Costs>) -> Result<World, Violation> {
+    let limits = Limits { batch_rate: BATCH_RATE as f32, ..Limits::default() };
+    let settings = Settings { leaf_records: 64, ..Settings::default() };
+    let mut world = World::new(Setup { machines, settings, limits, costs, ..Setup::default() });
+    world.await_groups()?;
+    Ok(world)
+}
+
+/// Counts the turns in which some leader offered edges.
+fn offers(world: &World) -> Option<impl PartialEq + std::fmt::Debug + use<>> {
+    world.coverage().reached.get(&Moment::SpotOffered).copied()
 }
 
 /// A leader serves about 5,500 requests a second, and the busiest depot comes to have 3,900.
-fn step() -> Result<(), Violation> {
-    let limits = Limits { batch_rate: 1000.0, ..Limits::default() };
-    let settings = Settings { leaf_records: 64, ..Settings::default() };
-    let costs = Some(Costs::on_cores(24));
-    let mut world = World::new(Setup { machines: 24, settings, limits, costs, ..Setup::default() });
-    world.await_groups()?;
-    let offers = |world: &World| world.coverage().reached.get(&Moment::SpotOffered).copied();
+#[test]
+fn an_unannounced_tenfold_step_fails_nothing_and_is_settled_in_three_seconds() -> Result<(), Violation> {
+    let mut world = cluster(24, Some(Costs::on_cores(24)))?;
     let mut load = Load::of_depots(&mut world, 8, 100);
     load.offer(&mut world, 2000, 20 * SECOND)?;
     let step = load.offer(&mut world, 20_000, 3 * SECOND)?;
     let offers_before = offers(&world);
     let after = load.offer(&mut world, 20_000, 3 * SECOND)?;
-    world.check_history()?;
-    let is_settled = offers(&world) == offers_before && after.elections == 0 && after.p99 < SECOND / 10;
-    assert!(step.failed + after.failed == 0 && is_settled, "the step was not met: {step:?}, then {after:?}");
+    assert!(step.failed + after.failed == 0 && after.p99 < SECOND / 10, "{step:?}, then {after:?}");
+    assert_eq!((offers(&world), after.elections), (offers_before, 0), "edges or leads are still moving");
+    world.check_history()
+}
+
+#[test]
+fn without_a_planner_nothing_moves_and_nothing_fails() -> Result<(), Violation> {
+    let mut world = cluster(18, None)?;
+    let mut load = Load::of_depots(&mut world, 4, 20);
+    load.offer(&mut world, BATCH_RATE / 2, 8 * SECOND)?;
+    let roster = world.roster().clone();
+    let majority = &roster.members_of(roster.home())[..3];
+    majority.iter().try_for_each(|&member| world.inject(Fault::Crash(member, Crash::Kill)))?;
+    let offers_before = offers(&world);
+    assert_eq!(load.offer(&mut world, 4 * BATCH_RATE, 3 * SECOND)?.failed, 0);
+    assert_eq!(offers(&world), offers_before);
+
+    majority.iter().try_for_each(|&member| world.inject(Fault::Restart(member)))?;
+    assert_eq!(load.offer(&mut world, 4 * BATCH_RATE, 5 * SECOND)?.failed, 0);
+    assert_ne!(offers(&world), offers_before, "the next planner has not spread the load");
+    world.check_history()
+}
+
+#[test]
+fn a_lead_goes_home_only_once_it_is_no_longer_busy() -> Result<(), Violation> {
+    let mut world = cluster(3, None)?;
+    let mut load = Load::of_depots(&mut world, 4, 20);
+    let home = world.leader_of(FIRST_GROUP).expect("the group has a leader");
+    world.inject(Fault::Crash(home, Crash::Kill))?;
+    load.offer(&mut world, BATCH_RATE / 2, 2 * SECOND)?;
+    world.inject(Fault::Restart(home))?;
+    load.offer(&mut world, BATCH_RATE / 2, 8 * SECOND)?;
+    assert_ne!(world.leader_of(FIRST_GROUP), Some(home));
+    world.run_for(4 * SECOND)?;
+    assert_eq!(world.leader_of(FIRST_GROUP), Some(home));
+    world.check_history()
+}
+
+#[test]
+fn reads_that_followers_serve_count_as_the_groups_demand() -> Result<(), Violation> {
+    let mut world = cluster(3, None)?;
+    world.hold(Chore::Balance, 1000 * SECOND);
+    let leader = world.leader_of(FIRST_GROUP).expect("the group has a leader");
+    let mut load = Load::new(&mut world, 20);
+    load.offer(&mut world, 2000, SECOND)?;
+    (0..50).for_each(|_| world.tell_busy(leader, 1.0));
+    load.offer(&mut world, 2000, 4 * SECOND)?;
+    let status = world.machine(leader).expect("it is up").status();
+    assert!(status.counters.reads < 5000, "the leader served {} of 7,000 reads", status.counters.reads);
+    let demand: u64 = status.replicas.iter().map(|replica| replica.load).sum();
+    assert!((1800..2200).contains(&demand), "{demand}");
     Ok(())
 }

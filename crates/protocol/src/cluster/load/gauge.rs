@@ -3,10 +3,11 @@
 //! Machines are compared by counting requests, since a count is steady where a thread's busy time is not:
 //! the more that arrives, the larger the batches and the less each request costs. But the rate that a machine can bear
 //! depends on its cores, its host and its network, and the witness to that is queueing delay. A machine whose work
-//! queues takes on a *handicap*, by which each of its requests weighs more. Its rate times its handicap is its *strain*.
+//! keeps queueing has shown its capacity. It reports by what factor that falls short of a sound machine's, and the planner
+//! weighs its work by that *slowness*. Operators see it as `handicap`.
 //!
-//! Work also queues when all machines share one bottleneck, such as a host's cores. The cure for that is fewer leaders
-//! and not more, so a machine takes on a handicap only while few others are congested.
+//! Work also queues when all machines share one bottleneck, such as a host's cores. That says nothing about any one of them,
+//! so a machine measures its capacity only while few others are congested.
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use crate::{Limits, MachineId, Time};
 const READING_SPAN: Duration = Duration::from_secs(1);
 /// A thread that is busy for more than this share of the time keeps most requests waiting.
 const SATURATED: f32 = 0.9;
+const AT_EASE: f32 = 0.5;
 /// A thread that waits this long for a core, on average, shares its host with more work than there are cores for.
 const LONG_CORE_WAIT: Duration = Duration::from_micros(250);
 /// A read has queued if its quorum took this much longer than three round trips at their quickest. Between virtual
@@ -25,16 +27,16 @@ const READ_QUEUEING: Duration = Duration::from_millis(15);
 /// The quickest round trip is taken to grow by this factor at each reading, so that a changed network is learnt.
 const ROUND_TRIP_DRIFT: f32 = 1.005;
 /// Work must queue for this many readings in a row. By then gossip has shown whether it queues everywhere.
-const READINGS_BEFORE_HANDICAP: u32 = 3;
+const READINGS_AT_CAPACITY: u32 = 3;
 /// No more than this share of the other leaders may be congested meanwhile.
 const FEW: f32 = 0.25;
-/// A handicap rises by this factor, which about halves the rate even if only two others can take the rest.
-const HANDICAP_RISE: f32 = 2.5;
-/// It rises at least until the strain is this many times the most that a machine may bear.
-const OVERSHOOT: f32 = 1.25;
-const MAX_HANDICAP: f32 = 8.0;
-/// A handicap halves in six minutes of calm readings. Load that returns to a weak machine must leave it again.
-const HANDICAP_FADE: f32 = 1.002;
+/// A sound machine bears so many times the batch rate.
+const SOUND_CAPACITY: f32 = 10.0;
+/// One measurement raises the slowness by at most this factor, since the queue may have had another cause.
+const GREATEST_RISE: f32 = 2.5;
+const GREATEST_SLOWNESS: f32 = 8.0;
+/// The slowness halves in six minutes of calm readings. Load that returns to a weak machine must leave it again.
+const FADE: f32 = 1.002;
 /// One thread runs the machine, and keeps only so many others busy.
 const USEFUL_CORES: usize = 8;
 
@@ -48,8 +50,6 @@ pub struct LoadMeter {
     quickest_round: Option<Duration>,
     /// The rounds of reads since the last reading that queued, less those that did not.
     queued_rounds: i32,
-    /// Whether requests queued at the last reading. A wait for a core does not count, if the thread then keeps up.
-    requests_queued: bool,
     congested_readings: u32,
     /// Until this time the machine counts as having more requests than it can take.
     backlog_until: Time,
@@ -63,7 +63,7 @@ impl LoadMeter {
         if now - at >= READING_SPAN {
             self.burden.growth = (self.burden.bytes - before) / (now - at).as_secs_f32();
             self.last_reading = Some((now, self.burden.bytes));
-            self.read_congestion(loads.congested_share(Some(me)) > FEW, limits.most_strain());
+            self.read_congestion(me, loads, limits);
         }
     }
 
@@ -83,12 +83,6 @@ impl LoadMeter {
         self.queued_rounds += if waited > 3 * quickest + READ_QUEUEING { 1 } else { -1 };
     }
 
-    /// Returns whether this machine has more requests than it keeps up with, and most other leaders are congested too.
-    /// On a host that is merely shared with other work, all of them wait for cores at any load.
-    pub fn is_overloaded_with_others(&self, loads: &Loads) -> bool {
-        self.requests_queued && loads.is_mostly_congested()
-    }
-
     /// Notes that the queue of clients' requests is full or long.
     pub fn note_backlog(&mut self, now: Time) {
         self.backlog_until = now + READING_SPAN;
@@ -99,41 +93,32 @@ impl LoadMeter {
         now < self.backlog_until
     }
 
-    /// Notes that an edge is on its way here. Its clients will connect all at once, which shows nothing about the machine.
-    pub fn expect_edge(&mut self) {
+    /// Notes that a spot is coming or going. Neither its clients' new connections nor a rate in flux show the machine's capacity.
+    pub fn note_move(&mut self) {
         self.congested_readings = 0;
     }
 
-    /// Takes on the handicap of a machine whose load this one is taking over. Until it is known to be stronger, it
-    /// would otherwise be given more than the last could bear, at every move. A giver with more requests than any
-    /// machine is meant to bear has shown nothing about the next.
-    pub fn inherit(&mut self, giver: &MachineLoad, limits: &Limits) {
-        if giver.rate <= limits.most_strain() {
-            self.burden.handicap = self.burden.handicap.max(giver.handicap);
-        }
-    }
-
-    fn read_congestion(&mut self, is_widespread: bool, most_strain: f32) {
+    fn read_congestion(&mut self, me: MachineId, loads: &Loads, limits: &Limits) {
         let own = &mut self.burden;
-        let requests_queued = std::mem::take(&mut self.queued_rounds) > 0 || own.busy > SATURATED;
-        self.requests_queued = requests_queued;
-        own.is_congested = requests_queued || self.core_wait > LONG_CORE_WAIT;
+        let reads_queued = std::mem::take(&mut self.queued_rounds) > 0;
+        own.is_congested = reads_queued || own.busy > SATURATED || self.core_wait > LONG_CORE_WAIT;
+        // Batches shrink to fill a thread's time, so one that is always busy may be far from its capacity. It is compared
+        // with the other leaders of edges.
+        let others = loads.iter().filter(|load| load.has_edges && load.leader != me);
+        let others_are_at_ease = others.map(|load| load.burden.busy - AT_EASE).sum::<f32>() <= 0.0;
+        let requests_queued = reads_queued || (own.busy > SATURATED && others_are_at_ease);
+        let is_widespread = loads.congested_share(me) > FEW;
         self.quickest_round =
             self.quickest_round.map(|quickest| quickest.mul_f32(ROUND_TRIP_DRIFT) + Duration::from_micros(1));
         // A machine that is congested with hardly any requests would gain nothing by giving them away.
-        let is_overloaded = requests_queued && !is_widespread && own.rate * MAX_HANDICAP > most_strain;
+        let is_overloaded = requests_queued && !is_widespread && own.rate > 2.0 * limits.busy_rate();
         self.congested_readings = if is_overloaded { self.congested_readings + 1 } else { 0 };
-        if self.congested_readings >= READINGS_BEFORE_HANDICAP {
-            let before = own.handicap;
-            own.handicap =
-                (HANDICAP_RISE * own.handicap).max(OVERSHOOT * most_strain / own.rate).min(MAX_HANDICAP);
-            // One edge that is too much for any machine would otherwise leave a trail of useless machines behind it.
-            if own.rate > most_strain {
-                own.handicap = own.handicap.min(HANDICAP_RISE.max(before));
-            }
+        if self.congested_readings >= READINGS_AT_CAPACITY {
+            let measured = SOUND_CAPACITY * limits.batch_rate / own.rate;
+            own.handicap = measured.min(GREATEST_RISE * own.handicap).clamp(1.0, GREATEST_SLOWNESS);
             self.congested_readings = 0;
         } else if !own.is_congested {
-            own.handicap = (own.handicap / HANDICAP_FADE).max(1.0);
+            own.handicap = (own.handicap / FADE).max(1.0);
         }
     }
 }
@@ -162,7 +147,7 @@ mod tests {
 
     #[test]
     fn lasting_queues_earn_a_handicap_and_a_long_round_trip_does_not() {
-        assert!(handicap_after(&[3, 3, 40, 40, 40], false) * 20_000.0 > Limits::default().most_strain());
+        assert_eq!(handicap_after(&[3, 3, 40, 40, 40], false), GREATEST_RISE);
         assert_eq!(handicap_after(&[3, 40, 40, 3, 40, 40, 3], false), 1.0);
         assert_eq!(handicap_after(&[1, 7, 11, 8, 9, 12], false), 1.0);
         assert_eq!(handicap_after(&[160, 170, 200, 190, 180], false), 1.0);
@@ -176,13 +161,12 @@ mod tests {
     #[test]
     fn waiting_for_cores_is_no_overload_while_the_thread_keeps_up() {
         let is_overloaded = |busy| {
-            let (mut loads, mut gauge) = (Loads::default(), LoadMeter::default());
-            let burden = MachineLoad { is_congested: true, ..MachineLoad::default() };
-            loads.hear(Load { burden, ..load(1, 0.0, 0.0) });
-            gauge.burden.busy = busy;
+            let mut gauge = LoadMeter::default();
+            (gauge.burden.busy, gauge.burden.rate) = (busy, 20_000.0);
             gauge.handle_core_wait(4 * LONG_CORE_WAIT);
-            gauge.read_congestion(true, Limits::default().most_strain());
-            gauge.is_overloaded_with_others(&loads)
+            (0..READINGS_AT_CAPACITY)
+                .for_each(|_| gauge.read_congestion(MachineId(9), &Loads::default(), &Limits::default()));
+            gauge.burden.handicap > 1.0
         };
         assert_eq!([is_overloaded(0.7), is_overloaded(1.0)], [false, true]);
     }

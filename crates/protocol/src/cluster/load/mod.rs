@@ -1,13 +1,13 @@
 //! How busy and how full the groups are, as far as gossip has told this machine.
 //!
 //! A machine keeps a bounded sample of the freshest reports, so what it pays does not grow with the cluster.
-//! The groups that have right edges are few, and every leader should know them all, so their reports are passed on and
+//! The groups that have right edges are few, and show how fast disks fill, so their reports are passed on and
 //! kept before the others. Of the rest, a sample is enough to give the mean fullness and some idle groups to choose from.
 
-mod bid;
+mod fullness;
 pub(crate) mod gauge;
 pub(crate) mod offload;
-mod placement;
+pub(crate) mod planner;
 pub(crate) mod session_memory;
 
 use std::collections::BTreeMap;
@@ -15,11 +15,10 @@ use std::collections::BTreeMap;
 use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
 
-pub use self::bid::{Scale, is_clear_gain};
+pub use self::fullness::Fullness;
 pub use self::gauge::LoadMeter;
-pub use self::placement::{Departure, NEGLIGIBLE, Placement, is_worth_spreading, stay};
 use crate::MachineId;
-use crate::message::load::{Load, MoveProposal};
+use crate::message::load::Load;
 
 /// A report older than this, in milliseconds, is of a group that may have lost its leader.
 const REPORT_LIFE: u64 = 5_000;
@@ -62,18 +61,6 @@ impl Loads {
         self.put(shifted);
     }
 
-    /// Allows for what `group` is to take, before any report shows it.
-    pub fn promise(&mut self, group: GroupId, bid: &MoveProposal) {
-        self.shift(group, bid.rate, bid.bytes);
-        self.by_group.entry(group).and_modify(|load| load.has_edges |= bid.is_for_spot());
-        self.shift_trickle(group, bid.trickle());
-    }
-
-    /// Allows for a change in the group's trickle, before any report shows it.
-    pub fn shift_trickle(&mut self, group: GroupId, rate: f32) {
-        self.by_group.entry(group).and_modify(|load| load.trickle = (load.trickle + rate).max(0.0));
-    }
-
     /// Drops old reports, and the oldest of too many. Those of `me` are kept up to date, and stay.
     pub fn expire(&mut self, me: MachineId, now: Stamp) {
         let mut stamps: Vec<u64> = self.iter().map(|load| load.stamp.0).collect();
@@ -94,14 +81,9 @@ impl Loads {
         active
     }
 
-    /// Returns whether work queues at most leaders, so that they probably share a bottleneck.
-    pub fn is_mostly_congested(&self) -> bool {
-        self.congested_share(None) > 0.5
-    }
-
     /// Returns the share of the groups at whose leaders work queues, leaving out those that `except` leads.
-    fn congested_share(&self, except: Option<MachineId>) -> f32 {
-        let others = || self.iter().filter(|load| Some(load.leader) != except);
+    fn congested_share(&self, except: MachineId) -> f32 {
+        let others = || self.iter().filter(|load| load.leader != except);
         others().filter(|load| load.burden.is_congested).count() as f32 / others().count().max(1) as f32
     }
 
@@ -109,17 +91,13 @@ impl Loads {
         self.by_group.get(&group).copied()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Load> {
+    pub fn iter(&self) -> impl Iterator<Item = Load> + Clone {
         self.by_group.values().copied()
     }
 
     /// The requests a second to all the groups that `machine` leads.
     pub fn rate_of(&self, machine: MachineId) -> f32 {
         self.iter().filter(|load| load.leader == machine).map(|load| load.rate).sum()
-    }
-
-    pub fn mean(&self, of: impl Fn(Load) -> f32) -> f32 {
-        self.iter().map(of).sum::<f32>() / self.by_group.len().max(1) as f32
     }
 
     /// The reports to pass on: this machine's own, and some of the others.

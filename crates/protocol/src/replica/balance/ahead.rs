@@ -7,14 +7,14 @@ use rightlink_tree::{Key, MAX_KEY_BYTES, first_bytes, shared_len};
 
 /// In windows, from the middle of the last one. By then the cut and the handoff should be over, and the edge's clients
 /// should have heard of them and connected to the new leader.
-const LEAD: f64 = 3.5;
+pub const LEAD: f64 = 3.5;
 /// An overloaded leader allows only for the cut and the handoff.
-const LEAD_IN_A_HURRY: f64 = 1.75;
+pub const LEAD_IN_A_HURRY: f64 = 1.75;
 /// Of the eight bytes that are read as a number, so many come before the first that has changed.
 const CARRY_BYTES: usize = 3;
 
-/// Where writes will be arriving in a moment, if they advance steadily. Each comes with its age in windows.
-pub fn cut(mut writes: Vec<(u32, &Key)>, in_a_hurry: bool) -> Option<Key> {
+/// Returns where writes will be arriving after `lead` windows, if they advance steadily. Each comes with its age in windows.
+pub fn cut(mut writes: Vec<(u32, &Key)>, lead: f64) -> Option<Key> {
     writes.sort();
     // The median, since a few keys are late or wrongly dated.
     let medians: Vec<_> = writes.chunk_by(|a, b| a.0 == b.0).map(|window| window[window.len() / 2]).collect();
@@ -31,7 +31,6 @@ pub fn cut(mut writes: Vec<(u32, &Key)>, in_a_hurry: bool) -> Option<Key> {
     let mut paces: Vec<f64> = medians.windows(2).map(step).collect();
     paces.sort_by(f64::total_cmp);
     let pace = paces[(paces.len() - 1) / 2];
-    let lead = if in_a_hurry { LEAD_IN_A_HURRY } else { LEAD };
     let ahead = number(new).saturating_add((pace * (lead + f64::from(new_age - 1))) as u64);
     let mut cut = [&new[..kept], &ahead.to_be_bytes()].concat();
     // It becomes a fence, and so a cursor. If that were too long to be sent back, no scan could get past it.
@@ -52,7 +51,7 @@ mod tests {
         let aged = windows.iter().rev().zip(1..);
         let keys: Vec<_> =
             aged.flat_map(|(times, age)| times.iter().map(move |&at| (age, key(at)))).collect();
-        cut(keys.iter().map(|(age, key)| (*age, key)).collect(), true)
+        cut(keys.iter().map(|(age, key)| (*age, key)).collect(), LEAD_IN_A_HURRY)
     }
 
     #[test]

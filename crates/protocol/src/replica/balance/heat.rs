@@ -1,29 +1,28 @@
 //! Where a group's requests land, from a small sample of them.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use rightlink_tree::{Fences, High, Key, Level, Point};
 
-use crate::message::load::Load;
+use super::edges::{Edges, FEWEST_WINDOWS, LONG_LIFE, SHORT_LIFE};
+use crate::Time;
+use crate::base::depots::depot_around_scan;
 use crate::state::Nodes;
 
 const SAMPLES_A_WINDOW: u64 = 256;
 /// In a burst, sampling thins out each time that a window has taken this many.
 const SAMPLES_A_BURST: u32 = 512;
-/// Ages, in windows. A spot has been hit both lately and long ago.
+/// Ages, in windows. A hot leaf has been hit both lately and long ago.
 const MEMORY: u32 = 8;
 const LATELY: u32 = 4;
 const LONG_AGO: u32 = 6;
-/// When others are idle, a wrong move costs less than waiting to be sure.
-const LONG_AGO_IN_A_HURRY: u32 = 3;
 const FEWEST_HITS: usize = 6;
-/// The most by which a place's rate is taken to exceed what its samples say.
-const OVERESTIMATE: f32 = 1.25;
+/// An edge with fewer writes than this in all the windows moves with its last leaves. A range ahead of it could stay empty.
+const WRITES_SHOW_PACE: f32 = 12.0;
 /// A group has edges if they take more than this share of its writes.
 const EDGE_SHARE: f32 = 0.25;
 /// A spot that is no edge needs this share of the machine's requests. Lesser ones are better moved in runs.
-const HOT_LEAF_SHARE: f32 = 0.03;
+pub const HOT_LEAF_SHARE: f32 = 0.03;
 
 pub struct Heat {
     requests: u64,
@@ -33,12 +32,15 @@ pub struct Heat {
     taken: u32,
     /// Oldest first.
     samples: Vec<Sample>,
+    edges: Edges,
 }
 
 struct Sample {
     key: Key,
-    /// Its fences as they were at the time.
+    /// Its fences as they were at the time, within its depot if it has one.
     leaf: Fences,
+    /// No leaf to the right of that one has keys of its depot.
+    ends_depot: bool,
     /// How many windows have ended since.
     age: u32,
     is_write: bool,
@@ -53,14 +55,13 @@ pub struct Spot {
     pub rate: f32,
     /// Writes are arriving in its last leaf.
     pub is_edge: bool,
-    /// Where they will be arriving in a moment, if they advance.
-    pub ahead: Option<Key>,
+    /// The keys that were written, each after its age in windows, if they are enough to show a pace.
+    pub writes: Vec<(u32, Key)>,
 }
 
 /// A group's requests, sorted into those that are concentrated and the rest.
 #[derive(Default)]
 pub struct HeatMap {
-    /// The busiest first.
     pub spots: Vec<Spot>,
     /// The other leaves that were hit, from left to right, with their requests a second.
     pub diffuse: Vec<(Fences, f32)>,
@@ -68,7 +69,7 @@ pub struct HeatMap {
 
 impl Heat {
     pub fn new() -> Heat {
-        Heat { requests: 0, stride: 1, until_next: 0, taken: 0, samples: Vec::new() }
+        Heat { requests: 0, stride: 1, until_next: 0, taken: 0, samples: Vec::new(), edges: Edges::default() }
     }
 
     /// Counts a request, and says whether to [`Heat::sample`] it. This is all that most requests pay.
@@ -90,102 +91,101 @@ impl Heat {
     }
 
     pub fn sample(&mut self, point: Point<'_>, leaf: &Fences, is_write: bool) {
-        let key = if let Point::At(key) = point { key.into() } else { leaf.low.clone() };
-        self.samples.push(Sample { key, leaf: leaf.clone(), age: 0, is_write, weight: self.stride as f32 });
+        let key: Key = if let Point::At(key) = point { key.into() } else { leaf.low.clone() };
+        let depot = depot_around_scan(&key);
+        let ends_depot = depot.as_ref().is_some_and(|depot| depot.high <= leaf.high);
+        let leaf = depot.and_then(|depot| depot.intersect(leaf)).unwrap_or_else(|| leaf.clone());
+        self.samples.push(Sample { key, leaf, ends_depot, age: 0, is_write, weight: self.stride as f32 });
         self.taken += 1;
         if self.taken.is_multiple_of(SAMPLES_A_BURST) {
             self.stride *= 4;
         }
     }
 
-    /// Returns the requests a second of the window that has ended.
-    pub fn end_window(&mut self, elapsed: Duration) -> f32 {
+    /// Notes that an edge is being handed to the group.
+    pub fn expect_edge(&mut self, place: &Fences, now: Time) {
+        self.edges.note(place, FEWEST_WINDOWS, now + LONG_LIFE);
+    }
+
+    /// Ends a window, and returns how many requests it had. `is_here` says whether the edge with some high key is the group's.
+    pub fn end_window(&mut self, now: Time, is_here: impl Fn(&High) -> bool) -> u64 {
         let requests = std::mem::take(&mut self.requests);
         (self.stride, self.taken) = ((requests / SAMPLES_A_WINDOW) as u32 + 1, 0);
         self.until_next = self.until_next.min(self.stride);
         self.samples.retain(|sample| sample.age < MEMORY);
         self.samples.iter_mut().for_each(|sample| sample.age += 1);
-        requests as f32 / elapsed.as_secs_f32()
+        self.find_edges(now);
+        self.edges.expire(now, is_here);
+        requests
     }
 
-    /// Returns the writes that were sampled in the window that has ended, each with how many it stands for.
-    pub fn last_writes(&self) -> impl Iterator<Item = (&Key, f32)> {
-        let last = &self.samples[self.samples.partition_point(|sample| sample.age > 1)..];
-        last.iter().filter(|sample| sample.is_write).map(|write| (&write.key, write.weight))
+    /// Notes the ends of depots that have just been written, and the other leaves in which writes go on arriving. A leaf that
+    /// an edge has left behind gets a few more from slow clocks, and perhaps a late upload, which must not pass for an edge.
+    fn find_edges(&mut self, now: Time) {
+        let mut by_high: BTreeMap<&High, Vec<&Sample>> = BTreeMap::new();
+        for write in self.samples.iter().filter(|sample| sample.is_write) {
+            by_high.entry(&write.leaf.high).or_default().push(write);
+        }
+        let go_on = |writes: &[&Sample]| {
+            let ages = writes.chunk_by(|a, b| a.age == b.age).map(|window| window[0].age);
+            ages.clone().count() >= FEWEST_WINDOWS && ages.filter(|&age| age <= LATELY).count() >= 2
+        };
+        let at_edges: usize = by_high.values().filter(|writes| go_on(writes)).map(Vec::len).sum();
+        let has_edges = at_edges as f32 > EDGE_SHARE * by_high.values().map(Vec::len).sum::<usize>() as f32;
+        for writes in by_high.values() {
+            match writes[writes.len() - 1] {
+                last if last.age > 1 => {}
+                last if last.ends_depot => self.edges.note(&last.leaf, 1, now + LONG_LIFE),
+                last if has_edges && (go_on(writes) || self.edges.contains(&last.leaf.high)) => {
+                    self.edges.note(&last.leaf, FEWEST_WINDOWS, now + SHORT_LIFE)
+                }
+                _ => {}
+            }
+        }
     }
 
-    /// Returns the writes a second.
-    pub fn write_rate(&self, window: Duration) -> f32 {
-        let writes = self.samples.iter().filter(|sample| sample.is_write);
-        writes.map(|write| write.weight).sum::<f32>() / (MEMORY * window).as_secs_f32()
+    pub fn has_writes(&self) -> bool {
+        self.samples.iter().any(|sample| sample.is_write)
     }
 
-    /// Shares out the group's requests over the places that it still serves.
-    pub fn map(&self, load: &Load, window: Duration, in_a_hurry: bool, nodes: &Nodes) -> HeatMap {
-        let long_ago = if in_a_hurry { LONG_AGO_IN_A_HURRY } else { LONG_AGO };
-        let remembered = self.remembered(window);
-        let edges = self.edges();
-        let mut places = self.places(&edges);
-        places.retain(|(fences, _)| nodes.serves(Level::LEAF, fences.top()));
-        let sampled: f32 = places.iter().flat_map(|(_, hits)| hits).map(|hit| hit.weight).sum();
-        // Just after an edge has arrived, the group's rate allows for it and the samples do not.
-        let rate_a_request = (load.rate / sampled).min(OVERESTIMATE / remembered.as_secs_f32());
+    /// Shares out `rate` over the places that the group serves, except those that are in transit. A place that is no edge is
+    /// a spot if it has `hot_rate`.
+    pub fn map(
+        &self,
+        rate: f32,
+        hot_rate: f32,
+        is_in_transit: impl Fn(&Fences, bool) -> bool,
+        nodes: &Nodes,
+    ) -> HeatMap {
+        let edges: Vec<Fences> = self.edges.places(nodes).collect();
+        let mut places = self.places(&edges.iter().map(|edge| &edge.high).collect::<Vec<_>>());
+        let is_unsampled =
+            |edge: &Fences| places.binary_search_by(|(place, _)| place.high.cmp(&edge.high)).is_err();
+        let unsampled: Vec<Fences> = edges.into_iter().filter(is_unsampled).collect();
+        places.extend(unsampled.into_iter().map(|edge| (edge, Vec::new())));
+        places.retain(|(place, _)| {
+            nodes.serves(Level::LEAF, place.top()) && !is_in_transit(place, self.edges.contains(&place.high))
+        });
+        let weight = |hits: &[&Sample]| hits.iter().map(|hit| hit.weight).sum::<f32>();
+        let rate_a_request = rate / places.iter().map(|(_, hits)| weight(hits)).sum::<f32>().max(1.0);
         let mut map = HeatMap::default();
         for (fences, hits) in places {
-            let rate = rate_a_request * hits.iter().map(|hit| hit.weight).sum::<f32>();
+            let (rate, is_edge) = (rate_a_request * weight(&hits), self.edges.contains(&fences.high));
             let lasts =
-                hits.iter().any(|hit| hit.age <= LATELY) && hits.iter().any(|hit| hit.age >= long_ago);
-            let is_edge = edges.binary_search(&&fences.high).is_ok();
-            if lasts && hits.len() >= FEWEST_HITS && (is_edge || rate >= HOT_LEAF_SHARE * load.burden.rate) {
-                let writes = hits.iter().filter(|hit| is_edge && hit.is_write).map(|hit| (hit.age, &hit.key));
-                let ahead = super::ahead::cut(writes.collect(), in_a_hurry);
-                map.spots.push(Spot { ahead, fences, rate, is_edge });
+                hits.iter().any(|hit| hit.age <= LATELY) && hits.iter().any(|hit| hit.age >= LONG_AGO);
+            if is_edge || (lasts && hits.len() >= FEWEST_HITS && rate >= hot_rate) {
+                let mut writes = hits;
+                writes.retain(|hit| is_edge && hit.is_write && hit.age > 0);
+                if weight(&writes) < WRITES_SHOW_PACE {
+                    writes.clear();
+                }
+                let writes = writes.iter().map(|hit| (hit.age, hit.key.clone())).collect();
+                map.spots.push(Spot { fences, rate, is_edge, writes });
             } else {
                 map.diffuse.push((fences, rate));
             }
         }
-        map.spots.sort_by(|a, b| b.rate.total_cmp(&a.rate));
         map
-    }
-
-    /// Returns whether a good share of the group's writes arrive at edges that it still serves. Keys that are written
-    /// at random make a few leaves look like edges too.
-    pub fn has_edges(&self, nodes: &Nodes) -> bool {
-        let mut edges = self.edges();
-        edges.retain(|high| nodes.serves(Level::LEAF, Point::below(high.key().map(|key| &key[..]))));
-        let writes = self.samples.iter().filter(|sample| sample.is_write && sample.age <= LATELY);
-        let at_edges = writes.clone().filter(|write| edges.binary_search(&&write.leaf.high).is_ok());
-        at_edges.count() as f32 > EDGE_SHARE * writes.count() as f32
-    }
-
-    /// Returns the reads a second of keys that were in no leaf that has been written lately.
-    pub fn old_reads(&self, window: Duration) -> f32 {
-        // An edge keeps its high key, and its oldest sample has the lowest low key.
-        let mut written: BTreeMap<&High, &Key> = BTreeMap::new();
-        for write in self.samples.iter().filter(|sample| sample.is_write) {
-            written.entry(&write.leaf.high).or_insert(&write.leaf.low);
-        }
-        let is_old = |sample: &&Sample| {
-            written.range::<&High, _>(&sample.leaf.high..).next().is_none_or(|(_, &low)| sample.key < *low)
-        };
-        let reads: f32 = self.samples.iter().filter(is_old).map(|read| read.weight).sum();
-        reads / self.remembered(window).as_secs_f32()
-    }
-
-    /// Returns how far back the samples go.
-    fn remembered(&self, window: Duration) -> Duration {
-        window * self.samples.first().map_or(1, |oldest| oldest.age.max(1))
-    }
-
-    /// The high keys, ascending, of the leaves in which writes go on arriving. A leaf that an edge has left
-    /// behind gets a few more from slow clocks, and perhaps a late upload, which must not pass for an edge.
-    fn edges(&self) -> Vec<&High> {
-        let mut written: BTreeMap<&High, BTreeSet<u32>> = BTreeMap::new();
-        for write in self.samples.iter().filter(|sample| sample.is_write) {
-            written.entry(&write.leaf.high).or_default().insert(write.age);
-        }
-        written.retain(|_, ages| ages.len() >= 3 && ages.range(..=LATELY).count() >= 2);
-        written.into_keys().collect()
     }
 
     /// The samples, gathered where their leaves overlap, from left to right. Two edges that were in one leaf
@@ -218,15 +218,6 @@ impl Sample {
 }
 
 impl HeatMap {
-    /// Returns the spots that are edges, the busiest first.
-    pub fn edges(&self) -> impl Iterator<Item = &Spot> {
-        self.spots.iter().filter(|spot| spot.is_edge)
-    }
-
-    pub fn diffuse_rate(&self) -> f32 {
-        self.diffuse.iter().map(|(_, rate)| rate).sum()
-    }
-
     /// Returns whether any place outside the spots overlaps `fences`.
     pub fn has_diffuse_in(&self, fences: &Fences) -> bool {
         let first = self.diffuse.partition_point(|(place, _)| !place.high.is_above(&fences.low));

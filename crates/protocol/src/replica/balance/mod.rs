@@ -1,64 +1,56 @@
-//! Balance. Each leader decides for itself what to give away, from the loads that gossip brings.
+//! A leader's part in balancing: it reports its group's demand, and carries out the orders of the
+//! [planner](crate::cluster::load::planner).
 //!
 //! Old leaves stay where they were written, if they can. What moves is a *right edge*, or *edge* for short: the range
-//! that a depot's keys are about to reach. With it go the depot's future writes and most of its reads.
-//! [`crate::cluster::load::Placement`] says which leaders should have the edges. Only a group that stays too busy or too full for
-//! all that hands over its lead, or copies runs of older leaves.
+//! that a depot's keys are about to reach. With it go the depot's future writes and most of its reads. By itself a leader
+//! gives away only what has next to no requests: cold data, interior nodes, and the ranges of a bulk load or a young tree.
 
 mod ahead;
 mod deal;
+mod edges;
 mod heat;
 mod interior;
-mod plan;
+mod offers;
+mod rate;
 mod runs;
 mod scatter;
-mod tenure;
 mod transit;
-mod trickle;
 
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, Level, Point};
+use rightlink_tree::{Fences, GroupId, High, Key, Level, Point};
+use rightlink_wire::Stamp;
 
 use self::deal::Dealer;
 use self::heat::{Heat, HeatMap};
 use self::interior::Tour;
-use self::plan::{Offer, Planner};
+use self::offers::{Offer, Offers};
+use self::rate::RateMeter;
 use self::scatter::BulkRanges;
 pub use self::scatter::Scatterer;
-use self::tenure::Tenure;
-use self::transit::{ArrivingEdges, LeavingEdges};
-use self::trickle::Trickle;
+use self::transit::{ArrivingSpots, LeavingEdges};
 use super::Core;
-use crate::Time;
 use crate::admin::Chore;
 use crate::base::condition::Condition;
-use crate::cluster::load::{Departure, NEGLIGIBLE, Placement, Scale};
+use crate::cluster::load::Fullness;
 use crate::env::Env;
+use crate::message::Message;
 use crate::message::leaves::Run;
-use crate::message::load::{Load, MoveProposal, Reason};
+use crate::message::load::{Demand, Load, MoveProposal, Order, Orders, Reason, SpotDemand};
 use crate::ops::tree::handoff::Giver;
 use crate::ops::{Command, Proposals};
 use crate::roster::is_roster_group;
-use crate::state::{GroupState, Nodes};
+use crate::state::Nodes;
+use crate::{Format, MachineId, Time};
 
-/// How far one window moves the rate that is reported.
-const SMOOTHING: f32 = 0.25;
-/// A group that is overloaded for no more windows than this may only be catching up after a stall.
-const BURST: u32 = 3;
-/// A machine is flooded if it is under this many times the most strain, and so many times that of another. No burst
-/// does that, and every moment of waiting adds to a queue.
-const FLOODED: f32 = 2.0;
-const LOPSIDED: f32 = 4.0;
-/// For how many windows a group is too busy, with no spot to give, before it looks for other relief. Until
-/// then the cause may be the reads that trail behind an edge which has left.
-const PATIENCE: u32 = 10;
-/// For how many more it tries to hand over its lead, before it copies leaves.
-const LEAD_FIRST: u32 = 2;
-/// Copying leaves is not worth it for less than this share of the machine's requests.
-const WARM_SHARE: f32 = 0.2;
-/// A group with this share of the batch rate would gain little by being gathered.
-const WELL_BATCHED: f32 = 0.5;
+/// After so many windows a new leader's samples show which leaves are not cold.
+const SAMPLED_WINDOWS: u32 = 10;
+/// For so many windows a member that is away may only be restarting. Its group neither takes edges nor is relieved of them.
+const RESTART_WINDOWS: u32 = 20;
+/// The planner is looked for again if it has acknowledged no demand for so many windows.
+const PLANNER_SILENCE: u32 = 4;
+/// A group is short of room once its machines are fuller than the mean by this share of the disk's free space.
+const SHARE_OF_FREE_SPACE: f32 = 0.25;
 /// What a group takes in one window, however many offer.
 const INTAKE_BYTES: f32 = (2 << 20) as f32;
 /// An offer that is declined gets no answer. It is given up after so many windows.
@@ -79,18 +71,26 @@ struct Pending {
 pub struct Balancer {
     window_began: Time,
     heat: Heat,
-    trickle: Trickle,
+    rate: RateMeter,
     dealer: Dealer,
     tour: Tour,
-    tenure: Tenure,
     leaving: LeavingEdges,
     bulk_ranges: BulkRanges,
     pending: Vec<Pending>,
     intake_bytes: f32,
-    arriving: ArrivingEdges,
-    /// For how many windows it has been overloaded while another group could help, and for how many with no spot to give.
-    overloaded_for: u32,
-    stuck_for: u32,
+    arriving: ArrivingSpots,
+    /// The last time at which all the members were in touch and fit.
+    sound_at: Time,
+    /// The last time at which a spot came or went, or a bulk load was under way.
+    changed_at: Time,
+    /// The last demand told the planner of something, so the next must be sent even if it is empty.
+    is_known_to_planner: bool,
+    /// The orders to carry out at the next tick.
+    orders: Option<Orders>,
+    /// Orders that rest on a report from before this time take no account of the last ones.
+    ordered_at: Stamp,
+    /// The member to which the planner has just sent the lead.
+    transferee: Option<MachineId>,
     /// When it last gave cold data. A new leader first waits until its samples show which leaves are not cold.
     gave_cold_at: Time,
 }
@@ -101,18 +101,21 @@ impl Balancer {
         Balancer {
             window_began: now,
             heat: Heat::new(),
-            trickle: Trickle::default(),
+            rate: RateMeter::default(),
             dealer: Dealer::default(),
             tour: Tour::new(),
-            tenure: Tenure::new(now),
             leaving: LeavingEdges::default(),
             bulk_ranges: BulkRanges::default(),
             pending: Vec::new(),
             intake_bytes: 0.0,
-            arriving: ArrivingEdges::default(),
-            overloaded_for: 0,
-            stuck_for: 0,
-            gave_cold_at: now + PATIENCE * env.limits.balance_window,
+            arriving: ArrivingSpots::default(),
+            sound_at: now,
+            changed_at: now,
+            is_known_to_planner: false,
+            orders: None,
+            ordered_at: env.clock.read(now),
+            transferee: None,
+            gave_cold_at: now + SAMPLED_WINDOWS * env.limits.balance_window,
         }
     }
 
@@ -143,9 +146,15 @@ impl Balancer {
         self.dealer.poll(self.heat.requests(), nodes, giver, env);
     }
 
-    /// Whether only another leader, or copying, can relieve this one. A new leader costs less.
-    pub fn is_stuck(&self) -> bool {
-        self.stuck_for > PATIENCE
+    pub fn handle_orders(&mut self, orders: Orders) {
+        if orders.basis > self.ordered_at {
+            self.orders = Some(orders);
+        }
+    }
+
+    /// Returns the member to which the planner has sent the lead since the last call.
+    pub fn take_transferee(&mut self) -> Option<MachineId> {
+        self.transferee.take()
     }
 
     /// Decides whether to take `run`, and if so counts it as taken.
@@ -154,33 +163,32 @@ impl Balancer {
             self.expect_bulk_load(&run.fences, env.now);
             return true;
         }
-        // A machine with a backlog has no room for more, whatever its rate says.
-        if bid.reason == Reason::Gather && env.load.gauge.has_backlog(env.now) {
-            return false;
-        }
         let Some(own) = env.load.loads.get(group) else { return false };
-        let scale = Scale::new(&env.load.loads, &env.roster, &env.limits);
-        let has_room = bid.bytes == 0.0 || self.intake_bytes + bid.bytes <= INTAKE_BYTES;
-        let own = Load { takes_edges: own.takes_edges && self.tenure.takes_edges(env), ..own };
-        let is_favoured = Placement::new(&env.load.loads, &env.roster, &scale).favours(bid, &own);
-        if !has_room || !(is_favoured || self.tenure.continues_move(bid)) {
+        let is_welcome = match bid.reason {
+            // Only the receiver knows what it has promised to other givers.
+            Reason::Fuller => fullness(env).calls_for_copy(&bid.giver, &own, bid.bytes),
+            Reason::Following => true,
+            _ => own.takes_edges,
+        };
+        if !is_welcome || (bid.bytes > 0.0 && self.intake_bytes + bid.bytes > INTAKE_BYTES) {
             return false;
         }
-        if bid.is_for_spot() {
-            if !own.has_edges && bid.reason != Reason::Gather {
-                env.load.gauge.inherit(&bid.giver.burden, &env.limits);
-            }
-            env.load.gauge.expect_edge();
-            self.tenure.take(bid, env);
-            self.arriving.add(bid.rate, env.now);
+        let is_edge = bid.reason == Reason::Edge;
+        if is_edge {
+            self.heat.expect_edge(&run.fences, env.now);
         }
-        self.trickle.shift(bid.trickle(), env.now);
+        if is_edge || (bid.reason == Reason::Spread && bid.bytes == 0.0) {
+            env.load.gauge.note_move();
+            let high = run.fences.high.clone();
+            self.arriving.add(SpotDemand { high, rate: bid.rate, is_edge, may_move: false }, env.now);
+            self.changed_at = env.now;
+        }
         self.intake_bytes += bid.bytes;
-        env.load.loads.promise(group, bid);
+        env.load.loads.shift(group, bid.rate, bid.bytes);
         true
     }
 
-    /// Reports the group's load and plans, once in each window, and makes the offers that are ready. `is_open` says
+    /// Carries out orders, reports the group's load once in each window, and makes the offers that are ready. `is_open` says
     /// that the group could take nodes itself.
     pub fn tick(
         &mut self,
@@ -191,24 +199,75 @@ impl Balancer {
         env: &mut Env,
     ) {
         self.settle_offers(&core.state.nodes, env);
+        let is_held = env.is_held(Chore::Moves) || env.is_held(Chore::Balance);
+        if let Some(orders) = self.orders.take().filter(|_| !is_held)
+            && let Some(own) = env.load.loads.get(core.state.group())
+        {
+            let mut offers = Offers { state: &core.state, env, own, made: Vec::new() };
+            self.obey(orders, &mut offers);
+            self.begin(offers, proposals);
+        }
         let elapsed = env.now - self.window_began;
         if elapsed >= env.limits.balance_window && !is_roster_group(core.state.group()) {
-            (self.window_began, self.intake_bytes) = (env.now, 0.0);
-            self.leaving.expire(env.now);
-            self.bulk_ranges.expire(env.now);
-            self.report(elapsed, is_open, core, env);
-            if env.is_held(Chore::Moves) || env.is_held(Chore::Balance) {
-                self.stuck_for = 0;
-            } else if core.state.ledger.handoffs.outgoing().is_empty() {
-                for offer in self.plan(&core.state, env) {
-                    if needs_cut(&offer.run, &core.state.nodes) {
-                        proposals.push(&Command::Cut(offer.run.fences.low.clone()));
-                    }
-                    self.pending.push(Pending { offer, planned_at: env.now, is_made: false });
-                }
+            let rate = self.end_window(elapsed, core, env);
+            let heat = self.heat_map(rate, &core.state.nodes, env);
+            let own = self.report(rate, &heat, is_open, core, env);
+            if !is_held {
+                self.send_demand(own, &heat, env);
+            }
+            // What follows copies data, and so waits for the disk to have time.
+            let has_time =
+                core.state.ledger.handoffs.outgoing().is_empty() && !env.storage.log.is_swamped(env.now);
+            if !is_held && has_time {
+                let mut offers = Offers { state: &core.state, env, own, made: Vec::new() };
+                self.give_data(&heat, &mut offers);
+                self.begin(offers, proposals);
             }
         }
         self.make_offers(giver, &mut core.state.nodes, env);
+    }
+
+    fn obey(&mut self, Orders { is_urgent, orders, .. }: Orders, offers: &mut Offers<'_>) {
+        let env = &offers.env;
+        self.ordered_at = env.clock.read(env.now);
+        let heat = self.heat_map(offers.own.rate, &offers.state.nodes, env);
+        let windows_since_samples = (env.now - self.window_began).div_duration_f64(env.limits.balance_window);
+        let lead = windows_since_samples + if is_urgent { ahead::LEAD_IN_A_HURRY } else { ahead::LEAD };
+        for order in orders {
+            match order {
+                Order::Spot { high, to } => {
+                    if let Some(spot) = heat.spots.iter().find(|spot| spot.fences.high == high) {
+                        offers.give_spot(spot, lead, to);
+                    }
+                }
+                Order::Leaves { .. } if offers.env.storage.log.is_swamped(offers.env.now) => {}
+                Order::Leaves { rate, to } => offers.give_warm_run(&heat, rate, to),
+                Order::Lead(member) => self.transferee = Some(member),
+            }
+        }
+    }
+
+    /// Gives away a run of cold data if the group has too much, and the interior nodes whose children have left.
+    fn give_data(&mut self, heat: &HeatMap, offers: &mut Offers<'_>) {
+        let (fullness, now) = (fullness(offers.env), offers.env.now);
+        if self.pending.is_empty()
+            && now >= self.gave_cold_at + rest(fullness.relative(&offers.own), offers.env)
+            && offers.emptier_group(0, &fullness).is_some()
+        {
+            self.gave_cold_at = now;
+            offers.give_cold_run(heat, &fullness);
+        }
+        for (run, receiver) in self.tour.look(&offers.state.nodes) {
+            offers.give_interior(run, receiver);
+        }
+    }
+
+    /// Proposes the cuts that the offers need, and has them wait for those.
+    fn begin(&mut self, Offers { state, env, made, .. }: Offers<'_>, proposals: &mut Proposals) {
+        for offer in made {
+            missing_cuts(&offer.run, &state.nodes).for_each(|key| proposals.push(&Command::Cut(key.clone())));
+            self.pending.push(Pending { offer, planned_at: env.now, is_made: false });
+        }
     }
 
     /// A run is out of service from when it is let go, so it must not have to wait for the disk then.
@@ -218,7 +277,7 @@ impl Balancer {
         {
             // A cache that cannot hold all of it at once gets no more than half of a window to try.
             let is_due = env.now - *planned_at >= env.limits.balance_window / 2;
-            if !needs_cut(&offer.run, nodes) && (offer.run.load(nodes, env) || is_due) {
+            if missing_cuts(&offer.run, nodes).count() == 0 && (offer.run.load(nodes, env) || is_due) {
                 *is_made = giver.offer(offer.run.clone(), offer.receiver, Some(offer.bid), nodes, env);
             }
         }
@@ -236,29 +295,55 @@ impl Balancer {
                 }
                 return is_awaited;
             }
-            self.trickle.shift(-bid.trickle(), env.now);
             if let Some(spot) = spot {
                 self.leaving.add(spot, &run.fences, *receiver, env.now, window);
-            }
-            // The last few edges are gathered like any others, so that they do not keep the move open.
-            let rate_left = env.load.loads.get(nodes.group()).map_or(0.0, |own| own.rate);
-            if bid.reason == Reason::MoveOn && rate_left > NEGLIGIBLE * env.limits.batch_rate {
-                self.tenure.move_to(*receiver, env);
+                env.load.gauge.note_move();
+                self.changed_at = env.now;
             }
             false
         });
     }
 
-    /// Ends a window, and enters the group's load among the known ones, from where gossip takes it. The rate leaves out
-    /// what has been offered to others, and includes what has been promised to them.
-    fn report(&mut self, elapsed: Duration, is_open: bool, core: &Core, env: &mut Env) {
-        let group = core.state.group();
+    /// Ends a window, and returns the group's requests a second. They leave out what has been offered to others, and
+    /// include what has been promised to them.
+    fn end_window(&mut self, elapsed: Duration, core: &Core, env: &Env) -> f32 {
+        let (group, nodes) = (core.state.group(), &core.state.nodes);
+        (self.window_began, self.intake_bytes) = (env.now, 0.0);
+        self.leaving.expire(env.now);
+        self.bulk_ranges.expire(env.now);
+        if !self.bulk_ranges.is_empty() {
+            self.changed_at = env.now;
+        }
         let offered: f32 = self.pending.iter().map(|pending| pending.offer.bid.rate).sum();
         let promised = self.arriving.rate_to_come(env.now, env.limits.balance_window);
-        let measured = (self.heat.end_window(elapsed) - offered).max(0.0) + promised;
-        let rate =
-            env.load.loads.get(group).map_or(measured, |last| last.rate + SMOOTHING * (measured - last.rate));
+        let is_here = |high: &High| {
+            self.arriving.contains(high)
+                || nodes.serves(Level::LEAF, Point::below(high.key().map(|key| &key[..])))
+        };
+        let members = env.roster.members_of(group).iter();
+        let counts =
+            members.filter_map(|&member| Some((member, core.mates.live(member, env)?.ext.follower_reads)));
+        let requests = self.heat.end_window(env.now, is_here) + self.rate.new_follower_reads(counts);
+        let measured = (requests as f32 / elapsed.as_secs_f32() - offered).max(0.0) + promised;
+        self.rate.smooth(env.load.loads.get(group).map(|last| last.rate), measured)
+    }
 
+    /// Returns where the group's `rate` lands, without the spots that are coming or going.
+    fn heat_map(&self, rate: f32, nodes: &Nodes, env: &Env) -> HeatMap {
+        let is_in_transit = |place: &Fences, is_edge| {
+            let mut offered = self.pending.iter().filter_map(|pending| pending.offer.spot.as_ref());
+            offered.any(|spot| spot.overlaps(place))
+                || self.arriving.contains(&place.high)
+                || self.leaving.is_following(place.top(), is_edge, env.now)
+        };
+        let staying = (rate - self.arriving.iter().map(|spot| spot.rate).sum::<f32>()).max(0.0);
+        let hot_rate = env.limits.warm_rate.max(heat::HOT_LEAF_SHARE * env.load.gauge.burden.rate);
+        self.heat.map(staying, hot_rate, is_in_transit, nodes)
+    }
+
+    /// Enters the group's load among the known ones, from where gossip takes it, and returns it.
+    fn report(&mut self, rate: f32, heat: &HeatMap, is_open: bool, core: &Core, env: &mut Env) -> Load {
+        let group = core.state.group();
         let members = env.roster.members_of(group);
         let burdens = members.iter().filter_map(|&member| core.burden_of(member, env));
         let bytes: Vec<f32> = burdens.map(|burden| burden.bytes).collect();
@@ -270,156 +355,77 @@ impl Balancer {
             _ if member == env.me => env.health.is_fit(env.now),
             mate => mate.is_some_and(|mate| mate.condition < Condition::Faulty),
         };
-        let has_edges = !self.arriving.is_empty() || self.heat.has_edges(&core.state.nodes);
-        let old_reads = if has_edges { self.heat.old_reads(env.limits.balance_window) } else { 0.0 };
         let is_sound = members.iter().all(is_fit);
-        let edge_rate = if has_edges { rate - old_reads } else { 0.0 };
-        let is_quiet = edge_rate.max(self.heat.write_rate(env.limits.balance_window)) < env.limits.warm_rate;
-        self.trickle.end_window(self.heat.last_writes(), is_quiet, env.now);
-        // A backlog fills the batches, however few requests the machine gets through.
-        let is_well_batched = env.load.gauge.has_backlog(env.now)
-            || rate * env.load.gauge.burden.handicap >= WELL_BATCHED * env.limits.batch_rate;
-        if !self.bulk_ranges.is_empty() {
-            self.tenure.forget_peak(env);
-        } else if has_edges && is_well_batched {
-            self.tenure.note_peak(env);
+        if is_sound {
+            self.sound_at = env.now;
         }
-        self.tenure.end_window(has_edges, is_sound, env);
-        // A group that lacks a member still takes edges if no group is better off, as in a cluster of three.
-        let is_eligible = is_sound || env.load.loads.iter().all(|load| !load.is_sound || load.group == group);
-        let takes_edges =
-            is_open && is_eligible && env.health.is_fit(env.now) && self.tenure.takes_edges(env);
-
-        let (leader, burden, stamp) = (env.me, env.load.gauge.burden, env.clock.read(env.now));
-        let load = Load {
+        let is_steady = env.health.is_fit(env.now) && (is_sound || self.lacks_member(env));
+        let mut load = Load {
             group,
-            leader,
+            leader: env.me,
             rate,
-            old_reads,
-            trickle: self.trickle.rate(env.now),
-            is_quiet,
-            has_edges,
-            burden,
+            old_reads: 0.0,
+            trickle: 0.0,
+            is_quiet: false,
+            has_edges: self.arriving.iter().any(|spot| spot.is_edge)
+                || (self.heat.has_writes() && heat.spots.iter().any(|spot| spot.is_edge)),
+            burden: env.load.gauge.burden,
             bytes: core.state.nodes.total().bytes as f32,
             metadata_bytes: core.state.nodes.metadata_bytes() as f32,
             fullness,
             fullest,
             is_open,
             is_sound,
-            takes_edges,
-            stamp,
+            takes_edges: is_open && is_steady && env.format() >= Format::V8,
+            stamp: env.clock.read(env.now),
         };
         env.load.loads.put(load);
         env.load.gauge.burden.rate = env.load.loads.rate_of(env.me);
-        env.load.loads.put(Load { burden: env.load.gauge.burden, ..load });
+        load.burden = env.load.gauge.burden;
+        env.load.loads.put(load);
+        load
     }
 
-    fn plan(&mut self, state: &GroupState, env: &mut Env) -> Vec<Offer> {
-        let scale = Scale::new(&env.load.loads, &env.roster, &env.limits);
-        let mut planner = Planner { state, env, scale, offers: Vec::new() };
-        let own = planner.own();
-        let is_overloaded = own.strain() > planner.env.limits.most_strain();
-        // Where all leaders are overloaded, what counts is how long this one has been the busier.
-        let is_busier = is_overloaded && planner.has_cause(Reason::Spread);
-        self.overloaded_for = if is_busier { self.overloaded_for.saturating_add(1) } else { 0 };
-        let stuck_for = std::mem::take(&mut self.stuck_for);
-
-        let is_flooded = own.strain() > FLOODED * planner.env.limits.most_strain()
-            && planner
-                .env
-                .load
-                .loads
-                .iter()
-                .any(|load| load.takes_edges && LOPSIDED * load.strain() < own.strain());
-        let is_settled = own.has_edges && self.tenure.is_settled(planner.env) && !self.tenure.is_moving();
-        if self.tenure.successor().is_none() && (is_flooded || self.overloaded_for > BURST) {
-            self.spread(is_flooded, stuck_for, &mut planner);
-        } else if is_settled && !is_overloaded && own.strain() > planner.scale.most_strain() {
-            // It bears its load with ease, but has too great a share of the cluster's edges.
-            planner.spread_spots(&self.heat_map(false, &planner), self.arriving.busiest_rate());
-        }
-        if is_settled && planner.offers.is_empty() && planner.should_disperse() {
-            planner.disperse_edges(&self.heat_map(false, &planner));
-        }
-        if is_settled && planner.offers.is_empty() {
-            let is_surplus = self.tenure.may_gather(planner.env) && planner.has_cause(Reason::Gather);
-            if is_surplus {
-                planner.gather_edges(&self.heat_map(false, &planner));
-            }
-            // A keeper may have some room, and never enough for an edge. A group that lacks a member cannot wait for it.
-            if !planner.offers.is_empty() {
-                self.tenure.give_way(planner.env);
-            } else if self.pending.is_empty()
-                && (!is_surplus || !own.is_sound || own.rate > NEGLIGIBLE * planner.scale.batch_rate)
-            {
-                self.choose_successor(&mut planner);
-            }
-        }
-        if let Some(successor) = self.tenure.successor() {
-            planner.move_edges_on(&self.heat_map(false, &planner), successor);
-        }
-        if own.is_quiet && planner.offers.is_empty() && self.pending.is_empty() && !self.tenure.is_moving() {
-            planner.disperse_trickle(&self.trickle);
-        }
-
-        // What follows copies data, and so waits for the disk to have time. Gathering is what gives it time.
-        if planner.env.storage.log.is_swamped(planner.env.now) {
-            return planner.offers;
-        }
-        let rest = rest(planner.scale.relative_fullness(&own), planner.env);
-        if planner.offers.is_empty()
-            && planner.env.now >= self.gave_cold_at + rest
-            && planner.has_cause(Reason::Fuller)
-        {
-            self.gave_cold_at = planner.env.now;
-            planner.give_cold_run(&self.heat_map(false, &planner));
-        }
-        for (run, receiver) in self.tour.look(&state.nodes) {
-            planner.give_interior(run, receiver);
-        }
-        planner.offers
+    fn lacks_member(&self, env: &Env) -> bool {
+        env.now - self.sound_at >= RESTART_WINDOWS * env.limits.balance_window
     }
 
-    /// Relieves an overloaded leader: of spots, or failing that of its lead, or failing that of runs of leaves.
-    fn spread(&mut self, in_a_hurry: bool, stuck_for: u32, planner: &mut Planner<'_>) {
-        let heat = self.heat_map(in_a_hurry, planner);
-        planner.spread_spots(&heat, self.arriving.busiest_rate());
-        let env = &planner.env;
-        let is_warm = heat.diffuse_rate() >= env.limits.warm_rate.max(WARM_SHARE * planner.own().burden.rate);
-        // An election or a copy adds work, so neither is for a cluster that is short of time everywhere.
-        let has_time = !env.storage.log.is_swamped(env.now) && !env.load.loads.is_mostly_congested();
-        if is_warm && has_time && planner.offers.is_empty() {
-            self.stuck_for = stuck_for.saturating_add(1);
-        }
-        if self.stuck_for > PATIENCE + LEAD_FIRST {
-            planner.give_warm_run(&heat);
-        }
-    }
-
-    /// Begins to move all the edges on, if there is a cause and a group that would cure it.
-    fn choose_successor(&mut self, planner: &mut Planner<'_>) {
-        let mut causes = self.tenure.departures(&planner.own(), &planner.scale, planner.env);
-        causes.extend((self.overloaded_for > PATIENCE).then_some(Departure::Outgrown));
-        if let Some(successor) = causes.into_iter().find_map(|cause| planner.successor(cause)) {
-            self.tenure.move_to(successor, planner.env);
-        }
-    }
-
-    /// Returns where the group's requests land, without the spots that are on offer already.
-    fn heat_map(&self, in_a_hurry: bool, planner: &Planner<'_>) -> HeatMap {
-        let (mut own, window) = (planner.own(), planner.env.limits.balance_window);
-        let offered = || self.pending.iter().map(|pending| &pending.offer).chain(&planner.offers);
-        own.rate += offered().map(|offer| offer.bid.rate).sum::<f32>();
-        let mut heat = self.heat.map(&own, window, in_a_hurry, &planner.state.nodes);
-        let is_offered = |place: &Fences| {
-            offered().filter_map(|offer| offer.spot.as_ref()).any(|spot| spot.overlaps(place))
-        };
-        heat.spots.retain(|spot| {
-            !is_offered(&spot.fences)
-                && !self.leaving.is_following(spot.fences.top(), spot.is_edge, planner.env.now)
+    /// Tells the planner of the group's demand, unless the group is idle.
+    fn send_demand(&mut self, load: Load, heat: &HeatMap, env: &mut Env) {
+        // While spots arrive, the samples do not show how the rate divides. And only writes are a reason to move an edge.
+        let (is_measured, has_writes) = (self.arriving.is_empty(), self.heat.has_writes());
+        let settled = heat.spots.iter().map(|spot| SpotDemand {
+            high: spot.fences.high.clone(),
+            rate: spot.rate,
+            is_edge: spot.is_edge,
+            may_move: is_measured && (has_writes || !spot.is_edge),
         });
-        heat
+        let spots: Vec<SpotDemand> = settled.chain(self.arriving.iter().cloned()).collect();
+        let is_giving = self.pending.iter().any(|pending| pending.offer.spot.is_some());
+        let matters = is_giving || !spots.is_empty() || load.rate > env.limits.busy_rate();
+        if !(std::mem::replace(&mut self.is_known_to_planner, matters) || matters)
+            || env.format() < Format::V8
+        {
+            return;
+        }
+        let room = env.health.free_bytes.map(|free| SHARE_OF_FREE_SPACE * free as f32);
+        let demand = Demand {
+            load,
+            spots,
+            unchanged_for: env.now - self.changed_at,
+            is_giving,
+            has_backlog: env.load.gauge.has_backlog(env.now),
+            lacks_member: self.lacks_member(env),
+            is_short_of_room: room.is_some_and(|room| fullness(env).excess_bytes(&load) > room),
+        };
+        let home = env.roster.home();
+        env.send_to_leader(home, Message::Demand(Box::new(demand)));
+        env.doubt_if_silent(home, PLANNER_SILENCE * env.limits.balance_window);
     }
+}
+
+fn fullness(env: &Env) -> Fullness {
+    Fullness::new(env.load.loads.iter(), &env.roster, &env.limits)
 }
 
 /// How long to wait between cold runs. They are in no hurry, and clients' writes queue behind them on the disks.
@@ -434,8 +440,9 @@ fn rest(relative_fullness: f32, env: &Env) -> Duration {
         .div_f32(relative_fullness.max(1.0))
 }
 
-fn needs_cut(run: &Run, nodes: &Nodes) -> bool {
-    nodes
-        .serving(run.level, Point::At(&run.fences.low))
-        .is_some_and(|node| node.fences().low != run.fences.low)
+/// Returns the bounds of `run` that are inside a node.
+fn missing_cuts<'a>(run: &'a Run, nodes: &'a Nodes) -> impl Iterator<Item = &'a Key> {
+    run.fences
+        .bounds()
+        .filter(|&key| nodes.serving(run.level, Point::At(key)).is_some_and(|node| node.fences().low != *key))
 }

@@ -5,6 +5,7 @@
 
 use rightlink_tree::{Fences, GroupId, Level, Point};
 
+use super::ahead;
 use super::heat::{HeatMap, Spot};
 use crate::state::{GroupState, Node, Nodes};
 
@@ -24,17 +25,22 @@ pub struct Candidate {
     pub neighbour: Option<GroupId>,
 }
 
-/// The keys that would take a spot's requests with them: what lies ahead if it advances, or else all of it.
-pub fn of_spot(spot: &Spot, max_bytes: usize, nodes: &Nodes) -> Option<Fences> {
+/// Returns the keys that would take a spot's requests with them: what lies `lead` windows ahead if it advances, or else as
+/// many of its last leaves as fit.
+pub fn of_spot(spot: &Spot, lead: f64, max_bytes: usize, nodes: &Nodes) -> Option<Fences> {
     let here = nodes.extent(Level::LEAF, spot.fences.top())?.intersect(&spot.fences)?;
-    match &spot.ahead {
+    if let Some(cut) = ahead::cut(spot.writes.iter().map(|(age, key)| (*age, key)).collect(), lead) {
         // If the cut is not here, the edge is about to leave by itself.
-        Some(cut) => here.contains(cut).then(|| Fences { low: cut.clone(), high: here.high }),
-        None => {
-            let leaves = nodes.overlapping(Level::LEAF, &here).take(RUN_LEAVES);
-            gather(leaves, max_bytes, |_| true).map(|(run, _)| run).filter(|run| run.encloses(&here))
-        }
+        return here.contains(&cut).then_some(Fences { low: cut, high: here.high });
     }
+    let mut leaves = nodes.overlapping(Level::LEAF, &here).rev().take(RUN_LEAVES);
+    let last = leaves.next()?;
+    let mut bytes = last.bytes();
+    let first = leaves.take_while(|leaf| {
+        bytes += leaf.bytes();
+        bytes <= max_bytes
+    });
+    here.intersect(&Fences::new(&first.last().unwrap_or(last).fences().low, None))
 }
 
 /// Finds runs that keep clear of the spots.

@@ -4,11 +4,13 @@
 //! next, so they can connect to its leader in good time. Their requests are no longer counted there, since the
 //! receiver counts on them already.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, High, KeyMap, Point};
 
 use crate::Time;
+use crate::message::load::SpotDemand;
 
 /// Within so many balance windows of a handoff the edge's writes have followed it, and within so many more, its reads.
 const WRITES_FOLLOW: u32 = 4;
@@ -69,29 +71,33 @@ impl LeavingEdges {
     }
 }
 
-/// The edges that a group has agreed to take, each with its requests a second and the time of the agreement.
+/// The spots that a group has agreed to take, each with the time of the agreement.
 #[derive(Default)]
-pub struct ArrivingEdges(Vec<(f32, Time)>);
+pub struct ArrivingSpots(BTreeMap<High, (SpotDemand, Time)>);
 
-impl ArrivingEdges {
-    pub fn add(&mut self, rate: f32, now: Time) {
-        self.0.push((rate, now));
+impl ArrivingSpots {
+    pub fn add(&mut self, spot: SpotDemand, now: Time) {
+        self.0.insert(spot.high.clone(), (spot, now));
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn busiest_rate(&self) -> f32 {
-        self.0.iter().map(|&(rate, _)| rate).fold(0.0, f32::max)
+    pub fn contains(&self, high: &High) -> bool {
+        self.0.contains_key(high)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &SpotDemand> {
+        self.0.values().map(|(spot, _)| spot)
     }
 
     /// Estimates the requests a second that have yet to arrive, and forgets the edges that should be here by now. An
     /// edge's requests begin to come when its keys reach the cut, and have all come once its reads have followed.
     pub fn rate_to_come(&mut self, now: Time, window: Duration) -> f32 {
         let age = |agreed_at: Time| (now - agreed_at).div_duration_f32(window);
-        self.0.retain(|&(_, agreed_at)| age(agreed_at) < (WRITES_FOLLOW + READS_FOLLOW) as f32);
+        self.0.retain(|_, &mut (_, agreed_at)| age(agreed_at) < (WRITES_FOLLOW + READS_FOLLOW) as f32);
         let share_to_come = |agreed_at| (2.0 - age(agreed_at) / (WRITES_FOLLOW - 1) as f32).clamp(0.0, 1.0);
-        self.0.iter().map(|&(rate, agreed_at)| rate * share_to_come(agreed_at)).sum()
+        self.0.values().map(|(spot, agreed_at)| spot.rate * share_to_come(*agreed_at)).sum()
     }
 }

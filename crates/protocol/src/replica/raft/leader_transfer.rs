@@ -1,15 +1,14 @@
 //! How a leader keeps its followers with it, and when it steps down or transfers its leadership.
 //!
 //! A leader has three reasons for a transfer. It *escapes* when a member is in a better [`Condition`] than its own
-//! machine. It *goes home* to a member that the roster lists before it, which spreads the leaders over the machines. And
-//! it seeks *relief* when the group is too busy for its machine.
+//! machine. It *goes home* to a member that the roster lists before it, which spreads the leaders over the machines, unless
+//! the group is busy. And a busy lead goes where the [planner](crate::cluster::load::planner) sends it.
 
 use std::time::Duration;
 
 use crate::base::condition::Condition;
 use crate::base::planted::planted;
 use crate::cluster::lateness::CALM_SLACK;
-use crate::cluster::load::is_clear_gain;
 use crate::env::Env;
 use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat};
 use crate::replica::Core;
@@ -22,8 +21,6 @@ const TRANSFER_ROUND_TRIPS: u32 = 3;
 /// How long the roster's choice must have been ready before it gets the lead back, and how long a leader waits after an
 /// attempt that failed.
 const STEADY: Duration = Duration::from_secs(2);
-/// Makes the test for keeping the lead a little easier than the one by which it came, so that it stays.
-const HOME_ADVANTAGE: f32 = 0.9;
 
 /// A leader's state for deciding whether it should go on leading.
 pub struct LeaderTransfer {
@@ -46,8 +43,8 @@ impl LeaderTransfer {
         env.now - self.elected_at >= env.peers.silence()
     }
 
-    /// `wants_relief` says that the group is too busy for this machine, and has no edge to give.
-    pub fn tick(&mut self, wants_relief: bool, core: &mut Core, env: &mut Env) {
+    /// `planned` is the member to which the planner has just sent the lead.
+    pub fn tick(&mut self, planned: Option<MachineId>, core: &mut Core, env: &mut Env) {
         let is_deserted = self.has_settled(env) && !core.hears_majority(RejoinPhase::CatchingUp, env);
         if is_deserted || env.roster.has_removed_group(core.state.group()) {
             return core.consensus.follow(core.consensus.term(), None);
@@ -60,7 +57,7 @@ impl LeaderTransfer {
                 core.consensus.hand_over(None);
                 self.retry_at = env.now + STEADY;
             }
-        } else if let Some(transferee) = self.choose_transferee(wants_relief, core, env) {
+        } else if let Some(transferee) = self.choose_transferee(planned, core, env) {
             self.give_up_at =
                 env.now + TRANSFER_TIMEOUT + TRANSFER_ROUND_TRIPS * env.health.round_trip(transferee);
             env.moments |= Moment::HandingOver;
@@ -70,14 +67,18 @@ impl LeaderTransfer {
     }
 
     /// Returns the member that should be given the lead now, if any.
-    fn choose_transferee(&mut self, wants_relief: bool, core: &Core, env: &mut Env) -> Option<MachineId> {
+    fn choose_transferee(
+        &mut self,
+        planned: Option<MachineId>,
+        core: &Core,
+        env: &mut Env,
+    ) -> Option<MachineId> {
         let home = self.home_due(core, env);
         if env.now < self.retry_at && !env.health.stopping {
             return None;
         }
         escape(core, env).or(home).or_else(|| {
-            let may_shed = wants_relief && env.now - self.elected_at >= STEADY;
-            may_shed.then(|| relief(core, env))?.inspect(|_| env.moments |= Moment::LeadShed)
+            planned.filter(|&member| is_spare(member, core, env)).inspect(|_| env.moments |= Moment::LeadShed)
         })
     }
 
@@ -85,7 +86,9 @@ impl LeaderTransfer {
     fn home_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
         let listed = env.roster.members_of(core.state.group()).iter().copied();
         let mut ahead = listed.take_while(|&member| member != env.me);
-        let home = ahead.find(|&member| is_spare(member, core, env) && !is_too_busy(member, core, env));
+        let is_busy =
+            env.load.loads.get(core.state.group()).is_some_and(|own| own.rate > env.limits.busy_rate());
+        let home = ahead.find(|&member| !is_busy && is_spare(member, core, env));
         self.home = home.map(|home| self.home.filter(|&(same, _)| same == home).unwrap_or((home, env.now)));
         self.home.filter(|&(_, since)| env.now - since >= STEADY).map(|(home, _)| home)
     }
@@ -117,15 +120,6 @@ fn escape(core: &Core, env: &Env) -> Option<MachineId> {
     (standing.condition < own && is_worth_it).then_some(best)
 }
 
-/// Returns a member that has clearly more time for the group.
-fn relief(core: &Core, env: &Env) -> Option<MachineId> {
-    let listed = env.roster.members_of(core.state.group()).iter().copied();
-    let able = listed.filter(|&member| is_spare(member, core, env));
-    let strained = able.filter_map(|member| Some((member, strains(member, core, env)?)));
-    let gaining = strained.filter(|&(_, (here, there))| is_clear_gain(here, there));
-    gaining.min_by(|(_, (_, a)), (_, (_, b))| a.total_cmp(b)).map(|(member, _)| member)
-}
-
 /// Returns the standing of another member that could be elected after one more round of appends.
 fn candidate<'a>(member: MachineId, core: &'a Core, env: &Env) -> Option<&'a ReplicaHeartbeat> {
     let consensus = &core.consensus;
@@ -151,17 +145,6 @@ fn is_majority_prompt(core: &Core, env: &Env) -> bool {
         _ if voter == env.me => env.health.is_prompt(env.now),
         standing => standing.is_some_and(|standing| standing.is_prompt),
     })
-}
-
-/// What this machine bears now, and what `member` would bear if it led the group.
-fn strains(member: MachineId, core: &Core, env: &Env) -> Option<(f32, f32)> {
-    let rate = env.load.loads.get(core.state.group())?.rate;
-    Some((env.load.gauge.burden.strain_with(0.0), core.burden_of(member, env)?.strain_with(rate)))
-}
-
-/// Whether `member` would only want to hand the lead back.
-fn is_too_busy(member: MachineId, core: &Core, env: &Env) -> bool {
-    strains(member, core, env).is_some_and(|(here, there)| is_clear_gain(there, here * HOME_ADVANTAGE))
 }
 
 /// While all are up to date, pulses are the only heartbeat.

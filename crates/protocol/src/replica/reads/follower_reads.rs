@@ -32,15 +32,22 @@ struct Question {
 pub struct Proxy {
     queue: ReadQueue<Question>,
     budget: AnswerBudget,
+    /// How many reads it has been asked for.
+    pub asked: u64,
 }
 
 impl Proxy {
     pub fn new(env: &mut Env) -> Proxy {
         // An answer may still be on its way to an earlier replica of this group on this machine.
-        Proxy { queue: ReadQueue::after(Round::random(&mut env.rng)), budget: AnswerBudget::default() }
+        Proxy {
+            queue: ReadQueue::after(Round::random(&mut env.rng)),
+            budget: AnswerBudget::default(),
+            asked: 0,
+        }
     }
 
     pub fn push(&mut self, read: Query, env: &mut Env) {
+        self.asked += 1;
         if self.queue.is_full() { env.answer(read, Answer::NotHere) } else { self.queue.push(read) }
     }
 

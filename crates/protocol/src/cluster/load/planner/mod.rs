@@ -1,0 +1,132 @@
+//! The planner of edges and leads, which runs at the roster's leader.
+//!
+//! Each leader that has edges or many requests sends it a [`Demand`] once in each window. It knows of idle groups from
+//! gossip, so an idle cluster sends it nothing. [`search::plan`] is a pure function of those reports: it looks for the
+//! moves that lower the one cost in [`layout`]. This file collects its input, and sends its orders.
+//!
+//! Nothing here is logged or needed for safety. Orders are advice, each move is an ordinary handoff or transfer of a lead,
+//! and a new leader of the roster begins afresh. While there is none, everything stays where it is.
+
+mod layout;
+mod search;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rightlink_tree::GroupId;
+
+use crate::env::Env;
+use crate::message::Message;
+use crate::message::load::{Demand, Load, Orders};
+use crate::roster::Roster;
+use crate::{Limits, Time};
+
+/// These are counted in balance windows. A demand that is older is of a group that may have lost its leader.
+const DEMAND_LIFE: u32 = 8;
+/// A new planner waits so long for the demands, and any planner for the demands to show its last orders.
+const REPORTS_ARRIVE: u32 = 3;
+/// The peak is remembered for so many of the shortest stays.
+const PEAK_STAYS: u32 = 3;
+/// Orders go out once the urgencies of successive plans add up to this. So a small gain must last. Even a surge takes two
+/// plans, since the first may know of it in only some groups, and would send the others more.
+const CONVINCING: f64 = 8.0;
+/// The planner rests for one more window for each so much effort, so that it takes only a small part of its machine's time.
+const EFFORT_PER_WINDOW: u32 = 250_000;
+
+/// All that a plan depends on.
+pub struct Reports<'a> {
+    pub roster: &'a Roster,
+    pub limits: &'a Limits,
+    pub demands: Vec<&'a Demand>,
+    /// Groups that have sent no demand.
+    pub idle: Vec<Load>,
+    /// The most that the demands have lately added up to.
+    pub peak: Totals,
+}
+
+/// What all the demands add up to.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    edges: usize,
+    /// The requests a second at those edges.
+    rate: f32,
+    /// Some leader is asked for more than it can count.
+    has_backlog: bool,
+}
+
+impl Totals {
+    fn of(demands: &[&Demand]) -> Totals {
+        let edges = demands.iter().flat_map(|demand| &demand.spots).filter(|spot| spot.is_edge);
+        Totals {
+            edges: edges.clone().count(),
+            rate: edges.map(|edge| edge.rate).sum(),
+            has_backlog: demands.iter().any(|demand| demand.has_backlog),
+        }
+    }
+
+    fn max(self, other: Totals) -> Totals {
+        Totals {
+            edges: self.edges.max(other.edges),
+            rate: self.rate.max(other.rate),
+            has_backlog: self.has_backlog || other.has_backlog,
+        }
+    }
+}
+
+/// What the roster's leader keeps between plans.
+pub struct Planner {
+    /// The latest demand of each group, and when it arrived.
+    demands: BTreeMap<GroupId, (Time, Demand)>,
+    /// The totals of recent windows, oldest first.
+    history: VecDeque<(Time, Totals)>,
+    /// The sum of the urgencies of the plans since the last one that was empty or carried out.
+    urgency: f64,
+    plan_at: Time,
+}
+
+impl Planner {
+    pub fn new(env: &Env) -> Planner {
+        let plan_at = env.now + REPORTS_ARRIVE * env.limits.balance_window;
+        Planner { demands: BTreeMap::new(), history: VecDeque::new(), urgency: 0.0, plan_at }
+    }
+
+    pub fn handle_demand(&mut self, demand: Demand, now: Time) {
+        let known = self.demands.get(&demand.load.group);
+        if known.is_none_or(|(_, known)| known.load.stamp < demand.load.stamp) {
+            self.demands.insert(demand.load.group, (now, demand));
+        }
+    }
+
+    /// Makes a plan if one is due, and sends its orders if they are worth it.
+    pub fn tick(&mut self, env: &mut Env) {
+        let (now, window) = (env.now, env.limits.balance_window);
+        self.demands.retain(|_, (at, _)| now - *at < DEMAND_LIFE * window);
+        // A spot that is on offer is in neither group's demand.
+        if now < self.plan_at || self.demands.values().any(|(_, demand)| demand.is_giving) {
+            return;
+        }
+        self.plan_at = now + window;
+        if self.demands.is_empty() {
+            return self.urgency = 0.0;
+        }
+        let demands: Vec<&Demand> = self.demands.values().map(|(_, demand)| demand).collect();
+        self.history.retain(|&(at, _)| now - at < PEAK_STAYS * env.limits.shortest_stay);
+        self.history.push_back((now, Totals::of(&demands)));
+        let peak = self.history.iter().fold(Totals::default(), |peak, &(_, totals)| peak.max(totals));
+        let idle = env.load.loads.iter().filter(|load| !self.demands.contains_key(&load.group)).collect();
+        let plan = search::plan(&Reports { roster: &env.roster, limits: &env.limits, demands, idle, peak });
+        self.plan_at = now + (1 + plan.effort / EFFORT_PER_WINDOW) * window;
+
+        self.urgency =
+            if plan.orders.is_empty() { 0.0 } else { self.urgency + plan.urgency.min(CONVINCING / 2.0) };
+        if self.urgency >= CONVINCING {
+            (self.urgency, self.plan_at) = (0.0, self.plan_at.max(now + REPORTS_ARRIVE * window));
+            for (group, orders) in plan.orders {
+                let Load { leader, stamp: basis, .. } = self.demands[&group].1.load;
+                let is_urgent = plan.urgency >= CONVINCING;
+                env.send(leader, Message::Orders(Box::new(Orders { group, basis, is_urgent, orders })));
+            }
+        }
+    }
+}
