@@ -95,6 +95,11 @@ impl Limits {
         self.batch_rate / 8.0
     }
 
+    /// Returns the most requests a second that a sound leader should have, which is about half of what it can bear.
+    pub fn most_rate(&self) -> f32 {
+        5.0 * self.batch_rate
+    }
+
     /// Returns the longest that right edges wait before they move on from machines that they have filled.
     pub fn longest_stay(&self) -> Duration {
         30 * self.shortest_stay

@@ -30,8 +30,6 @@ const ROUND_TRIP_DRIFT: f32 = 1.005;
 const READINGS_AT_CAPACITY: u32 = 3;
 /// No more than this share of the other leaders may be congested meanwhile.
 const FEW: f32 = 0.25;
-/// A sound machine bears so many times the batch rate.
-const SOUND_CAPACITY: f32 = 10.0;
 /// One measurement raises the slowness by at most this factor, since the queue may have had another cause.
 const GREATEST_RISE: f32 = 2.5;
 const GREATEST_SLOWNESS: f32 = 8.0;
@@ -114,7 +112,7 @@ impl LoadMeter {
         let is_overloaded = requests_queued && !is_widespread && own.rate > 2.0 * limits.busy_rate();
         self.congested_readings = if is_overloaded { self.congested_readings + 1 } else { 0 };
         if self.congested_readings >= READINGS_AT_CAPACITY {
-            let measured = SOUND_CAPACITY * limits.batch_rate / own.rate;
+            let measured = 2.0 * limits.most_rate() / own.rate;
             own.handicap = measured.min(GREATEST_RISE * own.handicap).clamp(1.0, GREATEST_SLOWNESS);
             self.congested_readings = 0;
         } else if !own.is_congested {

@@ -1,18 +1,16 @@
 //! Interior nodes follow their children, so that most posts and descents stay inside one group, and the
 //! first group does not keep the whole index. The root stays, since every machine has a copy and uses that.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Fact, FactMap, Fences, GroupId, High, Key, Level};
+use rightlink_tree::{FactMap, Fences, GroupId, High, Key, Level};
 
 use crate::message::leaves::Run;
 use crate::state::Nodes;
 
 const NODES_A_LOOK: usize = 8;
-/// Versions rise with each split, so the newest children are those that an edge has just left behind.
-const NEWEST_CHILDREN: usize = 32;
-/// A node moves to a group with more than this many times as many of them. So it does not move back soon.
+/// A node moves to a group with more than this many times as many of its children. So it follows an edge only once that has
+/// stayed for long, and it does not move back soon.
 const MAJORITY: usize = 2;
 
 /// Goes round the group's interior nodes, a few at a time.
@@ -52,10 +50,8 @@ impl Tour {
 }
 
 fn better_home(children: &FactMap, home: GroupId) -> Option<GroupId> {
-    let mut newest: Vec<&Fact> = children.iter().collect();
-    newest.sort_by_key(|child| Reverse(child.version));
     let mut counts: BTreeMap<GroupId, usize> = BTreeMap::new();
-    newest.iter().take(NEWEST_CHILDREN).for_each(|child| *counts.entry(child.group).or_default() += 1);
+    children.iter().for_each(|child| *counts.entry(child.group).or_default() += 1);
     let at_home = counts.get(&home).copied().unwrap_or(0);
     let (best, most) = counts.into_iter().max_by_key(|&(_, count)| count)?;
     (most > MAJORITY * at_home).then_some(best)
@@ -63,7 +59,7 @@ fn better_home(children: &FactMap, home: GroupId) -> Option<GroupId> {
 
 #[cfg(test)]
 mod tests {
-    use rightlink_tree::Version;
+    use rightlink_tree::{Fact, Version};
 
     use super::*;
 
@@ -79,8 +75,8 @@ mod tests {
 
     #[test]
     fn a_node_follows_its_edge_once_the_edge_has_settled() {
-        assert_eq!(better_home(&children(&[(1, 400), (2, 10)]), GroupId(1)), None);
-        assert_eq!(better_home(&children(&[(1, 400), (2, 24)]), GroupId(1)), Some(GroupId(2)));
-        assert_eq!(better_home(&children(&[(1, 400), (2, 24)]), GroupId(2)), None);
+        assert_eq!(better_home(&children(&[(1, 100), (2, 150)]), GroupId(1)), None);
+        assert_eq!(better_home(&children(&[(1, 100), (2, 250)]), GroupId(1)), Some(GroupId(2)));
+        assert_eq!(better_home(&children(&[(1, 100), (2, 250)]), GroupId(2)), None);
     }
 }

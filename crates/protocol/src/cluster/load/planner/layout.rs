@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | Machine | The square of its work, times its slowness | Work is even, and keeps off the replicas of the busiest edge |
 //! | Host | A little for the square of its machines' work | Busy groups are on different hosts |
+//! | Group | The square of its rate | A busy leader's load falls on two successors when its zone is lost |
 //! | Group with edges | A constant | Batches are large |
 //! | Pair of machines | The square of its excess share of the edges, and of their requests | Two failures stop few depots |
 //! | Group that lacks a member | Its edges and their rate | One more failure stops none |
@@ -23,14 +24,16 @@ use crate::cluster::load::Fullness;
 use crate::message::load::{Demand, Load, SpotDemand};
 use crate::roster::REPLICAS;
 
-/// The load is divided into so many units, as long as a unit is between these multiples of the batch rate.
+/// The load is divided into so many units, as long as a unit is between these multiples of the batch rate. They are a factor
+/// of ten apart, so one layout serves a load and ten times as much. A group is divided by half of a sound machine's capacity.
 const UNITS: f32 = 8.0;
-const LEAST_UNIT: f32 = 1.0 / 3.0;
-const GREATEST_UNIT: f32 = 1.0;
+const LEAST_UNIT: f32 = 0.35;
+const GREATEST_UNIT: f32 = 3.5;
 /// What a request costs each follower, as a share of what it costs the leader.
 const FOLLOWER_WORK: f64 = 0.3;
 const HOST_COST: f64 = 0.2;
-/// With this cost, a group is divided at about 1.7 units.
+const FAILOVER_COST: f64 = 0.5;
+/// With this cost, a group is divided at about 1.4 units.
 const GROUP_COST: f64 = 1.5;
 /// A group with a lower rate has no batches to lose, and pays only that part of its constants.
 const BATCHING_BEGINS: f64 = 0.02;
@@ -210,6 +213,7 @@ impl<'a> Layout<'a> {
             pairs[pair] = before + share;
             rise += PAIR_COST * (risk(pairs[pair]) - risk(before));
         }
+        rise += FAILOVER_COST * grow_square(&mut { group.share.rate }, share.rate);
         if group.lacks_member {
             rise += UNSOUND_COST_PER_EDGE * share.edges + UNSOUND_COST_PER_RATE * share.edge_rate;
         }

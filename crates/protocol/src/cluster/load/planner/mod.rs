@@ -123,8 +123,9 @@ impl Planner {
         if self.urgency >= CONVINCING {
             (self.urgency, self.plan_at) = (0.0, self.plan_at.max(now + REPORTS_ARRIVE * window));
             for (group, orders) in plan.orders {
-                let Load { leader, stamp: basis, .. } = self.demands[&group].1.load;
-                let is_urgent = plan.urgency >= CONVINCING;
+                let (_, demand) = &self.demands[&group];
+                let Load { leader, stamp: basis, burden, .. } = demand.load;
+                let is_urgent = demand.has_backlog || burden.rate * burden.handicap > env.limits.most_rate();
                 env.send(leader, Message::Orders(Box::new(Orders { group, basis, is_urgent, orders })));
             }
         }
