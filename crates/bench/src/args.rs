@@ -104,7 +104,7 @@ pub struct Traffic {
     /// All scanners hold their requests back, and fire together this often
     #[arg(long, value_name = "TIME", value_parser = period)]
     pub burst_every: Option<Duration>,
-    /// After --duration, go on at a lower rate for a while, such as 50000/3s, to see how the store recovers
+    /// After --duration, go on at another rate for a while, such as 50000/3s, to see how the store recovers or meets a step
     #[arg(long, value_name = "RATE/TIME")]
     pub cool_down: Option<CoolDown>,
     /// All clients lose their connections at once, this often
@@ -194,8 +194,8 @@ impl Args {
         if traffic.stuck_clocks + traffic.ahead_clocks + traffic.backward_clocks > 1.0 {
             return Err("the shares of stuck, ahead and backward clocks add up to more than 1");
         }
-        if traffic.cool_down.is_some_and(|cool_down| cool_down.rate > self.rate || self.retention.is_some()) {
-            return Err("--cool-down must not be faster than --rate, and does not go with --retention");
+        if traffic.cool_down.is_some() && self.retention.is_some() {
+            return Err("--cool-down does not go with --retention");
         }
         let needs_past = traffic.hot_keys > 0.0 || traffic.overwrites == 1.0 || traffic.mix.inserts == 0.0;
         if needs_past && self.past_records() == 0 {

@@ -196,7 +196,8 @@ fn seat_scanners(workload: &Workload, args: &Args) -> Vec<Vec<Seat>> {
     let scanners = workload.scanners().count();
     let clients = shard.part_of(args.connections.unwrap_or(args.clients)).min(scanners);
     let per_thread = if args.connections.is_some() { PIPELINED_RATE_PER_THREAD } else { RATE_PER_THREAD };
-    let wanted = args.rate.div_ceil(per_thread * u64::from(shard.count)) as usize;
+    let highest_rate = args.traffic.cool_down.map_or(args.rate, |later| later.rate.max(args.rate));
+    let wanted = highest_rate.div_ceil(per_thread * u64::from(shard.count)) as usize;
     let clients_per_thread = if args.has_tls { TLS_CLIENTS_PER_THREAD } else { CLIENTS_PER_THREAD };
     let threads =
         thread_count(args, wanted.max(clients.div_ceil(clients_per_thread)).min(MAX_THREADS)).min(clients);
