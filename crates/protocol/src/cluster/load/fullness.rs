@@ -27,6 +27,7 @@ pub struct Fullness {
     empty_bytes: f32,
     /// A difference in bytes that will pass without any data being copied.
     passing_bytes: f32,
+    busy_rate: f32,
 }
 
 impl Fullness {
@@ -40,6 +41,7 @@ impl Fullness {
         let mean = mean_of(|load| load.fullness);
         Fullness {
             mean,
+            busy_rate: limits.busy_rate(),
             empty_bytes: (EMPTY * mean).min(limits.run_bytes as f32),
             slack_bytes: (SLACK_LEAVES * leaf.bytes.min(leaf.records.saturating_mul(128))) as f32,
             passing_bytes: one_stay.max(OUTGROWN_IN.as_secs_f32() * mean_of(|load| load.burden.growth)),
@@ -66,7 +68,9 @@ impl Fullness {
         let (slack, after) = (self.slack_bytes + self.passing_bytes, receiver.fullness + bytes);
         let overfull = giver.fullness > OVERFULL * self.mean + slack && after < self.mean;
         let lowest = (UNDERFULL * self.mean - self.passing_bytes).max(self.empty_bytes);
-        let underfull = after < lowest - self.slack_bytes && giver.fullness > self.mean;
+        // A copy holds up the giver's requests, so a busy one leaves it to others to fill empty machines.
+        let can_spare = giver.fullness > self.mean && giver.burden.rate <= self.busy_rate;
+        let underfull = after < lowest - self.slack_bytes && can_spare;
         (overfull || underfull) && receiver.is_open && receiver.group != giver.group
     }
 }

@@ -6,18 +6,19 @@ use rightlink_tree::{Fences, High, Key, Level, Point};
 
 use super::edges::{Edges, FEWEST_WINDOWS, LONG_LIFE, SHORT_LIFE};
 use crate::Time;
-use crate::base::depots::depot_around_scan;
+use crate::base::depots::{depot_around_scan, id_depot_of_key};
 use crate::state::Nodes;
 
 const SAMPLES_A_WINDOW: u64 = 256;
 /// In a burst, sampling thins out each time that a window has taken this many.
 const SAMPLES_A_BURST: u32 = 512;
+const DEPOT_SLOTS: usize = 256;
 /// Ages, in windows. A hot leaf has been hit both lately and long ago.
 const MEMORY: u32 = 8;
 const LATELY: u32 = 4;
 const LONG_AGO: u32 = 6;
 const FEWEST_HITS: usize = 6;
-/// An edge with fewer writes than this in all the windows moves with its last leaves. A range ahead of it could stay empty.
+/// An edge with fewer writes than this, and none in some window, moves with its last leaves. A range ahead of it could stay empty.
 const WRITES_SHOW_PACE: f32 = 12.0;
 /// A group has edges if they take more than this share of its writes.
 const EDGE_SHARE: f32 = 0.25;
@@ -30,6 +31,8 @@ pub struct Heat {
     stride: u32,
     until_next: u32,
     taken: u32,
+    /// Whether each depot has been written in this window, by the remainder of its number.
+    is_written: [bool; DEPOT_SLOTS],
     /// Oldest first.
     samples: Vec<Sample>,
     edges: Edges,
@@ -39,8 +42,8 @@ struct Sample {
     key: Key,
     /// Its fences as they were at the time, within its depot if it has one.
     leaf: Fences,
-    /// No leaf to the right of that one has keys of its depot.
-    ends_depot: bool,
+    /// Of a scan's key: whether no leaf to the right of that one has keys of its depot.
+    ends_depot: Option<bool>,
     /// How many windows have ended since.
     age: u32,
     is_write: bool,
@@ -69,20 +72,34 @@ pub struct HeatMap {
 
 impl Heat {
     pub fn new() -> Heat {
-        Heat { requests: 0, stride: 1, until_next: 0, taken: 0, samples: Vec::new(), edges: Edges::default() }
+        Heat {
+            requests: 0,
+            stride: 1,
+            until_next: 0,
+            taken: 0,
+            is_written: [false; DEPOT_SLOTS],
+            samples: Vec::new(),
+            edges: Edges::default(),
+        }
     }
 
-    /// Counts a request, and says whether to [`Heat::sample`] it. This is all that most requests pay.
+    /// Counts a request. If it is to be [sampled](Heat::sample), returns how many it stands for. This is all that most
+    /// requests pay.
     #[inline]
-    pub fn count(&mut self, rng: &mut fastrand::Rng) -> bool {
+    pub fn count(&mut self, point: Point<'_>, is_write: bool, rng: &mut fastrand::Rng) -> Option<u32> {
         self.requests += 1;
         self.until_next = self.until_next.saturating_sub(1);
-        let is_due = self.until_next == 0;
-        if is_due {
-            // A fixed stride could fall into step with clients that take turns.
-            self.until_next = rng.u32(1..2 * self.stride);
+        // Each depot's first write shows where its edge is, which chance would take many seconds to do for a quiet one.
+        let is_first = is_write
+            && matches!(point, Point::At(key) if id_depot_of_key(key).is_some_and(|depot| {
+                !std::mem::replace(&mut self.is_written[depot as usize % DEPOT_SLOTS], true)
+            }));
+        if self.until_next > 0 {
+            return is_first.then_some(0);
         }
-        is_due
+        // A fixed stride could fall into step with clients that take turns.
+        self.until_next = rng.u32(1..2 * self.stride);
+        Some(self.stride)
     }
 
     /// So far in this window.
@@ -90,21 +107,22 @@ impl Heat {
         self.requests
     }
 
-    pub fn sample(&mut self, point: Point<'_>, leaf: &Fences, is_write: bool) {
+    pub fn sample(&mut self, point: Point<'_>, leaf: &Fences, is_write: bool, weight: u32) {
         let key: Key = if let Point::At(key) = point { key.into() } else { leaf.low.clone() };
         let depot = depot_around_scan(&key);
-        let ends_depot = depot.as_ref().is_some_and(|depot| depot.high <= leaf.high);
+        let ends_depot = depot.as_ref().map(|depot| depot.high <= leaf.high);
         let leaf = depot.and_then(|depot| depot.intersect(leaf)).unwrap_or_else(|| leaf.clone());
-        self.samples.push(Sample { key, leaf, ends_depot, age: 0, is_write, weight: self.stride as f32 });
-        self.taken += 1;
-        if self.taken.is_multiple_of(SAMPLES_A_BURST) {
+        self.samples.push(Sample { key, leaf, ends_depot, age: 0, is_write, weight: weight as f32 });
+        self.taken += u32::from(weight > 0);
+        if weight > 0 && self.taken.is_multiple_of(SAMPLES_A_BURST) {
             self.stride *= 4;
         }
     }
 
     /// Notes that an edge is being handed to the group.
     pub fn expect_edge(&mut self, place: &Fences, now: Time) {
-        self.edges.note(place, FEWEST_WINDOWS, now + LONG_LIFE);
+        let is_inside_depot = depot_around_scan(&place.low).is_some_and(|depot| place.high < depot.high);
+        self.edges.note(place, FEWEST_WINDOWS, now + if is_inside_depot { SHORT_LIFE } else { LONG_LIFE });
     }
 
     /// Ends a window, and returns how many requests it had. `is_here` says whether the edge with some high key is the group's.
@@ -112,6 +130,7 @@ impl Heat {
         let requests = std::mem::take(&mut self.requests);
         (self.stride, self.taken) = ((requests / SAMPLES_A_WINDOW) as u32 + 1, 0);
         self.until_next = self.until_next.min(self.stride);
+        self.is_written.fill(false);
         self.samples.retain(|sample| sample.age < MEMORY);
         self.samples.iter_mut().for_each(|sample| sample.age += 1);
         self.find_edges(now);
@@ -123,19 +142,27 @@ impl Heat {
     /// an edge has left behind gets a few more from slow clocks, and perhaps a late upload, which must not pass for an edge.
     fn find_edges(&mut self, now: Time) {
         let mut by_high: BTreeMap<&High, Vec<&Sample>> = BTreeMap::new();
-        for write in self.samples.iter().filter(|sample| sample.is_write) {
+        // A write that was not drawn at random says nothing about how often its leaf is written.
+        for write in
+            self.samples.iter().filter(|it| it.is_write && (it.ends_depot == Some(true) || it.weight > 0.0))
+        {
             by_high.entry(&write.leaf.high).or_default().push(write);
         }
         let go_on = |writes: &[&Sample]| {
             let ages = writes.chunk_by(|a, b| a.age == b.age).map(|window| window[0].age);
-            ages.clone().count() >= FEWEST_WINDOWS && ages.filter(|&age| age <= LATELY).count() >= 2
+            // Scanners that have fallen behind write in many of their depot's leaves. Only one that keeps splitting is an edge.
+            let (first, last) = (writes[0], writes[writes.len() - 1]);
+            let is_behind = last.ends_depot == Some(false) && first.leaf.low == last.leaf.low;
+            ages.clone().count() >= FEWEST_WINDOWS
+                && ages.filter(|&age| age <= LATELY).count() >= 2
+                && !is_behind
         };
         let at_edges: usize = by_high.values().filter(|writes| go_on(writes)).map(Vec::len).sum();
         let has_edges = at_edges as f32 > EDGE_SHARE * by_high.values().map(Vec::len).sum::<usize>() as f32;
         for writes in by_high.values() {
             match writes[writes.len() - 1] {
                 last if last.age > 1 => {}
-                last if last.ends_depot => self.edges.note(&last.leaf, 1, now + LONG_LIFE),
+                last if last.ends_depot == Some(true) => self.edges.note(&last.leaf, 1, now + LONG_LIFE),
                 last if has_edges && (go_on(writes) || self.edges.contains(&last.leaf.high)) => {
                     self.edges.note(&last.leaf, FEWEST_WINDOWS, now + SHORT_LIFE)
                 }
@@ -154,7 +181,7 @@ impl Heat {
         &self,
         rate: f32,
         hot_rate: f32,
-        is_in_transit: impl Fn(&Fences, bool) -> bool,
+        is_in_transit: impl Fn(&Fences) -> bool,
         nodes: &Nodes,
     ) -> HeatMap {
         let edges: Vec<Fences> = self.edges.places(nodes).collect();
@@ -163,9 +190,7 @@ impl Heat {
             |edge: &Fences| places.binary_search_by(|(place, _)| place.high.cmp(&edge.high)).is_err();
         let unsampled: Vec<Fences> = edges.into_iter().filter(is_unsampled).collect();
         places.extend(unsampled.into_iter().map(|edge| (edge, Vec::new())));
-        places.retain(|(place, _)| {
-            nodes.serves(Level::LEAF, place.top()) && !is_in_transit(place, self.edges.contains(&place.high))
-        });
+        places.retain(|(place, _)| nodes.serves(Level::LEAF, place.top()) && !is_in_transit(place));
         let weight = |hits: &[&Sample]| hits.iter().map(|hit| hit.weight).sum::<f32>();
         let rate_a_request = rate / places.iter().map(|(_, hits)| weight(hits)).sum::<f32>().max(1.0);
         let mut map = HeatMap::default();
@@ -176,7 +201,7 @@ impl Heat {
             if is_edge || (lasts && hits.len() >= FEWEST_HITS && rate >= hot_rate) {
                 let mut writes = hits;
                 writes.retain(|hit| is_edge && hit.is_write && hit.age > 0);
-                if weight(&writes) < WRITES_SHOW_PACE {
+                if writes.len() < MEMORY as usize && weight(&writes) < WRITES_SHOW_PACE {
                     writes.clear();
                 }
                 let writes = writes.iter().map(|hit| (hit.age, hit.key.clone())).collect();

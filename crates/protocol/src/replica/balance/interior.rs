@@ -12,6 +12,8 @@ const NODES_A_LOOK: usize = 8;
 /// A node moves to a group with more than this many times as many of its children. So it follows an edge only once that has
 /// stayed for long, and it does not move back soon.
 const MAJORITY: usize = 2;
+/// It stays unless they come to this part of the fanout. A smaller node is not worth a handoff.
+const FANOUT_DIVISOR: usize = 4;
 
 /// Goes round the group's interior nodes, a few at a time.
 pub struct Tour {
@@ -38,8 +40,10 @@ impl Tour {
                 _ => *self = Tour::new(),
             }
             let Some(node) = node.filter(|node| !node.header.is_root) else { break };
-            let home =
-                node.children().filter(|_| !node.leaving).and_then(|all| better_home(all, nodes.group()));
+            let home = node
+                .children()
+                .filter(|_| !node.leaving)
+                .and_then(|all| better_home(all, nodes.group(), nodes.fanout()));
             misplaced.extend(home.map(|home| (Run { level, fences: node.fences().clone() }, home)));
             if node.fences().high == High::End {
                 break;
@@ -49,12 +53,12 @@ impl Tour {
     }
 }
 
-fn better_home(children: &FactMap, home: GroupId) -> Option<GroupId> {
+fn better_home(children: &FactMap, home: GroupId, fanout: usize) -> Option<GroupId> {
     let mut counts: BTreeMap<GroupId, usize> = BTreeMap::new();
     children.iter().for_each(|child| *counts.entry(child.group).or_default() += 1);
     let at_home = counts.get(&home).copied().unwrap_or(0);
     let (best, most) = counts.into_iter().max_by_key(|&(_, count)| count)?;
-    (most > MAJORITY * at_home).then_some(best)
+    (most > MAJORITY * at_home && most >= fanout / FANOUT_DIVISOR).then_some(best)
 }
 
 #[cfg(test)]
@@ -75,8 +79,9 @@ mod tests {
 
     #[test]
     fn a_node_follows_its_edge_once_the_edge_has_settled() {
-        assert_eq!(better_home(&children(&[(1, 100), (2, 150)]), GroupId(1)), None);
-        assert_eq!(better_home(&children(&[(1, 100), (2, 250)]), GroupId(1)), Some(GroupId(2)));
-        assert_eq!(better_home(&children(&[(1, 100), (2, 250)]), GroupId(2)), None);
+        assert_eq!(better_home(&children(&[(1, 10), (2, 100)]), GroupId(1), 512), None);
+        assert_eq!(better_home(&children(&[(1, 100), (2, 150)]), GroupId(1), 512), None);
+        assert_eq!(better_home(&children(&[(1, 100), (2, 250)]), GroupId(1), 512), Some(GroupId(2)));
+        assert_eq!(better_home(&children(&[(1, 100), (2, 250)]), GroupId(2), 512), None);
     }
 }

@@ -123,11 +123,11 @@ impl Balancer {
     #[inline]
     pub fn count(&mut self, point: Point<'_>, is_write: bool, nodes: &Nodes, env: &mut Env) {
         if !self.leaving.is_following(point, is_write, env.now)
-            && self.heat.count(&mut env.rng)
-            && !(is_write && self.bulk_ranges.note_write(point, env.now))
+            && let Some(weight) = self.heat.count(point, is_write, &mut env.rng)
+            && !self.bulk_ranges.note_request(point, is_write, env.now)
             && let Some(leaf) = nodes.serving(Level::LEAF, point)
         {
-            self.heat.sample(point, leaf.fences(), is_write);
+            self.heat.sample(point, leaf.fences(), is_write, weight);
         }
     }
 
@@ -317,8 +317,8 @@ impl Balancer {
         let offered: f32 = self.pending.iter().map(|pending| pending.offer.bid.rate).sum();
         let promised = self.arriving.rate_to_come(env.now, env.limits.balance_window);
         let is_here = |high: &High| {
-            self.arriving.contains(high)
-                || nodes.serves(Level::LEAF, Point::below(high.key().map(|key| &key[..])))
+            let top = Point::below(high.key().map(|key| &key[..]));
+            self.arriving.contains(high) || (nodes.serves(Level::LEAF, top) && !self.leaving.is_trail(top))
         };
         let members = env.roster.members_of(group).iter();
         let counts =
@@ -330,11 +330,11 @@ impl Balancer {
 
     /// Returns where the group's `rate` lands, without the spots that are coming or going.
     fn heat_map(&self, rate: f32, nodes: &Nodes, env: &Env) -> HeatMap {
-        let is_in_transit = |place: &Fences, is_edge| {
+        let is_in_transit = |place: &Fences| {
             let mut offered = self.pending.iter().filter_map(|pending| pending.offer.spot.as_ref());
             offered.any(|spot| spot.overlaps(place))
                 || self.arriving.contains(&place.high)
-                || self.leaving.is_following(place.top(), is_edge, env.now)
+                || self.leaving.is_trail(place.top())
         };
         let staying = (rate - self.arriving.iter().map(|spot| spot.rate).sum::<f32>()).max(0.0);
         let hot_rate = env.limits.warm_rate.max(heat::HOT_LEAF_SHARE * env.load.gauge.burden.rate);

@@ -23,26 +23,35 @@ use crate::{Moment, Time};
 /// An offer that is declined gets no answer. After this long the search asks again, and another group is drawn.
 const PATIENCE: Duration = Duration::from_millis(300);
 
-/// A range counts as a bulk load's until no write to it has been sampled for this long.
+/// A range counts as a bulk load's until no write to it has been sampled for this long, or until it is read.
 const BULK_SILENCE: Duration = Duration::from_secs(2);
+/// It should be full after this long. Writes that go on arrive at the edges of the depots that end in it.
+const BULK_LIFE: Duration = Duration::from_secs(10);
 const MAX_BULK_RANGES: usize = 256;
 
-/// The ranges of one group that a bulk load is filling, each with the time of its latest write. The load's writes
-/// look like edges, but each range is soon full, and gathering them would undo the scattering.
+/// The ranges of one group that a bulk load is filling. The load's writes look like edges, but each range is soon full, and
+/// gathering them would undo the scattering.
 #[derive(Default)]
-pub struct BulkRanges(Vec<(Fences, Time)>);
+pub struct BulkRanges(Vec<BulkRange>);
+
+struct BulkRange {
+    keys: Fences,
+    named_at: Time,
+    written_at: Time,
+}
 
 impl BulkRanges {
     pub fn add(&mut self, keys: &Fences, now: Time) {
         if self.0.len() < MAX_BULK_RANGES {
-            self.0.push((keys.clone(), now));
+            self.0.push(BulkRange { keys: keys.clone(), named_at: now, written_at: now });
         }
     }
 
-    /// Returns whether a write at `point` is a bulk load's.
-    pub fn note_write(&mut self, point: Point<'_>, now: Time) -> bool {
-        let range = self.0.iter_mut().find(|(keys, _)| keys.covers(point));
-        range.map(|(_, written_at)| *written_at = now).is_some()
+    /// Returns whether a request for `point` is a bulk load's.
+    pub fn note_request(&mut self, point: Point<'_>, is_write: bool, now: Time) -> bool {
+        self.0.retain(|range| is_write || !range.keys.covers(point));
+        let range = self.0.iter_mut().find(|range| range.keys.covers(point));
+        range.map(|range| range.written_at = now).is_some()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -50,7 +59,7 @@ impl BulkRanges {
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.0.retain(|(_, written_at)| now - *written_at < BULK_SILENCE);
+        self.0.retain(|range| now - range.written_at < BULK_SILENCE && now - range.named_at < BULK_LIFE);
     }
 }
 

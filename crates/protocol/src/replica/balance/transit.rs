@@ -48,8 +48,13 @@ impl LeavingEdges {
         self.trails.retain(|trail| now < trail.until);
     }
 
-    /// Returns whether requests for `point` are about to follow an edge that has left. If writes still arrive when they
-    /// should have followed, the cut was too far ahead, and the edge must be found and moved again.
+    /// Returns whether `point` is in the last leaves of an edge that has just left. If they are still written afterwards, the
+    /// cut was too far ahead, and the edge is found and moved again.
+    pub fn is_trail(&self, point: Point<'_>) -> bool {
+        self.trail_at(point).is_some()
+    }
+
+    /// Returns whether requests for `point` are about to follow an edge that has left.
     #[inline]
     pub fn is_following(&self, point: Point<'_>, is_write: bool, now: Time) -> bool {
         self.trail_at(point).is_some_and(|trail| !is_write || now < trail.announce_until)

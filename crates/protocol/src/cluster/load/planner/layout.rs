@@ -26,21 +26,24 @@ use crate::roster::REPLICAS;
 
 /// The load is divided into so many units, as long as a unit is between these multiples of the batch rate. They are a factor
 /// of ten apart, so one layout serves a load and ten times as much. A group is divided by half of a sound machine's capacity.
-const UNITS: f32 = 8.0;
-const LEAST_UNIT: f32 = 0.35;
-const GREATEST_UNIT: f32 = 3.5;
+const UNITS: f32 = 10.0;
+const LEAST_UNIT: f32 = 0.3;
+const GREATEST_UNIT: f32 = 3.0;
+/// An edge with the requests that trail behind it counts for at most so many times its own.
+const LONGEST_TRAIL: f32 = 2.0;
 /// What a request costs each follower, as a share of what it costs the leader.
 const FOLLOWER_WORK: f64 = 0.3;
 const HOST_COST: f64 = 0.2;
 const FAILOVER_COST: f64 = 0.5;
-/// With this cost, a group is divided at about 1.4 units.
+/// With this cost, a group is divided at about 1.7 units.
 const GROUP_COST: f64 = 1.5;
+/// Where every machine leads anyway, work is divided so much more finely, since a machine batches the work of all its groups.
+const FINEST_GRAIN: f64 = 0.2;
 /// A group with a lower rate has no batches to lose, and pays only that part of its constants.
 const BATCHING_BEGINS: f64 = 0.02;
-/// Emptying a group saves only this share of its cost, so groups are not divided and joined by turns.
+/// Emptying a group saves only this share of its cost, so groups are not divided and joined by turns. In a lull it saves
+/// less, so that groups are joined only if that would also suit the recent peak.
 const REFUND: f64 = 0.8;
-/// It saves nothing while the load has lately been this many times as high, since that may return.
-const LULL: f32 = 1.5;
 const PAIR_COST: f64 = 35.0;
 /// The share of the edges that may depend on one pair of machines. A large cluster has one share for each so many machines.
 const GREATEST_SHARE: f64 = 1.0 / 3.0;
@@ -66,9 +69,18 @@ pub struct Share {
 }
 
 impl Share {
-    pub fn of(spot: &SpotDemand, unit: f32) -> Share {
-        let (rate, edges) = (f64::from(spot.rate / unit), f64::from(spot.is_edge));
-        Share { rate, edge_rate: rate * edges, edges }
+    /// Returns the share of each of a group's spots.
+    ///
+    /// The group's other requests are mostly for what its edges have lately left behind. Each edge would leave as much in any
+    /// other group, so they count as its own. Otherwise there would always seem to be a gain in moving it away from them.
+    pub fn of_spots(demand: &Demand, unit: f32) -> impl Iterator<Item = (&SpotDemand, Share)> {
+        let at_spots: f32 = demand.spots.iter().map(|spot| spot.rate).sum();
+        let with_trail = (demand.load.rate / at_spots.max(1.0)).clamp(1.0, LONGEST_TRAIL);
+        demand.spots.iter().map(move |spot| {
+            let rate = f64::from(spot.rate / unit * if spot.is_edge { with_trail } else { 1.0 });
+            let edges = f64::from(spot.is_edge);
+            (spot, Share { rate, edge_rate: rate * edges, edges })
+        })
     }
 }
 
@@ -104,6 +116,18 @@ pub struct Group<'a> {
     is_filled: bool,
 }
 
+impl Group<'_> {
+    /// Returns the part of its constants that the group pays. It is one unless the group has next to no requests at edges.
+    pub fn activity(&self) -> f64 {
+        (self.share.edge_rate / BATCHING_BEGINS).clamp(0.0, 1.0)
+    }
+
+    /// Returns whether its edges would be better off in any other group, however light that is.
+    pub fn should_leave(&self) -> bool {
+        self.lacks_member || self.is_filled
+    }
+}
+
 pub struct Machine {
     pub id: MachineId,
     pub work: f64,
@@ -127,12 +151,18 @@ pub struct Layout<'a> {
     whole: Share,
     free_share: f64,
     refund: f64,
+    /// The factor for the cost of a group, and for the least gain of a step. It falls from one as the load comes to need every
+    /// machine, since even work then counts for more than anything else.
+    pub grain: f64,
+    /// The weight of the terms for safety and for the disks. They wait while the cluster is overloaded.
+    care: f64,
 }
 
 impl<'a> Layout<'a> {
     pub fn new(reports: &Reports<'a>) -> Layout<'a> {
         let &Reports { roster, limits, peak, .. } = reports;
-        let unit = unit(reports);
+        let now = Totals::of(&reports.demands);
+        let (unit, unit_at_peak) = (unit(now.rate, reports), unit(peak.rate, reports));
         let demands = reports.demands.iter().map(|&demand| (demand.load, Some(demand)));
         let known = demands
             .chain(reports.idle.iter().map(|&load| (load, None)))
@@ -140,13 +170,20 @@ impl<'a> Layout<'a> {
         let fullness = Fullness::new(known.clone().map(|(load, _)| load), roster, limits);
         let (mut machines, mut pairs, mut hosts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
 
-        let group = |(load, demand): (Load, Option<&'a Demand>)| {
+        // An idle group's report is seconds old, and a busy group may have filled its machines since.
+        let bytes: BTreeMap<MachineId, f32> =
+            reports.demands.iter().map(|demand| (demand.load.leader, demand.load.burden.bytes)).collect();
+
+        let group = |(mut load, demand): (Load, Option<&'a Demand>)| {
             let members = roster.members_of(load.group);
+            load.fullest =
+                members.iter().filter_map(|member| bytes.get(member)).fold(load.fullest, |a, &b| a.max(b));
             let pairs_of = members.iter().flat_map(|a| members.iter().map(move |b| (a, b)));
             // Gossip is seconds old, and the roster may know better.
             let is_outdated = load.is_sound && members.iter().any(|&member| roster.is_missing(member));
             // Edges of which only gossip tells cannot be counted.
             let is_unheard = demand.is_none() && load.has_edges;
+            let is_idle = |demand: &Demand| !demand.spots.iter().any(|spot| spot.is_edge);
             Group {
                 id: load.group,
                 demand,
@@ -159,7 +196,7 @@ impl<'a> Layout<'a> {
                 is_sound: load.is_sound,
                 lacks_member: demand.map_or(!load.is_sound, |demand| demand.lacks_member),
                 is_filled: fullness.is_filled(&load)
-                    && demand.is_none_or(|demand| has_stayed(demand, reports)),
+                    && demand.is_none_or(|demand| is_idle(demand) || has_stayed(demand, reports)),
             }
         };
         let groups: Vec<Group<'a>> = known.clone().map(group).collect();
@@ -171,9 +208,11 @@ impl<'a> Layout<'a> {
             let host = roster.address_of(id).and_then(|address| Some(address.rsplit_once(':')?.0));
             Machine { id, work: 0.0, slowness: slowness.of(id), host: position(&mut hosts, host) }
         };
-        let is_lull = peak.has_backlog || peak.rate > LULL * Totals::of(&reports.demands).rate;
+        let share_of_peak = (now.rate / unit) / (peak.rate / unit_at_peak).max(f32::MIN_POSITIVE);
+        let crowding = now.rate / (limits.batch_rate * roster.machines.len() as f32);
+        let grain = f64::from(1.0 + crowding.powi(2)).recip().max(FINEST_GRAIN);
         // The shares of a few requests are mostly chance.
-        let edge_rate = f64::from((peak.rate + limits.warm_rate) / unit);
+        let edge_rate = f64::from((now.rate + limits.warm_rate) / unit);
         let mut layout = Layout {
             machines: machines.into_iter().map(machine).collect(),
             hosts: vec![0.0; hosts.len()],
@@ -182,14 +221,16 @@ impl<'a> Layout<'a> {
             free_share: GREATEST_SHARE
                 .min(MACHINES_PER_SHARE / roster.machines.len() as f64)
                 .max(unavoidable_share(&groups, pairs.len())),
-            refund: if is_lull { 0.0 } else { REFUND },
+            refund: REFUND * f64::from(share_of_peak).powi(2),
+            grain,
+            care: if now.is_overloaded { 0.0 } else { grain },
             groups,
             unit,
             changes: 0,
         };
         for (group, (load, demand)) in known.enumerate() {
-            let spots = demand.iter().flat_map(|demand| &demand.spots);
-            let share = spots.fold(Share::default(), |sum, spot| sum + Share::of(spot, unit));
+            let spots = demand.iter().flat_map(|demand| Share::of_spots(demand, unit));
+            let share = spots.fold(Share::default(), |sum, (_, share)| sum + share);
             layout.add(group, Share { rate: share.rate.max((load.rate / unit).into()), ..share });
         }
         layout
@@ -198,7 +239,7 @@ impl<'a> Layout<'a> {
     /// Adds `share` to a group. The rise that it returns leaves out the group's constants, which are in [`Layout::overhead`].
     pub fn add(&mut self, group: usize, share: Share) -> f64 {
         self.changes += 1;
-        let Layout { groups, machines, hosts, pairs, whole, free_share, .. } = self;
+        let Layout { groups, machines, hosts, pairs, whole, free_share, grain, care, .. } = self;
         let (group, mut rise) = (&mut groups[group], 0.0);
         for &member in &group.members {
             let machine = &mut machines[member];
@@ -208,20 +249,21 @@ impl<'a> Layout<'a> {
         }
         let excess = |part: f64, whole: f64| (part / whole - *free_share).max(0.0).powi(2);
         let risk = |pair: Share| excess(pair.edges, whole.edges) + excess(pair.edge_rate, whole.edge_rate);
+        let mut harm = 0.0;
         for &pair in &group.pairs {
             let before = pairs[pair];
             pairs[pair] = before + share;
-            rise += PAIR_COST * (risk(pairs[pair]) - risk(before));
+            harm += PAIR_COST * (risk(pairs[pair]) - risk(before));
         }
-        rise += FAILOVER_COST * grow_square(&mut { group.share.rate }, share.rate);
+        rise += (1.0 - *grain) * FAILOVER_COST * grow_square(&mut { group.share.rate }, share.rate);
         if group.lacks_member {
-            rise += UNSOUND_COST_PER_EDGE * share.edges + UNSOUND_COST_PER_RATE * share.edge_rate;
+            harm += UNSOUND_COST_PER_EDGE * share.edges + UNSOUND_COST_PER_RATE * share.edge_rate;
         }
         if group.is_filled {
-            rise += FILLED_COST * grow_square(&mut { group.share.edge_rate }, share.edge_rate);
+            harm += FILLED_COST * grow_square(&mut { group.share.edge_rate }, share.edge_rate);
         }
         group.share = group.share + share;
-        rise
+        rise + *care * harm
     }
 
     /// Returns what [`Layout::add`] would, and changes nothing.
@@ -243,7 +285,7 @@ impl<'a> Layout<'a> {
     /// single spot may be worth them although several are.
     pub fn overhead(&self, groups: impl Iterator<Item = usize>) -> Overhead {
         groups.map(|group| &self.groups[group]).fold(Overhead::default(), |sum, group| {
-            let part = (group.share.edge_rate / BATCHING_BEGINS).clamp(0.0, 1.0);
+            let part = group.activity();
             Overhead { groups: sum.groups + part, filled: sum.filled + part * f64::from(group.is_filled) }
         })
     }
@@ -251,7 +293,8 @@ impl<'a> Layout<'a> {
     /// Returns the rise from one overhead to another.
     pub fn overhead_rise(&self, before: Overhead, after: Overhead) -> f64 {
         let added = after.groups - before.groups;
-        GROUP_COST * added.max(self.refund * added) + FILLED_COST * (after.filled - before.filled)
+        GROUP_COST * self.grain * added.max(self.refund * added)
+            + FILLED_COST * self.care * (after.filled - before.filled)
     }
 }
 
@@ -295,13 +338,13 @@ impl Slowness {
     }
 }
 
-/// Returns the requests a second that count as one unit.
+/// Returns the requests a second that count as one unit, when the edges have `rate`.
 ///
 /// A surge comes faster than any plan, so a light load is already divided about as a heavy one would be, at some cost in
 /// batching. That leaves no more room once every machine has a replica of some busy group.
-fn unit(Reports { roster, limits, peak, .. }: &Reports<'_>) -> f32 {
+fn unit(rate: f32, Reports { roster, limits, .. }: &Reports<'_>) -> f32 {
     let least = (REPLICAS as f32 / roster.machines.len() as f32).clamp(LEAST_UNIT, 1.0);
-    (peak.rate / UNITS).clamp(least * limits.batch_rate, GREATEST_UNIT * limits.batch_rate)
+    (rate / UNITS).clamp(least * limits.batch_rate, GREATEST_UNIT * limits.batch_rate)
 }
 
 /// Returns whether a group's edges have stayed long enough to be moved for the disks' sake. Up to the longest stay, the whole

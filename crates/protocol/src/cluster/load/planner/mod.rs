@@ -51,17 +51,18 @@ pub struct Totals {
     edges: usize,
     /// The requests a second at those edges.
     rate: f32,
-    /// Some leader is asked for more than it can count.
-    has_backlog: bool,
+    /// Most requests go to leaders that are asked for more than they can count.
+    is_overloaded: bool,
 }
 
 impl Totals {
     fn of(demands: &[&Demand]) -> Totals {
         let edges = demands.iter().flat_map(|demand| &demand.spots).filter(|spot| spot.is_edge);
+        let vote = |demand: &&Demand| if demand.has_backlog { demand.load.rate } else { -demand.load.rate };
         Totals {
             edges: edges.clone().count(),
             rate: edges.map(|edge| edge.rate).sum(),
-            has_backlog: demands.iter().any(|demand| demand.has_backlog),
+            is_overloaded: demands.iter().map(vote).sum::<f32>() > 0.0,
         }
     }
 
@@ -69,7 +70,7 @@ impl Totals {
         Totals {
             edges: self.edges.max(other.edges),
             rate: self.rate.max(other.rate),
-            has_backlog: self.has_backlog || other.has_backlog,
+            is_overloaded: self.is_overloaded || other.is_overloaded,
         }
     }
 }
@@ -112,8 +113,10 @@ impl Planner {
         }
         let demands: Vec<&Demand> = self.demands.values().map(|(_, demand)| demand).collect();
         self.history.retain(|&(at, _)| now - at < PEAK_STAYS * env.limits.shortest_stay);
-        self.history.push_back((now, Totals::of(&demands)));
-        let peak = self.history.iter().fold(Totals::default(), |peak, &(_, totals)| peak.max(totals));
+        let totals = Totals::of(&demands);
+        let peak = self.history.iter().fold(totals, |peak, &(_, totals)| peak.max(totals));
+        // What an overloaded cluster serves does not show that the peak has passed.
+        self.history.push_back((now, if totals.is_overloaded { peak } else { totals }));
         let idle = env.load.loads.iter().filter(|load| !self.demands.contains_key(&load.group)).collect();
         let plan = search::plan(&Reports { roster: &env.roster, limits: &env.limits, demands, idle, peak });
         self.plan_at = now + (1 + plan.effort / EFFORT_PER_WINDOW) * window;

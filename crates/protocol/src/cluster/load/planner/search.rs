@@ -9,17 +9,19 @@ use std::collections::BTreeMap;
 
 use rightlink_tree::GroupId;
 
-use super::Reports;
 use super::layout::{Layout, Share};
+use super::{CONVINCING, Reports, Totals};
 use crate::message::load::{Order, SpotDemand};
 
 /// A step must gain this much, and this share of what the giver's leader costs besides.
 const LEAST_GAIN: f64 = 0.25;
 const LEAST_RELATIVE_GAIN: f64 = 0.004;
-/// Once a plan has a step, others need only this part of that. So it does not end on the verge of the next plan.
+/// Moves deepen an overload before they relieve it, so a step must then gain this much. No joining of groups does.
+const LEAST_GAIN_IN_OVERLOAD: f64 = 2.5;
+/// Once a plan has a convincing step, others need only this part of that. So it does not end on the verge of the next plan.
 const FOLLOW_THROUGH: f64 = 0.5;
 /// Each spot must gain this much, and this share of its rate times the giver's work besides.
-const PRICE_OF_HANDOFF: f64 = 0.006;
+const PRICE_OF_HANDOFF: f64 = 0.012;
 const PRICE_OF_RATE: f64 = 0.04;
 /// Leaves are copied only from a leader that has well over one unit.
 const PRICE_OF_COPY: f64 = 1.5;
@@ -78,6 +80,7 @@ struct Search<'a> {
     layout: Layout<'a>,
     /// The spots that each group may give, the busiest first.
     spots: Vec<Vec<Spot<'a>>>,
+    least_gain: f64,
     plan: Plan,
 }
 
@@ -85,11 +88,15 @@ impl<'a> Search<'a> {
     fn new(reports: &'a Reports<'a>) -> Search<'a> {
         let layout = Layout::new(reports);
         let spots = vec![Vec::new(); layout.groups.len()];
-        let mut search = Search { reports, layout, spots, plan: Plan::default() };
+        let is_overloaded = Totals::of(&reports.demands).is_overloaded;
+        let least_gain = if is_overloaded { LEAST_GAIN_IN_OVERLOAD } else { LEAST_GAIN };
+        let least_gain = least_gain * layout.grain;
+        let mut search = Search { reports, layout, spots, least_gain, plan: Plan::default() };
         for origin in 0..search.spots.len() {
-            let demand = search.layout.groups[origin].demand;
-            for report in demand.iter().flat_map(|demand| &demand.spots).filter(|spot| spot.may_move) {
-                search.put(Spot { report, share: Share::of(report, search.layout.unit), origin }, origin);
+            let (demand, unit) = (search.layout.groups[origin].demand, search.layout.unit);
+            let spots = demand.into_iter().flat_map(|demand| Share::of_spots(demand, unit));
+            for (report, share) in spots.filter(|(report, _)| report.may_move) {
+                search.put(Spot { report, share, origin }, origin);
             }
         }
         search
@@ -112,8 +119,8 @@ impl<'a> Search<'a> {
     /// Returns whether a step from `giver` gains enough, and if so counts it in the plan's urgency.
     fn takes_step(&mut self, giver: usize, gain: f64) -> bool {
         let leader = &self.layout.machines[self.layout.groups[giver].leader];
-        let urgency = gain / (LEAST_GAIN + LEAST_RELATIVE_GAIN * leader.slowness * leader.work.powi(2));
-        let is_taken = urgency > if self.plan.urgency > 0.0 { FOLLOW_THROUGH } else { 1.0 };
+        let urgency = gain / (self.least_gain + LEAST_RELATIVE_GAIN * leader.slowness * leader.work.powi(2));
+        let is_taken = urgency > if self.plan.urgency >= CONVINCING { FOLLOW_THROUGH } else { 1.0 };
         if is_taken {
             self.plan.urgency = self.plan.urgency.max(urgency);
         }
@@ -129,8 +136,13 @@ impl<'a> Search<'a> {
         let mut best = Step { gain: 0.0, places: Vec::new() };
         for empties in [false, true] {
             let ranked = self.receivers(giver, all * if empties { 1.0 } else { 0.5 });
-            let has_edges = |group: &usize| self.layout.groups[*group].share.edges > 0.5;
-            let active: Vec<usize> = ranked.iter().copied().filter(has_edges).take(RECEIVERS).collect();
+            let groups = &self.layout.groups;
+            let has_edges = |group: &usize| groups[*group].activity() == 1.0;
+            // Of two groups that should be one, the lighter moves.
+            let least_rate =
+                if empties && !groups[giver].should_leave() { groups[giver].share.edge_rate } else { 0.0 };
+            let may_take = |group: &usize| has_edges(group) && groups[*group].share.edge_rate >= least_rate;
+            let active: Vec<usize> = ranked.iter().copied().filter(may_take).take(RECEIVERS).collect();
             let idle = ranked.iter().find(|group| !has_edges(group));
             let with_idle = idle.map(|&idle| [&active[..], &[idle]].concat());
             for receivers in [active].iter().chain(&with_idle) {
