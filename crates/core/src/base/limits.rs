@@ -62,7 +62,7 @@ pub struct Limits {
     pub shortest_scrub_rest: Duration,
     /// How often a leader looks at its load. All the patience of balancing is counted in these.
     pub balance_window: Duration,
-    /// A leader with so many requests a second batches them well, and could bear about ten times as many.
+    /// A leader with so many requests a second batches them well, and could bear over ten times as many.
     pub batch_rate: f32,
     /// A right edge stays with a group for at least this long before it moves on for the disks' sake.
     pub shortest_stay: Duration,
@@ -95,7 +95,7 @@ impl Limits {
         self.batch_rate / 8.0
     }
 
-    /// Returns the most requests a second that a sound leader should have, which is about half of what it can bear.
+    /// Returns the most requests a second that a sound leader should have, which is about a third of what it can bear.
     pub fn most_rate(&self) -> f32 {
         5.0 * self.batch_rate
     }

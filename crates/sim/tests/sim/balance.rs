@@ -175,9 +175,12 @@ fn machines_that_inherit_a_dead_leaders_groups_pass_on_the_load() -> Result<(), 
     floor.work(10)?;
     floor.world.inject(Fault::Crash(MachineId(1), Crash::Kill))?;
     floor.work(8)?;
-    // Left alone, its two mates would each serve 1.25 times the mean.
     let served = floor.work(4)?;
-    assert!(peak(&served) < 1.17, "{served:?}");
+    // A follower has 0.3 of its leader's work. Left alone, the two mates would have at least 1.12 times the mean.
+    let (mates, others) = served.split_at(2);
+    let work_in = |set: &[f64]| set.iter().map(|own| 0.7 * own + 0.3 * set.iter().sum::<f64>()).collect();
+    let work: [Vec<f64>; 2] = [work_in(mates), work_in(others)];
+    assert!(peak(&work.concat()) < 1.08, "{served:?}");
     floor.world.check_history()
 }
 

@@ -18,7 +18,8 @@ fn no_search_restarts_from_the_root_while_every_disk_is_slow() -> Result<(), Vio
     let mut world = World::new(Setup { machines: 18, settings, limits, ..Setup::default() });
     world.await_groups()?;
     let mut load = Load::new(&mut world, 18);
-    load.offer(&mut world, 1000, 8 * SECOND)?;
+    // The second load needs more groups than the first, so edges must move.
+    load.offer(&mut world, 200, 8 * SECOND)?;
     for machine in world.machines() {
         world.inject(Fault::Disk(machine, DiskHealth::Slow(300)))?;
     }

@@ -112,7 +112,7 @@ impl LoadMeter {
         let is_overloaded = requests_queued && !is_widespread && own.rate > 2.0 * limits.busy_rate();
         self.congested_readings = if is_overloaded { self.congested_readings + 1 } else { 0 };
         if self.congested_readings >= READINGS_AT_CAPACITY {
-            let measured = 2.0 * limits.most_rate() / own.rate;
+            let measured = 3.0 * limits.most_rate() / own.rate;
             own.handicap = measured.min(GREATEST_RISE * own.handicap).clamp(1.0, GREATEST_SLOWNESS);
             self.congested_readings = 0;
         } else if !own.is_congested {

@@ -25,7 +25,7 @@ use crate::message::load::{Demand, Load, SpotDemand};
 use crate::roster::REPLICAS;
 
 /// The load is divided into so many units, as long as a unit is between these multiples of the batch rate. They are a factor
-/// of ten apart, so one layout serves a load and ten times as much. A group is divided by half of a sound machine's capacity.
+/// of ten apart, so one layout serves a load and ten times as much. A group is divided by [`crate::Limits::most_rate`].
 const UNITS: f32 = 10.0;
 const LEAST_UNIT: f32 = 0.3;
 const GREATEST_UNIT: f32 = 3.0;
@@ -37,6 +37,8 @@ const HOST_COST: f64 = 0.2;
 const FAILOVER_COST: f64 = 0.5;
 /// With this cost, a group is divided at about 1.7 units.
 const GROUP_COST: f64 = 1.5;
+/// With about this many batch rates for each machine, the load needs them all.
+const CROWDED: f32 = 2.0;
 /// Where every machine leads anyway, work is divided so much more finely, since a machine batches the work of all its groups.
 const FINEST_GRAIN: f64 = 0.2;
 /// A group with a lower rate has no batches to lose, and pays only that part of its constants.
@@ -113,6 +115,8 @@ pub struct Group<'a> {
     pairs: Vec<usize>,
     is_sound: bool,
     lacks_member: bool,
+    /// One of its machines has had its share of data. It is also *filled* unless its edges have yet to end their stay.
+    is_full: bool,
     is_filled: bool,
 }
 
@@ -122,9 +126,11 @@ impl Group<'_> {
         (self.share.edge_rate / BATCHING_BEGINS).clamp(0.0, 1.0)
     }
 
-    /// Returns whether its edges would be better off in any other group, however light that is.
-    pub fn should_leave(&self) -> bool {
-        self.lacks_member || self.is_filled
+    /// Returns whether this group, which has edges, may take some when all those of `giver` leave.
+    pub fn may_absorb(&self, giver: &Group<'_>) -> bool {
+        // Of two groups that should be one, the lighter moves. And new edges would begin a full group's stay again.
+        giver.lacks_member
+            || if giver.is_filled { !self.is_full } else { self.share.edge_rate >= giver.share.edge_rate }
     }
 }
 
@@ -195,6 +201,7 @@ impl<'a> Layout<'a> {
                 pairs: pairs_of.filter(|(a, b)| a < b).map(|pair| position(&mut pairs, pair)).collect(),
                 is_sound: load.is_sound,
                 lacks_member: demand.map_or(!load.is_sound, |demand| demand.lacks_member),
+                is_full: fullness.is_filled(&load),
                 is_filled: fullness.is_filled(&load)
                     && demand.is_none_or(|demand| is_idle(demand) || has_stayed(demand, reports)),
             }
@@ -209,8 +216,8 @@ impl<'a> Layout<'a> {
             Machine { id, work: 0.0, slowness: slowness.of(id), host: position(&mut hosts, host) }
         };
         let share_of_peak = (now.rate / unit) / (peak.rate / unit_at_peak).max(f32::MIN_POSITIVE);
-        let crowding = now.rate / (limits.batch_rate * roster.machines.len() as f32);
-        let grain = f64::from(1.0 + crowding.powi(2)).recip().max(FINEST_GRAIN);
+        let crowding = now.rate / (CROWDED * limits.batch_rate * roster.machines.len() as f32);
+        let grain = f64::from(1.0 + crowding.powi(4)).recip().max(FINEST_GRAIN);
         // The shares of a few requests are mostly chance.
         let edge_rate = f64::from((now.rate + limits.warm_rate) / unit);
         let mut layout = Layout {
@@ -255,7 +262,9 @@ impl<'a> Layout<'a> {
             pairs[pair] = before + share;
             harm += PAIR_COST * (risk(pairs[pair]) - risk(before));
         }
-        rise += (1.0 - *grain) * FAILOVER_COST * grow_square(&mut { group.share.rate }, share.rate);
+        if group.is_sound {
+            rise += (1.0 - *grain) * FAILOVER_COST * grow_square(&mut { group.share.rate }, share.rate);
+        }
         if group.lacks_member {
             harm += UNSOUND_COST_PER_EDGE * share.edges + UNSOUND_COST_PER_RATE * share.edge_rate;
         }

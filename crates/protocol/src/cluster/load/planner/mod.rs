@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rightlink_tree::GroupId;
 
+use self::layout::Share;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::load::{Demand, Load, Orders};
@@ -57,11 +58,12 @@ pub struct Totals {
 
 impl Totals {
     fn of(demands: &[&Demand]) -> Totals {
-        let edges = demands.iter().flat_map(|demand| &demand.spots).filter(|spot| spot.is_edge);
+        let spots = demands.iter().flat_map(|demand| Share::of_spots(demand, 1.0));
+        let all = spots.fold(Share::default(), |sum, (_, share)| sum + share);
         let vote = |demand: &&Demand| if demand.has_backlog { demand.load.rate } else { -demand.load.rate };
         Totals {
-            edges: edges.clone().count(),
-            rate: edges.map(|edge| edge.rate).sum(),
+            edges: all.edges as usize,
+            rate: all.edge_rate as f32,
             is_overloaded: demands.iter().map(vote).sum::<f32>() > 0.0,
         }
     }

@@ -25,6 +25,8 @@ const PRICE_OF_HANDOFF: f64 = 0.012;
 const PRICE_OF_RATE: f64 = 0.04;
 /// Leaves are copied only from a leader that has well over one unit.
 const PRICE_OF_COPY: f64 = 1.5;
+/// A group with a lower rate than this is not worth keeping.
+const SLIGHT: f64 = 0.1;
 /// So many of the groups that have edges are tried as receivers in one step.
 const RECEIVERS: usize = 8;
 /// Makes a group's reluctance decide between receivers whose prices are nearly equal.
@@ -107,12 +109,14 @@ impl<'a> Search<'a> {
         spots.insert(spots.partition_point(|other| other.share.rate >= spot.share.rate), spot);
     }
 
-    /// Returns the groups that may have something to give, the busiest first.
+    /// Returns the groups that may have something to give. Slight ones come first, so that they are emptied and not filled.
+    /// Otherwise the busiest does.
     fn givers(&self) -> Vec<usize> {
         let groups = &self.layout.groups;
         let may_give = |&group: &usize| groups[group].demand.is_some() || !self.spots[group].is_empty();
         let mut givers: Vec<usize> = (0..groups.len()).filter(may_give).collect();
         givers.sort_by(|&a, &b| groups[b].share.rate.total_cmp(&groups[a].share.rate));
+        givers.sort_by_key(|&giver| groups[giver].share.rate >= SLIGHT);
         givers
     }
 
@@ -138,10 +142,8 @@ impl<'a> Search<'a> {
             let ranked = self.receivers(giver, all * if empties { 1.0 } else { 0.5 });
             let groups = &self.layout.groups;
             let has_edges = |group: &usize| groups[*group].activity() == 1.0;
-            // Of two groups that should be one, the lighter moves.
-            let least_rate =
-                if empties && !groups[giver].should_leave() { groups[giver].share.edge_rate } else { 0.0 };
-            let may_take = |group: &usize| has_edges(group) && groups[*group].share.edge_rate >= least_rate;
+            let may_take =
+                |group: &usize| has_edges(group) && (!empties || groups[*group].may_absorb(&groups[giver]));
             let active: Vec<usize> = ranked.iter().copied().filter(may_take).take(RECEIVERS).collect();
             let idle = ranked.iter().find(|group| !has_edges(group));
             let with_idle = idle.map(|&idle| [&active[..], &[idle]].concat());

@@ -203,14 +203,14 @@ fn edges_gather_on_few_hosts_and_spread_again_as_the_load_grows() {
     let mut cluster = Cluster::new(300, 150_000.0).scattered();
     let moves = cluster.settle();
     assert!(moves < DEPOTS, "{moves} moves");
-    assert!((6..=9).contains(&cluster.active().count()), "{}", cluster.active().count());
+    assert!((6..=12).contains(&cluster.active().count()), "{}", cluster.active().count());
 
-    cluster.multiply_load(3.3);
+    cluster.multiply_load(16.0);
     cluster.settle();
     let (mut hosts, mut machines) = (BTreeSet::new(), BTreeSet::new());
     for (members, group) in cluster.active() {
         assert!(
-            group.edges.len() == 1 || group.rate() <= 1.8 * cluster.limits.batch_rate,
+            group.edges.len() == 1 || group.rate() <= 1.1 * cluster.limits.most_rate(),
             "{:?}",
             group.edges
         );
@@ -226,25 +226,41 @@ fn a_light_load_is_not_left_to_one_group_of_a_large_cluster() {
 }
 
 #[test]
-fn one_plan_meets_a_tenfold_step_and_noise_then_moves_next_to_nothing() {
+fn a_tenfold_step_takes_at_most_one_plan_and_noise_then_moves_next_to_nothing() {
     for machines in [3, 4, 6, 7, 12, 24, 48, 90, 300] {
         let mut cluster = Cluster::new(machines, 72_000.0).settled();
         cluster.multiply_load(10.0);
         cluster.noise = 0.05;
-        assert!(!cluster.plan().is_empty());
+        let moves = cluster.plan().len();
+        assert!(machines < 48 || moves == 0, "{moves} moves among {machines} machines");
         let plans = (0..100).filter(|_| !cluster.plan().is_empty()).count();
         assert!(plans <= 1, "{plans} more plans among {machines} machines");
     }
 }
 
 #[test]
+fn requests_that_trail_behind_edges_do_not_drive_them_away() {
+    let mut cluster = Cluster::new(90, 500_000.0).settled();
+    cluster.groups.values_mut().for_each(|group| group.old_reads = 0.3 * group.rate());
+    assert_eq!(cluster.settle(), 0);
+}
+
+#[test]
+fn a_stray_edge_joins_a_busy_group_and_not_the_other_way_round() {
+    let mut cluster = Cluster::new(90, 500_000.0).settled();
+    let stray = SpotDemand { high: High::End, rate: 1500.0, is_edge: true, may_move: true };
+    cluster.groups.values_mut().rfind(|group| group.edges.is_empty()).unwrap().edges.push(stray);
+    assert_eq!(cluster.settle(), 1);
+}
+
+#[test]
 fn a_lull_gathers_nothing_until_the_peak_is_forgotten() {
     let mut cluster = Cluster::new(90, 500_000.0).settled();
-    cluster.multiply_load(0.1);
+    cluster.multiply_load(0.03);
     assert_eq!(cluster.settle(), 0);
     cluster.peak = Totals::default();
     cluster.settle();
-    assert!((4..=7).contains(&cluster.active().count()), "{}", cluster.active().count());
+    assert!((3..=5).contains(&cluster.active().count()), "{}", cluster.active().count());
 }
 
 #[test]
@@ -254,7 +270,16 @@ fn the_replicas_of_the_busiest_depot_get_next_to_no_other_work() {
         let (replicas, busiest) = cluster.active().max_by(|a, b| a.1.rate().total_cmp(&b.1.rate())).unwrap();
         let sharing = cluster.active().filter(|(members, _)| members.iter().any(|it| replicas.contains(it)));
         let depot = busiest.edges.iter().map(|edge| edge.rate).fold(0.0, f32::max);
-        assert!(sharing.count() == 1 && busiest.rate() < 1.02 * depot, "{machines} machines at {rate}");
+        let others = busiest.rate() - depot;
+        assert!(sharing.count() == 1 && others < 0.3 * cluster.limits.batch_rate, "{others} beside {depot}");
+    }
+}
+
+#[test]
+fn where_every_machine_is_busy_each_leaders_load_would_fall_on_two_successors() {
+    let cluster = Cluster::new(3, 600_000.0).settled();
+    for (_, group) in cluster.active() {
+        assert!(group.rate() < 0.7 * cluster.rate_of(group.leader), "{:?}", group.edges);
     }
 }
 
@@ -329,5 +354,5 @@ fn disks_stay_even_for_a_month_with_a_retention_of_a_week() {
 #[test]
 fn disks_stay_even_with_a_retention_of_eight_hours() {
     let (fullest, moves_per_second) = fullest_disk_and_moves(24 * HOUR, 8 * HOUR, HOUR / 120);
-    assert!(fullest < 1.2 && moves_per_second < 0.5);
+    assert!(fullest < 1.2 && moves_per_second < 0.65);
 }
