@@ -48,7 +48,7 @@ that the work began from.
 | [incarnations](incarnations.md) | One process for a machine, whatever wakes, is copied or starts without its volume |
 | [balance](balance.md), [moving-an-edge](moving-an-edge.md) | Spreading load and data with no master |
 | [gathering-edges](gathering-edges.md) | Few, busy leaders in place of an even spread |
-| [one-planner](one-planner.md) | One cost and one planner in place of eight reasons to move an edge. Kept as a patch |
+| [one-planner](one-planner.md) | One cost and one planner in place of eight reasons to move an edge |
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |
 | [rolling-upgrade](rolling-upgrade.md) | The written format as cluster state, and checks against the last release itself |
