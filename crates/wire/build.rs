@@ -9,6 +9,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         // Boxed, so that they do not enlarge every request and response.
         .boxed(".rightlink.v1.Request.op.changes")
         .boxed(".rightlink.v1.Response.outcome.changes")
+        .boxed(".rightlink.v1.Request.op.summary")
+        .boxed(".rightlink.v1.Response.outcome.summary")
         .compile_fds(schema)?;
     Ok(())
 }

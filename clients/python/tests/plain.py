@@ -19,7 +19,7 @@ class Plain:
 
     def call(self, method: str, timeout: float = PATIENCE_S, **fields: Any) -> Any:
         request, response = getattr(pb, f"{method}Request"), getattr(pb, f"{method}Response")
-        kind: Any = self.channel.unary_stream if method in ("Scan", "Changes") else self.channel.unary_unary
+        kind: Any = self.channel.unary_stream if method in ("Scan", "Changes", "Count", "Export") else self.channel.unary_unary
         send = kind(f"/rightlink.store.v1.Store/{method}", request.SerializeToString, response.FromString)
         return send(request(**fields), timeout, self._metadata)
 

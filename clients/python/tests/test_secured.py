@@ -46,6 +46,8 @@ def test_a_scanner_keeps_to_its_depots(secured: Cluster) -> None:
         ("scanner:17", "Put", {"key": FOREIGN}),
         ("scanner:17", "Delete", {"key": FOREIGN}),
         ("scanner:17", "Changes", {"start": Key(17), "end": Key(19)}),
+        ("scanner:17", "Count", {"selection": {"depots": "17,19"}}),
+        ("scanner:17", "Export", {"selection": {"since": 1}}),
         ("scanner:17", "GetStamp", {"key": FOREIGN}),
         ("scanner:17", "Scan", {"start": Key(17), "end": Key(18) + b"\0"}),
         ("scanner:17", "Scan", {"end": Key(18), "reverse": True, "limit": 1}),

@@ -94,15 +94,12 @@ impl Role {
             ),
             (Role::Admin, _) => Ok(()),
 
-            (
-                Role::Reader,
-                Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Changes(_) | Op::Locate { .. },
-            ) => Ok(()),
             (Role::Reader, Op::Admin(request)) => require(
                 codec::decode(request).is_ok_and(|request: AdminRequest| request.only_reads()),
                 "may not operate the cluster",
             ),
             (Role::Reader, Op::Write { .. }) => Err("may not write"),
+            (Role::Reader, op) => require(op.is_read(), "may only read"),
 
             (Role::Proxy(Grant { depots, .. }), Op::Admin(request)) => match codec::decode(request) {
                 Ok(AdminRequest::Roster | AdminRequest::Revocations { .. }) => Ok(()),
@@ -156,6 +153,7 @@ fn stays_within(depots: &Depots, op: &Op) -> Result<(), &'static str> {
             (depots.cover(from, to.as_deref()), "may not use a range that leaves its depots")
         }
         Op::Changes(changes) => return stays_within(depots, &Op::Scan(changes.scan.clone())),
+        Op::Summary(summary) => return stays_within(depots, &Op::Scan(Scan::of(&summary.keys()))),
         Op::Locate { key } => (depots.run_around_bound(key).is_some(), OUTSIDE),
         Op::Get { key }
         | Op::Lookup { key }

@@ -17,6 +17,7 @@ mod patience;
 mod progress;
 mod record;
 mod runtime;
+mod selection;
 mod settings;
 mod target;
 mod time_unit;

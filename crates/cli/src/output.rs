@@ -66,7 +66,7 @@ pub fn write(bytes: &[u8]) -> Result<Reader> {
 }
 
 /// Returns text with its lines and tabs, and with nothing else that a terminal would obey.
-fn printable(text: &str) -> Cow<'_, str> {
+pub fn printable(text: &str) -> Cow<'_, str> {
     escape(text, |c| c.is_control() && c != '\n' && c != '\t')
 }
 

@@ -1,50 +1,127 @@
-//! A record as a line of JSON, which `scan` writes and `import` reads.
+//! A record as a line of JSON or CSV, which `scan` writes and `import` reads.
 //!
-//! JSON holds only text and the store holds any bytes. Where the usual fields cannot be exact, `key_hex` or
-//! `value_hex` is added, so that a scan can always be imported again without loss.
+//! Both hold only text and the store holds any bytes. Where the usual fields cannot be exact, `key_hex` or `value_hex` is
+//! given, so that a scan can always be imported again without loss. No line has anything that a terminal would obey.
 
-use std::borrow::Cow;
+use std::fmt::Write;
 
+use jiff::Timestamp;
+use jiff::fmt::temporal::DateTimePrinter;
 use rightlink_client::{Revision, ScanKey};
-use serde::Serialize;
 
-#[derive(Serialize)]
-pub struct JsonRecord<'a> {
-    depot: Option<u32>,
-    micros: Option<u64>,
-    parcel: Option<Cow<'a, str>>,
-    /// A key that is no parcel scan's, as the command line writes it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    key: Option<String>,
-    value: Option<Cow<'a, str>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    key_hex: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    value_hex: Option<String>,
-    /// It is text, since many readers of JSON would round so large a number.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    revision: Option<String>,
-}
+pub const CSV_HEADER: &str = "depot,time,parcel,value,key_hex,value_hex";
+/// It tells bytes that are empty from a cell that is, and keeps other programs from taking the digits for a number.
+pub const CSV_HEX_PREFIX: &str = r"\x";
 
-impl<'a> JsonRecord<'a> {
-    /// With `hex`, both `key_hex` and `value_hex` are always given.
-    pub fn new(key: &[u8], value: &'a [u8], hex: bool) -> JsonRecord<'a> {
-        let scan = ScanKey::recognise(key);
-        let is_exact = scan.as_ref().is_some_and(|scan| str::from_utf8(&scan.parcel).is_ok());
-        JsonRecord {
-            depot: scan.as_ref().map(|scan| scan.depot),
-            micros: scan.as_ref().map(|scan| scan.micros),
-            key: scan.is_none().then(|| ScanKey::show_key(key)),
-            parcel: scan.map(|scan| String::from_utf8_lossy(&scan.parcel).into_owned().into()),
-            value: Some(String::from_utf8_lossy(value)),
-            key_hex: (hex || !is_exact).then(|| hex::encode(key)),
-            value_hex: (hex || str::from_utf8(value).is_err()).then(|| hex::encode(value)),
-            revision: None,
+/// Appends a line of JSON. With `hex`, both `key_hex` and `value_hex` are always given.
+pub fn write_json(out: &mut String, key: &[u8], value: &[u8], revision: Option<Revision>, hex: bool) {
+    let is_key_exact = match ScanKey::fields_of(key) {
+        Some((depot, micros, parcel)) => {
+            _ = write!(out, r#"{{"depot":{depot},"micros":{micros},"parcel":"#);
+            push_json_text(out, parcel)
+        }
+        None => {
+            *out += r#"{"depot":null,"micros":null,"parcel":null,"key":"#;
+            push_json_text(out, ScanKey::show_key(key).as_bytes());
+            false
+        }
+    };
+    *out += r#","value":"#;
+    let is_value_exact = push_json_text(out, value);
+    for (name, bytes, is_exact) in
+        [(r#","key_hex":""#, key, is_key_exact), (r#","value_hex":""#, value, is_value_exact)]
+    {
+        if hex || !is_exact {
+            *out += name;
+            push_hex(out, bytes);
+            out.push('"');
         }
     }
+    // It is text, since many readers of JSON would round so large a number.
+    revision.iter().for_each(|revision| _ = write!(out, r#","revision":"{revision}""#));
+    *out += "}\n";
+}
 
-    pub fn with_revision(self, revision: Revision) -> JsonRecord<'a> {
-        JsonRecord { revision: Some(revision.to_string()), ..self }
+/// Appends a JSON string, with U+FFFD for what is not UTF-8, and says whether it is exact.
+///
+/// `serde_json` would leave DEL and the C1 controls as they are, and would need a copy of text that is not exact.
+fn push_json_text(out: &mut String, bytes: &[u8]) -> bool {
+    let mut is_exact = true;
+    out.push('"');
+    for chunk in bytes.utf8_chunks() {
+        let (text, mut copied) = (chunk.valid(), 0);
+        for (at, c) in text.char_indices().filter(|&(_, c)| c == '"' || c == '\\' || c.is_control()) {
+            *out += &text[std::mem::replace(&mut copied, at + c.len_utf8())..at];
+            match c {
+                '"' => *out += r#"\""#,
+                '\\' => *out += r"\\",
+                '\n' => *out += r"\n",
+                '\r' => *out += r"\r",
+                '\t' => *out += r"\t",
+                _ => {
+                    *out += r"\u00";
+                    push_hex(out, &[c as u8]);
+                }
+            }
+        }
+        *out += &text[copied..];
+        if !chunk.invalid().is_empty() {
+            out.push(char::REPLACEMENT_CHARACTER);
+            is_exact = false;
+        }
+    }
+    out.push('"');
+    is_exact
+}
+
+/// Appends a row of CSV under [`CSV_HEADER`]. A parcel or a value is given either as text or in hexadecimal.
+pub fn write_csv(out: &mut String, key: &[u8], value: &[u8], hex: bool) {
+    const TIMES: DateTimePrinter = DateTimePrinter::new().precision(Some(6));
+    let scan = ScanKey::fields_of(key);
+    if let Some((depot, micros, _)) = scan {
+        _ = write!(out, "{depot},");
+        let time = Timestamp::from_microsecond(micros as i64).expect("a scan's time can be written");
+        TIMES.print_timestamp(&time, &mut *out).expect("a string takes any text");
+    } else {
+        out.push(',');
+    }
+    let parcel =
+        scan.and_then(|(.., parcel)| csv_text(parcel)).filter(|parcel| !hex && !parcel.contains('\n'));
+    let text = csv_text(value).filter(|_| !hex);
+    for cell in [parcel, text] {
+        out.push(',');
+        push_csv_cell(out, cell.unwrap_or_default());
+    }
+    for (bytes, as_text) in [(key, parcel), (value, text)] {
+        out.push(',');
+        if as_text.is_none() {
+            *out += CSV_HEX_PREFIX;
+            push_hex(out, bytes);
+        }
+    }
+    out.push('\n');
+}
+
+/// Returns the bytes as text, if a cell can hold them. `import` refuses a cell whose further lines could be rows themselves.
+fn csv_text(bytes: &[u8]) -> Option<&str> {
+    let text = str::from_utf8(bytes).ok()?;
+    let is_printable = !text.contains(|c: char| c.is_control() && c != '\n' && c != '\t');
+    (is_printable && text.split('\n').skip(1).all(|line| line.matches(',').count() < 3)).then_some(text)
+}
+
+fn push_csv_cell(out: &mut String, text: &str) {
+    if text.bytes().any(|byte| matches!(byte, b',' | b'"' | b'\n')) || text.trim().len() < text.len() {
+        _ = write!(out, "\"{}\"", text.replace('"', "\"\""));
+    } else {
+        *out += text;
+    }
+}
+
+fn push_hex(out: &mut String, bytes: &[u8]) {
+    for chunk in bytes.chunks(128) {
+        let digits = &mut [0; 256][..2 * chunk.len()];
+        hex::encode_to_slice(chunk, digits).expect("there are two digits for each byte");
+        *out += str::from_utf8(digits).expect("digits are text");
     }
 }
 
@@ -52,13 +129,26 @@ impl<'a> JsonRecord<'a> {
 mod tests {
     use super::*;
 
-    fn line(key: &[u8], value: &[u8]) -> String {
-        serde_json::to_string(&JsonRecord::new(key, value, false)).unwrap()
+    fn lines(key: &[u8], value: &[u8]) -> String {
+        let mut out = String::new();
+        write_json(&mut out, key, value, None, false);
+        write_csv(&mut out, key, value, false);
+        out
     }
 
     #[test]
     fn an_ordinary_record_has_exactly_the_four_fields() {
         let key = ScanKey::new(17, 1_798_761_600_000_000, "1Z9").encode();
-        assert_eq!(line(&key, b"v"), r#"{"depot":17,"micros":1798761600000000,"parcel":"1Z9","value":"v"}"#);
+        let json = r#"{"depot":17,"micros":1798761600000000,"parcel":"1Z9","value":"v"}"#;
+        assert_eq!(lines(&key, b"v"), format!("{json}\n17,2027-01-01T00:00:00.000000Z,1Z9,v,,\n"));
+    }
+
+    #[test]
+    fn no_line_has_anything_that_a_terminal_would_obey() {
+        let text: String = (0..=255u8).map(char::from).collect();
+        let lines = lines(&ScanKey::new(1, 1, text.clone()).encode(), text.as_bytes());
+        assert_eq!(lines.matches(char::is_control).collect::<String>(), "\n\n");
+        let json: serde_json::Value = serde_json::from_str(lines.lines().next().unwrap()).unwrap();
+        assert_eq!([&json["parcel"], &json["value"]], [&text; 2]);
     }
 }

@@ -61,6 +61,14 @@ impl TimeUnit {
         scale(whole, fraction, unit).ok_or_else(|| KeyError::TimeOutOfRange(text.into()).to_string())
     }
 
+    /// Reads the time at which a span begins or ends, which may also be a date alone.
+    pub fn bound(self, text: &str) -> Result<u64> {
+        match decimal(text) {
+            Some(_) => self.micros(text).map_err(|problem| Exit::BadInput.because(problem)),
+            None => ScanKey::parse_time_or_date(text).map_err(|error| Exit::BadInput.because(error)),
+        }
+    }
+
     /// Returns a bound as it was typed, but with its time in microseconds if that is a number.
     pub fn settle(self, bound: &str) -> Result<String> {
         let Some((depot, rest)) = bound.split_once('/') else { return Ok(bound.into()) };

@@ -112,6 +112,10 @@ impl Client {
         self.tls.as_ref()
     }
 
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// A clone whose calls have another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { timeout: timeout.min(MAX_TIMEOUT), ..self.clone() }

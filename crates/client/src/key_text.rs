@@ -6,12 +6,14 @@
 //! | `hello`, `caf\xe9` | that text, where `\xNN` is any byte | yes | yes |
 //! | `17` | as a key, that text; as a bound, the depot's 4 bytes | yes | yes |
 //! | `17/2027-01-01T08:00:00Z` | the depot and the time, 12 bytes | no | yes |
+//! | `17/2027-01-01` | the same for that day's midnight in UTC | no | yes |
 //! | `17/2027-01-01T08:00:00Z~10` | the first 10 of those, as the tree's fences often are | no | yes |
 
 use std::fmt::Write;
 
 use bytes::Bytes;
 use rightlink_tree::Fences;
+use rightlink_wire::{END_OF_SCAN_TIMES, depot_and_time};
 
 use crate::scan_key::{DEPOT_BYTES, PREFIX_BYTES, is_number, parse_depot, to_timestamp};
 use crate::{KeyError, ScanKey};
@@ -22,7 +24,7 @@ impl ScanKey {
         if text.contains('/') { Ok(text.parse::<ScanKey>()?.encode()) } else { Ok(unescape(text).into()) }
     }
 
-    /// Reads `DEPOT`, `DEPOT/TIME`, `DEPOT/TIME~LENGTH` or a key.
+    /// Reads `DEPOT`, `DEPOT/DATE`, `DEPOT/TIME`, `DEPOT/TIME~LENGTH` or a key.
     pub fn parse_bound(text: &str) -> Result<Bytes, KeyError> {
         let (depot, rest) = match text.split_once('/') {
             Some(split) => split,
@@ -40,13 +42,19 @@ impl ScanKey {
                 let length = length.ok_or_else(|| KeyError::Time(rest.into()))?;
                 Ok(ScanKey::bound(depot, Some(ScanKey::parse_time(time)?)).slice(..length))
             }
-            (None, None) => Ok(ScanKey::bound(depot, Some(ScanKey::parse_time(rest)?))),
+            (None, None) => Ok(ScanKey::bound(depot, Some(ScanKey::parse_time_or_date(rest)?))),
         }
     }
 
     /// The key, if it has a parcel and a time before the year 10000. Text and random bytes hardly ever do.
     pub fn recognise(key: &[u8]) -> Option<ScanKey> {
-        ScanKey::decode(key).filter(|scan| !scan.parcel.is_empty() && to_timestamp(scan.micros).is_some())
+        ScanKey::fields_of(key).and_then(|_| ScanKey::decode(key))
+    }
+
+    /// Returns the depot, the time and the parcel of such a key, without copying it.
+    pub fn fields_of(key: &[u8]) -> Option<(u32, u64, &[u8])> {
+        let ((depot, micros), parcel) = (depot_and_time(key), key.get(PREFIX_BYTES..)?);
+        (!parcel.is_empty() && micros < END_OF_SCAN_TIMES).then_some((depot, micros, parcel))
     }
 
     /// A record's key, as text that both [`ScanKey::parse_key`] and [`ScanKey::parse_bound`] read.
@@ -162,6 +170,19 @@ mod tests {
                 prop_assert!(!text.starts_with('-') && !text.contains(|c: char| c == '\'' || c.is_control()));
             }
         }
+    }
+
+    #[test]
+    fn a_date_alone_is_its_midnight_in_utc_as_a_bound_and_nothing_as_a_key() {
+        assert_eq!(ScanKey::parse_bound("17/2027-01-02"), ScanKey::parse_bound("17/2027-01-02T00:00:00Z"));
+        for bad in ["17/2027-02-30", "17/1969-12-31", "17/2027-01-02T08:00", "17/2027-01-02/1Z9"] {
+            assert!(ScanKey::parse_bound(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn every_scan_has_a_time_that_can_be_written() {
+        assert!(to_timestamp(END_OF_SCAN_TIMES - 1).is_some() && to_timestamp(END_OF_SCAN_TIMES).is_none());
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use jiff::Timestamp;
-use jiff::civil::date;
+use jiff::civil::{Date, date};
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 
@@ -88,6 +88,14 @@ impl ScanKey {
         }
         let micros = u64::try_from(nanos / 1000).ok().filter(|_| nanos % 1000 == 0);
         micros.ok_or_else(|| KeyError::TimeOutOfRange(text.into()))
+    }
+
+    /// Reads the time of a bound, which may also be a date alone. That stands for its midnight in UTC.
+    pub fn parse_time_or_date(text: &str) -> Result<u64, KeyError> {
+        match Date::strptime("%Y-%m-%d", text) {
+            Ok(date) => ScanKey::parse_time(&format!("{date}T00:00:00Z")),
+            Err(_) => ScanKey::parse_time(text),
+        }
     }
 }
 

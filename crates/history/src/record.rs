@@ -126,7 +126,7 @@ impl History {
             Ending::Unknown => (Status::Unknown, None),
         };
         let action = match (op, outcome) {
-            (Op::Locate { .. } | Op::Changes(_) | Op::Admin(_) | Op::Ping, _)
+            (Op::Locate { .. } | Op::Changes(_) | Op::Summary(_) | Op::Admin(_) | Op::Ping, _)
             | (Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_), None) => return,
             (Op::Write { write: Write::PutIfAbsent { .. }, .. }, Some(Outcome::Kept)) => return,
             (Op::Lookup { key }, Some(Outcome::Found { value, .. })) => {

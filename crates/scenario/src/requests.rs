@@ -122,6 +122,16 @@ impl Stage {
         if seen == expected { Ok(seen) } else { Err(Flop::Unmet(format!("the feed gave `{seen}`"))) }
     }
 
+    /// Has the machines count every record.
+    pub fn count(&mut self, line: &mut Line<'_>) -> Result<String> {
+        let count = rightlink_sim::seed::count_all(&mut self.world)?.to_string();
+        if line.expectation() == Some(&count) {
+            Ok(count)
+        } else {
+            Err(Flop::Unmet(format!("the count is {count}")))
+        }
+    }
+
     fn wait(&mut self, ticket: Ticket) -> Result<Ended> {
         loop {
             if let Some(ended) = self.world.take_ended(ticket) {

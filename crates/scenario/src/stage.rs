@@ -119,6 +119,7 @@ impl Stage {
             "finish" => seen = Some(self.finish(&mut line)?),
             verb @ ("scan" | "scan-back") => seen = Some(self.scan(verb == "scan-back", &mut line)?),
             "changes" => seen = Some(self.changes(&mut line)?),
+            "count" => seen = Some(self.count(&mut line)?),
             "go-on" => seen = Some(self.go_on(&mut line)?),
             "load" => {
                 let clients = line.option_or("clients", 4)?;

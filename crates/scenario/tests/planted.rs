@@ -70,6 +70,7 @@ mod hunt {
             Bug::ConditionIgnoresProposals => "conditions-one-claim-wins",
             Bug::FeedIgnoresDeletes | Bug::FeedSkipsNextRevision => "feed-across-moves",
             Bug::FeedTailOutlastsHandoff => "feed-meets-a-handoff",
+            Bug::CountTrustsEstimate => "count-on-cold-leaves",
             Bug::FeedIgnoresSteps => "feed-under-load",
             Bug::FeedIgnoresLoss => "feed-after-a-loss",
             Bug::ColdLeafIsEmpty => "conditions-on-a-cold-leaf",

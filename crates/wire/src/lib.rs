@@ -15,6 +15,7 @@ mod hello;
 mod receipt;
 mod request;
 mod response;
+mod summary;
 mod validity;
 mod version;
 
@@ -29,6 +30,7 @@ pub use receipt::{Receipt, Seen};
 pub use request::{Address, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
 pub use response::{EXPIRED, Failure, FailureKind, Outcome, Page, Response, Route};
 pub use rightlink_tree::Revision;
+pub use summary::{Bucket, END_OF_SCAN_TIMES, Grouping, Summary, SummaryPage, Wanted, depot_and_time};
 pub use validity::Validity;
 pub use version::{FILE_FORMATS, FORMAT, Format, VERSIONS, Versions};
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, Changes, Condition, Conditional, Seen, Validity};
+use crate::{Caller, Changes, Condition, Conditional, Seen, Summary, Validity};
 
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
@@ -55,6 +55,7 @@ pub enum Op {
         key: Bytes,
     },
     Changes(Box<Changes>),
+    Summary(Box<Summary>),
 }
 
 /// One page of the keys in `[from, to)`.
@@ -215,6 +216,7 @@ impl Op {
             Op::Scan(scan) if scan.reverse => Some(Point::below(scan.to.as_deref())),
             Op::Scan(scan) => Some(Point::At(&scan.from)),
             Op::Changes(changes) => Some(Point::At(&changes.scan.from)),
+            Op::Summary(summary) => Some(Point::At(&summary.from)),
             Op::Admin(_) | Op::Ping => None,
         }
     }
@@ -226,6 +228,12 @@ impl Op {
             Op::Write { write, .. } => Some(write.key()),
             _ => None,
         }
+    }
+
+    /// Whether it asks about the tree, and changes nothing.
+    #[inline]
+    pub fn is_read(&self) -> bool {
+        !matches!(self, Op::Write { .. } | Op::Admin(_) | Op::Ping)
     }
 
     /// Whether the operation is a step of a range delete.
@@ -259,6 +267,10 @@ impl Op {
             Op::Changes(changes) => {
                 bounds(&changes.scan.from, &changes.scan.to).and_then(|()| changes.validate())
             }
+            Op::Summary(summary) if summary.to.as_ref().is_some_and(|to| *to <= summary.from) => {
+                Err("the end of a summary's range must be above its start".into())
+            }
+            Op::Summary(summary) => bounds(&summary.from, &summary.to),
             Op::Admin(_) | Op::Ping => Ok(()),
         }
     }

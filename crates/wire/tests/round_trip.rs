@@ -70,6 +70,14 @@ fn request() -> impl Strategy<Value = Request> {
                     steps,
                 }))
             }),
+        (fences(), 0..4usize).prop_map(|(keys, kind)| {
+            use rightlink_wire::{Grouping, Summary, Wanted};
+            let counts = [Grouping::Total, Grouping::Depot, Grouping::Hour].map(Wanted::Counts);
+            Op::Summary(Box::new(Summary::of(
+                &keys,
+                *counts.get(kind).unwrap_or(&Wanted::Cuts { piece_bytes: 0 }),
+            )))
+        }),
         scan.prop_map(Op::Scan),
         write_op(),
     ];
@@ -141,6 +149,10 @@ fn outcome() -> impl Strategy<Value = Outcome> {
             }))
         }),
         vec(fact, 0..4).prop_map(|path| Outcome::Located { path }),
+        (vec(bytes(), 0..3), option::of(bytes()), option::of(number())).prop_map(|(cuts, end, hour)| {
+            let counts = vec![(rightlink_wire::Bucket { depot: hour.map(|hour| hour as u32), hour }, 7)];
+            Outcome::Summary(Box::new(rightlink_wire::SummaryPage { counts, cuts, end }))
+        }),
         Just(Outcome::Pong),
         bytes().prop_map(Outcome::Admin),
         (kind, ".*", option::of(fences()), any::<bool>()).prop_map(

@@ -25,6 +25,7 @@ from ._errors import (
 from ._feed import Feed, KeyRange, Update
 from ._key import Key
 from ._scan import Scan
+from ._selection import Selection
 
 __all__ = [
     "Client",
@@ -42,6 +43,7 @@ __all__ = [
     "Refused",
     "RolledBack",
     "Scan",
+    "Selection",
     "StaleCursor",
     "Update",
 ]

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from datetime import datetime
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -13,9 +15,10 @@ from . import store_pb2 as pb
 from ._binding import Binding, parse_address
 from ._errors import ConditionFailed, Error, Incomplete, Invalid, Refused
 from ._feed import Feed
-from ._key import Key
-from ._machines import Machines
+from ._key import EPOCH, MICROSECOND, Key
+from ._machines import Machine, Machines
 from ._scan import Scan
+from ._selection import Selection, responses
 from ._session import Session
 from ._setbacks import Outdated
 
@@ -127,6 +130,41 @@ class Client:
         """
         request = pb.ChangesRequest(start=start, end=end, cursor=cursor, follow=follow)
         return Feed(self._machines, request, self._timeout)
+
+    def export(self, selection: Selection | None = None) -> Iterator[tuple[Key, bytes]]:
+        """Yields the selected keys in order, with their values, as `scan` does. Several ranges are read at once."""
+
+        def call(machine: Machine, rest: pb.Selection, receipts: bytes) -> Iterator[pb.ExportResponse]:
+            return machine.export(pb.ExportRequest(selection=rest, receipts=receipts), None)
+
+        for response in responses(self._machines, selection or Selection(), call, self._timeout):
+            for row in response.rows:
+                yield Key.of(row.key), row.value
+
+    def count(self, selection: Selection | None = None) -> int:
+        """Returns how many records an export would find. The machines count them, and send no rows."""
+        return sum(count.records for count in self._counts(selection, pb.CountRequest.TOTAL))
+
+    def count_by_depot(self, selection: Selection | None = None) -> dict[int | None, int]:
+        """Counts each depot that has records. Keys that are no parcel scan's are counted under `None`."""
+        counts: Counter[int | None] = Counter()
+        for count in self._counts(selection, pb.CountRequest.DEPOT):
+            counts[count.depot if count.HasField("depot") else None] += count.records
+        return dict(counts)
+
+    def count_by_hour(self, selection: Selection | None = None) -> dict[tuple[int, datetime] | None, int]:
+        """Does the same for each depot and the beginning of each hour, by the times in the keys."""
+        counts: Counter[tuple[int, datetime] | None] = Counter()
+        for count in self._counts(selection, pb.CountRequest.HOUR):
+            counts[(count.depot, EPOCH + count.hour * MICROSECOND) if count.HasField("depot") else None] += count.records
+        return dict(counts)
+
+    def _counts(self, selection: Selection | None, by: pb.CountRequest.By) -> Iterator[pb.Count]:
+        def call(machine: Machine, rest: pb.Selection, receipts: bytes) -> Iterator[pb.CountResponse]:
+            return machine.count(pb.CountRequest(selection=rest, by=by, receipts=receipts), None)
+
+        for response in responses(self._machines, selection or Selection(), call, self._timeout):
+            yield from response.counts
 
     def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
         """The values in the order of the keys."""

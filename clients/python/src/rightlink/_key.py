@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Callable
-from datetime import datetime, timedelta, timezone
+from datetime import date, datetime, timedelta, timezone
 
 EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 MICROSECOND = timedelta(microseconds=1)
@@ -15,17 +15,17 @@ class Key(bytes):
     """A depot, a time and a parcel, as the very bytes that the store holds. So keys sort as their fields do.
 
     The time is a datetime with a zone, or whole microseconds since 1970. `Key(17)` and `Key(17, noon)` are bounds
-    for scans: each lies just before the keys that begin so.
+    for scans: each lies just before the keys that begin so. A bound's time may also be a date, for its midnight in UTC.
     """
 
     __slots__ = ()
 
-    def __new__(cls, depot: int, time: datetime | int | None = None, parcel: str | bytes = b"") -> Key:
+    def __new__(cls, depot: int, time: date | int | None = None, parcel: str | bytes = b"") -> Key:
         if not 0 <= depot < 1 << 32:
             raise ValueError(f"{depot} is not a depot: give a number from 0 to 4294967295")
-        if time is None and parcel:
+        if parcel and (time is None or type(time) is date):
             raise ValueError("a key with a parcel needs a time")
-        when = b"" if time is None else micros_of(time).to_bytes(8, "big")
+        when = b"" if time is None else bound_micros_of(time).to_bytes(8, "big")
         return cls.of(depot.to_bytes(4, "big") + when + (parcel.encode() if isinstance(parcel, str) else parcel))
 
     @classmethod
@@ -88,6 +88,13 @@ def escape(data: bytes, also: str = "") -> str:
         return "".join(f"\\x{byte:02x}" for byte in found[0].encode(errors="surrogateescape"))
 
     return re.sub(r"[\\'\x00-\x1f\x7f-\x9f\udc80-\udcff]" + also, in_hex, data.decode(errors="surrogateescape"))
+
+
+def bound_micros_of(time: date | int) -> int:
+    """Returns the time of a bound, which may also be a date alone. That stands for its midnight in UTC."""
+    if isinstance(time, (datetime, int)):
+        return micros_of(time)
+    return micros_of(datetime(time.year, time.month, time.day, tzinfo=timezone.utc))
 
 
 def micros_of(time: datetime | int) -> int:

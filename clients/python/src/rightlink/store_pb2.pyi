@@ -1,4 +1,5 @@
 from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
@@ -222,6 +223,72 @@ class HeldBack(_message.Message):
     keys: KeyRange
     reason: str
     def __init__(self, keys: _Optional[_Union[KeyRange, _Mapping]] = ..., reason: _Optional[str] = ...) -> None: ...
+
+class Selection(_message.Message):
+    __slots__ = ("start", "end", "depots", "since", "until")
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    DEPOTS_FIELD_NUMBER: _ClassVar[int]
+    SINCE_FIELD_NUMBER: _ClassVar[int]
+    UNTIL_FIELD_NUMBER: _ClassVar[int]
+    start: bytes
+    end: bytes
+    depots: str
+    since: int
+    until: int
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., depots: _Optional[str] = ..., since: _Optional[int] = ..., until: _Optional[int] = ...) -> None: ...
+
+class CountRequest(_message.Message):
+    __slots__ = ("selection", "by", "receipts")
+    class By(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        TOTAL: _ClassVar[CountRequest.By]
+        DEPOT: _ClassVar[CountRequest.By]
+        HOUR: _ClassVar[CountRequest.By]
+    TOTAL: CountRequest.By
+    DEPOT: CountRequest.By
+    HOUR: CountRequest.By
+    SELECTION_FIELD_NUMBER: _ClassVar[int]
+    BY_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    selection: Selection
+    by: CountRequest.By
+    receipts: bytes
+    def __init__(self, selection: _Optional[_Union[Selection, _Mapping]] = ..., by: _Optional[_Union[CountRequest.By, str]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+
+class CountResponse(_message.Message):
+    __slots__ = ("counts", "cursor")
+    COUNTS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    counts: _containers.RepeatedCompositeFieldContainer[Count]
+    cursor: bytes
+    def __init__(self, counts: _Optional[_Iterable[_Union[Count, _Mapping]]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+
+class Count(_message.Message):
+    __slots__ = ("depot", "hour", "records")
+    DEPOT_FIELD_NUMBER: _ClassVar[int]
+    HOUR_FIELD_NUMBER: _ClassVar[int]
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    depot: int
+    hour: int
+    records: int
+    def __init__(self, depot: _Optional[int] = ..., hour: _Optional[int] = ..., records: _Optional[int] = ...) -> None: ...
+
+class ExportRequest(_message.Message):
+    __slots__ = ("selection", "receipts")
+    SELECTION_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    selection: Selection
+    receipts: bytes
+    def __init__(self, selection: _Optional[_Union[Selection, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+
+class ExportResponse(_message.Message):
+    __slots__ = ("rows", "cursor")
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    cursor: bytes
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
 
 class BatchRequest(_message.Message):
     __slots__ = ("operations", "receipts")

@@ -12,7 +12,7 @@ use tempfile::NamedTempFile;
 use crate::failure::{Exit, Result};
 use crate::notation::Notation;
 use crate::output::{self, Reader};
-use crate::record::JsonRecord;
+use crate::record;
 use crate::target::Target;
 use crate::time_unit::TimeUnit;
 
@@ -63,7 +63,7 @@ pub async fn run(
         match update {
             Update::Page(page) if page.is_empty() => {}
             Update::Page(page) => {
-                if output::text(&lines(&page, json, notation))? == Reader::Gone {
+                if output::write(lines(&page, json, notation).as_bytes())? == Reader::Gone {
                     return Ok(());
                 }
                 saver.has_printed = true;
@@ -125,14 +125,16 @@ fn save(cursor: &[u8], path: &Path) -> io::Result<()> {
 }
 
 fn lines(page: &ChangePage, json: bool, notation: Notation) -> String {
-    let records = page.entries().map(|(key, value, revision)| {
+    let replacements: String = page.replaced.iter().map(|keys| replacement(keys, json, notation)).collect();
+    let mut out = output::printable(&replacements).into_owned();
+    for (key, value, revision) in page.entries() {
         if json {
-            let record = JsonRecord::new(key, value, notation.hex).with_revision(revision);
-            return serde_json::to_string(&record).expect("it is text and numbers") + "\n";
+            record::write_json(&mut out, key, value, Some(revision), notation.hex);
+        } else {
+            out.extend(["put\t", &notation.show_key(key), "\t", &notation.show_value(value), "\n"]);
         }
-        format!("put\t{}\t{}\n", notation.show_key(key), notation.show_value(value))
-    });
-    page.replaced.iter().map(|keys| replacement(keys, json, notation)).chain(records).collect()
+    }
+    out
 }
 
 fn replacement(keys: &Fences, json: bool, notation: Notation) -> String {

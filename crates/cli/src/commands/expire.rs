@@ -7,7 +7,7 @@ use rightlink_tree::Fences;
 
 use crate::confirm::{self, Consent};
 use crate::erase::{self, erase};
-use crate::failure::{Exit, Result};
+use crate::failure::Result;
 use crate::output::note;
 use crate::target::Target;
 use crate::time_unit::TimeUnit;
@@ -18,7 +18,7 @@ pub struct Args {
     /// The depot. No other is touched
     #[arg(long, value_name = "N")]
     depot: u32,
-    /// RFC 3339 or whole microseconds since 1970. Records from exactly this time stay. Without a
+    /// RFC 3339, a date in UTC or whole microseconds since 1970. Records from exactly this time stay. Without a
     /// terminal, a time in the future needs --yes
     #[arg(long, value_name = "TIME")]
     before: String,
@@ -29,7 +29,7 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, Args { depot, before, unit, consent }: Args) -> Result {
-    let before = unit.micros(&before).map_err(|problem| Exit::BadInput.because(problem))?;
+    let before = unit.bound(&before)?;
     let (from, to) = (ScanKey::bound(depot, None), ScanKey::bound(depot, Some(before)));
     let (range, shown) = (Fences::new(&from, Some(&to)), ScanKey::show(&to));
     erase::require_right(target, &range)?;

@@ -5,7 +5,7 @@ use std::io::{IsTerminal, stdout};
 use crate::failure::{Exit, Result};
 use crate::notation::Notation;
 use crate::output;
-use crate::record::JsonRecord;
+use crate::record;
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -25,8 +25,9 @@ pub async fn run(target: &Target, Args { key, json, notation }: Args) -> Result 
     let not_found = || Exit::Negative.because(format!("not found: {}", notation.show_key(&key)));
     if json {
         let entry = client.lookup(key.clone()).await?.ok_or_else(not_found)?;
-        let record = JsonRecord::new(&key, &entry.value, notation.hex).with_revision(entry.revision);
-        return output::line(serde_json::to_string(&record).expect("a record is plain data"));
+        let mut line = String::new();
+        record::write_json(&mut line, &key, &entry.value, Some(entry.revision), notation.hex);
+        return output::write(line.as_bytes()).map(drop);
     }
     let value = client.get(key.clone()).await?.ok_or_else(not_found)?;
     // A program gets the exact bytes. A terminal would obey the commands among them.

@@ -7,6 +7,7 @@ mod cert;
 mod changes;
 mod check;
 mod completions;
+mod count;
 mod delete;
 mod demo;
 mod drain;
@@ -73,9 +74,18 @@ pub enum Command {
     /// Every key that was acknowledged before the scan began is printed once. A scan that meets a refused
     /// range stops there and says where to resume. It never skips.
     #[command(
-        after_help = "The last 20 records of depot 17:\n  rightlink scan --from 17 --to 18 --reverse --limit 20"
+        after_help = "The last 20 records of depot 17:\n  rightlink scan --from 17 --to 18 --reverse --limit 20\n\n\
+            One day of every depot:\n  rightlink scan --since 2027-01-02 --until 2027-01-03 --csv"
     )]
     Scan(scan::Args),
+    /// Print the number of records, in all or by depot and hour
+    ///
+    /// The machines count, and send no rows. Every key that was acknowledged before the count began is counted once. If a
+    /// range is down, it prints nothing and exits with 3.
+    #[command(
+        after_help = "One day of depot 17, by hour:\n  rightlink count --from 17/2027-01-02 --to 17/2027-01-03 --by hour"
+    )]
+    Count(count::Args),
     /// Print what was written or deleted since the last time, late uploads included
     ///
     /// It prints the latest state of each key that has changed. A `replace` line says that keys were deleted in a
@@ -174,6 +184,7 @@ impl Command {
             Command::Get(args) => block_on(get::run(target, args)),
             Command::Delete(args) => block_on(delete::run(target, args)),
             Command::Scan(args) => block_on(scan::run(target, args)),
+            Command::Count(args) => block_on(count::run(target, args)),
             Command::Changes(args) => block_on(changes::run(target, args)),
             Command::Import(args) => block_on_threads(import::LANES, import::run(target, args)),
             Command::Backup(args) => backup::run(target, args),

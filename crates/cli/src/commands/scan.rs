@@ -1,56 +1,89 @@
 //! `rightlink scan`
 
-use rightlink_client::{ScanError, ScanRange};
+use rightlink_client::{Rows, ScanError, ScanRange};
 
 use crate::failure::{Failure, Result};
 use crate::notation::Notation;
 use crate::output::{self, Reader};
-use crate::record::JsonRecord;
 use crate::target::Target;
-use crate::time_unit::TimeUnit;
+use crate::{record, selection};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The first key to include: DEPOT, DEPOT/TIME, DEPOT/TIME/PARCEL or plain text [default: the beginning]
-    #[arg(long, value_name = "K")]
-    from: Option<String>,
-    /// The first key to leave out, written likewise [default: the end]
-    #[arg(long, value_name = "K")]
-    to: Option<String>,
+    #[command(flatten)]
+    selection: selection::Flags,
     /// Stop after this many records
     #[arg(long, value_name = "N")]
     limit: Option<u64>,
     /// Print the same range, greatest key first
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["depots", "since", "until"])]
     reverse: bool,
+    #[command(flatten)]
+    layout: Layout,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct Layout {
     /// Print JSON lines, which `import` reads. Bytes that are not UTF-8 are also given as key_hex or value_hex
     #[arg(long)]
     json: bool,
+    /// Print CSV with a header, which `import` reads. What is not plain text is given as key_hex or value_hex instead
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
     #[command(flatten)]
     notation: Notation,
-    #[command(flatten)]
-    unit: TimeUnit,
 }
 
-pub async fn run(target: &Target, Args { from, to, limit, reverse, json, notation, unit }: Args) -> Result {
-    let from = notation.bound(&unit.settle(&from.unwrap_or_default())?)?;
-    let to = to.map(|to| notation.bound(&unit.settle(&to)?)).transpose()?;
-    let mut pages = target.client().await?.scan(ScanRange { from, to, reverse, limit });
-    while let Some(rows) = pages.next_page().await.map_err(|error| incomplete(error, notation))? {
-        let text: String = rows.iter().map(|(key, value)| line(key, value, json, notation)).collect();
-        if output::text(&text)? == Reader::Gone {
-            break;
+pub async fn run(target: &Target, Args { selection, limit, reverse, layout }: Args) -> Result {
+    let selection = selection.read(layout.notation)?;
+    let client = target.client().await?;
+    let is_one_range = selection.depots.is_none() && selection.since.is_none() && selection.until.is_none();
+    // Reading ahead would be wasted on a few rows.
+    if reverse || (limit.is_some() && is_one_range) {
+        let (from, to) = (selection.keys.low.into(), selection.keys.high.key().cloned().map(Into::into));
+        let mut pages = client.scan(ScanRange { from, to, reverse, limit });
+        print(async || pages.next_page().await, limit, layout).await
+    } else {
+        let mut export = client.export(selection);
+        print(async || export.next_page().await, limit, layout).await
+    }
+}
+
+async fn print(
+    mut next_page: impl AsyncFnMut() -> std::result::Result<Option<Rows>, ScanError>,
+    mut limit: Option<u64>,
+    layout: Layout,
+) -> Result {
+    let mut text = if layout.csv { format!("{}\n", record::CSV_HEADER) } else { String::new() };
+    while limit != Some(0) {
+        let page = next_page().await.map_err(|mut stopped| {
+            stopped.rest.limit = limit;
+            incomplete(stopped, layout.notation)
+        });
+        let Some(rows) = page? else { break };
+        let wanted = limit.map_or(rows.len(), |limit| limit.min(rows.len() as u64) as usize);
+        limit = limit.map(|limit| limit - wanted as u64);
+        rows.iter().take(wanted).for_each(|(key, value)| layout.write(&mut text, key, value));
+        if output::write(text.as_bytes())? == Reader::Gone {
+            return Ok(());
+        }
+        text.clear();
+    }
+    output::write(text.as_bytes()).map(drop)
+}
+
+impl Layout {
+    /// Appends a line that has nothing which a terminal would obey.
+    fn write(self, out: &mut String, key: &[u8], value: &[u8]) {
+        let Layout { json, csv, notation } = self;
+        if json {
+            record::write_json(out, key, value, None, notation.hex);
+        } else if csv {
+            record::write_csv(out, key, value, notation.hex);
+        } else {
+            out.extend([&notation.show_key(key), "\t", &notation.show_value(value), "\n"]);
         }
     }
-    Ok(())
-}
-
-fn line(key: &[u8], value: &[u8], json: bool, notation: Notation) -> String {
-    if json {
-        let record = JsonRecord::new(key, value, notation.hex);
-        return serde_json::to_string(&record).expect("it is text and numbers") + "\n";
-    }
-    format!("{}\t{}\n", notation.show_key(key), notation.show_value(value))
 }
 
 /// Adds the flags that make the same command print exactly what this one has not.

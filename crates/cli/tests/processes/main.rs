@@ -14,6 +14,7 @@ mod changes;
 mod check_gaps;
 mod commands;
 mod conditions;
+mod counts;
 mod damaged_files;
 mod dead_neighbours;
 mod demo;

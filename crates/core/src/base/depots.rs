@@ -81,6 +81,11 @@ impl Depots {
         self.0.iter().find(|run| depot <= *run.end()).map(|run| depot.max(*run.start()))
     }
 
+    /// The runs, in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = &RangeInclusive<u32>> {
+        self.0.iter()
+    }
+
     /// How many runs it takes to write them down.
     pub fn runs(&self) -> usize {
         self.0.len()

@@ -71,6 +71,7 @@ mod switch {
         FeedIgnoresSteps,
         FeedSkipsNextRevision,
         FeedIgnoresLoss,
+        CountTrustsEstimate,
         FeedTailOutlastsHandoff,
         RetryIsJudgedAfresh,
         TakeAnyHandoff,

@@ -12,6 +12,7 @@ mod intake;
 mod operation;
 mod receipts;
 mod scan;
+mod selection;
 mod service;
 
 use std::sync::Arc;

@@ -5,7 +5,7 @@ use tonic::{Request, Response, Status};
 
 use super::caller::Caller;
 use super::proto::*;
-use super::{batch, changes, operation, scan};
+use super::{batch, changes, operation, scan, selection};
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -15,6 +15,8 @@ pub struct Service;
 impl store_server::Store for Service {
     type ScanStream = scan::Responses;
     type ChangesStream = changes::Responses;
+    type CountStream = selection::Responses<CountResponse>;
+    type ExportStream = selection::Responses<ExportResponse>;
 
     async fn get(&self, request: Request<GetRequest>) -> Reply<GetResponse> {
         let (caller, get) = Caller::of(request);
@@ -60,6 +62,16 @@ impl store_server::Store for Service {
     async fn changes(&self, request: Request<ChangesRequest>) -> Reply<changes::Responses> {
         let (caller, request) = Caller::of(request);
         Ok(Response::new(changes::begin(caller, request).await?))
+    }
+
+    async fn count(&self, request: Request<CountRequest>) -> Reply<Self::CountStream> {
+        let (caller, request) = Caller::of(request);
+        Ok(Response::new(selection::count(&caller, request)?))
+    }
+
+    async fn export(&self, request: Request<ExportRequest>) -> Reply<Self::ExportStream> {
+        let (caller, request) = Caller::of(request);
+        Ok(Response::new(selection::export(&caller, request)?))
     }
 
     async fn batch(&self, request: Request<BatchRequest>) -> Reply<BatchResponse> {

@@ -86,7 +86,8 @@ fn apply(map: &mut Map, op: &Op) -> Outcome {
         | Op::Lookup { .. }
         | Op::Admin(_)
         | Op::Ping
-        | Op::Changes(_) => {
+        | Op::Changes(_)
+        | Op::Summary(_) => {
             unreachable!("never drawn")
         }
     }

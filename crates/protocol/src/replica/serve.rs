@@ -11,7 +11,7 @@ use crate::message::query::{Answer, Ask, Found, Origin, Query};
 use crate::ops::identity::recover;
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::tail::Tail;
-use crate::ops::records::{changes, logged};
+use crate::ops::records::{changes, logged, summary};
 use crate::ops::{Command, WriteEffect};
 use crate::recovery::GroupRequest;
 use crate::state::GroupState;
@@ -83,6 +83,7 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
         Ask::Op(Op::Lookup { key }) if format >= Format::V8 => reader.lookup(key),
         Ask::Op(Op::Get { key } | Op::Lookup { key }) => reader.get(key),
         Ask::Op(Op::Scan(scan)) => reader.scan(scan, patient),
+        Ask::Op(Op::Summary(request)) => summary::read(request, patient, reader.nodes, reader.pages),
         Ask::Op(Op::Locate { key }) if reader.nodes.serves(Level::LEAF, Point::At(key)) => {
             Ok(Outcome::Located { path: Vec::new() })
         }

@@ -9,7 +9,7 @@ use rightlink_protocol::Time;
 use rightlink_protocol::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_tree::{Fences, Key};
-use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Scan};
+use rightlink_wire::{ChangePage, FailureKind, Grouping, Op, Outcome, Scan, Summary, Wanted};
 
 use crate::world::{ClientKind, ClientNo, Ticket, World};
 use crate::{Broken, Violation};
@@ -109,12 +109,16 @@ impl Mirror {
         Ok(std::mem::take(&mut self.tally))
     }
 
-    /// Catches up with a healed cluster, and compares the copy with a scan.
+    /// Catches up with a healed cluster, and compares the copy and a count with a scan.
     pub fn judge(&mut self, world: &mut World) -> Result<Tally, Violation> {
         let before = scan_all(world)?;
+        let count = count_all(world)?;
         let tally = self.catch_up(world)?;
         // A write that its client has given up may land at any time, so a key that changed meanwhile is not judged.
         let after = scan_all(world)?;
+        if before == after && count != after.len() as u64 {
+            return Err(Broken::History.by(format!("{} records were counted as {count}", after.len())));
+        }
         if tally.held_back > 0 {
             return Err(Broken::Progress.by("a feed is held back in a healed cluster"));
         }
@@ -153,4 +157,20 @@ fn scan_all(world: &mut World) -> Result<BTreeMap<Key, Vec<u8>>, Violation> {
         records.extend(rows.iter().map(|(key, value)| (Key::from(key), value.to_vec())))
     })?;
     Ok(records)
+}
+
+/// Has a new client count every record.
+pub fn count_all(world: &mut World) -> Result<u64, Violation> {
+    let (client, mut keys, mut count) =
+        (world.add_client(ClientKind::Smart(world.machines())), Fences::all(), 0);
+    loop {
+        let request = Op::Summary(Box::new(Summary::of(&keys, Wanted::Counts(Grouping::Total))));
+        let page = match world.call(client, request, TIMEOUT)?.result {
+            Ok(Outcome::Summary(page)) => page,
+            other => return Err(Broken::Progress.by(format!("a count was given {other:?}"))),
+        };
+        count += page.counts.iter().map(|(_, records)| records).sum::<u64>();
+        let Some(end) = page.end else { return Ok(count) };
+        keys.low = end[..].into();
+    }
 }

@@ -32,7 +32,7 @@ use rightlink_protocol::client::feed::Until;
 
 use self::contest::Contests;
 use self::flood::Loader;
-pub use self::mirror::{Mirror, Tally};
+pub use self::mirror::{Mirror, Tally, count_all};
 use self::nemesis::Nemesis;
 pub use self::operator::Operator;
 pub use self::plan::{Plan, Theme};

@@ -6,3 +6,4 @@ mod receipt;
 mod request;
 mod response;
 mod shortcut;
+mod summary;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_tree::GroupId;
 
-use super::{receipt, shortcut};
+use super::{receipt, shortcut, summary};
 use crate::proto::request::Op as ProtoOp;
 use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
@@ -130,6 +130,7 @@ fn op_to_proto(op: Op) -> ProtoOp {
             ProtoOp::WriteIf(proto::WriteIf { key: write.key, value: write.value, condition })
         }
         Op::Changes(changes) => ProtoOp::Changes(Box::new((*changes).into())),
+        Op::Summary(request) => ProtoOp::Summary(Box::new(summary::to_proto(*request))),
         Op::Locate { key } => ProtoOp::Locate(key),
         Op::Admin(request) => ProtoOp::Admin(request),
         Op::Ping => ProtoOp::Ping(proto::Ping {}),
@@ -166,6 +167,7 @@ fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bool) -> Opti
         }
         ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
         ProtoOp::Changes(changes) => Op::Changes(Box::new((*changes).into())),
+        ProtoOp::Summary(request) => Op::Summary(Box::new(summary::from_proto(*request)?)),
         ProtoOp::Locate(key) => Op::Locate { key },
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,

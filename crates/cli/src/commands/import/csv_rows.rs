@@ -9,6 +9,7 @@ use super::csv_syntax::{BadQuote, Cell, cells, stays_open};
 use super::fields::{Field, Reading, Role};
 use super::parse::{Parsed, checked};
 use super::text::{MAX_RECORD_TEXT, Text};
+use crate::record::{CSV_HEADER, CSV_HEX_PREFIX};
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 const USUAL_COLUMNS: [&str; 4] = ["depot", "time", "parcel", "value"];
@@ -54,10 +55,11 @@ struct Layout {
 
 impl Layout {
     fn new<'a>(separator: char, names: impl Iterator<Item = &'a str> + Clone) -> Layout {
+        let is_from_scan = names.clone().eq(CSV_HEADER.split(','));
         let column = |(index, name): (usize, &str)| match (name.trim(), Role::of(name)) {
             ("", _) => (format!("column {}", index + 1), Role::Extra),
-            // An empty cell in such a column could not be told from an empty key or value.
-            (name, Role::Key | Role::KeyHex | Role::ValueHex) => (name.into(), Role::Extra),
+            // An empty cell in such a column could not be told from an empty key or value, but for the prefix that `scan` writes.
+            (name, Role::Key | Role::KeyHex | Role::ValueHex) if !is_from_scan => (name.into(), Role::Extra),
             (name, role) => (name.into(), role),
         };
         Layout {
@@ -139,10 +141,17 @@ impl Layout {
             || cells().any(|((_, role), cell)| {
                 matches!(role, Role::Depot | Role::Time | Role::Micros) && is_padded(&cell.text)
             });
+        let is_hex = |role: &Role| matches!(role, Role::KeyHex | Role::ValueHex);
+        let has = |wanted: Role| cells().any(|((_, role), cell)| *role == wanted && !cell.text.is_empty());
+        if (has(Role::KeyHex) && has(Role::Parcel)) || (has(Role::ValueHex) && has(Role::Value)) {
+            return Err("give a parcel or a value either as text or in hexadecimal, but not both".into());
+        }
         let fields: Vec<_> = cells()
+            .filter(|((_, role), cell)| !(is_hex(role) && cell.text.is_empty()))
             .map(|((name, role), cell)| {
                 let is_trimmed = !cell.is_quoted && (pads_values || *role == Role::Parcel);
                 let text = if is_trimmed { cell.text.trim() } else { &cell.text };
+                let text = text.strip_prefix(CSV_HEX_PREFIX).filter(|_| is_hex(role)).unwrap_or(text);
                 Field { name, role: *role, text: text.into(), json: None }
             })
             .collect();

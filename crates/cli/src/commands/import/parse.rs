@@ -15,7 +15,7 @@ pub const FORMATS: &str = "\
 JSON lines, as `scan --json` prints them, or an array of such objects:
   {\"depot\":17,\"micros\":1798761600000000,\"parcel\":\"1Z9\",\"value\":\"belt 4\"}
 
-CSV with commas, semicolons, tabs or bars. The header is optional, may follow a title, and may give the columns in \
+CSV as `scan --csv` prints it, or with commas, semicolons, tabs or bars. The header is optional, may follow a title, and may give the columns in \
 another order. A time is RFC 3339 or microseconds:
   depot,time,parcel,value
   17,2027-01-01T00:00:00Z,1Z9,belt 4";

@@ -192,13 +192,36 @@ fn an_array_that_is_cut_short_is_refused() {
 #[test]
 fn whatever_scan_prints_is_read_back_exactly() {
     let in_1970 = ScanKey::new(17, 1_798_876_800, " 1Z9 ").encode();
-    for key in [&b""[..], b"short", &[0; 12], &[0xff; 20], &[b'a'; 20], &in_1970] {
-        for value in [&b""[..], b"\"\r\n", b"\xff\x00", " \0\u{fffd}\u{9b} ".as_bytes(), b"null"] {
-            let line = serde_json::to_vec(&crate::record::JsonRecord::new(key, value, false)).unwrap();
-            let record = Line { number: 1, key: key.to_vec().into(), value: value.to_vec().into() };
-            assert_eq!(read(&line, ""), [Ok(record)]);
+    let parcels = [&b"a,\"b"[..], b"a\nb", b"\xff", br"\x41", b"=1", b"\t"];
+    let scans = parcels.map(|parcel| ScanKey::new(u32::MAX, 253_402_207_200_000_000, parcel).encode());
+    let keys = [&b""[..], b"short", &[0; 12], &[0xff; 20], &[b'a'; 20], &in_1970];
+    let rows = b"x\n17,0,A,v,,\n17,0,B,v";
+    let values = [
+        &b""[..],
+        b"\"\r\n",
+        b"\xff\x00",
+        " \0\u{fffd}\u{9b} ".as_bytes(),
+        b"null",
+        b" a ",
+        b"a,b,c\n\"\n",
+        rows,
+    ];
+    for key in keys.into_iter().chain(scans.iter().map(|key| &key[..])) {
+        for (value, hex) in values.into_iter().flat_map(|value| [(value, false), (value, true)]) {
+            let (mut json, mut csv) = (String::new(), format!("{}\n", crate::record::CSV_HEADER));
+            crate::record::write_json(&mut json, key, value, None, hex);
+            crate::record::write_csv(&mut csv, key, value, hex);
+            for (text, number) in [(json, 1), (csv, 2)] {
+                let record = Line { number, key: key.to_vec().into(), value: value.to_vec().into() };
+                assert_eq!(read(text.as_bytes(), ""), [Ok(record)], "{text}");
+            }
         }
     }
+}
+
+#[test]
+fn a_row_that_gives_its_value_as_text_and_in_hexadecimal_is_refused() {
+    assert_eq!(parsed(&format!("{}\n17,0,1Z9,edited,,\\xff\n", crate::record::CSV_HEADER)), ["2 bad"]);
 }
 
 #[test]

@@ -1,10 +1,10 @@
-//! The change feed keeps to a role's depots, at a machine and through a proxy.
+//! The change feed, counts and exports keep to a role's depots, at a machine and through a proxy.
 
 use super::issue;
 use crate::support::Cluster;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_role_reads_the_changes_only_of_what_it_may_scan() {
+async fn a_role_follows_counts_and_exports_only_what_it_may_scan() {
     let cluster = Cluster::up(1, "--secure");
     let (scanner, reader) = (issue(&cluster, "gate", "scanner:17"), issue(&cluster, "planner", "reader"));
     let proxy = cluster.proxy(0, Some(&issue(&cluster, "office", "proxy --host 127.0.0.1"))).await;
@@ -20,5 +20,16 @@ async fn a_role_reads_the_changes_only_of_what_it_may_scan() {
         assert!(changes(&scanner, 18).succeeds().contains("scanned"));
         changes(&scanner, 19).fails(3, "leaves its depots");
         assert!(changes(&reader, 19).succeeds().contains("scanned"));
+        for command in ["count", "scan --csv"] {
+            let run = |who: &std::path::Path, depots: &str| {
+                cluster.run(&format!(
+                    "{command} --since 2027-01-01 {depots} --tls {} --cluster {address}",
+                    who.display()
+                ))
+            };
+            assert_eq!(run(&scanner, "--depots 17").succeeds(), run(&reader, "").succeeds());
+            assert!(run(&reader, "").succeeds().contains('1'));
+            run(&scanner, "--depots 17-18").fails(3, "leaves its depots");
+        }
     }
 }

@@ -10,5 +10,6 @@ pub mod logged;
 pub mod read;
 pub mod revisions;
 pub mod revocations;
+pub mod summary;
 pub mod tail;
 pub mod write;

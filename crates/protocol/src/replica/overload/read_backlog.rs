@@ -40,10 +40,11 @@ impl AnswerBudget {
 
     /// Returns what the answer cost.
     pub fn spend(&mut self, outcome: &Outcome, env: &Env) -> usize {
-        let least = if matches!(outcome, Outcome::Page(_) | Outcome::Changes(_)) {
-            LEAST_SCAN_BYTES
-        } else {
-            LEAST_READ_BYTES
+        let least = match outcome {
+            Outcome::Page(_) | Outcome::Changes(_) => LEAST_SCAN_BYTES,
+            // It may have looked through a megabyte of records.
+            Outcome::Summary(_) => BYTES_A_TURN,
+            _ => LEAST_READ_BYTES,
         };
         let (cost, earlier) =
             (outcome.payload_bytes().max(least), if self.poll == env.polls { self.spent } else { 0 });
@@ -102,7 +103,7 @@ impl ReadBacklog {
         }
         let id = QueueId {
             source: Source::of(&query),
-            is_for_scans: matches!(query.ask, Ask::Op(Op::Scan(_) | Op::Changes(_))),
+            is_for_scans: matches!(query.ask, Ask::Op(Op::Scan(_) | Op::Changes(_) | Op::Summary(_))),
         };
         let queue = self.queues.entry(id).or_default();
         if queue.is_empty() {

@@ -144,6 +144,12 @@ impl Leaf {
         Size { records: self.records as usize, bytes: self.bytes as usize }
     }
 
+    /// Returns the number of its records, if that is known without reading it. A leaf's only page was written from its image.
+    pub fn exact_records(&self) -> Option<usize> {
+        let is_one_page = self.layers.len() == 1 && self.changes.is_none() && !self.is_clipped();
+        (self.image.is_some() || is_one_page).then_some(self.records as usize)
+    }
+
     fn patch(&self) -> Option<&Arc<Records>> {
         self.changes.as_ref().filter(|_| !self.is_upper)
     }

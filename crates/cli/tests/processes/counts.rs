@@ -1,0 +1,108 @@
+//! Counts and exports, from the command line and the Rust client.
+
+use std::collections::BTreeMap;
+
+use rightlink_client::{Counts, Grouping, ScanKey, Selection};
+
+use crate::support::*;
+
+#[test]
+fn a_day_is_counted_by_depot_and_hour_and_its_csv_is_imported_exactly() {
+    let (cluster, copy) = (Cluster::up(1, ""), Cluster::up(1, ""));
+    assert_eq!(cluster.run("count").succeeds(), "0\n");
+    let scans = [
+        "3/2027-01-01T23:59:59Z/A",
+        "3/2027-01-02T00:00:00Z/B",
+        "3/2027-01-02T00:30:00Z/C",
+        "9000/2027-01-02T23:00:00Z/D",
+    ];
+    for key in scans.into_iter().chain(["9000/2027-01-03T00:00:00Z/E", "plain"]) {
+        cluster.run(&format!("put {key} a,b")).succeeds();
+    }
+    cluster.run("put --hex 00 ff").succeeds();
+    let day = "--since 2027-01-02 --until 2027-01-03";
+    for (flags, expected) in [
+        ("", "7\n"),
+        ("--from 3/2027-01-02 --to 4 --json", "{\"count\":2}\n"),
+        ("--by depot", "-\t2\n3\t3\n9000\t2\n"),
+        (
+            &format!("{day} --by hour --csv"),
+            "depot,hour,count\n3,2027-01-02T00:00:00Z,2\n9000,2027-01-02T23:00:00Z,1\n",
+        ),
+        (
+            &format!("{day} --depots 4-9000 --by hour --json"),
+            "{\"depot\":9000,\"hour\":\"2027-01-02T23:00:00Z\",\"count\":1}\n",
+        ),
+    ] {
+        assert_eq!(cluster.run(&format!("count {flags}")).succeeds(), expected);
+    }
+    let keys = |flags: &str| cluster.run(&format!("scan {day} {flags}")).succeeds().replace("\ta,b", "");
+    assert!(
+        keys("").lines().eq(scans[1..].iter().copied())
+            && keys("--limit 2").lines().eq(scans[1..3].iter().copied())
+    );
+    cluster.run("count --since 2027-01-02 --until 2027-01-02").fails(2, "later than --since");
+
+    let file = cluster.dir().join("all.csv");
+    std::fs::write(&file, cluster.run("scan --csv").succeeds()).unwrap();
+    copy.run(&format!("import {}", file.display())).succeeds();
+    assert_eq!(copy.run("scan --hex").succeeds(), cluster.run("scan --hex").succeeds());
+    cluster.local.kill(&[0]).unwrap();
+    cluster.run("count --timeout 300ms").fails(3, "No count");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_selection_is_counted_and_exported_as_a_filter_over_all_records_would() {
+    const HOUR: u64 = 3_600_000_000;
+    let cluster = Cluster::up(1, "--leaf-records 16");
+    let (client, mut rng) = (cluster.client().await, fastrand::Rng::with_seed(1));
+    let key = |rng: &mut fastrand::Rng| {
+        let depot = [0, 1, 255, 256, 70_000, u32::MAX][rng.usize(..6)];
+        let micros = [rng.u64(..3 * HOUR), rng.u64(..3000) * HOUR, rng.u64(..)][rng.usize(..3)];
+        ScanKey::new(depot, micros, "P")
+            .encode()
+            .slice(..if rng.u8(..20) == 0 { rng.usize(..13) } else { 13 })
+    };
+    let records: BTreeMap<_, _> = (0..6000).map(|_| (key(&mut rng), vec![rng.u8(..); 600])).collect();
+    futures::future::try_join_all(records.iter().map(|(key, value)| client.put(key.clone(), value.clone())))
+        .await
+        .unwrap();
+    for round in 0..24 {
+        let mut selection = Selection::default();
+        if round & 1 > 0 {
+            selection = Selection::between(&key(&mut rng), rng.bool().then(|| key(&mut rng)).as_deref());
+        }
+        selection.depots =
+            (round & 2 > 0).then(|| ["1,256-80000", "0-255,4294967295"][rng.usize(..2)].parse().unwrap());
+        selection.since = (round & 4 > 0).then(|| rng.u64(..2 * HOUR));
+        selection.until = (round & 8 > 0).then(|| rng.u64(HOUR..900 * HOUR));
+        let is_selected = |key: &[u8]| {
+            let Selection { keys, depots, since, until } = &selection;
+            let is_in_span = key.len() >= 4 && {
+                let bound = |micros: u64| [&key[..4], &micros.to_be_bytes()].concat();
+                *key >= *bound(since.unwrap_or(0))
+                    && *key < *bound(until.unwrap_or(rightlink_wire::END_OF_SCAN_TIMES))
+            };
+            keys.contains(key)
+                && depots.as_ref().is_none_or(|depots| depots.run_around_bound(key).is_some())
+                && (since.or(*until).is_none() || is_in_span)
+        };
+        let expected: Vec<_> = records.iter().filter(|(key, _)| is_selected(key)).collect();
+        let (mut export, mut found) = (client.export(selection.clone()), Vec::new());
+        while let Some(rows) = export.next_page().await.unwrap() {
+            found.extend(rows.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
+        }
+        assert!(
+            found
+                .iter()
+                .map(|(key, value)| (&key[..], value))
+                .eq(expected.iter().map(|&(key, value)| (&key[..], value))),
+            "{selection:?}"
+        );
+        for grouping in [Grouping::Total, Grouping::Depot, Grouping::Hour] {
+            let mut counts = Counts::new();
+            expected.iter().for_each(|(key, _)| *counts.entry(grouping.bucket_of(key)).or_default() += 1);
+            assert_eq!(client.count_by(selection.clone(), grouping).await.unwrap(), counts, "{selection:?}");
+        }
+    }
+}

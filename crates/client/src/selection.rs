@@ -1,0 +1,212 @@
+//! Which records a count or an export takes, and how they are cut into pieces that can be read side by side.
+
+use std::collections::VecDeque;
+
+use rightlink_core::Depots;
+use rightlink_tree::{Fences, Key};
+use rightlink_wire::{
+    END_OF_SCAN_TIMES, Op, Outcome, Scan, Seen, Summary, SummaryPage, Wanted, depot_and_time,
+};
+use tokio::task::JoinHandle;
+
+use crate::client::mismatch;
+use crate::{Client, Error, ScanError, ScanKey, ScanRange};
+
+/// In a longer run of depots, those that have records are looked for. In a shorter one, each is simply read.
+const MOST_DEPOTS_UNSOUGHT: u32 = 1024;
+
+/// The records that meet all of these conditions. The default is every record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Selection {
+    pub keys: Fences,
+    pub depots: Option<Depots>,
+    /// The first time to include at each depot, in microseconds since 1970.
+    pub since: Option<u64>,
+    /// The first time to leave out.
+    pub until: Option<u64>,
+}
+
+impl Default for Selection {
+    fn default() -> Selection {
+        Selection { keys: Fences::all(), depots: None, since: None, until: None }
+    }
+}
+
+impl Selection {
+    /// The keys `[from, to)`.
+    pub fn between(from: &[u8], to: Option<&[u8]>) -> Selection {
+        Selection { keys: Fences::new(from, to), ..Selection::default() }
+    }
+
+    /// Returns ranges that hold the selection, in order. Reading it takes the right to scan these.
+    pub fn ranges(&self) -> Vec<Fences> {
+        let Some(depots) = &self.depots else {
+            return self.keys.intersect(&Fences::all()).into_iter().collect();
+        };
+        let keys_of = |first: u32, last: u32| {
+            let end = last.checked_add(1).map(u32::to_be_bytes);
+            Fences::new(&first.to_be_bytes(), end.as_ref().map(|end| &end[..]))
+        };
+        depots.iter().filter_map(|run| keys_of(*run.start(), *run.end()).intersect(&self.keys)).collect()
+    }
+
+    /// Returns the keys of the depot whose times are selected.
+    fn times_at(&self, depot: u32) -> Fences {
+        let [since, until] = [self.since.unwrap_or(0), self.until.unwrap_or(END_OF_SCAN_TIMES)];
+        Fences::new(&ScanKey::bound(depot, Some(since)), Some(&ScanKey::bound(depot, Some(until))))
+    }
+}
+
+/// Reads the pieces of a selection in tasks of their own, and gives their results in key order.
+pub(crate) struct SideBySide<T> {
+    client: Client,
+    selection: Selection,
+    pub seen: Seen,
+    piece_bytes: u32,
+    /// What has not been looked at yet.
+    ranges: VecDeque<Fences>,
+    /// The selected keys that come before those, and that are yet to be cut.
+    uncut: Option<Fences>,
+    /// The pieces that come before those, and whose tasks are yet to be started.
+    pieces: VecDeque<Fences>,
+    tasks: VecDeque<(Fences, JoinHandle<T>)>,
+    /// Why no further piece could be found. It is told after the results of the tasks.
+    failure: Option<Error>,
+}
+
+impl<T: Send + 'static> SideBySide<T> {
+    pub fn new(client: &Client, selection: Selection, piece_bytes: u32) -> SideBySide<T> {
+        let (ranges, (seen, uncut, pieces, tasks, failure)) = (selection.ranges().into(), Default::default());
+        SideBySide {
+            client: client.clone(),
+            selection,
+            seen,
+            piece_bytes,
+            ranges,
+            uncut,
+            pieces,
+            tasks,
+            failure,
+        }
+    }
+
+    /// Returns the next piece with the result of `read` for it, and keeps up to `width` under way.
+    pub async fn next<F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        width: usize,
+        read: impl Fn(Client, Fences, Seen) -> F,
+    ) -> Result<Option<(Fences, T)>, ScanError> {
+        while self.tasks.len() < width && self.failure.is_none() {
+            if let Some(piece) = self.pieces.pop_front() {
+                let task = tokio::spawn(read(self.client.clone(), piece.clone(), self.seen.clone()));
+                self.tasks.push_back((piece, task));
+            } else if self.uncut.is_some() || !self.ranges.is_empty() {
+                self.failure = self.find_pieces().await.err();
+            } else {
+                break;
+            }
+        }
+        if let Some((_, task)) = self.tasks.front_mut() {
+            let result = task.await.expect("a read does not panic");
+            return Ok(self.tasks.pop_front().map(|(piece, _)| (piece, result)));
+        }
+        let rest = self.uncut.as_ref().or(self.ranges.front());
+        self.failure.take().zip(rest).map_or(Ok(None), |(error, rest)| Err(self.stopped_at(&rest.low, error)))
+    }
+
+    /// Makes these keys the next piece. They are what is left of the one that was returned last.
+    pub fn put_back<F: Future<Output = T> + Send + 'static>(
+        &mut self,
+        keys: Fences,
+        read: impl Fn(Client, Fences, Seen) -> F,
+    ) {
+        let task = tokio::spawn(read(self.client.clone(), keys.clone(), self.seen.clone()));
+        self.tasks.push_front((keys, task));
+    }
+
+    /// Ends the reading, and returns the error that says where to carry on.
+    pub fn fail_at(&mut self, key: &Key, error: Error) -> ScanError {
+        let error = self.stopped_at(key, error);
+        self.tasks.drain(..).for_each(|(_, task)| task.abort());
+        self.selection.keys.low = key.clone();
+        (self.ranges, self.uncut, self.pieces, self.failure) =
+            (self.selection.ranges().into(), None, [].into(), None);
+        error
+    }
+
+    fn stopped_at(&self, key: &Key, error: Error) -> ScanError {
+        let to = self.selection.keys.high.key().cloned().map(Into::into);
+        ScanError {
+            error,
+            rest: Box::new(ScanRange { from: key.clone().into(), to, ..ScanRange::default() }),
+        }
+    }
+
+    /// Takes one step, with one request at most.
+    async fn find_pieces(&mut self) -> Result<(), Error> {
+        let Some(keys) = self.uncut.clone() else { return self.enter_next_depot().await };
+        let wanted = Wanted::Cuts { piece_bytes: self.piece_bytes };
+        let page = match self.client.summarise(&keys, wanted, &self.seen).await {
+            // A cluster of format 7 or an older proxy gives no cuts, and the range is then read in one piece.
+            Err(Error::Invalid { .. }) => SummaryPage::default(),
+            page => page?,
+        };
+        self.uncut = page.end.as_ref().and_then(|end| keys.intersect(&Fences::new(end, None)));
+        let lows = [&keys.low[..]].into_iter().chain(page.cuts.iter().map(|cut| &cut[..]));
+        let highs = page.cuts.iter().map(|cut| Some(&cut[..])).chain([page.end.as_deref()]);
+        self.pieces.extend(lows.zip(highs).filter_map(|(low, high)| keys.intersect(&Fences::new(low, high))));
+        Ok(())
+    }
+
+    async fn enter_next_depot(&mut self) -> Result<(), Error> {
+        let range = self.ranges[0].clone();
+        if self.selection.since.is_none() && self.selection.until.is_none() {
+            self.uncut = self.ranges.pop_front();
+            return Ok(());
+        }
+        let mut depot = depot_and_time(&range.low).0;
+        let last = range.high.key().map_or(u32::MAX, |high| depot_and_time(high).0);
+        let rest_from = |key: &[u8]| range.intersect(&Fences::new(key, None));
+        if last - depot > MOST_DEPOTS_UNSOUGHT {
+            let sought = rest_from(&self.selection.times_at(depot).low).expect("the range has later depots");
+            let scan = Scan { max_rows: 1, ..Scan::of(&sought) };
+            let (page, _) = self.client.scan_page_presenting(scan, self.seen.clone()).await?;
+            let next_key = page.rows.iter().next().map(|(key, _)| key).or(page.cursor.as_deref());
+            let Some(next_key) = next_key else {
+                self.ranges.pop_front();
+                return Ok(());
+            };
+            depot = depot_and_time(next_key).0;
+        }
+        self.uncut = self.selection.times_at(depot).intersect(&range);
+        match depot.checked_add(1).and_then(|next| rest_from(&next.to_be_bytes())) {
+            Some(rest) => self.ranges[0] = rest,
+            None => _ = self.ranges.pop_front(),
+        }
+        Ok(())
+    }
+}
+
+impl<T> Drop for SideBySide<T> {
+    fn drop(&mut self) {
+        self.tasks.iter().for_each(|(_, task)| task.abort());
+    }
+}
+
+impl Client {
+    pub(crate) async fn summarise(
+        &self,
+        keys: &Fences,
+        wanted: Wanted,
+        seen: &Seen,
+    ) -> Result<SummaryPage, Error> {
+        match self
+            .call_presenting(Op::Summary(Box::new(Summary::of(keys, wanted))), seen.clone())
+            .await?
+            .outcome
+        {
+            Outcome::Summary(page) => Ok(*page),
+            _ => Err(mismatch(false)),
+        }
+    }
+}

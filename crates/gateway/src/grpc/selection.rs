@@ -1,0 +1,83 @@
+//! Counts and exports as streams. Each response says where to carry on, on any machine.
+
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream, StreamExt};
+use rightlink_client::{Client, Depots, Grouping, ScanError, Selection};
+use rightlink_tree::{Fences, Key};
+use rightlink_wire::{Op, Scan};
+use tonic::Status;
+
+use super::caller::Caller;
+use super::proto::count_request::By;
+use super::proto::{self, Count, CountRequest, CountResponse, ExportRequest, ExportResponse, Failure, Row};
+use super::receipts;
+
+/// What an export reads ahead of its caller.
+const EXPORT_BYTES: usize = 4 << 20;
+/// What the pieces of a count hold at most.
+const COUNT_BYTES: usize = 2 << 20;
+
+pub type Responses<T> = BoxStream<'static, Result<T, Status>>;
+
+pub fn count(caller: &Caller, request: CountRequest) -> Result<Responses<CountResponse>, Failure> {
+    let grouping = match By::try_from(request.by) {
+        Ok(By::Total) => Grouping::Total,
+        Ok(By::Depot) => Grouping::Depot,
+        Ok(By::Hour) => Grouping::Hour,
+        Err(_) => return Err(Failure::invalid(format!("{} is no value of `by`", request.by))),
+    };
+    let (client, selection) = admit(caller, request.selection, COUNT_BYTES)?;
+    let counter = client.counter(selection, grouping).presenting(receipts::decode(&request.receipts)?);
+    let responses = stream::try_unfold(Some(counter), |counter| async move {
+        let Some(mut counter) = counter else { return Ok(None) };
+        let (counts, end) = counter.next_part().await.map_err(stopped)?.unzip();
+        let counts = counts.into_iter().flatten();
+        let counts =
+            counts.map(|(bucket, records)| Count { depot: bucket.depot, hour: bucket.hour, records });
+        let cursor = end.and_then(|end| end.key().cloned()).map(Bytes::from);
+        let counter = cursor.is_some().then_some(counter);
+        Ok(Some((CountResponse { counts: counts.collect(), cursor }, counter)))
+    });
+    Ok(responses.boxed())
+}
+
+pub fn export(caller: &Caller, request: ExportRequest) -> Result<Responses<ExportResponse>, Failure> {
+    let (client, selection) = admit(caller, request.selection, EXPORT_BYTES)?;
+    let export = client.export(selection).holding_at_most(EXPORT_BYTES);
+    let export = export.presenting(receipts::decode(&request.receipts)?);
+    let responses = stream::try_unfold(Some(export), |export| async move {
+        let Some(mut export) = export else { return Ok(None) };
+        let Some(rows) = export.next_page().await.map_err(stopped)? else {
+            return Ok(Some((ExportResponse::default(), None)));
+        };
+        let bytes = rows.packed();
+        let rows: Vec<_> = rows
+            .iter()
+            .map(|(key, value)| Row { key: bytes.slice_ref(key), value: bytes.slice_ref(value) })
+            .collect();
+        let cursor = rows.last().map(|row| Key::after(&row.key).into());
+        Ok(Some((ExportResponse { rows, cursor }, Some(export))))
+    });
+    Ok(responses.boxed())
+}
+
+/// Checks the caller's right to the selection, and charges it for the bytes that its stream will hold.
+fn admit(
+    caller: &Caller,
+    selection: Option<proto::Selection>,
+    bytes: usize,
+) -> Result<(&Client, Selection), Failure> {
+    let proto::Selection { start, end, depots, since, until } = selection.unwrap_or_default();
+    let depots =
+        (!depots.is_empty()).then(|| depots.parse::<Depots>()).transpose().map_err(Failure::invalid)?;
+    let selection = Selection { keys: Fences::new(&start, end.as_deref()), depots, since, until };
+    for keys in selection.ranges() {
+        caller.admit(&mut Op::Scan(Scan::of(&keys)))?;
+    }
+    caller.keep(bytes)?;
+    Ok((caller.admit(&mut Op::Ping)?, selection))
+}
+
+fn stopped(stopped: ScanError) -> Status {
+    Failure::from(stopped.error).into()
+}

@@ -1,0 +1,102 @@
+//! Questions about a range of keys that are answered without its rows.
+
+use bytes::Bytes;
+use rightlink_tree::{Fences, High};
+use serde::{Deserialize, Serialize};
+
+/// Asks about as many of the first keys of a range as one group can in one step. It needs format 8.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub from: Bytes,
+    /// It is above `from`. `None` is the end of the key space.
+    pub to: Option<Bytes>,
+    pub wanted: Wanted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wanted {
+    /// The exact number of records.
+    Counts(Grouping),
+    /// Keys that cut the range into pieces of about so many bytes, which can be read side by side.
+    Cuts { piece_bytes: u32 },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryPage {
+    /// In the order of their keys. None is zero, and a bucket may go on in the next page.
+    pub counts: Vec<(Bucket, u64)>,
+    /// These ascend, and lie inside the covered keys.
+    pub cuts: Vec<Bytes>,
+    /// The first key that the page does not cover. Without one, it covers all that was asked.
+    pub end: Option<Bytes>,
+}
+
+/// Which records are counted together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grouping {
+    #[default]
+    Total,
+    Depot,
+    /// Each hour of each depot, by the times in the keys.
+    Hour,
+}
+
+/// The records that a count is of. The default stands for all in a total, and otherwise for keys that are no parcel scan's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Bucket {
+    pub depot: Option<u32>,
+    /// When the hour begins, in microseconds since 1970.
+    pub hour: Option<u64>,
+}
+
+/// A key with this time, near the end of the year 9999, or a later one is no parcel scan's. Text hardly ever has an earlier one.
+pub const END_OF_SCAN_TIMES: u64 = 253_402_207_200_000_001;
+const HOUR_MICROS: u64 = 3_600_000_000;
+/// A depot and a time. A scan's key is longer, since it has a parcel.
+const PREFIX_BYTES: usize = 12;
+
+impl Summary {
+    pub fn of(keys: &Fences, wanted: Wanted) -> Summary {
+        Summary { from: keys.low.clone().into(), to: keys.high.key().cloned().map(Bytes::from), wanted }
+    }
+
+    pub fn keys(&self) -> Fences {
+        Fences::new(&self.from, self.to.as_deref())
+    }
+}
+
+impl Grouping {
+    /// Returns the bucket of the record with this key.
+    pub fn bucket_of(self, key: &[u8]) -> Bucket {
+        if key.len() > PREFIX_BYTES { self.bucket_at(depot_and_time(key)) } else { Bucket::default() }
+    }
+
+    /// Returns the bucket of every key in `keys` that is long enough for a scan's, if they all have the same.
+    pub fn common_bucket(self, keys: &Fences) -> Option<Bucket> {
+        let (depot, micros) = depot_and_time(&keys.low);
+        let end = match self {
+            Grouping::Total => return Some(Bucket::default()),
+            _ if micros >= END_OF_SCAN_TIMES => return None,
+            Grouping::Depot => END_OF_SCAN_TIMES,
+            Grouping::Hour => (micros - micros % HOUR_MICROS + HOUR_MICROS).min(END_OF_SCAN_TIMES),
+        };
+        let end = High::from_bound(Some(&[&depot.to_be_bytes()[..], &end.to_be_bytes()].concat()));
+        (keys.high <= end).then(|| self.bucket_at((depot, micros)))
+    }
+
+    fn bucket_at(self, (depot, micros): (u32, u64)) -> Bucket {
+        match self {
+            Grouping::Depot | Grouping::Hour if micros < END_OF_SCAN_TIMES => Bucket {
+                depot: Some(depot),
+                hour: (self == Grouping::Hour).then_some(micros - micros % HOUR_MICROS),
+            },
+            _ => Bucket::default(),
+        }
+    }
+}
+
+/// Returns the least depot and time that a scan's key at or above `bound` can have.
+pub fn depot_and_time(bound: &[u8]) -> (u32, u64) {
+    let number = u128::from_be_bytes(rightlink_tree::first_bytes(&bound[..bound.len().min(PREFIX_BYTES)]));
+    ((number >> 96) as u32, (number >> 32) as u64)
+}
