@@ -80,6 +80,7 @@ impl Tail {
             | Command::Split(_)
             | Command::Cut(_)
             | Command::Merge(_)
+            | Command::SealSegment(_)
             | Command::Post(_)
             | Command::Relink(_)
             | Command::Told(..)
