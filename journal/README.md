@@ -24,6 +24,7 @@ that the work began from.
 | [checkpoints](checkpoints.md), [memory](memory.md) | Saving without a pause, and keeping a node within its cache and 256 MiB |
 | [leaf-size](leaf-size.md), [compression](compression.md) | What a page should hold |
 | [cost-of-an-operation](cost-of-an-operation.md) | Counting instructions, and what frames, sessions and searches cost |
+| [bulk-loading](bulk-loading.md) | Sorting an import, and batches for vacant ranges |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
 | [reconnection](reconnection.md) | Why thousands of TLS clients that dialled at once dialled again and again |
 | [tls](tls.md), [damaged-tls-record](damaged-tls-record.md) | What TLS costs, a default that made it collapse, and a record that stopped a node |

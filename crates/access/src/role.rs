@@ -152,6 +152,9 @@ fn stays_within(depots: &Depots, op: &Op) -> Result<(), &'static str> {
         Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. } => {
             (depots.cover(from, to.as_deref()), "may not use a range that leaves its depots")
         }
+        Op::Write { write: Write::Fill(fill), .. } => {
+            (fill.rows().iter().all(|(key, _)| depots.run_around(key).is_some()), OUTSIDE)
+        }
         Op::Changes(changes) => return stays_within(depots, &Op::Scan(changes.scan.clone())),
         Op::Summary(summary) => return stays_within(depots, &Op::Scan(Scan::of(&summary.keys()))),
         Op::Locate { key } => (depots.run_around_bound(key).is_some(), OUTSIDE),
@@ -229,6 +232,20 @@ mod tests {
         for bad in ["scanner:", "scanner:6-4", "scanner:1,", "scanner", "root"] {
             assert!(bad.parse::<Role>().is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn every_row_of_a_fill_must_be_in_the_depots() {
+        let permits = |role: &str, depots: &[u32]| {
+            let mut rows = rightlink_tree::RowsBuilder::default();
+            depots.iter().for_each(|&depot| rows.push(&key(depot, &[0; 9]), b"v"));
+            let write = Write::Fill(rightlink_wire::Fill::new(rows.finish()));
+            role.parse::<Role>().unwrap().permits(&Op::Write { id: None, write }).is_ok()
+        };
+        assert!(permits("scanner:3,5", &[3, 5]) && permits(&format!("scanner:3{ADD_ONLY}"), &[3]));
+        assert!(
+            !permits("scanner:3,5", &[3, 4, 5]) && !permits("proxy:3", &[3, 4]) && !permits("reader", &[3])
+        );
     }
 
     #[test]

@@ -1,11 +1,14 @@
 //! Writing many records at once, for `import` and `restore`.
+//!
+//! Both send ascending records in batches, which a group takes where it has no records yet. What is left goes in single puts.
 
-use std::collections::HashSet;
+use std::ops::Range;
 
-use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use rightlink_client::{Client, Error};
-use rightlink_tree::Fences;
+use futures::{FutureExt, StreamExt};
+use rightlink_client::{Client, Error, FailureKind};
+use rightlink_tree::{Fences, RowsBuilder};
+use rightlink_wire::Fill;
 
 use crate::failure::Result;
 use crate::output::count;
@@ -15,6 +18,8 @@ const WORTH_SCATTERING_BYTES: usize = 1 << 20;
 /// The writes that one client has in flight, by number and by size.
 pub const WINDOW: usize = 1024;
 const WINDOW_BYTES: usize = 4 << 20;
+/// They all go into one leaf, which grows until its split has been committed.
+const BATCHES_AT_ONCE: usize = 16;
 
 /// A key and its value.
 pub type Record<'a> = (&'a [u8], &'a [u8]);
@@ -54,33 +59,87 @@ pub async fn scatter(client: &Client, range: &Fences, records: &[Record<'_>]) {
     }
 }
 
-/// Calls `put` with the index of each record, and tells `ended` the outcomes, both in order. So sorted records
-/// arrive as at an edge, and leave their leaves nearly full.
-///
-/// After a failure nothing more is sent, but what was sent is awaited, to learn whether it was written.
+/// Divides ascending records into the batches that [`fill_all`] sends. A record that is alone in its batch is left out.
+pub fn batches(records: &[Record<'_>]) -> Vec<Range<usize>> {
+    let (mut batches, mut start, mut bytes) = (Vec::new(), 0, 0);
+    for (index, &(key, value)) in records.iter().enumerate() {
+        let row_bytes = rightlink_tree::Record::new(key, Some(value)).packed_len();
+        if bytes + row_bytes > Fill::MAX_BYTES {
+            batches.push(start..index);
+            (start, bytes) = (index, 0);
+        }
+        bytes += row_bytes;
+    }
+    batches.push(start..records.len());
+    batches.retain(|batch| batch.len() > 1);
+    batches
+}
+
+/// Calls `fill` with the number and the rows of each batch, and tells `stored` how many records each success has.
+/// Returns the indexes of the records that are not known to be stored, and the failure that must stop the job, if there is one.
+pub async fn fill_all<F: Future<Output = std::result::Result<bool, Error>>>(
+    records: &[Record<'_>],
+    batches: &[Range<usize>],
+    fill: impl Fn(usize, Fill) -> F,
+    mut stored: impl FnMut(u64),
+) -> (Vec<usize>, Option<Error>) {
+    let send = |number: usize| {
+        let mut rows = RowsBuilder::default();
+        records[batches[number].clone()].iter().for_each(|(key, value)| rows.push(key, value));
+        fill(number, Fill::new(rows.finish())).map(|outcome| match outcome {
+            // The cluster or a proxy is too old for batches, or objects to some record. The puts will tell which.
+            Err(
+                Error::Invalid { .. }
+                | Error::Refused { kind: Some(FailureKind::Denied | FailureKind::Invalid), .. },
+            ) => Ok(false),
+            outcome => outcome,
+        })
+    };
+    let (mut is_left, mut failure) = (vec![true; records.len()], None::<Error>);
+    let ended = |number: usize, outcome| match outcome {
+        Ok(true) => {
+            is_left[batches[number].clone()].fill(false);
+            stored(batches[number].len() as u64);
+        }
+        Ok(false) => {}
+        // An unknown outcome outranks a refusal, which would say that nothing was changed.
+        Err(error @ Error::Unknown { .. }) => failure = Some(error),
+        Err(error) => _ = failure.get_or_insert(error),
+    };
+    send_all(batches.len(), |_| WINDOW_BYTES / BATCHES_AT_ONCE, send, ended).await;
+    ((0..records.len()).filter(|&index| is_left[index]).collect(), failure)
+}
+
+/// Calls `put` with the position in `indexes` of each of those records, and tells `ended` the outcomes. Their keys must differ.
 pub async fn put_all<T, F: Future<Output = Result<T>>>(
     records: &[Record<'_>],
+    indexes: &[usize],
     put: impl Fn(usize) -> F,
-    mut ended: impl FnMut(usize, Result<T>),
+    ended: impl FnMut(usize, Result<T>),
 ) {
-    let (mut window, mut keys, mut bytes) = (FuturesOrdered::new(), HashSet::new(), 0);
-    let (mut sent, mut has_failed) = (0, false);
-    for (index, oldest) in records.iter().enumerate() {
-        while !has_failed
-            && window.len() < WINDOW
-            && bytes < WINDOW_BYTES
-            && let Some(record) = records.get(sent)
-            // Writes in flight may be applied in any order, so a repeated key waits for its earlier write.
-            && keys.insert(record.0)
-        {
-            window.push_back(put(sent));
-            (sent, bytes) = (sent + 1, bytes + size(record));
+    send_all(indexes.len(), |position| size(&records[indexes[position]]), put, ended).await
+}
+
+/// Calls `send` with each number below `count`, and tells `ended` the outcomes, both in order. So sorted records arrive as at
+/// an edge, and leave their leaves nearly full.
+///
+/// After a failure nothing more is sent, but what was sent is awaited, to learn whether it was written.
+async fn send_all<T, E, F: Future<Output = std::result::Result<T, E>>>(
+    count: usize,
+    bytes_of: impl Fn(usize) -> usize,
+    send: impl Fn(usize) -> F,
+    mut ended: impl FnMut(usize, std::result::Result<T, E>),
+) {
+    let (mut window, mut bytes, mut sent, mut has_failed) = (FuturesOrdered::new(), 0, 0, false);
+    for number in 0..count {
+        while !has_failed && window.len() < WINDOW && bytes < WINDOW_BYTES && sent < count {
+            window.push_back(send(sent));
+            (sent, bytes) = (sent + 1, bytes + bytes_of(sent));
         }
         let Some(outcome) = window.next().await else { return };
-        keys.remove(oldest.0);
-        bytes -= size(oldest);
+        bytes -= bytes_of(number);
         has_failed |= outcome.is_err();
-        ended(index, outcome);
+        ended(number, outcome);
     }
 }
 
@@ -92,31 +151,28 @@ fn size((key, value): &Record) -> usize {
 mod tests {
     use std::cell::RefCell;
 
-    use futures::FutureExt;
-
     use super::*;
-    use crate::failure::Exit;
-
-    /// Each letter is a key, and the write of `!` fails. Returns the sendings and the endings, in order.
-    fn events(keys: &str) -> String {
-        let records: Vec<Record> = keys.as_bytes().chunks(1).map(|key| (key, key)).collect();
-        let events = RefCell::new(Vec::new());
-        let put = |index: usize| {
-            events.borrow_mut().push(format!("put{index}"));
-            std::future::ready(if records[index].0 == b"!" { Err(Exit::Refused.because("")) } else { Ok(()) })
-        };
-        let ended = |index, _| events.borrow_mut().push(format!("end{index}"));
-        put_all(&records, put, ended).now_or_never().unwrap();
-        events.into_inner().join(" ")
-    }
-
-    #[test]
-    fn a_repeated_key_waits_for_its_earlier_write() {
-        assert_eq!(events("abac"), "put0 put1 end0 put2 put3 end1 end2 end3");
-    }
 
     #[test]
     fn after_a_failure_what_was_sent_is_awaited_and_no_more_is_sent() {
-        assert_eq!(events("!aab"), "put0 put1 end0 end1");
+        let events = RefCell::new(Vec::new());
+        let send = |number: usize| {
+            events.borrow_mut().push(format!("put{number}"));
+            std::future::ready(if number == 1 { Err(()) } else { Ok(()) })
+        };
+        let ended = |number, _| events.borrow_mut().push(format!("end{number}"));
+        send_all(5, |_| WINDOW_BYTES / 2, send, ended).now_or_never().unwrap();
+        assert_eq!(events.into_inner().join(" "), "put0 put1 end0 put2 end1 end2");
+    }
+
+    #[test]
+    fn the_records_of_declined_batches_and_those_too_large_for_one_are_left_for_puts() {
+        let value = |kib: usize| &[7; 64 << 10][..kib << 10];
+        let records = [30, 30, 64, 30, 30, 20, 20, 20].map(|kib| (&b"key"[..], value(kib)));
+        let (batches, mut stored) = (batches(&records), 0);
+        assert_eq!(batches, [0..2, 3..5, 5..8]);
+        let fill = |number, _| std::future::ready(Ok(number != 1));
+        let left = fill_all(&records, &batches, fill, |count| stored += count).now_or_never().unwrap();
+        assert_eq!((left, stored), ((vec![2, 3, 4], None), 5));
     }
 }

@@ -85,7 +85,9 @@ impl<'a> Crew<'a> {
         &self,
         request: impl AsyncFn() -> std::result::Result<T, Error>,
     ) -> std::result::Result<T, Error> {
-        self.patience.retry(|kind| kind != Some(FailureKind::Denied), || request()).await
+        self.patience
+            .retry(|kind| !matches!(kind, Some(FailureKind::Denied | FailureKind::Invalid)), || request())
+            .await
     }
 
     /// Keeps only the reason of an error. What the client says of changes is true of one request, not of the job.

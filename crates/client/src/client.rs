@@ -158,7 +158,17 @@ impl Client {
     /// Stores the record only if the key has none, and returns whether it did. It exists for `rightlink restore`.
     #[doc(hidden)]
     pub async fn put_if_absent(&self, key: Bytes, value: Bytes) -> Result<bool, Error> {
-        match self.call(Op::Write { id: None, write: Write::PutIfAbsent { key, value } }).await?.outcome {
+        self.try_write(None, Write::PutIfAbsent { key, value }).await
+    }
+
+    /// Stores all the rows or none, and returns whether it did. It exists for `rightlink import` and `restore`.
+    #[doc(hidden)]
+    pub async fn fill(&self, id: Option<WriteId>, rows: rightlink_wire::Fill) -> Result<bool, Error> {
+        self.try_write(id, Write::Fill(rows)).await
+    }
+
+    async fn try_write(&self, id: Option<WriteId>, write: Write) -> Result<bool, Error> {
+        match self.call(Op::Write { id, write }).await?.outcome {
             Outcome::Written => Ok(true),
             Outcome::Kept => Ok(false),
             _ => Err(mismatch(true)),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, Changes, Condition, Conditional, Seen, Summary, Validity};
+use crate::{Caller, Changes, Condition, Conditional, Fill, Seen, Summary, Validity};
 
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
@@ -129,9 +129,16 @@ pub enum Write {
     },
     /// In format 7 it is refused if it has a condition, and is otherwise made as a plain write.
     Conditional(Conditional),
+    /// It is how a bulk load is made, and needs format 8.
+    Fill(Fill),
 }
 
 impl Write {
+    /// Says what is too large in a record, if anything is.
+    pub fn validate_record(key: &[u8], value: &[u8]) -> Result<(), String> {
+        fits("key", key, MAX_KEY_BYTES).and_then(|()| fits("value", value, MAX_VALUE_BYTES))
+    }
+
     /// The key by which the write is routed.
     #[inline]
     pub fn key(&self) -> &Bytes {
@@ -139,16 +146,18 @@ impl Write {
             Write::Put { key, .. } | Write::PutIfAbsent { key, .. } => key,
             Write::Delete { key } | Write::Reserve { key } | Write::Clear { from: key, .. } => key,
             Write::Conditional(write) => &write.key,
+            Write::Fill(fill) => fill.first_key(),
         }
     }
 
-    /// The value that the write may store.
+    /// The value that the write may store. That of a fill is all its rows.
     #[inline]
     pub fn value(&self) -> Option<&Bytes> {
         match self {
             Write::Put { value, .. } | Write::PutIfAbsent { value, .. } => Some(value),
             Write::Delete { .. } | Write::Clear { .. } | Write::Reserve { .. } => None,
             Write::Conditional(write) => write.value.as_ref(),
+            Write::Fill(fill) => Some(fill.rows().packed()),
         }
     }
 
@@ -156,7 +165,7 @@ impl Write {
     #[inline]
     pub fn condition(&self) -> Option<Condition> {
         match self {
-            Write::PutIfAbsent { .. } => Some(Condition::Absent),
+            Write::PutIfAbsent { .. } | Write::Fill(_) => Some(Condition::Absent),
             Write::Conditional(write) => write.condition,
             _ => None,
         }
@@ -253,13 +262,13 @@ impl Op {
             | Op::Write { write: Write::Delete { key } | Write::Reserve { key }, .. } => {
                 fits("key", key, MAX_KEY_BYTES)
             }
+            Op::Write { write: Write::Fill(fill), .. } => fill.validate(),
             Op::Locate { key } => fits("key", key, MAX_KEY_BYTES + 1),
             Op::Write { write: Write::Put { key, value } | Write::PutIfAbsent { key, value }, .. } => {
-                fits("key", key, MAX_KEY_BYTES).and_then(|()| fits("value", value, MAX_VALUE_BYTES))
+                Write::validate_record(key, value)
             }
             Op::Write { write: Write::Conditional(Conditional { key, value, .. }), .. } => {
-                fits("key", key, MAX_KEY_BYTES)?;
-                fits("value", value.as_deref().unwrap_or_default(), MAX_VALUE_BYTES)
+                Write::validate_record(key, value.as_deref().unwrap_or_default())
             }
             Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. } => {
                 bounds(from, to)

@@ -76,6 +76,19 @@ fn an_import_keeps_the_last_line_for_each_key_and_reads_what_scan_prints() {
 }
 
 #[test]
+fn a_shuffled_import_goes_in_batches_and_replaces_the_records_that_it_meets() {
+    const LINES: u64 = 30_011;
+    let cluster = Cluster::up(3, "");
+    cluster.run("put 1/15000/P 999999").succeeds();
+    let shuffled = csv((0..LINES).map(|line| line * 7_919 % LINES).map(|time| (1, time, time)));
+    assert_eq!(run(&mut cluster.command("import"), &shuffled).succeeds(), "Imported 30,011 records.\n");
+    assert_eq!(values(&cluster, ""), Vec::from_iter(0..LINES));
+    let writes = cluster.counter("writes");
+    assert!(writes < LINES / 3, "it took {writes} writes");
+    assert_eq!(cluster.check()["records"], LINES);
+}
+
+#[test]
 fn an_import_of_several_stretches_at_once_still_keeps_the_last_line() {
     let cluster = Cluster::up(6, "--cache-mb 16");
     let (file, bulky) = (cluster.dir().join("scans.csv"), "x".repeat(20_000));

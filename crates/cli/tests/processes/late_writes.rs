@@ -76,26 +76,30 @@ fn relay(
 
 #[tokio::test]
 async fn the_puts_of_a_failed_import_do_not_undo_its_repeat() {
-    const INPUT: &str = "17,1,P,first\n17,1,P,corrected\n";
-    let (cluster, (sender, delayed)) = (Cluster::up(1, ""), mpsc::channel());
-    let delay_puts = move |op: &mut Op| {
-        let is_put = matches!(op, Op::Write { write: Write::Put { .. }, .. });
-        if is_put {
-            _ = sender.send(op.clone());
-        }
-        !is_put
-    };
-    let relay = start_relay(cluster.local.address(0), delay_puts, |_| {});
-    let through_relay = format!("import --timeout 1s --cluster {relay}");
-    let late = eventually("an import sent a put", async || {
-        assert_ne!(run(&mut cluster.command(&through_relay), INPUT).code, Some(0));
-        delayed.try_recv().ok()
-    })
-    .await;
+    // One record goes as a put, and two as a batch.
+    for input in ["17,1,P,first\n17,1,P,corrected\n", "17,1,P,corrected\n17,2,P,other\n"] {
+        let (cluster, (sender, delayed)) = (Cluster::up(1, ""), mpsc::channel());
+        let delay_puts = move |op: &mut Op| {
+            let is_put = matches!(op, Op::Write { write: Write::Put { .. } | Write::Fill(_), .. });
+            if is_put {
+                _ = sender.send(op.clone());
+            }
+            !is_put
+        };
+        let relay = start_relay(cluster.local.address(0), delay_puts, |_| {});
+        let through_relay = format!("import --timeout 1s --cluster {relay}");
+        let late = eventually("an import sent a put", async || {
+            assert_ne!(run(&mut cluster.command(&through_relay), input).code, Some(0));
+            delayed.try_recv().ok()
+        })
+        .await;
 
-    run(&mut cluster.command("import"), INPUT).succeeds();
-    RawConnection::open(&cluster.local.address(0)).insist(&late);
-    assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "corrected");
+        run(&mut cluster.command("import"), input).succeeds();
+        assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "corrected");
+        cluster.run("delete --from 17 --to 18 --yes").succeeds();
+        RawConnection::open(&cluster.local.address(0)).insist(&late);
+        assert_eq!(cluster.run("scan").succeeds(), "");
+    }
 }
 
 /// An import's session changes at every 64th recovery. The relays make the cluster seem to have had 63 already.
@@ -148,8 +152,10 @@ async fn the_puts_of_a_failed_import_do_not_undo_its_repeat_after_the_64th_recov
     .await;
 
     run(&mut cluster.command(&format!("import --cluster {}", relay(None))), INPUT).succeeds();
-    RawConnection::open(&spared).insist(&late);
     assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "corrected");
+    cluster.run("put 17/1/P later").succeeds();
+    RawConnection::open(&spared).insist(&late);
+    assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "later");
 }
 
 /// After a restart has set the cluster's clock back, a proxy goes on giving out the highest stamp that it has heard.

@@ -82,7 +82,7 @@ fn apply(map: &mut Map, op: &Op) -> Outcome {
         }
         Op::Write { write: Write::PutIfAbsent { .. }, .. }
         | Op::Locate { .. }
-        | Op::Write { write: Write::Reserve { .. } | Write::Conditional(_), .. }
+        | Op::Write { write: Write::Reserve { .. } | Write::Conditional(_) | Write::Fill(_), .. }
         | Op::Lookup { .. }
         | Op::Admin(_)
         | Op::Ping

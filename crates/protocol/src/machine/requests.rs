@@ -187,6 +187,7 @@ fn reduce_to_format_7(op: &mut Op) -> Option<&'static str> {
         Op::Write { write: Write::Conditional(_), .. } => return Some("a conditional or add-only write"),
         Op::Summary(_) => return Some("a count"),
         Op::Changes(_) => return Some("the change feed"),
+        Op::Write { write: Write::Fill(_), .. } => return Some("storing rows in one write"),
         Op::Write { write: Write::Reserve { .. }, .. } => return Some("reserving a write id"),
         _ => {}
     }

@@ -24,10 +24,8 @@ pub fn command(query: &Query, format: Format) -> Command<'_> {
                 Write::Put { key, value } => WriteEffect::Put { key, value },
                 Write::Delete { key } => WriteEffect::Delete { key },
                 Write::Reserve { key } => WriteEffect::Keep { key },
-                Write::Conditional(conditional) if conditional.condition.is_none() => {
-                    WriteEffect::of_one_key(write)
-                }
-                Write::Clear { .. } | Write::PutIfAbsent { .. } | Write::Conditional(_) => {
+                Write::Conditional(conditional) if conditional.condition.is_none() => WriteEffect::of(write),
+                Write::Clear { .. } | Write::PutIfAbsent { .. } | Write::Conditional(_) | Write::Fill(_) => {
                     unreachable!("its command depends on the key's leaf")
                 }
             };

@@ -9,8 +9,8 @@ use super::{receipt, shortcut, summary};
 use crate::proto::request::Op as ProtoOp;
 use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
-    Caller, CallerNumber, Condition, Conditional, Op, ProxyId, Request, Revision, Scan, SessionId, Stamp,
-    Validity, Via, WireError, Write, WriteId, frame, proto,
+    Caller, CallerNumber, Condition, Conditional, Fill, Op, ProxyId, Request, Revision, Scan, SessionId,
+    Stamp, Validity, Via, WireError, Write, WriteId, frame, proto,
 };
 
 impl Request {
@@ -120,6 +120,7 @@ fn op_to_proto(op: Op) -> ProtoOp {
             ProtoOp::PutIfAbsent(proto::Put { key, value })
         }
         Op::Write { write: Write::Reserve { key }, .. } => ProtoOp::Reserve(key),
+        Op::Write { write: Write::Fill(fill), .. } => ProtoOp::Fill(fill.rows().packed().clone()),
         Op::Write { write: Write::Conditional(write), id } => {
             let condition = Some(match write.condition {
                 None => return op_to_proto(Op::Write { id, write: write.into_plain() }),
@@ -137,7 +138,7 @@ fn op_to_proto(op: Op) -> ProtoOp {
     }
 }
 
-/// Returns `None` for a condition that is missing, as one of a later release would seem to be.
+/// Returns `None` for a condition that is missing, as one of a later release would seem to be, and for rows that are malformed.
 fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bool) -> Option<Op> {
     let conditional = |key, value, condition| Op::Write {
         id,
@@ -165,6 +166,7 @@ fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bool) -> Opti
         ProtoOp::PutIfAbsent(proto::Put { key, value }) => {
             Op::Write { id, write: Write::PutIfAbsent { key, value } }
         }
+        ProtoOp::Fill(rows) => Op::Write { id, write: Write::Fill(Fill::new(rows.try_into().ok()?)) },
         ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
         ProtoOp::Changes(changes) => Op::Changes(Box::new((*changes).into())),
         ProtoOp::Summary(request) => Op::Summary(Box::new(summary::from_proto(*request)?)),

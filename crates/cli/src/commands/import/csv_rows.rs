@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::csv_syntax::{BadQuote, Cell, cells, stays_open};
 use super::fields::{Field, Reading, Role};
-use super::parse::{Parsed, checked};
+use super::parse::{Parsed, in_parallel};
 use super::text::{MAX_RECORD_TEXT, Text};
 use crate::record::{CSV_HEADER, CSV_HEX_PREFIX};
 
@@ -22,13 +22,15 @@ pub fn rows(mut text: Text, reading: &Reading) -> impl Iterator<Item = Parsed> {
     let (title_lines, layout) =
         Layout::find(head.iter().map(|(_, line)| line.as_deref().unwrap_or_default()));
     let mut lines = head.split_off(title_lines).into_iter().chain(text);
+    let (shared_layout, shared_reading) = (layout.clone(), reading.clone());
     let rows = iter::from_fn(move || {
         let (number, first) = lines.next()?;
-        let record =
-            first.and_then(|first| layout.read(first, lines.by_ref().map(|(_, line)| line), reading));
-        Some(record.transpose().map(|record| checked(number, record)))
+        Some((
+            number,
+            first.and_then(|first| layout.complete(first, lines.by_ref().map(|(_, line)| line), reading)),
+        ))
     });
-    rows.flatten()
+    in_parallel(rows, move |row| shared_layout.read(row, &shared_reading))
 }
 
 fn stray_quote(problem: &str) -> String {
@@ -46,6 +48,7 @@ fn is_padded(text: &str) -> bool {
 }
 
 /// How the rows of one input are written.
+#[derive(Clone)]
 struct Layout {
     separator: char,
     columns: Vec<(String, Role)>,
@@ -98,16 +101,14 @@ impl Layout {
         has(Role::Depot) && has(Role::Parcel) && (has(Role::Time) || has(Role::Micros))
     }
 
-    /// Reads the row that begins with the line `text`, and takes its further lines from `more`. An empty row has no
-    /// record, and nor has the header, wherever it is repeated.
-    fn read(
+    /// Returns the row that begins with the line `text`, and takes its further lines from `more`.
+    fn complete(
         &self,
         mut text: String,
         more: impl Iterator<Item = Result<String, String>>,
         reading: &Reading,
-    ) -> Result<Option<(Bytes, Bytes)>, String> {
-        let mut row = cells(&text, self.separator);
-        if matches!(row, Err(BadQuote::Open)) {
+    ) -> Result<String, String> {
+        if text.contains('"') && matches!(cells(&text, self.separator), Err(BadQuote::Open)) {
             for line in more {
                 let line = line?;
                 text += &line;
@@ -116,9 +117,13 @@ impl Layout {
                 }
             }
             self.check_nothing_is_swallowed(&text, reading)?;
-            row = cells(&text, self.separator);
         }
-        let row = row.map_err(|_| stray_quote("does not end with one"))?;
+        Ok(text)
+    }
+
+    /// Reads a row. An empty one has no record, and nor has the header, wherever it is repeated.
+    fn read(&self, text: &str, reading: &Reading) -> Result<Option<(Bytes, Bytes)>, String> {
+        let row = cells(text, self.separator).map_err(|_| stray_quote("does not end with one"))?;
         let roles = row.iter().map(|cell| Role::of(&cell.text)).chain(iter::repeat(Role::Extra));
         let is_header =
             iter::zip(&self.columns, roles).all(|(column, role)| [Role::Extra, role].contains(&column.1));

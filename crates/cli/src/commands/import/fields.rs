@@ -9,7 +9,7 @@ use rightlink_client::{KeyError, ScanKey};
 use super::times::Times;
 
 /// The flags that settle what an input leaves open.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Reading {
     #[command(flatten)]
     times: Times,

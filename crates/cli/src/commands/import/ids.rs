@@ -13,16 +13,18 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rightlink_client::{Client, Error};
 use rightlink_tree::MAX_KEY_BYTES;
-use rightlink_wire::{SessionId, Stamp, Write, WriteId};
+use rightlink_wire::{Fill, SessionId, Stamp, Write, WriteId};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::stretch::MOST_LINES;
-use crate::bulk::{Record, WINDOW};
+use super::stretch::{MOST_LINES, STRETCH_BYTES};
+use crate::bulk::Record;
 use crate::failure::{Exit, Result};
 use crate::patience::{Patience, is_back_pressure};
 
 /// The low bits of a number count the writes, and the others are a stamp.
-const COUNT_BITS: u32 = (RESERVING_WRITES + MOST_LINES).ilog2() + 1;
+const COUNT_BITS: u32 = (RESERVING_WRITES + MOST_BATCHES + MOST_LINES).ilog2() + 1;
+/// Any two neighbours are too large for one.
+const MOST_BATCHES: usize = 2 * (STRETCH_BYTES / Fill::MAX_BYTES + 2);
 const RESERVING_WRITES: usize = 2;
 /// A stamp that is further ahead of the cluster's clock is refused, so to wait longer for the clock would not help.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(70);
@@ -95,9 +97,10 @@ impl WriteIds {
         Ok(ids)
     }
 
-    /// The id for the record at `index`, when [`put_all`](crate::bulk::put_all) comes to it.
-    pub fn of(&self, index: usize) -> WriteId {
-        self.id(RESERVING_WRITES + index, RESERVING_WRITES + index.saturating_sub(WINDOW))
+    /// Returns the id for the write at `place`, while none before `settled` is awaited. The batches have the first places.
+    /// Each record has one after those, whether or not it is sent alone.
+    pub fn of(&self, place: usize, settled: usize) -> WriteId {
+        self.id(RESERVING_WRITES + place, RESERVING_WRITES + settled)
     }
 
     fn id(&self, count: usize, settled_count: usize) -> WriteId {

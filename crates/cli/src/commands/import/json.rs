@@ -10,13 +10,13 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::fields::{Field, Reading, Role};
-use super::parse::{Parsed, checked};
+use super::parse::{Parsed, checked, in_parallel};
 use super::text::{MAX_RECORD_TEXT, Text};
 
 /// Turns each line into a record.
 pub fn lines(text: Text, reading: &Reading) -> impl Iterator<Item = Parsed> {
-    text.filter(|(_, line)| !line.as_ref().is_ok_and(|line| line.trim().is_empty()))
-        .map(|(number, line)| checked(number, line.and_then(|line| record(&line, reading))))
+    let reading = reading.clone();
+    in_parallel(text, move |line| (!line.trim().is_empty()).then(|| record(line, &reading)).transpose())
 }
 
 /// Turns each object into a record, numbered by the line on which it begins. A fault in the syntax ends them.

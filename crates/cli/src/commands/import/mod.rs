@@ -1,7 +1,6 @@
 //! `rightlink import`
 //!
-//! Input that is in key order, as `scan --json` prints it, is stored several stretches at a time, each on machines
-//! of its own.
+//! The input is put in key order, and stored several stretches at a time, each on machines of its own.
 
 mod csv_rows;
 mod csv_syntax;
@@ -9,6 +8,7 @@ mod fields;
 mod ids;
 mod json;
 mod parse;
+mod sort;
 mod source;
 mod stretch;
 #[cfg(test)]
@@ -20,17 +20,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use rightlink_client::Client;
-use rightlink_wire::Write;
+use rightlink_wire::{Fill, Write};
 use tokio::sync::mpsc;
 
 use self::fields::Reading;
 use self::ids::WriteIds;
 pub use self::parse::FORMATS;
-use self::parse::{BadLine, Line, Parsed};
+use self::parse::{BadLine, Parsed};
 use self::source::Source;
 use self::stretch::{Stretch, stretches};
 use crate::bulk::{self, Fate};
@@ -60,13 +61,25 @@ pub async fn run(target: &Target, args: Args) -> Result {
 
     let (sender, input) = mpsc::channel(1);
     let reader = std::thread::spawn(move || {
-        stretches(parse::lines(source.read(), &args.reading)).try_for_each(|s| sender.blocking_send(s))
+        stretches(parse::lines(source.read(), &args.reading), |stretch| sender.blocking_send(stretch).is_ok())
     });
     let (progress, patience) = (Progress::begin("Importing", total), Patience::new(target.timeout));
-    let tally = store_all(&clients, input, progress.into(), patience.into()).await;
-    // The input also seems to end if its reader panics. After a failure, that thread may be waiting for a pipe.
-    assert!(tally.failure.is_some() || reader.join().is_ok(), "the input was not read to its end");
+    let mut tally = store_all(&clients, input, progress.into(), patience.into()).await;
+    // The input also seems to end if its reader fails or panics. After a failure here, that thread may be waiting for a pipe.
+    if tally.failure.is_none() {
+        match reader.join().expect("the input was not read to its end") {
+            Ok(bad_line) => tally.bad_line = bad_line,
+            Err(error) => tally.failure = Some((None, cannot_sort(&error))),
+        }
+    }
     tally.conclude(total)
+}
+
+fn cannot_sort(error: &std::io::Error) -> Failure {
+    Exit::Refused.because(format!(
+        "cannot sort the input in {}: {error}. Set TMPDIR to a directory with room for it or for 4 GiB, or sort it by key first.",
+        std::env::temp_dir().display()
+    ))
 }
 
 /// Returns the number of records.
@@ -101,7 +114,7 @@ async fn store_all(
     for client in clients.iter().cycle() {
         let next = if tally.failure.is_none() { input.recv().await } else { None };
         // Of two lines with one key the later wins, so a stretch that may repeat a key waits for all before it.
-        let company = if next.as_ref().is_some_and(|next| next.own_range.is_some()) { LANES - 1 } else { 0 };
+        let company = if next.as_ref().is_some_and(|next| !next.must_wait) { LANES - 1 } else { 0 };
         while under_way.len() > company {
             let stored: Option<std::result::Result<_, _>> = under_way.next().await;
             tally.add(stored.expect("one is under way").expect("storing does not panic"));
@@ -122,66 +135,95 @@ async fn store_all(
     tally
 }
 
-async fn store(
-    client: Client,
-    Stretch { lines, own_range, bad_line }: Stretch,
-    progress: Arc<Progress>,
-    patience: Arc<Patience>,
-) -> Tally {
-    let records: Vec<_> = lines.iter().map(|line| (&line.key[..], &line.value[..])).collect();
-    if let Some(range) = own_range {
-        bulk::scatter(&client, &range, &records).await;
-    }
-    let mut tally = Tally { bad_line, ..Tally::default() };
-    let Some(first) = lines.first() else { return tally };
+async fn store(client: Client, stretch: Stretch, progress: Arc<Progress>, patience: Arc<Patience>) -> Tally {
+    let Stretch { lines, mut superseded, range, is_in_order, .. } = stretch;
+    let records: Vec<_> = lines.iter().map(|line| (line.key, line.value)).collect();
+    bulk::scatter(&client, &range, &records).await;
+    let mut tally = Tally::default();
+    let place = |index: usize| Some(Place { line: lines.get(index).number, is_in_order });
     let ids = match WriteIds::reserve(&client, &records, &patience).await {
         Ok(ids) => ids,
-        Err(failure) => return Tally { failure: Some((first.number, failure)), ..tally },
+        Err(failure) => return Tally { failure: Some((place(0), failure)), ..tally },
     };
+    let (client, ids, batches) = (&client, &ids, bulk::batches(&records));
+    let fill = |number: usize, rows: Fill| {
+        let id = move || Some(ids.of(number, number.saturating_sub(bulk::WINDOW)));
+        patience.retry(is_back_pressure, move || client.fill(id(), rows.clone()))
+    };
+    let stored = |count| {
+        tally.stored += count;
+        progress.advance(count, count);
+    };
+    let (left, obstacle) = bulk::fill_all(&records, &batches, fill, stored).await;
+    if let Some(error) = obstacle {
+        tally.record(place(left[0]), Err(error.into()));
+        return tally;
+    }
+
     // Outcomes are told in order, so after a failure only later lines are still waiting, and they need not be stored.
     let has_failed = AtomicBool::new(false);
     let may_pass = |kind| is_back_pressure(kind) && !has_failed.load(Relaxed);
-    let (client, ids, lines) = (&client, &ids, &lines);
-    let put = |index: usize| {
-        let Line { key, value, .. } = &lines[index];
-        let attempt =
-            move || client.write(Some(ids.of(index)), Write::Put { key: key.clone(), value: value.clone() });
+    let put = |position: usize| {
+        let [place, settled] =
+            [position, position.saturating_sub(bulk::WINDOW)].map(|at| batches.len() + left[at]);
+        let [key, value] = <[_; 2]>::from(records[left[position]]).map(Bytes::copy_from_slice);
+        let attempt = move || {
+            client.write(Some(ids.of(place, settled)), Write::Put { key: key.clone(), value: value.clone() })
+        };
         patience
             .retry(may_pass, attempt)
             .map(|put| put.map(|()| Fate::Stored).or_else(Fate::after))
             .err_into()
     };
-    let ended = |index, outcome: Result<Fate>| {
+    let ended = |position: usize, outcome: Result<Fate>| {
         has_failed.fetch_or(outcome.is_err(), Relaxed);
-        tally.record(&lines[index], outcome);
+        if matches!(outcome, Ok(Fate::Expired)) {
+            tally.expired += superseded.remove(&left[position]).unwrap_or(0);
+        }
+        tally.record(place(left[position]), outcome);
         progress.advance(1, 1);
     };
-    bulk::put_all(&records, put, ended).await;
+    bulk::put_all(&records, &left, put, ended).await;
+    if tally.failure.is_none() {
+        tally.superseded = superseded.values().sum();
+        progress.advance(tally.superseded, 0);
+    }
     tally
+}
+
+/// Where in the input a write belongs.
+#[derive(Clone, Copy)]
+struct Place {
+    line: u64,
+    /// Whether every line before it was sent before it.
+    is_in_order: bool,
 }
 
 #[derive(Default)]
 struct Tally {
     stored: u64,
+    /// The lines that were not sent, since a later one has the same key. They count as imported.
+    superseded: u64,
     unknown: u64,
     expired: u64,
     first_expired_line: Option<u64>,
-    /// The first, with its line's number. Every line before it is stored.
-    failure: Option<(u64, Failure)>,
+    /// The first.
+    failure: Option<(Option<Place>, Failure)>,
     bad_line: Option<BadLine>,
 }
 
 impl Tally {
-    fn record(&mut self, line: &Line, outcome: Result<Fate>) {
+    fn record(&mut self, place: Option<Place>, outcome: Result<Fate>) {
         match outcome {
             Ok(Fate::Stored | Fate::Present) => self.stored += 1,
-            Ok(Fate::Expired) => {
-                self.expired += 1;
-                self.first_expired_line.get_or_insert(line.number);
-            }
+            Ok(Fate::Expired) => self.add(Tally {
+                expired: 1,
+                first_expired_line: place.map(|place| place.line),
+                ..Tally::default()
+            }),
             Err(failure) => {
                 self.unknown += u64::from(failure.exit == Exit::Unknown);
-                self.failure.get_or_insert((line.number, failure));
+                self.failure.get_or_insert((place, failure));
             }
         }
     }
@@ -189,11 +231,11 @@ impl Tally {
     /// Takes in the tally of a later stretch.
     fn add(&mut self, later: Tally) {
         self.stored += later.stored;
+        self.superseded += later.superseded;
         self.unknown += later.unknown;
         self.expired += later.expired;
-        self.first_expired_line = self.first_expired_line.or(later.first_expired_line);
+        self.first_expired_line = self.first_expired_line.into_iter().chain(later.first_expired_line).min();
         self.failure = self.failure.take().or(later.failure);
-        self.bad_line = later.bad_line;
     }
 
     /// `validated` is the number of records that the input had when it was first read, if it was.
@@ -205,20 +247,24 @@ impl Tally {
     }
 
     fn report_stored(self, validated: Option<u64>) -> Result {
-        let stored = count(self.stored, "record");
+        let stored = count(self.stored + self.superseded, "record");
         match (self.failure, &self.bad_line) {
-            (None, bad) if validated.is_some_and(|validated| validated != self.stored + self.expired || bad.is_some()) => Err(Exit::Unknown
+            (None, bad) if validated.is_some_and(|validated| validated != self.stored + self.superseded + self.expired || bad.is_some()) => Err(Exit::Unknown
                 .because(format!("the input changed while it was read. Its first {stored} were imported."))),
             (None, None) => output::line(format!("Imported {stored}.")),
             (None, Some(bad)) => Err(Exit::BadInput.because(format!(
                 "{bad}\nThe input was too long to validate first. The {stored} before that line were imported."
             ))),
             (Some((_, failure)), _) if self.stored + self.unknown == 0 => Err(failure),
-            (Some((number, failure)), _) => Err(Exit::Unknown.because(format!(
-                "line {number}: {}\nEvery line before it was imported, and perhaps some after. Importing the \
-                 same input again is safe, and shuts out any puts of this run that are still on their way. \
-                 With TLS, it shuts out only those that were sent under the same certificate name.",
-                failure.message
+            (Some((place, failure)), _) => Err(Exit::Unknown.because(format!(
+                "{}{}\n{}. Importing the same input again is safe, and shuts out any puts of this run that are still on \
+                 their way. With TLS, it shuts out only those that were sent under the same certificate name.",
+                place.map(|place| format!("line {}: ", place.line)).unwrap_or_default(),
+                failure.message,
+                match place.is_some_and(|place| place.is_in_order) {
+                    true => "Every line before it was imported, and perhaps some after",
+                    false => "Some lines may have been imported, in the order of their keys",
+                }
             ))),
         }
     }

@@ -1,15 +1,22 @@
 //! Turns JSON lines or CSV into records, each with the number of its line.
 
-use std::fmt;
+use std::collections::VecDeque;
 use std::io::Read;
+use std::sync::Arc;
+use std::{fmt, iter, thread};
 
 use bytes::Bytes;
-use rightlink_wire::{Op, Write};
+use rightlink_wire::Write;
 
 use super::fields::Reading;
 use super::text::Text;
 use super::{csv_rows, json};
 use crate::output::one_line;
+
+/// A thread takes some milliseconds for this much text, and far less to start.
+const SHARE_BYTES: usize = 1 << 20;
+/// The one thread that cuts the text into lines could not feed more.
+const MOST_THREADS: usize = 8;
 
 pub const FORMATS: &str = "\
 JSON lines, as `scan --json` prints them, or an array of such objects:
@@ -61,8 +68,39 @@ pub fn lines<'a>(input: impl Read + 'a, reading: &'a Reading) -> Box<dyn Iterato
 /// Numbers a record or its fault, and checks the record against the store's limits.
 pub fn checked(number: u64, record: Result<(Bytes, Bytes), String>) -> Parsed {
     let within_limits = |(key, value): (Bytes, Bytes)| {
-        Op::Write { id: None, write: Write::Put { key: key.clone(), value: value.clone() } }.validate()?;
+        Write::validate_record(&key, &value)?;
         Ok(Line { number, key, value })
     };
     record.and_then(within_limits).map_err(|reason| BadLine { number, reason })
+}
+
+/// Turns numbered pieces of text into records on several cores, and keeps their order. `read` gives none for an empty piece.
+pub fn in_parallel(
+    pieces: impl Iterator<Item = (u64, Result<String, String>)>,
+    read: impl Fn(&str) -> Result<Option<(Bytes, Bytes)>, String> + Send + Sync + 'static,
+) -> impl Iterator<Item = Parsed> {
+    let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+    let (mut pieces, read, mut under_way) = (pieces.fuse(), Arc::new(read), VecDeque::new());
+    let next_share = move || {
+        while under_way.len() < threads {
+            let (mut share, mut bytes) = (Vec::new(), 0);
+            while bytes < SHARE_BYTES
+                && let Some(piece) = pieces.next()
+            {
+                bytes += size_of::<Parsed>() + piece.1.as_ref().map_or(0, String::len);
+                share.push(piece);
+            }
+            if share.is_empty() {
+                break;
+            }
+            let read = read.clone();
+            let parse = move |(number, text): (u64, Result<String, String>)| {
+                text.and_then(|text| read(&text)).transpose().map(|record| checked(number, record))
+            };
+            under_way
+                .push_back(thread::spawn(move || share.into_iter().filter_map(parse).collect::<Vec<_>>()));
+        }
+        Some(under_way.pop_front()?.join().expect("parsing does not panic"))
+    };
+    iter::from_fn(next_share).flatten()
 }

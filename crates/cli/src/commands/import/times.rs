@@ -9,7 +9,7 @@ use rightlink_client::KeyError;
 use crate::time_unit::TimeUnit;
 
 /// The flags that say how times are written.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Times {
     #[command(flatten)]
     pub unit: TimeUnit,

@@ -9,6 +9,7 @@ mod callers;
 mod copies;
 mod disk;
 mod farewell;
+mod fills;
 mod forks;
 mod incarnations;
 mod late_commands;

@@ -171,6 +171,9 @@ fn keys_to_be_stored(proposals: &Proposals) -> Option<Vec<&[u8]>> {
     let mut keys = Vec::new();
     for query in proposals.pending() {
         match &query.ask {
+            Ask::Op(Op::Write { write: Write::Fill(fill), .. }) => {
+                keys.extend(fill.rows().iter().map(|(key, _)| key))
+            }
             Ask::Op(Op::Write { write, .. }) if write.value().is_some() => keys.push(&write.key()[..]),
             Ask::Recover(..) => return None,
             _ => {}

@@ -13,7 +13,7 @@ use rightlink_tree::{Fences, Point};
 use rightlink_wire::{Condition, FailureKind, Op, Outcome, Write};
 
 use super::expire::Expiry;
-use super::logged;
+use super::{fill, logged};
 use crate::Moment;
 use crate::base::planted::planted;
 use crate::env::Env;
@@ -55,6 +55,8 @@ impl ConditionalWrites {
             return elsewhere;
         }
         let (format, nodes) = (state.ledger.format(), &mut state.nodes);
+        let (roster, now) = (env.roster.clone(), env.time_of_day);
+        let retention = roster.settings.retention.as_ref();
         let mut unapplied = Unapplied::among(&self.waiting, proposals);
         for query in std::mem::take(self).waiting {
             if env.is_too_late_for(&query) {
@@ -70,7 +72,10 @@ impl ConditionalWrites {
                     }
                     Some((leaf, records)) if !leaf.leaving => {
                         let value = write.value().map(|value| &value[..]);
-                        records.ok().map(|(_, records)| condition.holds(records.get(key), value))
+                        records.ok().map(|(fences, records)| match write {
+                            Write::Fill(fill) => fill::is_acceptable(fill, fences, records, retention, now),
+                            _ => condition.holds(records.get(key), value),
+                        })
                     }
                     _ => {
                         elsewhere.push(query);
@@ -78,7 +83,7 @@ impl ConditionalWrites {
                     }
                 };
             match holds {
-                Some(true) if unapplied.may_break(condition, key) && !planted!(ConditionIgnoresProposals) => {
+                Some(true) if unapplied.may_break(write) && !planted!(ConditionIgnoresProposals) => {
                     env.moments |= Moment::ConditionAwaitedWrite;
                     self.push(query, env);
                 }
@@ -86,11 +91,8 @@ impl ConditionalWrites {
                 Some(false) if is_behind => self.push(query, env),
                 Some(holds) => proposals.push_for(query, |query| {
                     let write = write_of(query);
-                    let effect = if holds {
-                        WriteEffect::of_one_key(write)
-                    } else {
-                        WriteEffect::Keep { key: write.key() }
-                    };
+                    let effect =
+                        if holds { WriteEffect::of(write) } else { WriteEffect::Keep { key: write.key() } };
                     unapplied.note_effect(&effect);
                     logged::command(query, effect, format)
                 }),
@@ -128,7 +130,11 @@ fn write_of(query: &Query) -> &Write {
 }
 
 /// What the commands that are not applied yet may do to some keys.
-struct Unapplied(BTreeMap<Bytes, Threat>);
+struct Unapplied {
+    keys: BTreeMap<Bytes, Threat>,
+    /// The range of each fill, and whether a key in it may be given a record.
+    ranges: Vec<(Fences, bool)>,
+}
 
 /// The most that may happen to a key's record. Each breaks more conditions than the one before.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -141,8 +147,12 @@ enum Threat {
 impl Unapplied {
     /// Looks through the proposals for the keys of these writes.
     fn among(writes: &[Query], proposals: &Proposals) -> Unapplied {
-        let mut unapplied =
-            Unapplied(writes.iter().map(|query| (write_of(query).key().clone(), Threat::None)).collect());
+        let range =
+            |query| if let Write::Fill(fill) = write_of(query) { Some((fill.range(), false)) } else { None };
+        let mut unapplied = Unapplied {
+            keys: writes.iter().map(|query| (write_of(query).key().clone(), Threat::None)).collect(),
+            ranges: writes.iter().filter_map(range).collect(),
+        };
         for command in proposals.pending_commands() {
             match command {
                 Command::Logged(write) => unapplied.note_effect(&write.effect),
@@ -162,23 +172,37 @@ impl Unapplied {
             WriteEffect::Put { key, .. } => self.note(key, Threat::Put),
             WriteEffect::Delete { key } => self.note(key, Threat::Removal),
             WriteEffect::Keep { .. } => {}
+            WriteEffect::Fill { range, .. } => self.note_range(range, Threat::Put),
             WriteEffect::Clear(keys) => self.note_range(keys, Threat::Removal),
             WriteEffect::ClearInPlace(step) => self.note_range(&step.fences, Threat::Removal),
         }
     }
 
     fn note(&mut self, key: &[u8], threat: Threat) {
-        self.0.get_mut(key).into_iter().for_each(|known| *known = threat.max(*known));
+        self.keys.get_mut(key).into_iter().for_each(|known| *known = threat.max(*known));
+        self.ranges
+            .iter_mut()
+            .for_each(|(range, is_taken)| *is_taken |= threat == Threat::Put && range.contains(key));
     }
 
     fn note_range(&mut self, keys: &Fences, threat: Threat) {
         let within =
-            self.0.range_mut(Bytes::from(keys.low.clone())..).take_while(|(key, _)| keys.contains(key));
+            self.keys.range_mut(Bytes::from(keys.low.clone())..).take_while(|(key, _)| keys.contains(key));
         within.for_each(|(_, known)| *known = threat.max(*known));
+        self.ranges
+            .iter_mut()
+            .for_each(|(range, is_taken)| *is_taken |= threat == Threat::Put && range.overlaps(keys));
     }
 
-    /// Whether a condition that `key` meets now may fail at the end of the log.
-    fn may_break(&self, condition: Condition, key: &[u8]) -> bool {
-        self.0[key] >= if let Condition::Revision(_) = condition { Threat::Removal } else { Threat::Put }
+    /// Whether the condition of this write, which holds now, may fail at the end of the log.
+    fn may_break(&self, write: &Write) -> bool {
+        let key = write.key();
+        match (write, write.condition()) {
+            (Write::Fill(_), _) => {
+                self.ranges.iter().any(|(range, is_taken)| *is_taken && range.low[..] == key[..])
+            }
+            (_, Some(Condition::Revision(_))) => self.keys[key] >= Threat::Removal,
+            _ => self.keys[key] >= Threat::Put,
+        }
     }
 }

@@ -10,7 +10,7 @@ use rightlink_wire::{FailureKind, Op, Outcome, Write};
 use serde::{Deserialize, Serialize};
 
 use super::clear_in_place::ClearInPlace;
-use super::{clear, write};
+use super::{clear, fill, write};
 use crate::base::planted::planted;
 use crate::message::query::{Ask, Query};
 use crate::ops::{Applied, Command};
@@ -44,6 +44,12 @@ pub enum WriteEffect<'a> {
     },
     Clear(Box<Fences>),
     ClearInPlace(Box<ClearInPlace>),
+    /// Stores packed rows in a range that the leader has found vacant.
+    Fill {
+        range: Box<Fences>,
+        #[serde(with = "serde_bytes")]
+        rows: &'a [u8],
+    },
 }
 
 /// Returns what a group of this format logs of the origin of the write in `query`.
@@ -65,6 +71,7 @@ pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Co
         WriteEffect::Keep { key } => Command::PutIfAbsent { id, key, value: None },
         WriteEffect::Clear(fences) => Command::Clear { id, fences: *fences },
         WriteEffect::ClearInPlace(step) => Command::ClearInPlace(id, *step),
+        WriteEffect::Fill { .. } => unreachable!("a leader takes it only in format 8"),
     }
 }
 
@@ -97,6 +104,7 @@ impl LoggedWrite<'_> {
             WriteEffect::Keep { key } => write::apply(attempt, key, None, at, state),
             WriteEffect::Clear(fences) => clear::apply(attempt, &fences, at, state, limits),
             WriteEffect::ClearInPlace(step) => step.apply(attempt, at, state),
+            WriteEffect::Fill { range, rows } => fill::apply(attempt, &range, rows, at, state),
         }
     }
 }
@@ -108,8 +116,11 @@ pub enum Target<'a> {
 }
 
 impl WriteEffect<'_> {
-    /// Returns what a put or a delete does if it is made.
-    pub fn of_one_key(write: &Write) -> WriteEffect<'_> {
+    /// Returns what a put, a delete or a fill does if it is made.
+    pub fn of(write: &Write) -> WriteEffect<'_> {
+        if let Write::Fill(fill) = write {
+            return WriteEffect::Fill { range: fill.range().into(), rows: fill.rows().packed() };
+        }
         let key = write.key();
         write.value().map_or(WriteEffect::Delete { key }, |value| WriteEffect::Put { key, value })
     }
@@ -120,7 +131,7 @@ impl WriteEffect<'_> {
             WriteEffect::Put { key, .. } | WriteEffect::Delete { key } | WriteEffect::Keep { key } => {
                 Target::Key(key)
             }
-            WriteEffect::Clear(fences) => Target::Range(fences),
+            WriteEffect::Clear(fences) | WriteEffect::Fill { range: fences, .. } => Target::Range(fences),
             WriteEffect::ClearInPlace(step) => Target::Range(&step.fences),
         }
     }

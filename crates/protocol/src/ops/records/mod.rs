@@ -6,6 +6,7 @@ pub mod clear_in_place;
 pub mod conditions;
 pub mod expire;
 pub(crate) mod expired_puts;
+pub mod fill;
 pub mod logged;
 pub mod read;
 pub mod revisions;

@@ -68,7 +68,7 @@ impl Tail {
                 }
                 WriteEffect::Delete { key } => return Some(Coming(Record::new(key, None), last_revision)),
                 WriteEffect::Keep { .. } => true,
-                WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) => false,
+                WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) | WriteEffect::Fill { .. } => false,
             },
             // Expiry is no change, but a record that has gone must not be served.
             Command::Expire(Expiry::Range(keys)) => self.since(Revision::NONE, keys).next().is_none(),

@@ -1,0 +1,38 @@
+# Bulk loading
+
+`import` stored 300,000 sorted records a second, and 80,000 shuffled ones. `restore` stored 450,000. Each record was a request of its own, with an id, a waiter and a reply. A shuffled input was stored one stretch
+at a time, all over the tree. One thread parsed the input, twice.
+
+## A batch for a vacant range
+
+`Write::Fill` has up to 64 KiB of ascending rows. It is a conditional write: the leader takes it if the range from its first key to its last lies in one leaf and has no record. Otherwise the answer is `Kept`, and
+the loader sends those records singly, as before. The options were weighed on paper, and only the last was built.
+
+| Option | Against it |
+|---|---|
+| A batch of ordinary puts, applied as far as the group's keys go, with a cursor | `restore` would need a second kind that judges each key. A sparse batch would touch hundreds of cold leaves, past the checks on page stacks and on damage. Roles that may only add, and retention, would need an answer for each row |
+| Whole leaves, adopted as a recovery's are | A client would choose fences and versions, and the revisions and the feed would need a second way in |
+| A batch that is declined whenever anything is unusual | It is no faster than before where the cluster has records already, and each declined batch is sent in vain |
+
+So one write serves both commands, and its retries, its limits on memory and its race with unapplied puts are those of any conditional write. The leaf can still split inside the range before the command is applied,
+so each replica checks the fences again, and stores all rows or none. A cluster in format 7 and an old proxy refuse it as invalid, and get single puts.
+
+## Sorting
+
+Lines go straight out while their keys ascend, so a sorted input of any length needs no temporary file. From the first line that does not, they are sorted in runs of 128 MiB, and merged. After 32 runs the section is
+stored and another begins, which bounds the temporary files at 4 GiB. A later section lies among the records of the earlier ones, so it goes in single puts, though in key order.
+
+- Only the last line of a key in a section is sent. The others still count as imported, or as left out if that one has expired.
+- A full `TMPDIR` is an error. Ending the section there would have let the import go on, but its stretches would then differ from run to run. Their digests are the sessions by which a repeat shuts out the late puts of a failed run.
+- Each record's write id depends on its place in the stretch, whether or not its batch was taken. Two imports of one input that share their numbers must mean the same write by each.
+- Lines are parsed on up to eight threads. One thread still finds where they end, since a quoted field of CSV may span lines.
+
+## Replaced tests
+
+- `a_repeated_key_waits_for_its_earlier_write` tested a mechanism that is gone: no stretch has a key twice. `other_lines_are_sorted_and_wait_for_those_before_and_only_the_last_of_a_key_stays` and the process tests of "the last line wins" cover its purpose.
+  That also replaces `a_stretch_has_a_range_of_its_own_only_if_no_earlier_line_can_share_a_key_with_it`.
+- `after_a_failure_what_was_sent_is_awaited_and_no_more_is_sent` fills its window by bytes, where it used a repeated key.
+- The two tests `the_puts_of_a_failed_import_do_not_undo_its_repeat…` delayed the put of a line that a later one corrected. That put is no longer sent, so they would have passed whatever happened. They now change the record after the repeat, and
+  demand that the late put, or batch, leaves it so.
+
+The simulator's seeds send no batches. `machine/races/fills.rs` has their races, one by one.
