@@ -245,6 +245,14 @@ tests:
           - { labels: '{alertname="RightlinkClockOff"}', value: 1 }
           - { labels: '{alertname="RightlinkCertificateExpiring"}', value: 1 }
 
+  - name: No backup is made for a day and a half
+    interval: 1m
+    input_series:
+      - { series: 'rightlink_backup_complete_to_seconds{job="rightlink", instance="a"}', values: -129000x20 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="RightlinkBackupOld"})', eval_time: 9m, exp_samples: [] }
+      - { expr: 'count(ALERTS{alertname="RightlinkBackupOld"})', eval_time: 15m, exp_samples: [{ labels: '{}', value: 1 }] }
+
   - name: Every clock jumps, and expiry stops
     interval: 1m
     input_series:

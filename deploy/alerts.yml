@@ -166,6 +166,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Old records are no longer removed, because the time of day has jumped" }
 
+      # This suits a nightly backup. With `backup --follow`, lower it to five minutes.
+      - alert: RightlinkBackupOld
+        expr: time() - max by (job) (rightlink_backup_complete_to_seconds) > 36 * 3600
+        labels: { severity: ticket }
+        annotations: { summary: "The newest backup is over 36 hours old" }
+
       - alert: RightlinkCertificateExpiring
         expr: rightlink_certificate_expiry_seconds - time() < 14 * 86400
         labels: { severity: ticket }

@@ -18,7 +18,7 @@ pub enum Role {
     Machine,
     /// Any key, and operators' requests.
     Admin,
-    /// Reads any key and the cluster's state. Changes nothing.
+    /// Reads any key and the cluster's state. It changes nothing but the time of the last backup.
     Reader,
     /// Reads and writes the keys of some depots.
     Scanner(Grant),
@@ -95,7 +95,9 @@ impl Role {
             (Role::Admin, _) => Ok(()),
 
             (Role::Reader, Op::Admin(request)) => require(
-                codec::decode(request).is_ok_and(|request: AdminRequest| request.only_reads()),
+                codec::decode(request).is_ok_and(|request: AdminRequest| {
+                    request.only_reads() || matches!(request, AdminRequest::NoteBackup(_))
+                }),
                 "may not operate the cluster",
             ),
             (Role::Reader, Op::Write { .. }) => Err("may not write"),

@@ -58,6 +58,14 @@ impl Client {
             calls: FuturesUnordered::new(),
         })
     }
+
+    /// Returns a cursor from which [`Client::changes`] reads at least every write and delete in `[from, to)` that is made after this
+    /// returns. It reads no records. So a copy can be made by scans, side by side, and then be kept up to date.
+    pub async fn present_cursor(&self, from: &[u8], to: Option<&[u8]>) -> Result<Vec<u8>, Error> {
+        let mut feed = self.changes(from, to, Some(&Cursor::past_all(from, to).encode()), Until::CaughtUp)?;
+        while feed.next_update().await?.is_some() {}
+        Ok(feed.poller.cursor().found().encode())
+    }
 }
 
 impl Feed {

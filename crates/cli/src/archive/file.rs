@@ -7,10 +7,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::Cipher;
+
 const MAGIC: &[u8; 8] = b"rlbackup";
-/// Backups outlive releases, so a later format is added beside this one and never replaces it. The envelope
-/// itself must never change.
-const FORMAT: u32 = 1;
+/// Backups outlive releases, so a later format is added beside these and never replaces one. The envelope
+/// itself must never change. The first has parts, and the manifest of a backup that cannot be continued.
+pub const FULL: u32 = 1;
+/// The manifest of a backup that can be continued, its links, and the list of its shares.
+pub const CHAIN: u32 = 2;
+/// A whole file of another format, encrypted.
+const ENCRYPTED: u32 = 3;
 
 #[derive(Debug)]
 pub enum Flaw {
@@ -25,27 +31,75 @@ pub enum Flaw {
     Misdescribed,
     /// Intact, but written by a later release.
     Format(u32),
+    NeedsKey,
+    /// Intact by its checksum, but the key does not open it.
+    WrongKey,
+    /// A key was given, so a file that anyone could have written is not believed.
+    Unencrypted,
+}
+
+/// A file whose checksum is right, decrypted if need be.
+pub struct Unsealed {
+    pub format: u32,
+    /// That of the file as it is stored.
+    pub checksum: u128,
+    file: Vec<u8>,
+}
+
+impl Unsealed {
+    pub fn decode<T: DeserializeOwned>(&self, format: u32) -> Result<T, Flaw> {
+        if format == self.format {
+            codec::decode(self.value()).map_err(|_| Flaw::Damaged)
+        } else {
+            Err(Flaw::Swapped)
+        }
+    }
+
+    fn value(&self) -> &[u8] {
+        &self.file[MAGIC.len() + size_of::<u32>()..self.file.len() - size_of::<u128>()]
+    }
 }
 
 /// The file, and its checksum.
-pub fn seal<T: Serialize>(value: &T) -> (Vec<u8>, u128) {
-    let mut file = [&MAGIC[..], &FORMAT.to_be_bytes()].concat();
-    codec::encode_into(value, &mut file);
+pub fn seal<T: Serialize>(format: u32, value: &T, cipher: Option<&Cipher>) -> (Vec<u8>, u128) {
+    let (file, checksum) = wrap(format, |file| codec::encode_into(value, file));
+    match cipher {
+        Some(cipher) => wrap(ENCRYPTED, |outer| outer.extend(cipher.encrypt(file))),
+        None => (file, checksum),
+    }
+}
+
+fn wrap(format: u32, add_value: impl FnOnce(&mut Vec<u8>)) -> (Vec<u8>, u128) {
+    let mut file = [&MAGIC[..], &format.to_be_bytes()].concat();
+    add_value(&mut file);
     let checksum = xxh3_128(&file);
     file.extend(checksum.to_be_bytes());
     (file, checksum)
 }
 
-pub fn unseal<T: DeserializeOwned>(file: &[u8]) -> Result<(T, u128), Flaw> {
+pub fn unseal(file: Vec<u8>, cipher: Option<&Cipher>) -> Result<Unsealed, Flaw> {
+    let outer = unwrap(file)?;
+    match (outer.format, cipher) {
+        (ENCRYPTED, Some(cipher)) => {
+            let inner = unwrap(cipher.decrypt(outer.value()).ok_or(Flaw::WrongKey)?)?;
+            Ok(Unsealed { checksum: outer.checksum, ..inner })
+        }
+        (ENCRYPTED, None) => Err(Flaw::NeedsKey),
+        (_, Some(_)) => Err(Flaw::Unencrypted),
+        (_, None) => Ok(outer),
+    }
+}
+
+fn unwrap(file: Vec<u8>) -> Result<Unsealed, Flaw> {
     let (contents, checksum) = file.split_last_chunk().ok_or(Flaw::Damaged)?;
     let checksum = u128::from_be_bytes(*checksum);
     // The checksum comes first, so that a flipped bit is not mistaken for a later format.
-    let (format, value) = Some(contents)
+    let format = Some(contents)
         .filter(|contents| xxh3_128(contents) == checksum)
-        .and_then(|contents| contents.strip_prefix(MAGIC)?.split_first_chunk())
+        .and_then(|contents| contents.strip_prefix(MAGIC)?.first_chunk())
         .ok_or(Flaw::Damaged)?;
     match u32::from_be_bytes(*format) {
-        FORMAT => Ok((codec::decode(value).map_err(|_| Flaw::Damaged)?, checksum)),
+        format @ FULL..=ENCRYPTED => Ok(Unsealed { format, checksum, file }),
         other => Err(Flaw::Format(other)),
     }
 }
@@ -63,9 +117,14 @@ impl fmt::Display for Flaw {
             Flaw::Misdescribed => write!(f, "does not hold what the manifest says: the manifest was altered"),
             Flaw::Format(found) => write!(
                 f,
-                "has format {found}, and this program reads format {FORMAT}. Use the release that wrote it, or a \
+                "has format {found}, and this program reads formats up to {ENCRYPTED}. Use the release that wrote it, or a \
                  later one"
             ),
+            Flaw::NeedsKey => write!(f, "is encrypted. Give its key with --key-file"),
+            Flaw::WrongKey => write!(f, "was encrypted with another key, or has been altered"),
+            Flaw::Unencrypted => {
+                write!(f, "is not encrypted. If the backup was made without a key, leave out --key-file")
+            }
         }
     }
 }
@@ -76,9 +135,13 @@ mod tests {
 
     #[test]
     fn every_flipped_bit_every_cut_and_any_addition_reads_as_damage() {
-        let (file, checksum) = seal(&"some records");
-        assert_eq!(unseal::<String>(&file).unwrap(), ("some records".into(), checksum));
-        let is_damaged = |file: &[u8]| matches!(unseal::<String>(file), Err(Flaw::Damaged));
+        let (file, checksum) = seal(FULL, &"some records", None);
+        let sound = unseal(file.clone(), None).unwrap();
+        assert_eq!(
+            (sound.decode::<String>(FULL).unwrap(), sound.checksum),
+            ("some records".into(), checksum)
+        );
+        let is_damaged = |file: &[u8]| matches!(unseal(file.to_vec(), None), Err(Flaw::Damaged));
         for bit in 0..file.len() * 8 {
             let mut flipped = file.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
@@ -89,8 +152,8 @@ mod tests {
 
     #[test]
     fn a_sound_file_of_a_later_format_is_not_damage() {
-        let mut file = [&MAGIC[..], &(FORMAT + 1).to_be_bytes()].concat();
+        let mut file = [&MAGIC[..], &(ENCRYPTED + 1).to_be_bytes()].concat();
         file.extend(xxh3_128(&file).to_be_bytes());
-        assert!(matches!(unseal::<String>(&file), Err(Flaw::Format(found)) if found == FORMAT + 1));
+        assert!(matches!(unseal(file, None), Err(Flaw::Format(found)) if found == ENCRYPTED + 1));
     }
 }

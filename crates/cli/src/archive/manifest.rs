@@ -16,9 +16,28 @@ pub struct Manifest {
     /// In key order. `None` until the backup is finished. A partial backup's parts have [`gaps`], which are
     /// exactly the keys that it left out. A release that knows no partial backups refuses such a manifest.
     pub parts: Option<Vec<Entry>>,
+    /// A backup of a cluster that has no change feed lacks this, and its manifest is of the first format.
+    #[serde(skip)]
+    pub start: Option<Start>,
+}
+
+/// What it takes to continue a backup.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Start {
+    /// All keys, or those of one share.
+    pub keys: Fences,
+    /// The place in the change feed before the backup read anything.
+    pub cursor: Vec<u8>,
+    /// When this manifest was written.
+    pub ended: SystemTime,
 }
 
 impl Manifest {
+    /// Returns the keys that the backup is to cover.
+    pub fn keys(&self) -> Fences {
+        self.start.as_ref().map_or_else(Fences::all, |start| start.keys.clone())
+    }
+
     /// Whether the parts' counts of records, or of bytes, add up to more than a `u64` holds.
     pub(super) fn overflows(&self) -> bool {
         let total =
@@ -47,7 +66,7 @@ pub struct Entry {
 }
 
 /// The keys that none of `parts` covers. They must be in key order.
-pub fn gaps(parts: &[Entry]) -> Vec<Fences> {
+fn gaps(parts: &[Entry]) -> Vec<Fences> {
     let (mut gaps, mut reached) = (Vec::new(), High::Key(Key::first()));
     for Entry { fences, .. } in parts {
         gaps.extend(reached.key().map(|low| Fences::new(low, Some(&fences.low))));
@@ -58,21 +77,29 @@ pub fn gaps(parts: &[Entry]) -> Vec<Fences> {
     gaps
 }
 
+/// Returns those of `keys` that none of `parts` covers.
+pub fn gaps_within(parts: &[Entry], keys: &Fences) -> Vec<Fences> {
+    gaps(parts).iter().filter_map(|gap| gap.intersect(keys)).collect()
+}
+
 /// Lists the keys that a partial backup leaves out, as the end of a sentence. `None` for a whole backup.
-pub fn describe_gaps(parts: &[Entry]) -> Option<String> {
-    let lines: Vec<_> = gaps(parts).iter().map(|gap| format!("\n  {}", ScanKey::show_range(gap))).collect();
+pub fn describe_gaps(gaps: &[Fences]) -> Option<String> {
+    let lines: Vec<_> = gaps.iter().map(|gap| format!("\n  {}", ScanKey::show_range(gap))).collect();
     (!lines.is_empty()).then(|| format!("leaves out {}:{}", count(lines.len(), "range"), lines.concat()))
 }
 
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // The format has four digits for the year, and fails beyond them.
-        let year_10000 = SystemTime::UNIX_EPOCH + Duration::from_secs(253_402_300_800);
-        if !(SystemTime::UNIX_EPOCH..year_10000).contains(&self.began) {
-            return write!(f, "backup of cluster {} that began at an impossible date", self.cluster);
-        }
-        let began = humantime::format_rfc3339_seconds(self.began);
-        write!(f, "backup of cluster {} that began at {began}", self.cluster)
+        write!(f, "backup of cluster {} that began at {}", self.cluster, show_time(self.began))
+    }
+}
+
+pub fn show_time(time: SystemTime) -> String {
+    // The format has four digits for the year, and fails beyond them.
+    let year_10000 = SystemTime::UNIX_EPOCH + Duration::from_secs(253_402_300_800);
+    match (SystemTime::UNIX_EPOCH..year_10000).contains(&time) {
+        true => humantime::format_rfc3339_seconds(time).to_string(),
+        false => "an impossible date".into(),
     }
 }
 

@@ -106,6 +106,8 @@ pub enum Command {
     /// The backup holds every record that was acknowledged before it began. Like a scan, it is no snapshot:
     /// later writes may or may not show. If it is interrupted, the same command goes on from where it was.
     /// It waits for a range that is down, unless --partial is given.
+    ///
+    /// --incremental and --follow add links with what has changed since, and `restore --at` goes back to any of them.
     Backup(backup::Args),
     /// Fill a cluster of any size from a backup
     ///

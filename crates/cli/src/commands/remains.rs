@@ -14,7 +14,7 @@ use rightlink_tree::{Fences, GroupId, Key, RowsBuilder, Version};
 use rightlink_wire::Address;
 
 use super::vouch::identify;
-use crate::archive::{Archive, Entry, Manifest, Origin, PART_BYTES, Part};
+use crate::archive::{Archive, Entry, Listed, Manifest, Origin, PART_BYTES, Part};
 use crate::failure::{Exit, Failure, Result, partway, unexpected};
 use crate::output::{self, count, list, note};
 use crate::target::{self, Target};
@@ -40,7 +40,7 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) -> Result {
-    save.as_deref().map_or(Ok(()), Archive::check_is_local)?;
+    save.as_deref().map(Archive::open).transpose()?;
     groups.sort_unstable();
     groups.dedup();
     let groups: Vec<_> = groups.into_iter().map(GroupId).collect();
@@ -97,15 +97,18 @@ struct Replica<'a> {
 impl Replica<'_> {
     /// Succeeds only if every leaf is in a finished backup in `dir`, which has been read back.
     async fn save(&mut self, dir: &Path, origin: Origin) -> Result {
-        let archive = Archive::open_to_write(dir)?;
+        let archive = Archive::open(dir)?;
+        archive.claim()?;
         if let Some(name) = archive.occupant()? {
             return Err(Exit::BadInput
                 .because(format!("{} already holds `{name}`. Choose another directory.", dir.display())));
         }
         let (parts, unreadable) = self.copy(&archive, origin).await?;
-        archive.write_manifest(&Manifest { origin, parts: Some(parts) })?;
-        let (_, parts) = archive.finished()?;
-        parts.iter().try_for_each(|entry| archive.part(entry.checksum).map(drop))?;
+        archive.write_manifest(&Manifest { origin, parts: Some(parts), start: None })?;
+        let parts = archive.finished()?.parts.unwrap_or_default();
+        parts
+            .iter()
+            .try_for_each(|entry| archive.part(&Listed { link: 0, entry: entry.clone() }).map(drop))?;
         let records = count(parts.iter().map(|entry| entry.records).sum::<u64>(), "record");
         output::line(format!("Saved {records} of group {} in {}.", self.group, dir.display()))?;
         if unreadable.is_empty() {
@@ -138,7 +141,7 @@ impl Replica<'_> {
                 let is_over =
                     |part: &mut Part| bytes >= PART_BYTES || part.fences.high.key() != Some(&fences.low);
                 if let Some(part) = open.take_if(is_over) {
-                    parts.push(archive.write_part(&part)?);
+                    parts.push(archive.write_part(0, &part)?.entry);
                     bytes = 0;
                 }
                 let mut rows = RowsBuilder::default();
@@ -154,7 +157,7 @@ impl Replica<'_> {
             unreadable.extend(damaged);
             cursor = next;
         }
-        parts.extend(open.map(|part| archive.write_part(&part)).transpose()?);
+        parts.extend(open.map(|part| archive.write_part(0, &part)).transpose()?.map(|part| part.entry));
         Ok((parts, unreadable))
     }
 

@@ -13,16 +13,16 @@ use tempfile::{NamedTempFile, TempDir};
 use crate::support::*;
 
 /// So that a few thousand records make a deep tree and a hundred parts.
-const SMALL_NODES: &str = "--leaf-records 8 --fanout 8";
+pub const SMALL_NODES: &str = "--leaf-records 8 --fanout 8";
 
 /// A command that runs while the test does something else to it.
-struct Job {
+pub struct Job {
     child: Child,
     stderr: NamedTempFile,
 }
 
 impl Job {
-    fn start(cluster: &Cluster, words: &str) -> Job {
+    pub fn start(cluster: &Cluster, words: &str) -> Job {
         let stderr = NamedTempFile::new().unwrap();
         let child = cluster.command(words).stdout(Stdio::null()).stderr(stderr.reopen().unwrap()).spawn();
         Job { child: child.unwrap(), stderr }
@@ -32,14 +32,14 @@ impl Job {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
-    fn said(&mut self) -> String {
+    pub fn said(&mut self) -> String {
         let mut said = String::new();
         self.stderr.rewind().and_then(|()| self.stderr.read_to_string(&mut said)).unwrap();
         said
     }
 
     #[track_caller]
-    fn succeeds(mut self) {
+    pub fn succeeds(mut self) {
         assert!(self.child.wait().unwrap().success(), "{}", self.said());
     }
 }
@@ -56,7 +56,7 @@ fn parts_in(dir: &Path) -> Vec<PathBuf> {
     paths.filter(|path| path.extension().is_some_and(|extension| extension == "part")).collect()
 }
 
-fn scans(count: u32) -> Records {
+pub fn scans(count: u32) -> Records {
     (0..count).map(|n| key(1 + n % 8)).map(|key| (key.clone(), value_of(&key))).collect()
 }
 
@@ -69,7 +69,7 @@ fn odd_records() -> Records {
 }
 
 /// A backup has a part for each node on level 1, and those split only as the posts arrive.
-async fn fill(cluster: &Cluster, records: &Records) {
+pub async fn fill(cluster: &Cluster, records: &Records) {
     put_all(&cluster.client().await, records).await;
     cluster.converged().await;
 }

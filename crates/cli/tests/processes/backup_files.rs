@@ -77,13 +77,14 @@ fn a_resumed_backup_removes_neither_a_part_that_it_failed_to_read_nor_a_stranger
 }
 
 #[test]
-fn a_backup_is_private_and_goes_only_to_a_local_directory() {
+fn a_backup_is_private_and_goes_only_to_a_directory_or_a_bucket() {
     let (cluster, scratch) = (Cluster::up(1, ""), TempDir::new().unwrap());
     let run_here = |words: &str| run(cluster.command(words).current_dir(scratch.path()), "");
-    for target in ["s3://bucket/monday", "file:///monday", "me@vault:monday", "-"] {
+    for target in ["gs://bucket/monday", "file:///monday", "me@vault:monday", "-"] {
         run_here(&format!("backup {target}")).fails(2, "is not understood");
         run_here(&format!("restore {target}")).fails(2, "is not understood");
     }
+    run(cluster.command("backup s3://bucket/monday").env_clear(), "").fails(2, "AWS_ACCESS_KEY_ID");
     assert_eq!(names_in(scratch.path()), [""; 0]);
 
     run_here("backup ./08:00").succeeds();

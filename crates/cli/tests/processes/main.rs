@@ -7,6 +7,8 @@ mod access;
 mod back_pressure;
 mod backup;
 mod backup_files;
+mod backup_links;
+mod backup_s3;
 mod bad_input;
 mod balance;
 mod browsers;

@@ -104,6 +104,8 @@ pub enum AdminRequest {
     /// One step of an upgrade.
     Upgrade(UpgradeRequest),
     Naming(NamingRequest),
+    /// A backup has every write that is older than this. Any machine will do.
+    NoteBackup(Duration),
     /// Has the machine verify a page of the nodes that [`AdminRequest::Nodes`] would report, and summarise them.
     Summary {
         group: GroupId,
@@ -219,10 +221,10 @@ impl AdminRequest {
     /// change nothing, are as good late as early, or are for a machine that is in no cluster. A fork's steps are ordered by
     /// their eras.
     pub fn is_command(&self) -> bool {
-        use AdminRequest::{Callers, Draft, Found, Join, Scatter, Seeds};
+        use AdminRequest::{Callers, Draft, Found, Join, NoteBackup, Scatter, Seeds};
         !self.only_reads()
             && !self.is_for_fork()
-            && !matches!(self, Found(_) | Draft(_) | Seeds | Callers | Join(_) | Scatter(_))
+            && !matches!(self, Found(_) | Draft(_) | Seeds | Callers | Join(_) | Scatter(_) | NoteBackup(_))
     }
 
     /// Says whether `fork` makes this request before the machines are all in one cluster.

@@ -19,7 +19,7 @@ use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
 use crate::base::identity::receipt::CommitReceipt;
 use crate::base::raft::Position;
 use crate::roster::retention::Retention;
-use crate::{Format, MachineId, Start};
+use crate::{Format, MachineId, Start, TimeOfDay};
 
 /// Every amendment carries them all.
 const MAX_REVOKED_BYTES: usize = 64 * 1024;
@@ -73,6 +73,11 @@ pub enum Change {
     /// From an operator: every machine has sealed its directory with this format.
     Activate(Format),
     Electorate(ElectorateChange),
+    /// From a backup, which has every write from before `complete_to`. Both times are by the clock of the machine that it told.
+    NoteBackup {
+        complete_to: TimeOfDay,
+        now: TimeOfDay,
+    },
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -167,6 +172,10 @@ impl Roster {
             Change::Electorate(change) => self.change_electorate(change),
             Change::Incarnations(digest) => self.incarnations = digest,
             Change::Vouched(group, claim) => self.note_vouched(group, &claim),
+            // A note from the future was made by a wrong clock, and must not hide all later ones.
+            Change::NoteBackup { complete_to, now } => {
+                self.ext.backed_up = self.ext.backed_up.filter(|&noted| noted <= now).max(Some(complete_to));
+            }
             Change::Activate(format) => self.activate(format)?,
         }
         Ok(())

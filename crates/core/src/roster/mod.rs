@@ -62,7 +62,7 @@ pub use self::repair::Outage;
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
 use crate::base::identity::receipt::CommitReceipt;
-use crate::{ClusterId, Format, MachineId, Retention, Start};
+use crate::{ClusterId, Format, MachineId, Retention, Start, TimeOfDay};
 
 /// The home of the tree's first leaf.
 pub const FIRST_GROUP: GroupId = GroupId(1);
@@ -107,6 +107,8 @@ extension! {
         40 => origin: Option<Origin>,
         20 => electorate: Option<Electorate>,
         50 => receipt: Option<CommitReceipt>,
+        /// The newest backup that has been reported has every write from before this time.
+        60 => pub backed_up: Option<TimeOfDay>,
     }
 }
 

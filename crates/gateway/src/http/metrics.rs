@@ -127,6 +127,10 @@ impl Page<'_> {
         let groups = roster.groups.values().filter(|entry| entry.stage != Stage::Unborn).count();
         self.gauge("cluster_groups", "Groups in the roster, its own included", groups as f64)?;
         self.gauge("cluster_machines", "Machines in the roster", roster.machines.len() as f64)?;
+        if let Some(time) = roster.ext.backed_up {
+            let help = "The newest backup has every write from before this time, in seconds since 1970";
+            self.gauge("backup_complete_to_seconds", help, time.since_1970().as_secs_f64())?;
+        }
         self.gauge(
             "busy_ratio",
             "The share of the last second in which its thread had work",

@@ -173,6 +173,11 @@ impl Machine {
                 if is_new { change(Change::Join(applicant)) } else { Sequel::Held }
             }
             AdminRequest::Set(setting) => change(Change::Set(setting)),
+            AdminRequest::NoteBackup(age) => {
+                roster.require(Format::V8, "a note of a backup").map_err(invalid)?;
+                let now = self.env.time_of_day;
+                change(Change::NoteBackup { complete_to: now.earlier_by(age), now })
+            }
             AdminRequest::Drain(machine) => change(Change::Drain(machine)),
             AdminRequest::CancelDrain(machine) => change(Change::CancelDrain(machine)),
             AdminRequest::Status => {

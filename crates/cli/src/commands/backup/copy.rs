@@ -58,7 +58,7 @@ impl Copier<'_> {
         loop {
             let (part, next) = self.read_part(client, &rest).await?;
             if !part.fences.is_empty() {
-                entries.push(self.archive.write_part(&part)?);
+                entries.push(self.archive.write_part(0, &part)?.entry);
             }
             match next {
                 High::Key(next) if range.contains(&next) => rest.low = next,

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Users store cursors, so a later format is added beside this one.
 const MAGIC: &[u8] = b"rlcursor1";
+const NEVER: Revision = Revision(u64::MAX);
 
 /// A reader's place in the changes of one range of keys.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +40,26 @@ impl Cursor {
     /// Returns the cursor of a reader that has seen nothing of the keys in `[from, to)`.
     pub fn new(from: &[u8], to: Option<&[u8]>) -> Cursor {
         Cursor { range: Fences::new(from, to), epoch: None, pieces: [(from.into(), Piece::default())].into() }
+    }
+
+    /// Returns a cursor with which a feed sends nothing, and only finds where each key's changes have got to.
+    pub fn past_all(from: &[u8], to: Option<&[u8]>) -> Cursor {
+        Cursor {
+            pieces: [(from.into(), Piece { since: NEVER, receipt: None })].into(),
+            ..Cursor::new(from, to)
+        }
+    }
+
+    /// Returns what has become of [such a cursor](Cursor::past_all), for use. For keys that could not be asked about, it is the cursor
+    /// of a reader that has seen only what format 7 wrote, and so is sent every later write and delete.
+    pub fn found(&self) -> Cursor {
+        let mut found = self.clone();
+        found
+            .pieces
+            .values_mut()
+            .filter(|piece| piece.since == NEVER)
+            .for_each(|piece| piece.since = Revision::OF_FORMAT_7);
+        found
     }
 
     pub fn range(&self) -> &Fences {

@@ -1,0 +1,80 @@
+//! What a backup's files are called.
+
+use std::fmt;
+use std::str::FromStr;
+
+pub const MANIFEST: &str = "manifest";
+pub const LATEST: &str = "latest";
+pub const SHARES: &str = "shares";
+/// The ending of a file that is still being written.
+pub const PARTIAL: &str = ".partial";
+
+/// The name of a file of which a backup has many. Each has the number of the link for which it was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Name {
+    /// The first, full backup counts as link 0.
+    Part {
+        link: u64,
+        checksum: u128,
+    },
+    Link(u64),
+    Base(u64),
+}
+
+impl Name {
+    pub fn link(self) -> u64 {
+        let (Name::Part { link, .. } | Name::Link(link) | Name::Base(link)) = self;
+        link
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Name::Part { link: 0, checksum } => write!(f, "{checksum:032x}.part"),
+            Name::Part { link, checksum } => write!(f, "{link:010}-{checksum:032x}.part"),
+            Name::Link(link) => write!(f, "{link:010}.link"),
+            Name::Base(link) => write!(f, "{link:010}.base"),
+        }
+    }
+}
+
+impl FromStr for Name {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Name, ()> {
+        let parse = || match text.split_once('.')? {
+            (link, "link") => link.parse().ok().map(Name::Link),
+            (link, "base") => link.parse().ok().map(Name::Base),
+            (stem, _) => {
+                let (link, checksum) = stem.split_once('-').unwrap_or(("0", stem));
+                Some(Name::Part {
+                    link: link.parse().ok()?,
+                    checksum: u128::from_str_radix(checksum, 16).ok()?,
+                })
+            }
+        };
+        parse().filter(|name| name.to_string() == text).ok_or(())
+    }
+}
+
+/// Returns the name that a file was to get, if it was still being written.
+pub fn intended(name: &str) -> Option<&str> {
+    Some(name.strip_suffix(PARTIAL)?.rsplit_once('.')?.0)
+}
+
+#[test]
+fn only_a_backups_own_names_are_recognised() {
+    for name in [
+        Name::Part { link: 0, checksum: 7 },
+        Name::Part { link: 3, checksum: 7 },
+        Name::Link(1),
+        Name::Base(2),
+    ] {
+        assert_eq!(name.to_string().parse(), Ok(name));
+        assert_eq!(intended(&format!("{name}.a1B2c3.partial")), Some(&*name.to_string()));
+    }
+    for stranger in ["1.link", "cafe.part", "manifest", "0000000001.link.old", "thesis.partial"] {
+        assert_eq!((stranger.parse::<Name>(), intended(stranger)), (Err(()), None));
+    }
+}

@@ -1,0 +1,155 @@
+//! The full copy with which every backup begins.
+//!
+//! It is many scans, which between them cover every key. Each begins after the backup did, and so
+//! returns every record that was acknowledged before then.
+//!
+//! With `--partial`, keys that the cluster refuses are left out, and the manifest's parts then have gaps.
+
+use std::collections::BTreeSet;
+use std::time::SystemTime;
+
+use rightlink_census::Census;
+use rightlink_protocol::Format;
+use rightlink_tree::{Fences, Key};
+
+use super::contents;
+use super::copy::{Copier, Served};
+use crate::archive::{Archive, Entry, Manifest, Origin, Start, gaps_within};
+use crate::crew::Crew;
+use crate::divide;
+use crate::failure::{Exit, Failure, Result};
+use crate::output::note;
+use crate::progress::Progress;
+use crate::runtime::block_on;
+use crate::target::Target;
+
+pub struct FullCopy<'a> {
+    pub archive: &'a Archive,
+    pub keys: Fences,
+    /// Whether the archive keeps other writers out.
+    pub is_alone: bool,
+    pub target: &'a Target,
+    pub census: &'a Census,
+    pub crew: &'a Crew<'a>,
+}
+
+impl FullCopy<'_> {
+    /// Begins or resumes the copy, and finishes it. Returns its parts, and the keys that it left out.
+    pub fn make(&self, cuts: &BTreeSet<Key>, partial: bool) -> Result<(Origin, Vec<Entry>, Vec<Fences>)> {
+        let manifest = self.begin_or_resume()?;
+        let serve = async { Ok(Served::new(self.target.fleet()?, self.census).await) };
+        let (origin, served) = (manifest.origin, partial.then(|| block_on(serve)).transpose()?);
+        let parts = self.fill(manifest, cuts, served).map_err(|failure| advise(failure, partial))?;
+        let gaps = gaps_within(&parts, &self.keys);
+        Ok((origin, parts, gaps))
+    }
+
+    fn begin_or_resume(&self) -> Result<Manifest> {
+        let roster = &self.census.roster;
+        let occupant = match self.archive.manifest()? {
+            Some(begun @ Manifest { parts: None, origin, .. }) if origin.cluster == roster.cluster => {
+                note(format!("Resuming the {origin}."));
+                return Ok(begun);
+            }
+            Some(Manifest { origin, parts: None, .. }) => {
+                Some(format!("an unfinished {origin}, another cluster"))
+            }
+            // To call that success would tell a nightly job that it has tonight's records.
+            Some(Manifest { origin, .. }) => {
+                Some(format!("a finished {origin}, to which only --incremental adds"))
+            }
+            None if self.archive.shares()?.len() > 1 => Some("a shared backup, which takes --share".into()),
+            None => self.archive.occupant()?.map(|name| format!("`{name}`")),
+        };
+        if let Some(occupant) = occupant {
+            let shown = self.archive.show();
+            return Err(Exit::BadInput.because(format!(
+                "{shown} already holds {occupant}. Nothing was changed. Choose an empty place."
+            )));
+        }
+        let retention = roster.settings.retention.as_ref().map(|retention| retention.span);
+        let origin = Origin { cluster: roster.cluster, began: SystemTime::now(), retention };
+        let cursor = if roster.format() >= Format::V8 { self.present_cursor()? } else { Vec::new() };
+        // Without a cursor or a share, the backup is one that the last release can restore.
+        let is_plain = cursor.is_empty() && self.keys == Fences::all();
+        let start = (!is_plain).then(|| Start { keys: self.keys.clone(), cursor, ended: origin.began });
+        let manifest = Manifest { origin, parts: None, start };
+        self.archive.write_manifest(&manifest)?;
+        Ok(manifest)
+    }
+
+    fn present_cursor(&self) -> Result<Vec<u8>> {
+        let (from, to) = (&self.keys.low, self.keys.high.key().map(|high| &high[..]));
+        block_on(async { self.target.client().await?.present_cursor(from, to).await.map_err(Crew::failure) })
+    }
+
+    /// Copies what the archive lacks, and writes the final manifest. See [`Copier::served`] for `served`.
+    fn fill(&self, manifest: Manifest, cuts: &BTreeSet<Key>, served: Option<Served>) -> Result<Vec<Entry>> {
+        let (archive, crew, origin) = (self.archive, self.crew, manifest.origin);
+        let (mut parts, mut unused) = salvage(archive, origin, crew)?;
+        let ranges = divide::divide(gaps_within(&parts, &self.keys), cuts);
+        let progress = Progress::begin("Copying", ranges.len() as u64);
+        let copier = Copier { archive, origin, crew, progress, served };
+        parts.extend(crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat());
+        parts.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
+        let is_whole = gaps_within(&parts, &self.keys).is_empty();
+        assert!(copier.served.is_some() || is_whole, "only a partial backup leaves keys out");
+        let start = manifest.start.map(|start| Start { ended: SystemTime::now(), ..start });
+        archive.write_manifest(&Manifest { origin, parts: Some(parts.clone()), start })?;
+        // Only a whole backup makes these useless, and another writer might list them. A part that was copied again may have got
+        // the same name.
+        if is_whole && self.is_alone {
+            parts.iter().for_each(|part| _ = unused.remove(&part.checksum));
+            unused.into_iter().for_each(|checksum| _ = archive.remove_part(checksum));
+        }
+        Ok(parts)
+    }
+}
+
+fn advise(failure: Failure, partial: bool) -> Failure {
+    let failure =
+        failure.and("The backup is incomplete. Run the same command again, and it goes on from here.");
+    match failure.exit {
+        Exit::Refused if !partial => {
+            failure.and("To finish it without the ranges that are down, add --partial.")
+        }
+        _ => failure,
+    }
+}
+
+/// Returns what earlier runs left that can be kept, in key order, and the checksums of their other parts. Each file is read
+/// again rather than trusted.
+fn salvage(archive: &Archive, origin: Origin, crew: &Crew) -> Result<(Vec<Entry>, BTreeSet<u128>)> {
+    archive.remove_partial_files()?;
+    let present = archive.parts_present()?;
+    if present.is_empty() {
+        return Ok(Default::default());
+    }
+    let progress = Progress::begin("Checking earlier work", present.len() as u64);
+    let read = crew.work_offline(&present, |&checksum| {
+        let part = archive.part_unless_damaged(checksum)?.map(|part| (part.origin, part.entry(checksum)));
+        progress.advance(1, part.as_ref().map_or(0, |(_, entry)| entry.records));
+        Ok((checksum, part))
+    })?;
+    let (mut sound, mut unused) = (Vec::new(), BTreeSet::new());
+    for (checksum, part) in read {
+        match part {
+            Some((of, entry)) if of == origin => sound.push(entry),
+            // Another backup's part is not ours to remove.
+            Some(_) => {}
+            None => _ = unused.insert(checksum),
+        }
+    }
+    sound.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
+    let mut kept: Vec<Entry> = Vec::new();
+    for entry in sound {
+        // A part that once read as damaged, and was copied again, may read well now.
+        match kept.last() {
+            Some(last) if last.fences.overlaps(&entry.fences) => _ = unused.insert(entry.checksum),
+            _ => kept.push(entry),
+        }
+    }
+    drop(progress);
+    note(format!("Kept {}.", contents(&kept)));
+    Ok((kept, unused))
+}
