@@ -61,7 +61,7 @@ pub struct Client {
     /// Bounded by the lanes.
     calls: mpsc::UnboundedSender<Call>,
     lane: Arc<Lane>,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
     patience: Duration,
     /// See [`Client::outwaiting_writes`].
     outwaits_writes: bool,

@@ -63,7 +63,15 @@ impl Client {
     /// returns. It reads no records. So a copy can be made by scans, side by side, and then be kept up to date.
     pub async fn present_cursor(&self, from: &[u8], to: Option<&[u8]>) -> Result<Vec<u8>, Error> {
         let mut feed = self.changes(from, to, Some(&Cursor::past_all(from, to).encode()), Until::CaughtUp)?;
-        while feed.next_update().await?.is_some() {}
+        let mut give_up_at = Instant::now() + self.timeout;
+        while let Some(update) = feed.next_update().await? {
+            match update {
+                Update::Page(_) => give_up_at = Instant::now() + self.timeout,
+                // A range that is down may be refused a leaf at a time.
+                Update::HeldBack { .. } if Instant::now() >= give_up_at => break,
+                Update::HeldBack { .. } => {}
+            }
+        }
         Ok(feed.poller.cursor().found().encode())
     }
 }

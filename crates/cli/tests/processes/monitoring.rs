@@ -206,6 +206,7 @@ async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
     let (first, address) = (&cluster.local.address(0), &format!("127.0.0.1:{}", port.base()));
     let certs = cluster.dir().join("certs");
     rightlink(&format!("cert issue prometheus --role reader --dir {}", certs.display())).succeeds();
+    cluster.run(&format!("backup {}", cluster.dir().join("backup").display())).succeeds();
     let config = fs::read_to_string(format!("{SHIPPED}/prometheus.yml")).unwrap();
     let config = config.replace("10.0.0.1:7400", first).replace("10.0.0.2:7400", &cluster.local.address(1));
     let config = config.replace(": 10s", ": 2s").replace("- alerts.yml", &format!("- {SHIPPED}/alerts.yml"));

@@ -40,6 +40,17 @@ fn a_backup_of_the_first_format_is_still_restored() {
     assert_eq!(scanned, "17/2027-01-01T08:00:00Z/1Z9\tbelt 4\n18/2027-01-01T08:00:05Z/1ZA\tbelt 2\n");
 }
 
+/// So were these, which are a full copy of the same two records, and a link that deletes one and adds another.
+#[test]
+fn an_encrypted_backup_with_a_link_is_still_restored() {
+    let cluster = Cluster::up(1, "");
+    cluster
+        .run("restore tests/backup-formats-2-and-3/files --key-file tests/backup-formats-2-and-3/key")
+        .succeeds();
+    let scanned = cluster.run("scan").succeeds();
+    assert_eq!(scanned, "18/2027-01-01T08:00:05Z/1ZA\tbelt 2\n19/2027-01-01T08:00:09Z/1ZB\tbelt 1\n");
+}
+
 #[test]
 fn a_directory_that_a_later_release_has_written_to_is_not_taken_for_a_failed_disk() {
     let cluster = Cluster::up(1, "");

@@ -136,7 +136,14 @@ impl<'a> Linker<'a> {
             Until::CaughtUp,
         );
         let (mut feed, mut pages, mut bytes, mut outage) = (feed?, Vec::new(), 0, None);
-        while let Some(update) = feed.next_update().await.map_err(|error| self.explain(error))? {
+        let mut give_up_at = Instant::now() + INTERVAL;
+        // A range that is down may be refused a leaf at a time, and must not keep the others' changes from being stored.
+        while (outage.is_none() || Instant::now() < give_up_at)
+            && let Some(update) = feed.next_update().await.map_err(|error| self.explain(error))?
+        {
+            if matches!(update, Update::Page(_)) {
+                give_up_at = Instant::now() + INTERVAL;
+            }
             match update {
                 Update::Page(page) if page.is_empty() => {}
                 Update::Page(page) => {
