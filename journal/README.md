@@ -52,6 +52,7 @@ that the work began from.
 | [one-planner](one-planner.md) | One cost and one planner in place of eight reasons to move an edge |
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |
+| [continued backups](continued-backups.md) | Links from the change feed, points in time, S3, shares and pruning |
 | [rolling-upgrade](rolling-upgrade.md) | The written format as cluster state, and checks against the last release itself |
 | [watching](watching.md) | Metrics and a console that cost next to nothing |
 | [status](status.md) | When `status` may say that all is well, and advice that a simulator can follow |
