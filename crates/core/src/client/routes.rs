@@ -103,4 +103,21 @@ mod tests {
         }
         assert_eq!(routes.ranges.len(), MAX_RANGES);
     }
+
+    /// A month leaves 26,000 extents in each of 200 depots. Nine reads in ten are for an edge, and the rest for any age.
+    #[test]
+    fn reads_of_a_month_of_extents_seldom_evict_the_route_to_an_edge() {
+        const EXTENTS: u32 = 26_000;
+        let (mut routes, mut rng, mut misses) = (Routes::default(), fastrand::Rng::with_seed(1), 0);
+        let key = |depot: u32, extent: u32| [depot.to_be_bytes(), extent.to_be_bytes()].concat();
+        for read in 0..1_000_000 {
+            let (depot, extent) = (rng.u32(..200), if read % 10 == 0 { rng.u32(..EXTENTS) } else { EXTENTS });
+            if routes.find(Point::At(&key(depot, extent))).is_none() {
+                misses += u32::from(extent == EXTENTS);
+                learn(&mut routes, &key(depot, extent), Some(&key(depot, extent + 1)), rng.u32(..600));
+            }
+        }
+        assert_eq!((routes.ranges.len(), routes.groups.len()), (MAX_RANGES, 600));
+        assert!(misses < 1800, "{misses} of 900,000");
+    }
 }

@@ -20,7 +20,7 @@ pub enum RelayMessage {
     WantDigests(Exchange, Option<Level>, Key),
     /// The digests of neighbouring pages, from left to right.
     Digests(Exchange, Level, Vec<(Fences, u64)>),
-    /// Asks for the runs of one level inside these fences.
+    /// Asks for the runs of one level inside these fences. If they are many, the answer is `Digests` of their pages.
     WantRuns(Exchange, Level, Fences),
     /// The first of those runs, and the keys that are left.
     Runs(Exchange, Vec<Fact>, Option<Fences>),

@@ -5,9 +5,12 @@
 //! ```text
 //! puller                          source
 //!   ── WantDigests ──────────────►
-//!   ◄─────────────────── Digests ──  one for each page of up to 1,024 runs, and 128 at a time
+//!   ◄─────────────────── Digests ──  one for each section of 64 pages, and 32 at a time
+//!   ── WantRuns ─────────────────►   for the first section that differs
+//!   ◄─────────────────── Digests ──  one for each of its pages of up to 1,024 runs
 //!   ── WantRuns ─────────────────►   for each page that differs
 //!   ◄────────────────────── Runs ──
+//!   ── WantDigests ──────────────►   from the end of that section on
 //! ```
 //!
 //! It goes from the root's level down, so a machine that has just started can descend the tree after a few round trips,
@@ -33,7 +36,8 @@ const PULL_INTERVAL: Duration = Duration::from_secs(10);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The size of a page that has one digest, in blocks of the run map.
 const BLOCKS_PER_PAGE: usize = 16;
-const DIGESTS_PER_MESSAGE: usize = 128;
+const PAGES_PER_SECTION: usize = 64;
+const SECTIONS_PER_MESSAGE: usize = 32;
 
 /// Decides when to pull, and keeps the place of the pull that is under way.
 #[derive(Default)]
@@ -81,7 +85,7 @@ impl AntiEntropy {
         }
     }
 
-    /// At the source: answers with the digests of the first pages from `low` on.
+    /// At the source: answers with the digests of the first sections from `low` on.
     pub fn send_digests(
         to: MachineId,
         exchange: Exchange,
@@ -90,15 +94,33 @@ impl AntiEntropy {
         copies: &Copies,
         env: &mut Env,
     ) {
-        let pages = copies.level(level).into_iter().flat_map(|runs| {
-            runs.pages(low, BLOCKS_PER_PAGE).map(|page| {
-                let digest = runs.digest(&page);
-                (page, digest)
-            })
-        });
-        let mut pages = pages.take(DIGESTS_PER_MESSAGE).collect();
-        codec::truncate_to(&mut pages, env.limits.frame_bytes / 2);
-        send(to, RelayMessage::Digests(exchange, level, pages), env);
+        let sections = copies
+            .level(level)
+            .into_iter()
+            .flat_map(|runs| runs.pages(low, PAGES_PER_SECTION * BLOCKS_PER_PAGE));
+        send(to, digests(exchange, level, sections.take(SECTIONS_PER_MESSAGE).collect(), copies, env), env);
+    }
+
+    /// At the source: answers with the first runs inside `keys`, or with the digests of their pages if they fill several.
+    pub fn send_runs(
+        to: MachineId,
+        exchange: Exchange,
+        level: Level,
+        keys: &Fences,
+        copies: &Copies,
+        env: &mut Env,
+    ) {
+        let pages = copies.level(level).into_iter().flat_map(|runs| runs.pages(&keys.low, BLOCKS_PER_PAGE));
+        let pages: Vec<_> =
+            pages.map_while(|page| page.intersect(keys)).take(2 * PAGES_PER_SECTION).collect();
+        // A page may have grown by a block since its digest was sent.
+        let answer = if pages.len() > 2 {
+            digests(exchange, level, pages, copies, env)
+        } else {
+            let (runs, rest) = copies.page(level, keys, env.limits.frame_bytes / 2);
+            RelayMessage::Runs(exchange, runs, rest)
+        };
+        send(to, answer, env);
     }
 
     pub fn handle_digests(
@@ -141,6 +163,13 @@ impl AntiEntropy {
         };
         send(pull.source, request, env);
     }
+}
+
+fn digests(exchange: Exchange, level: Level, parts: Vec<Fences>, copies: &Copies, env: &Env) -> RelayMessage {
+    let digest = |part: Fences| Some((part.clone(), copies.level(level)?.digest(&part)));
+    let mut digests = parts.into_iter().filter_map(digest).collect();
+    codec::truncate_to(&mut digests, env.limits.frame_bytes / 2);
+    RelayMessage::Digests(exchange, level, digests)
 }
 
 /// Returns the number of a new request, and its deadline.

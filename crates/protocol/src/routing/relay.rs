@@ -61,8 +61,7 @@ impl Relays {
                 self.anti_entropy.handle_digests(exchange, level, pages, copies, env)
             }
             RelayMessage::WantRuns(exchange, level, fences) => {
-                let (runs, rest) = copies.page(level, &fences, env.limits.frame_bytes / 2);
-                send(from, RelayMessage::Runs(exchange, runs, rest), env);
+                AntiEntropy::send_runs(from, exchange, level, &fences, copies, env)
             }
             RelayMessage::Runs(exchange, runs, rest) => {
                 // These are not passed on, or a machine that restarts would flood the cluster with the whole map.

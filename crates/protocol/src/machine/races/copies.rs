@@ -2,7 +2,7 @@
 
 use rightlink_tree::{Fact, Fences, GroupId, Level, Version};
 
-use super::trio::{Packet, Trio};
+use super::trio::{FIRST_TIME_OF_DAY, Packet, Trio};
 use crate::MachineId;
 use crate::message::Message;
 use crate::message::routing::RelayMessage;
@@ -52,4 +52,53 @@ fn runs_are_fetched_in_small_pages_and_only_where_they_differ() {
     trio.run_until(copies_agree);
     let is_elsewhere = |packet: &Packet| matches!(packet.message(), Message::Relay(RelayMessage::WantRuns(_, _, page)) if !page.overlaps(&missed.fences));
     assert!(trio.sent(is_elsewhere).is_none());
+}
+
+/// The runs that 200 depots leave behind in so many days, if two edges move in every second.
+fn history(days: u64) -> impl Iterator<Item = Vec<Fact>> {
+    const SECONDS_BETWEEN_MOVES: u64 = 100;
+    let key = |depot: u64, nth: u64| {
+        let micros =
+            FIRST_TIME_OF_DAY.0 + nth * SECONDS_BETWEEN_MOVES * 1_000_000 + (nth + depot) * 7919 % 100_000;
+        [&(depot as u32).to_be_bytes()[..], &micros.to_be_bytes()].concat()
+    };
+    let runs_of = move |depot| {
+        let run = |version: &mut Version, nth| {
+            *version = version.after_move().next();
+            let (fences, group) =
+                (Fences::new(&key(depot, nth), Some(&key(depot, nth + 1))), 1 + (nth * 7 + depot) % 600);
+            Some(Fact { level: Level::LEAF, fences, version: *version, group: GroupId(group as u32) })
+        };
+        (0..days * 86_400 / SECONDS_BETWEEN_MOVES).scan(Version(1), run).collect()
+    };
+    (1..=200).map(runs_of)
+}
+
+/// `DAYS=30` runs a whole month, and `--nocapture` shows the figures.
+#[test]
+fn after_days_of_moves_the_copies_are_small_and_so_is_the_repair_of_a_lost_relay() {
+    let (mut trio, days) = (Trio::new(), std::env::var("DAYS").map_or(3, |days| days.parse().unwrap()));
+    let mut some_runs = Vec::new();
+    for runs in history(days) {
+        MACHINES.iter().for_each(|&id| trio.copies_mut(id).merge_all(&runs));
+        some_runs.push(runs[runs.len() / 2].clone());
+    }
+    let runs = trio.copies(MACHINES[0]).level(Level::LEAF).unwrap();
+    println!("{} runs in {} MB", runs.runs(), runs.bytes() / 1_000_000);
+    assert!(runs.bytes() < 16 * runs.runs());
+
+    let is_relay = |packet: &Packet| matches!(packet.message(), Message::Relay(_));
+    trio.hold(|_| false);
+    trio.run_ms(2000);
+    assert_eq!(trio.sent_bytes(is_relay), 0);
+
+    // Only the second machine has missed this move.
+    let missed = Fact { version: some_runs[100].version.after_move().next(), ..some_runs[100].clone() };
+    [MACHINES[0], MACHINES[2]].iter().for_each(|&id| _ = trio.copies_mut(id).merge(&missed));
+    trio.run_until(copies_agree);
+    trio.run_ms(500);
+    let bytes = trio.sent_bytes(|packet| is_relay(packet) && packet.to == MACHINES[1]);
+    println!("{bytes} bytes repaired it");
+    // The one page of runs takes 33 kB.
+    assert!(bytes < 45_000, "{bytes}");
 }

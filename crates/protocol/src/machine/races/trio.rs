@@ -255,6 +255,11 @@ impl Trio {
         self.sent.iter().find(|packet| matches(packet))
     }
 
+    /// The size of all such messages.
+    pub fn sent_bytes(&self, matches: impl Fn(&Packet) -> bool) -> usize {
+        self.sent.iter().filter(|packet| matches(packet)).map(|packet| packet.message().encoded_len()).sum()
+    }
+
     pub fn run_ms(&mut self, span: u32) {
         (0..span).for_each(|_| self.step());
     }
