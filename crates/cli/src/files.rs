@@ -10,6 +10,10 @@ pub fn make_room() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     // The kernel doubles a process's table of files as it fills. Once there are threads, each doubling stops
     // whoever opens a socket for tens of milliseconds, so the table is grown now.
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(EXPECTED);
-    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), files.saturating_sub(1) as i32);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), limit().saturating_sub(1) as i32);
+}
+
+/// Returns how many files this process can count on.
+pub fn limit() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(EXPECTED) as usize
 }

@@ -13,13 +13,16 @@ use rightlink_protocol::roster::Stage;
 use rightlink_protocol::{Index, MachineId};
 use rightlink_tree::{Fences, GroupId, Key, Level};
 use rightlink_wire::Address;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::failure::{Result, unexpected};
+use crate::files;
 
 pub const PAUSE: Duration = Duration::from_millis(200);
 /// A machine that is up is asked so many times before it counts as unread.
 const ATTEMPTS: usize = 3;
+/// What a census needs beside the connections of the reader, with a few to spare.
+const OTHER_FILES: usize = 576;
 
 /// One machine's replica of one group.
 pub type Seat = (MachineId, GroupId);
@@ -29,7 +32,10 @@ pub struct Reader<'a> {
     roll: RefCell<Rc<Roll>>,
     /// Held while a census is taken, so that all who have met the same failure share one.
     refreshing: Mutex<()>,
+    /// Every replica may be asked at once, if the limit on open files allows. Half of those are for idle connections.
+    calls: Semaphore,
     idle: RefCell<BTreeMap<MachineId, Vec<AdminConnection>>>,
+    most_idle_a_machine: usize,
     /// How much of its log each group had applied when the check began. A follower gets there even under load.
     goals: BTreeMap<GroupId, Index>,
     /// The replicas that were due when the reading began. One that is added later is a copy of those.
@@ -125,9 +131,24 @@ impl<'a> Reader<'a> {
                 break;
             }
         }
+        let machines = roll.census.machines.len();
         let (refreshing, idle, lost, unread, behind) = Default::default();
         let (due, roll) = (roll.members(), RefCell::new(Rc::new(roll)));
-        Ok(Reader { fleet, roll, refreshing, idle, goals, due, lost, unread, behind })
+        let most_calls = (files::limit().saturating_sub(OTHER_FILES) / 2).max(16);
+        let (calls, most_idle_a_machine) = (Semaphore::new(most_calls), most_calls / machines);
+        Ok(Reader {
+            fleet,
+            roll,
+            refreshing,
+            calls,
+            idle,
+            most_idle_a_machine,
+            goals,
+            due,
+            lost,
+            unread,
+            behind,
+        })
     }
 
     pub fn roll(&self) -> Rc<Roll> {
@@ -154,6 +175,7 @@ impl<'a> Reader<'a> {
         request: AdminRequest,
         read: impl Fn(AdminReply) -> Option<T>,
     ) -> Result<T> {
+        let _call = self.calls.acquire().await;
         let (address, mut attempts) = (self.roll().census.address(machine), 1);
         let idle = self.idle.borrow_mut().get_mut(&machine).and_then(Vec::pop);
         let mut connection = idle.unwrap_or_else(|| self.fleet.connect(&address));
@@ -163,7 +185,10 @@ impl<'a> Reader<'a> {
                 reply => break reply?,
             }
         };
-        self.idle.borrow_mut().entry(machine).or_default().push(connection);
+        let mut idle = self.idle.borrow_mut();
+        let idle = idle.entry(machine).or_default();
+        idle.push(connection);
+        idle.truncate(self.most_idle_a_machine);
         read(reply).ok_or_else(|| unexpected(&address))
     }
 
