@@ -5,16 +5,18 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use rand::seq::IteratorRandom;
+use rightlink_census::fleet::for_each;
 use rightlink_check::{Doubt, Evidence, Flaw, Replica, Report, reach_of, verify_slice};
-use rightlink_protocol::admin::ContentsReport;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_tree::{Fences, GroupId, Level};
 
-use super::reader::Reader;
+use super::reader::{Reader, Seat};
 
 /// Each takes a few connections, and a few hundred nodes from each replica.
 const DOUBTS_AT_ONCE: usize = 32;
-/// Nodes that are missing in this many readings are looked for in every group.
-const READINGS_OF_LIKELY_GROUPS: usize = 2;
+/// Nodes that have been missing in this many readings are looked for at every group's leader.
+const READINGS_OF_LIKELY_GROUPS: usize = 3;
 
 /// Adds the findings to `report`, and the groups whose leaders could not be read to `unreachable`.
 ///
@@ -22,30 +24,34 @@ const READINGS_OF_LIKELY_GROUPS: usize = 2;
 /// check only if every reading for `settle` has had it, however long one reading takes.
 pub async fn resolve(
     reader: &Reader<'_>,
-    mut doubts: Vec<Doubt>,
+    doubts: Vec<Doubt>,
     settle: Duration,
     report: &mut Report,
     unreachable: &mut BTreeSet<GroupId>,
 ) {
     let mut first_ended = None::<Instant>;
-    for reading in 1.. {
+    let mut doubts: Vec<_> = doubts.into_iter().map(|doubt| (doubt, 0)).collect();
+    loop {
         let has_failed = !unreachable.is_empty() || !report.violations.is_empty();
         let is_last = has_failed || first_ended.map_or(Duration::ZERO, |at| at.elapsed()) >= settle;
-        let judged = stream::iter(std::mem::take(&mut doubts)).map(|doubt| judge(reader, doubt));
+        let judged = stream::iter(std::mem::take(&mut doubts)).map(|(mut doubt, misses)| async move {
+            let homes = match misses < READINGS_OF_LIKELY_GROUPS {
+                true => homes_by_copies(reader, &doubt).await,
+                false => homes_by_leaders(reader, &doubt).await,
+            };
+            doubt.groups.extend(homes);
+            (judge(reader, &doubt).await, doubt, misses)
+        });
         let mut judged = judged.buffered(DOUBTS_AT_ONCE);
-        while let Some((mut doubt, found, unled)) = judged.next().await {
+        while let Some(((found, unled), doubt, misses)) = judged.next().await {
             let is_settled = found.is_whole() && found.damaged.is_empty() && unled.is_empty();
             if is_last || is_settled || !found.violations.is_empty() {
                 report.add(found);
                 unreachable.extend(unled);
-                continue;
+            } else {
+                let lacks_nodes = found.unsettled.iter().any(|it| matches!(it.flaw, Flaw::Gap | Flaw::Root));
+                doubts.push((doubt, misses + usize::from(lacks_nodes)));
             }
-            let lacks_nodes =
-                found.unsettled.iter().any(|finding| matches!(finding.flaw, Flaw::Gap | Flaw::Root));
-            if lacks_nodes && reading >= READINGS_OF_LIKELY_GROUPS {
-                doubt.groups.extend(reader.roll().groups.keys());
-            }
-            doubts.push(doubt);
         }
         if doubts.is_empty() {
             return;
@@ -59,25 +65,15 @@ pub async fn resolve(
 
 /// Reads the parents before their children, so that none is ahead. The parents are then read again, and now none may be
 /// behind. Returns also the groups whose leaders could not be read.
-async fn judge(reader: &Reader<'_>, mut doubt: Doubt) -> (Doubt, Report, BTreeSet<GroupId>) {
+async fn judge(reader: &Reader<'_>, doubt: &Doubt) -> (Report, BTreeSet<GroupId>) {
     let (roll, reach, above) = (reader.roll(), reach_of(&doubt.keys), doubt.level.above());
-    let blank = |groups: &BTreeSet<GroupId>| {
-        let seats = groups.iter().filter_map(|&group| Some((group, roll.groups.get(&group)?)));
-        let replicas = seats.flat_map(|(group, seats)| {
-            let blank = move |&machine| Replica {
-                machine,
-                group,
-                leads: seats.leader == Some(machine),
-                pages: vec![],
-            };
-            seats.holders.iter().map(blank)
-        });
-        replicas.collect::<Vec<_>>()
-    };
-    let mut replicas = read(reader, blank(&doubt.groups), above, &reach).await;
-    let new_homes = &homes_of_children(&replicas, &reach) - &doubt.groups;
-    replicas.extend(read(reader, blank(&new_homes), above, &reach).await);
-    doubt.groups.extend(new_homes);
+    let seats = doubt.groups.iter().filter_map(|&group| Some((group, roll.groups.get(&group)?)));
+    let blank = seats.flat_map(|(group, seats)| {
+        let blank =
+            move |&machine| Replica { machine, group, leads: seats.leader == Some(machine), pages: vec![] };
+        seats.holders.iter().map(blank)
+    });
+    let replicas = read(reader, blank.collect(), above, &reach).await;
     let replicas = read(reader, replicas, doubt.level, &reach).await;
     let leaders = replicas
         .iter()
@@ -90,16 +86,35 @@ async fn judge(reader: &Reader<'_>, mut doubt: Doubt) -> (Doubt, Report, BTreeSe
     let unled = doubt.groups.iter().copied().filter(is_unled).collect();
     let report =
         verify_slice(&Evidence { replicas, reread, copies: doubt.copies.clone() }, doubt.level, &doubt.keys);
-    (doubt, report, unled)
+    (report, unled)
 }
 
-fn homes_of_children(replicas: &[Replica], keys: &Fences) -> BTreeSet<GroupId> {
-    let nodes = replicas.iter().flat_map(|replica| &replica.pages).flat_map(|page| &page.nodes);
-    let children = nodes.flat_map(|node| match &node.contents {
-        ContentsReport::Interior { children } => &children[..],
-        _ => &[],
-    });
-    children.filter(|child| child.fences.overlaps(keys)).map(|child| child.group).collect()
+/// Returns where some machine's copies place the nodes and their parents now. That is only a hint.
+async fn homes_by_copies(reader: &Reader<'_>, doubt: &Doubt) -> Vec<GroupId> {
+    let (roll, mut homes) = (reader.roll(), Vec::new());
+    let Some(machine) = roll.census.up().choose(&mut rand::rng()).map(|status| status.machine) else {
+        return homes;
+    };
+    for level in [doubt.level, doubt.level.above()] {
+        let request = AdminRequest::Copies { level: level.above(), keys: reach_of(&doubt.keys) };
+        let read =
+            |reply| if let AdminReply::Copies { copy, .. } = reply { Some(copy.children) } else { None };
+        homes
+            .extend(reader.ask(machine, request, read).await.unwrap_or_default().iter().map(|run| run.group));
+    }
+    homes
+}
+
+/// Returns the groups whose leaders have any of the nodes or their parents.
+async fn homes_by_leaders(reader: &Reader<'_>, doubt: &Doubt) -> Vec<GroupId> {
+    let roll = reader.roll();
+    let leaders = roll.groups.iter().filter_map(|(&group, seats)| Some((seats.leader?, group)));
+    let places = leaders.flat_map(|seat| [(seat, doubt.level), (seat, doubt.level.above())]);
+    let look = async |(seat, level): (Seat, Level)| {
+        let (page, _) = reader.nodes(seat, level, reach_of(&doubt.keys)).await?;
+        (!page.nodes.is_empty()).then_some(seat.1)
+    };
+    for_each(places, look).await.into_iter().flatten().collect()
 }
 
 /// Adds one level's nodes over these keys to each replica. A replica that fails is left out.

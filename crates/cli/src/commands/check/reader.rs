@@ -135,7 +135,7 @@ impl<'a> Reader<'a> {
         let (refreshing, idle, lost, unread, behind) = Default::default();
         let (due, roll) = (roll.members(), RefCell::new(Rc::new(roll)));
         let most_calls = (files::limit().saturating_sub(OTHER_FILES) / 2).max(16);
-        let (calls, most_idle_a_machine) = (Semaphore::new(most_calls), most_calls / machines);
+        let (calls, most_idle_a_machine) = (Semaphore::new(most_calls), most_calls.div_ceil(machines));
         Ok(Reader {
             fleet,
             roll,
