@@ -35,7 +35,8 @@ pub async fn resolve(
         let has_failed = !unreachable.is_empty() || !report.violations.is_empty();
         let is_last = has_failed || first_ended.map_or(Duration::ZERO, |at| at.elapsed()) >= settle;
         let judged = stream::iter(std::mem::take(&mut doubts)).map(|(mut doubt, misses)| async move {
-            let homes = match misses < READINGS_OF_LIKELY_GROUPS {
+            let most_misses = if is_last { 1 } else { READINGS_OF_LIKELY_GROUPS };
+            let homes = match misses < most_misses {
                 true => homes_by_copies(reader, &doubt).await,
                 false => homes_by_leaders(reader, &doubt).await,
             };
