@@ -65,8 +65,30 @@ The run with nine machines did not end in its 175 s. So these figures neither co
 | The receiver is paused | 3,951 MB | 40.6 s | 48 MB | | 32 ms |
 | `--leaf-records 2` | 432 MB | 80 s | | 27 and 38 ms | 87 ms |
 
-One piece a turn was a suspect, so a turn now stages 128 nodes, of however many pieces. On an overloaded machine, two pairs of runs gave 58 against 175 MB/s, and 53 against 53. A third pair gave no result. **The present version has not been measured on an idle machine.**
+One piece a turn was a suspect, so a turn now stages 128 nodes, of however many pieces. On an overloaded machine, two pairs of runs gave 58 against 175 MB/s, and 53 against 53. A third pair gave no result.
 Millions of tiny leaves are copied more slowly than before, when 3 million took 18 s under a lighter load. The rows are written twice, and the install is paced.
+
+### The present version, on an idle machine
+
+One run each, with 32 EPYC cores and one disk for all nodes, which took 2 GB from `dd` at 2.4 GB/s. No request failed in the runs that gave a report.
+
+| Run | Copied | Time | p99 before, and in the first 10 s | Longest turn |
+|---|---|---|---|---|
+| A wiped disk, at half the peak (339,000 a second) | 3,544 MB | 24.6 s, **144 MB/s** | 9.8 and 11.5 ms | 28 ms |
+| No load; the receiver is killed. 73 MB were sent beyond the data, with headers and `status` | 3,978 MB | 17.7 s, 224 MB/s | | 26 ms |
+| A dead machine of nine, at 572,000 a second | 1,814 MB | 9.9 s, **183 MB/s** | 2,245 and 48 ms | 44 ms |
+
+So 300 MB/s is missed. We suspected the pace, which allows waits to grow by 15%, and the store, which syncs after every 256 KiB of pages. Both were then varied, in a build without link-time optimisation:
+
+| Waits may grow by | Sync after | A wiped disk, at 330,000 a second | p99 before, and in the first 10 s |
+|---|---|---|---|
+| 60% | 256 KiB | 156 MB/s | 107 and 86 ms |
+| 60% | 2 MiB | 185 MB/s | 31 and 45 ms |
+| 200% | 1 MiB | 212 MB/s | 42 and 86 ms |
+
+These had no warm-up, so their p99s say little. With 60% and 1 MiB, a dead machine was repaired at 247 MB/s under 450,000 a second. Three million tiny leaves, before there were segments and with files in memory,
+took 54 s, with turns of up to **61 ms** and a p99 of 8.7 and then 22.8 ms. Neither setting reaches the target, and both cost latency, so neither was kept.
+By reading, the next limit is the receiver's one store thread, which compresses, writes and syncs in turn. It was not profiled.
 
 ## What went wrong
 
