@@ -76,7 +76,7 @@ that the work began from.
 | [probing](probing.md) | Why overload no longer feeds itself through retries and elections |
 | [proxy](proxy.md) | A proxy for each depot: what it saves, what it costs, and what it is trusted with |
 | [back-pressure](back-pressure.md) | Refusing an overload in the client, with batches kept whole |
-| [windows](windows.md) | Staying with a proxy; one window and one queue for each leader, which is unfinished |
+| [windows](windows.md) | Staying with a proxy; one window and one queue for each leader |
 | [follower-reads](follower-reads.md) | One hot depot |
 | [fewer-packets](fewer-packets.md) | Asking one follower, sockets that follow the load, and reads that a busy leader sends to its followers |
 | [load-generator](load-generator.md), [rivals](rivals.md) | How we measure, and how etcd and PostgreSQL were set up |
@@ -155,7 +155,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [53](bug-53-dead-range-lookups.md) | Lookups of a dead range hung and then crashed healthy machines | fixed |
 | [54](bug-54-stalled-group-takes-keys.md) | A group that could commit nothing went on taking healthy groups' records | fixed |
 | [55](bug-55-group-elects-for-ever.md) | A group that elected for ever was never taken for down, and filled every machine's searches | partly fixed |
-| [56](bug-56-dead-range-uses-up-a-callers-places.md) | A dead range used up a caller's places and retries, so its healthy ranges were refused | partly fixed |
+| [56](bug-56-dead-range-uses-up-a-callers-places.md) | A dead range used up a caller's places and retries, so its healthy ranges were refused | fixed |
 | [57](bug-57-hung-read.md) | One hung read blocked its keys for good, and leaked every freed page | fixed |
 | [58](bug-58-torn-log-sector.md) | One torn sector of the log stopped every start | fixed |
 | [59](bug-59-passing-fault-at-boot.md) | A passing fault at boot kept a node down for good | fixed |
@@ -188,7 +188,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [86](bug-86-copies-of-queued-requests.md) | Requests that waited in an overloaded machine's queue were sent again | fixed |
 | [87](bug-87-no-advice-beside-a-cut-off-voter.md) | `status` gave no `vouch` while the third member was cut off | fixed |
 | [88](bug-88-searches-keep-asking-a-dead-leader.md) | Searches kept asking a leader that had died just after a pause | fixed |
-| [89](bug-89-queues-that-outlast-the-timeout.md) | Slow machines serve little when their queues outlast the timeout | partly fixed |
+| [89](bug-89-queues-that-outlast-the-timeout.md) | Slow machines serve little when their queues outlast the timeout | fixed |
 | [90](bug-90-reading-outlasts-the-deadline.md) | The simulator took one node that moved during a long reading for two | fixed |
 | [91](bug-91-word-for-a-drained-machine.md) | The simulated operator vouched for the roster of a drained machine | fixed |
 | [92](bug-92-probe-of-an-overloaded-cluster.md) | The simulator demanded that an overloaded cluster refuse nothing | fixed |

@@ -1,6 +1,6 @@
 # Bug 56: a dead range used up a caller's places and retries, so its healthy ranges were refused
 
-Status: partly fixed
+Status: fixed, by [a window for each leader](windows.md). What follows is from before that.
 
 ## How it showed
 

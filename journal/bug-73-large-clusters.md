@@ -38,7 +38,7 @@ We did not look into the fourth.
 
 ### A host with several machines
 
-`known_73_*` in `sim/tests/sim/host_failure.rs` is expected to fail. Eighteen machines are slowed until 1,700 requests a second is near their peak, and then six of them lose power together: the busiest leaders that share no group.
+`known_73_*` in `sim/tests/sim/host_failure.rs` was expected to fail. With the planner and [the windows](windows.md) together, none of its 100 seeds shows the bug, and it is an ordinary test of eight. The slowest answers after the fault take 1.5 to 3 s. Eighteen machines are slowed until 1,700 requests a second is near their peak, and then six of them lose power together: the busiest leaders that share no group.
 A seed counts only if requests fail within 8 s, none fails in the same run without the fault, and the survivors serve the whole load 20 s later. Seven of the first 36 seeds did so. Three of them lost 1 to 5 requests,
 and the others 558 to 3,365, over as long as 20 s. With three machines on the host, four of 40 seeds did so.
 

@@ -1,6 +1,6 @@
 # Bug 89: slow machines serve little when their queues outlast the timeout
 
-Status: partly fixed: the throughput is higher on average, but still falls to almost nothing for long spells, and the client's limit can outlast the overload.
+Status: fixed, by [a window for each leader](windows.md). What follows is from before that.
 
 ## How it showed
 

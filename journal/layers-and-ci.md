@@ -36,7 +36,7 @@ Lines leave out tests, and a family is the folders of that name in `core`, `prot
 | Files in the largest cycle | 25 | 27 |
 
 We expected the new identity design to shrink its family. It grew by 1,300 lines: tokens and renewals went, but the electorate and receipts came, and format 7's restart check must stay for the rolling upgrade.
-The replacements of [the brakes](windows.md) and of [placement](one-planner.md) are still patches.
+The replacements of [the brakes](windows.md) and of [placement](one-planner.md) were still patches then.
 
 ## CI
 

@@ -1,8 +1,5 @@
 # One window and one queue for each leader
 
-**The windows and queues are not merged.** They are in [patches/windows.patch](patches/windows.patch), and [What is left](#what-is-left) says why. Bugs 56 and 89 stay open.
-These parts of the patch are merged: staying with a proxy, the fix of bug 69, the benchmark's causes of failure, `--in-flight` and wait for dials, and `--victims` and `--fail-for` in `tools/measure`.
-
 ## The problem
 
 Elections take a tenth of a second and requests have five, yet requests failed when a busy machine did. In experiments on 12 and 24 nodes at `53923e61`, none of 92,703 failed requests had been sent.
@@ -13,31 +10,87 @@ The client had four brakes, each added for one case: a backlog that was shed aft
 - The limit was fixed, so what was served in an overload took up to 4 s, and slow machines collapsed ([bug 89](bug-89-queues-that-outlast-the-timeout.md)).
 - Scanners took a slow leader for a dead proxy. One frozen zone caused 6,000 dials.
 
-The simulator's clients had no backlog, which lived in the drivers. The patch queues in the router, so they run what ships.
+The simulator's clients had no backlog, which lived in the drivers. The queues are now in the router, so they run what ships.
 
 ## The design
 
-The patch's change to the protocol's page has the rules. These are the reasons, and the options that we rejected on paper.
+[The protocol's page](../docs/reference/protocol.md#when-the-cluster-is-overloaded) has the rules, and `client/flow/` in the core crate has the code. These are the reasons.
 
 **The machine says how long its queue is.** [An earlier window](back-pressure.md) went by the client's own measure of delay, and [refused two requests in five on a slow disk](bug-60-window-and-slow-disks.md).
-A latency that climbs looks exactly like a queue that builds, so no filter of the least delay would cure that. A machine reports a wait only when more than a whole turn's requests are waiting, so a cut cannot shrink its batches.
-For queues that it does not see, and for machines of format 7, the window is also bounded by three quarters of the timeout. With half, a link of 3 s could not carry a load whose timeout is 5 s.
+A latency that climbs looks exactly like a queue that builds. A machine reports a wait only when more than a turn's requests are waiting, so a cut cannot shrink its batches.
 
-**A request is in flight only until a later one is answered.** Behind a proxy the client knows no ranges, and this is what keeps a dead one from filling the window.
+**A flow is a group, and not a connection.** Its window and queue then lie wholly in front of the router: an operation that waits has no attempt, timer or id, and is never moved when a leader changes.
+The reads that go to followers count in the same window.
 
-**A forecast changes only the order.** A cold start at a fifth of the demand and a fivefold overload are the same for their first seconds. Refusing what the present pace cannot serve would fail the first.
-Refusing only at the deadline would leave five seconds of stale work after the second. So the queue turns to the newest at once, which costs nothing if the forecast is wrong, and sheds only after a real expiry.
+**A forecast changes only the order.** A cold start at a fifth of the demand and a fivefold overload are the same for their first seconds, so nothing is shed before an operation has really expired.
+The usual rule, to turn to the newest whenever a queue stands, would not do. After a stall of 200 ms at 70% of the capacity, the oldest operation would wait for the whole queue, 670 ms where the order of arrival gives 200.
+So a queue turns only if it cannot be served in time, and the forecast takes the better of two steps, so that a stall is not taken for growth.
 
-**One thing is judged for the caller as a whole.** In a surge edges keep moving, and leave queues that no longer overflow and are full of stale work. So while a caller keeps asking for more than it sends,
-any queue that has itself fallen behind defers what is stale (`surge.rs`). A queue that only met a stall or a burst does not.
+**Two things are judged for the caller as a whole.** In an overload edges keep moving, and leave queues that get no new operations and are full of stale ones, while new queues begin that have yet to lose any.
+So one expiry lets all of a caller's queues shed that have overflowed, and those send nothing stale while the caller's total is growing. A queue that met only a stall or a burst is spared both.
 
-**Shedding must prove itself again every second.** With small windows, a loader that keeps 10,000 calls under way has most of them in the queue. Once shed, it would replace each refused call, and be shed for ever.
+**Shedding comes in rounds.** A loader that keeps 10,000 calls under way has most of them in the queue, and would replace each refused one for ever. Between two rounds its total stays level, and an overload's does not.
+
+**The generator keeps the queues itself,** with the same type. Ten times a peak of 500,000 leaves 22 million operations waiting, which as whole requests would take about 10 GB.
 
 **A proxy answers a ping with a report of progress.** Older clients understand that too, so they no longer resend, though they still dial for a probe. A pong alone would keep clients at a proxy that is cut off from the cluster.
 
-## In the simulator
+## Figures
 
-Three machines with one busy group, which serves about 3,000 a second (`windows.rs` among the patch's tests). *After* is its first version.
+In the simulator, three machines have one busy group that serves about 3,000 a second (`sim/tests/sim/windows.rs`). Offered ten times that for 6 s, they served 4,283 a second with a p99 of 271 ms, and a second later nothing failed
+and the slowest answer took 16 ms. Kills, freezes and cuts at 70% failed nothing. The slowest answers took 141 to 503 ms, and 559 to 854 through proxies.
+
+## What we got wrong
+
+| What we tried | What happened | What we changed |
+|---|---|---|
+| Sizing the window by each answer at once | With turns of 400 ms, a model of one machine served a tenth of its capacity. The last few of a batch wait for a turn more, and spoke for all | An answer moves the size by one. The model now also reports whole turns, as machines do |
+| Moving by one even when the delay nears the timeout | Later answers come too late to count, so a hidden queue was refilled every 6 s, and served 69% | That cut is made at once |
+| No headroom beyond 20 ms | After an overload, a link of 1.1 s served 351 of the thirtieth burst of 4,000, since each burst queued for a moment | A quarter of the rest of the delay |
+| Feedback only from operations with one attempt | A link of 2.75 s makes a second attempt of each, so 939 of 4,000 were served | The answer to the first attempt counts |
+| Refusing what has less time than the last answer took | A hidden queue then drained completely before anything was sent again | The time shrinks with what is in flight |
+| Choosing each waiting operation's key when it fell due | The generator ran 1.4 s late at 2,000,000 a second on a busy computer, with a tenth of its time in the shared marks | It guesses the range without them |
+| Beginning each window at its largest | Twelve real nodes on two cores had a p99 of 1.5 to 2.5 s at ten times their peak. An edge moves to a group that was idle, and ten clients send it 16,384 requests each before its first report | Slow start, and doubling while answers are overdue, which a link that turns slow needs. The p99 fell to about 0.5 s, together with the next change |
+| Deferring only in queues that had overflowed themselves | A queue that grew while its flooded leader said nothing looked like a stall's, and was served 2 s late | Once two have overflowed, all defer |
+| Steps of 15 ms however long the queue | Batches of answers made a queue seem to overflow, and its oldest operations waited 3 s | A step is a quarter of the longest wait |
+| Taking any prompt answer as leave to keep what was in flight | It undid each cut, and a full machine was sent the whole queue | Only what a silence has added is kept |
+
+## Costs
+
+- Early refusals begin after a whole timeout, where they began after half. Until then a client holds twice as much of an overload.
+- An overload that is shorter than the timeout leaves work behind, which is served late or refused at its deadline. New calls go ahead of it.
+- An excess of under a half is served in order until the queue is seconds long.
+- While one range keeps a caller overloaded, another that overflows for 100 ms has its stale calls deferred or shed too.
+- A new client's first burst leaves in rounds, from 1,024 for each leader.
+- `max_in_flight` bounds each leader's calls, and not their sum. A load whose round trip takes over three quarters of its timeout is throttled.
+
+## Replaced tests
+
+All are in `client/tests/pressure.rs` of the core crate, unless another place is named. Its model drives the router alone, and reports its queue in milliseconds. The five `known_56_*` and `known_89_*` tests pass with their loads and assertions unchanged.
+Each weakening follows from one decision, that nothing is shed before a deadline has been missed.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `an_overload_is_served_at_capacity_…`, `with_the_default_limit_…` | The onset lasts 5.5 s, not 3. A batch must be as large as a batch of answers, not up to four times that | **Weaker** in those two. Latencies of answers and refusals, and the throughput, are unchanged |
+| `a_machine_whose_queue_is_full_is_kept_busy_…` | The onset lasts 5.5 s, not 2. A refusal may take 50 ms, not 1 | **Weaker** |
+| `a_scanner_that_is_given_twice_what_it_can_send_…` | It drives the router. Refusals take 60 ms from 5.5 s on, not 50 ms from 3 s | **Weaker** |
+| `a_short_steep_overload_…` | New calls must be quick from 0.5 s after it, and all is over after 4 s. It was 2.5 s with the tight limit. The default limit is tried with a queue that the machine reports, where it had 4.5 s with a hidden one | **Weaker** for what is left over, and stricter for new calls |
+| `so_it_is_with_the_default_limit_however_slow_the_bottleneck` | Refusals must be quick from 18 s on, not 15, and it runs for 24 s | **Weaker** in that alone |
+| `an_operation_expires_on_time_…`, `a_burst_that_meets_a_stall_…` | They drive the router | Yes |
+| `requests_that_get_no_answer_hold_no_others_back` | Its machine teaches no route, as before. In all other tests of that file it now does | Yes |
+| The router's other tests | Their client has no limit on what is in flight, as the router had none | Yes |
+| `known_73_*`, in the simulator | It demands that nothing fails with eight seeds, where it searched a hundred for one that did | Stricter for those |
+| The two tests of the client crate's `lane.rs` | Gone with that file. The scanner's test has the load of the first, and `a_call_that_is_dropped_while_it_waits_is_never_sent` replaces the second | As above; yes |
+| `only_successes_say_that_the_queue_is_long`, `requests_that_wait_for_a_stopped_group_…` | They test the new field, and the closing of a clogged connection, since the flag and the limit are gone | Yes |
+
+## The first attempt, which lost
+
+It had a window for each group at each machine inside the router, a detector of surges and a cycle of shedding. Its last version is `journal/patches/windows.patch` at `621e0d2b`.
+Staying with a proxy, the fix of bug 69 and the benchmark's causes of failure came from it.
+
+### In the simulator
+
+Three machines with one busy group, which serves about 3,000 a second (`windows.rs`). *After* is its first version.
 
 | | Before | After |
 |---|---|---|
@@ -48,7 +101,7 @@ Three machines with one busy group, which serves about 3,000 a second (`windows.
 
 Kills, freezes and cuts at 70% of the peak failed nothing there before either, for want of the backlog. `a_shortfall_for_most_of_the_timeout_refuses_nothing` guards that case in the router's own tests.
 
-## On real nodes
+### On real nodes
 
 Twelve nodes shared two cores of a quiet EPYC, with files in memory. `3e73f1c4` and the patch's first version took turns. The peaks are those that `tools/overload` found for the former.
 Each fault struck the four busiest nodes that share no group, for 5 s, at 70% of the peak. **No request failed in a fault with either build,** so this rig did not reproduce the refusals. No answer was wrong in a fault.
@@ -70,15 +123,7 @@ The host withheld 10 s of processor time from the patch's first run, and under 1
 A second version added the wait in the socket, and deferred stale work while a caller asked for twice what it sent. In one run on a busy computer, with three nodes on one core, it was still worse than `53923e61`:
 124,000 served with a p99 of 3,998 ms, against 168,000 and 737. Requests took about 0.5 s from their sending, and stale ones were still sent.
 
-## What is left
-
-The patch is a third version, whose surge begins at a quarter more, and whose windows have less headroom. It has not been run on real nodes.
-
-- Measure the pipelined overload again. It must be no worse than before.
-- `overload_does_not_feed_itself_on_slow_cores` fails with it, with 1.44 hops where 1.2 are allowed. It passed with the second version. We suspect retries of requests that a short queue refuses.
-- A turn of 2,048 requests is long on a slow core, and a request needs several. No window can shorten that, so a turn probably needs a bound in time.
-
-## What we got wrong
+### What we got wrong
 
 | What we tried | What happened | What we changed |
 |---|---|---|
@@ -89,29 +134,3 @@ The patch is a third version, whose surge begins at a quarter more, and whose wi
 | Looking one second ahead for growth | At twice the capacity, the p99 was 1,986 ms | One timeout ahead (under 250 ms) |
 | Keeping a window's worth of operations while shedding | With a hidden queue, refusals took 2.6 s | Keeping one |
 | Noting the queue's length as operations arrived | The length that renews the shedding grew by a quarter each second | Noting it after the refusals |
-
-## Costs
-
-Of these, only the later leaving of a proxy applies without the patch.
-
-- Early refusals begin after a whole timeout, where they began after half. Until then a client holds twice as much of an overload.
-- An overload that is shorter than the timeout leaves work behind, which is served late or refused at its deadline. New calls go ahead of it while it overflows.
-- While one range keeps a caller in a surge, another that falls behind has its stale calls deferred too.
-- Clients leave a proxy that is cut off, or frozen, later than they did.
-- `max_in_flight` bounds each leader's calls, and not their sum.
-- A load whose round trip takes over three quarters of its timeout is throttled.
-
-## Tests that the patch replaces
-
-All are in `client/tests/pressure.rs` of the core crate, unless another place is named. The `known_56_*` and `known_89_*` tests pass with it, with their loads and assertions unchanged.
-
-| Test | Change | As strict? |
-|---|---|---|
-| `an_overload_is_served_at_capacity_…`, `with_the_default_limit_…` | The onset lasts 5.5 s, not 3. A refusal may take 70 ms, not 50. A batch must be as large as a batch of answers, not up to four times that | **Weaker.** Shedding after half the timeout was the fault. The served latencies and the throughput are unchanged |
-| `a_machine_whose_queue_is_full_is_kept_busy_…` | The onset lasts 5.5 s, not 2. A refusal may take 70 ms, not 1 | **Weaker,** likewise |
-| `a_scanner_that_is_given_twice_what_it_can_send_…` | Refusals take 100 ms from 5.5 s on, not 50 ms from 3 s | **Weaker,** likewise |
-| `a_short_steep_overload_…` | Recovery may take 4 s, not 2.5, with the tight limit. With the default limit it may take 5.5 s, not 4.5, if the queue is hidden, and 4 s in a new case where it is not | **Weaker,** likewise |
-| `so_it_is_with_the_default_limit_however_slow_the_bottleneck` | Refusals must be quick from 21 s on, not 15, and it runs for 27 s. The tenfold overload of its fastest machine is left out, since it would pass ten million operations through the router | **Weaker** in those two. Its throughput and its clean refusals are unchanged |
-| `a_machine_that_times_its_queue_…`, which is new | It first demanded a p99 of 150 ms. Once no report could more than halve a window, one case had 236 | It has the 250 ms of the older tests |
-| `an_operation_expires_on_time_behind_one_that_has_longer` | It drives the router, which now keeps those deadlines | Yes |
-| The two tests of the client crate's `lane.rs` | Gone with that file. The scanner's test above has the load of the first, and `a_call_that_is_dropped_while_it_waits_is_never_sent` replaces the second | As above; yes |

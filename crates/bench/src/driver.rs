@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use rightlink_protocol::client::Room;
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Op, Outcome};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,22 @@ pub trait Driver: Send {
     /// completes like an operation.
     fn scatter(&mut self, _now: Instant, _client: usize, _ticket: Ticket, _keys: Fences) -> bool {
         false
+    }
+
+    /// Whether some of the client's operations would have to wait, in a store whose clients have a window for each group.
+    /// A store that has none returns `None`, and gets a fixed number of operations from each client.
+    fn is_congested(&self, _client: usize) -> Option<bool> {
+        None
+    }
+
+    /// Returns the group that has this key, as far as such a client knows.
+    fn group_of(&self, _client: usize, _key: &[u8]) -> Option<GroupId> {
+        None
+    }
+
+    /// Returns what that group's window can take.
+    fn room(&self, _now: Instant, _client: usize, _group: Option<GroupId>) -> Option<Room> {
+        None
     }
 
     /// Whether any connection is still being made.

@@ -1,7 +1,7 @@
 //! One thread's share of the load: each request goes out when it is due, and is timed from then.
 //!
-//! What a client has no room for waits in a [`Backlog`], as it does in the Rust client, and is refused there if
-//! the excess lasts. A waiting operation is only a place on its depot's time line, so refusing it costs little.
+//! What a client has no room for waits in [`Queues`], as it does in the Rust client. They are kept here and not in its router,
+//! since a waiting operation is then only a place on its depot's time line, and an overload leaves millions.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -9,7 +9,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rightlink_protocol::Time;
-use rightlink_protocol::client::{BACKLOG_REFUSAL, Backlog, Turn};
+use rightlink_protocol::client::{QUEUE_REFUSAL, Queues, Room, Turn};
+use rightlink_tree::GroupId;
 use slab::Slab;
 
 use crate::driver::{Cause, Completion, Driver, Failed, Ticket};
@@ -18,6 +19,8 @@ use crate::workload::{CLOCK_SKEW, Check, Kind, Pending, Progress, Scanner, Workl
 
 /// After sending this many requests, look for answers before sending more.
 const SEND_BATCH: usize = 256;
+/// Once nothing more falls due, the queues are looked at this often.
+const LAST_TURNS_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]
 pub struct Pace {
@@ -26,6 +29,8 @@ pub struct Pace {
     pub timeout: Duration,
     /// How many requests one client may have under way.
     pub depth: usize,
+    /// Its own windows limit a client instead, if it has any.
+    pub is_pipelined: bool,
     /// A thread sends at most this often, since waking costs more than sending. The wait counts as latency.
     pub grain: Duration,
     /// Look for answers only once a grain too. On one box, a server pays for waking the thread that it
@@ -54,21 +59,36 @@ pub struct OpenLoop<'a, D> {
     /// Seats by their next due time. Each is here until it has no operation left.
     agenda: BinaryHeap<Reverse<(Duration, usize)>>,
     under_way: Slab<Request>,
+    /// The clients for which something has fallen due or ended, while their queues were not idle.
+    stirred: Vec<usize>,
+    /// How many operations are in the queues.
+    waiting: usize,
+    turns: Vec<(Turn, Job)>,
     tally: Tally,
-    /// A backlog's refusal is among the tally's examples already.
+    /// A queue's refusal is among the tally's examples already.
     has_refused: bool,
 }
 
 #[derive(Default)]
 struct Client {
     under_way: usize,
-    /// Each operation with its seat.
-    backlog: Backlog<(usize, Pending)>,
+    queues: Queues<(usize, Pending)>,
+    is_stirred: bool,
+}
+
+/// An operation that is due.
+struct Job {
+    seat: usize,
+    pending: Pending,
+    due: Duration,
+    group: Option<GroupId>,
 }
 
 struct Request {
     seat: usize,
     due: Duration,
+    /// That of its queue, if its client was congested.
+    group: Option<GroupId>,
     /// For a scan, when its latest page was asked for.
     sent: Duration,
     check: Check,
@@ -86,6 +106,9 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             clients: (0..clients).map(|_| Client::default()).collect(),
             agenda: BinaryHeap::new(),
             under_way: Slab::new(),
+            stirred: Vec::new(),
+            waiting: 0,
+            turns: Vec::new(),
             tally: Tally { elapsed: pace.duration, ..Tally::default() },
             has_refused: false,
         };
@@ -106,8 +129,11 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             if now >= next_send && self.send_what_is_due(now) {
                 next_send = now + self.pace.grain;
             }
+            self.give_turns(now);
             let wake = match self.agenda.peek() {
+                _ if !self.stirred.is_empty() => now,
                 Some(&Reverse((due, _))) => due.max(next_send),
+                None if self.waiting > 0 => now + LAST_TURNS_EVERY,
                 None if self.under_way.is_empty() => return self.tally,
                 None => now + self.pace.timeout,
             };
@@ -117,6 +143,10 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             for completion in completions.drain(..) {
                 self.complete(completion, now);
             }
+            if self.agenda.is_empty() && self.waiting > 0 {
+                (0..self.clients.len()).for_each(|client| self.stir(client));
+            }
+            self.give_turns(now);
             if self.pace.on_the_beat {
                 thread::sleep(next_beat.saturating_sub(self.pace.start.elapsed()));
             }
@@ -138,42 +168,100 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             let Seat { scanner, client } = &mut self.seats[seat];
             let (pending, client) = (self.workload.take(scanner), *client);
             self.schedule(seat);
-            let Client { under_way, backlog } = &mut self.clients[client];
-            if backlog.must_wait(*under_way, self.pace.depth) {
-                backlog.push(Time::ZERO + due, Time::ZERO + due + self.pace.timeout, (seat, pending));
-                self.drain_backlog(client, now);
+            let is_congested = !self.clients[client].queues.is_idle() || self.is_congested(client);
+            if is_congested {
+                self.offer(Job { seat, pending, due, group: self.group_of(seat, pending) }, now);
             } else {
-                self.send(seat, pending, now);
+                self.send(Job { seat, pending, due, group: None }, now);
             }
         }
         false
     }
 
-    /// Sends or refuses the client's waiting operations whose turn has come.
-    fn drain_backlog(&mut self, client: usize, now: Duration) {
-        while let Client { under_way, backlog } = &mut self.clients[client]
-            && let Some(turn) = backlog.next(Time::ZERO + now, *under_way, self.pace.depth)
+    /// Sends an operation if its group has room, and queues it otherwise.
+    fn offer(&mut self, job: Job, now: Duration) {
+        let Job { seat, pending, due, group } = job;
+        let index = self.seats[seat].client;
+        let Client { under_way, queues, .. } = &mut self.clients[index];
+        if queues.is_backed_up(group)
+            || room(&self.driver, &self.pace, now, index, *under_way, group).places == 0
         {
-            match turn {
-                Turn::Send((seat, pending)) => self.send(seat, pending, now),
-                Turn::Refuse((seat, pending)) => self.refuse(seat, pending, now),
-            }
+            queues.push(group, Time::ZERO + due, Time::ZERO + due + self.pace.timeout, (seat, pending));
+            self.waiting += 1;
+            self.stir(index);
+        } else {
+            queues.handle_asked(group);
+            self.send(job, now);
         }
     }
 
-    fn send(&mut self, seat: usize, pending: Pending, now: Duration) {
+    fn is_congested(&self, client: usize) -> bool {
+        let by_windows = self.pace.is_pipelined.then(|| self.driver.is_congested(client)).flatten();
+        by_windows.unwrap_or(self.clients[client].under_way >= self.pace.depth)
+    }
+
+    /// A scanner has one queue for all its operations.
+    fn group_of(&self, seat: usize, pending: Pending) -> Option<GroupId> {
         let Seat { scanner, client } = &self.seats[seat];
-        let (task, due) = (self.workload.task(scanner, pending), self.workload.due_at(scanner, pending));
-        let ticket = Ticket(self.under_way.insert(Request { seat, due, sent: now, check: task.check }));
+        self.pace
+            .is_pipelined
+            .then(|| self.driver.group_of(*client, &self.workload.likely_key(scanner, pending)))?
+    }
+
+    fn stir(&mut self, index: usize) {
+        let client = &mut self.clients[index];
+        if !client.queues.is_idle() && !std::mem::replace(&mut client.is_stirred, true) {
+            self.stirred.push(index);
+        }
+    }
+
+    /// Sends or refuses the waiting operations whose turn has come.
+    fn give_turns(&mut self, now: Duration) {
+        let mut turns = std::mem::take(&mut self.turns);
+        for index in std::mem::take(&mut self.stirred) {
+            let Client { under_way, queues, is_stirred } = &mut self.clients[index];
+            *is_stirred = false;
+            queues.take_turns(
+                Time::ZERO + now,
+                |group| room(&self.driver, &self.pace, now, index, *under_way, group),
+                |turn, group, arrived, (seat, pending)| {
+                    turns.push((turn, Job { seat, pending, due: arrived - Time::ZERO, group }))
+                },
+            );
+            if queues.wake_at(Time::ZERO + now) <= Time::ZERO + now {
+                self.stir(index);
+            }
+            self.waiting -= turns.len();
+            for (turn, job) in turns.drain(..) {
+                match turn {
+                    Turn::Send => match self.group_of(job.seat, job.pending) {
+                        group if group == job.group => self.send(job, now),
+                        // A route has come or changed while it waited.
+                        group => {
+                            self.clients[index].queues.handle_unserved(job.group);
+                            self.stir(index);
+                            self.offer(Job { group, ..job }, now);
+                        }
+                    },
+                    Turn::Refuse => self.refuse(job, now),
+                }
+            }
+        }
+        self.turns = turns;
+    }
+
+    fn send(&mut self, Job { seat, pending, due, group }: Job, now: Duration) {
+        let Seat { scanner, client } = &self.seats[seat];
+        let task = self.workload.task(scanner, pending);
+        let ticket =
+            Ticket(self.under_way.insert(Request { seat, due, group, sent: now, check: task.check }));
         self.clients[*client].under_way += 1;
         self.driver.submit(self.pace.start + now, *client, ticket, task.op);
     }
 
-    fn refuse(&mut self, seat: usize, pending: Pending, now: Duration) {
-        let scanner = &self.seats[seat].scanner;
-        let (kind, due) = (self.workload.kind(scanner, pending), self.workload.due_at(scanner, pending));
+    fn refuse(&mut self, Job { seat, pending, due, .. }: Job, now: Duration) {
         if !std::mem::replace(&mut self.has_refused, true) {
-            keep_example(&mut self.tally.error_examples, BACKLOG_REFUSAL);
+            keep_example(&mut self.tally.error_examples, QUEUE_REFUSAL);
         }
         self.tally.count_failure(if now - due < self.pace.timeout {
             Cause::Shed
@@ -181,6 +269,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             Cause::ExpiredUnsent
         });
         self.tally.refusal_micros.record((now - due).as_micros() as u64);
+        let kind = self.workload.kind(&self.seats[seat].scanner, pending);
         self.record(seat, kind, due, now, true);
     }
 
@@ -218,14 +307,16 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             }
         }
         self.count_hops(&completion);
-        let Request { seat, due, check, .. } = self.under_way.remove(completion.ticket.0);
+        let Request { seat, due, group, check, .. } = self.under_way.remove(completion.ticket.0);
         self.record(seat, check.kind(), due, now, failed);
-        let Client { under_way, backlog } = &mut self.clients[client];
-        if !failed {
-            backlog.handle_served(Time::ZERO + now, *under_way);
-        }
+        let Client { under_way, queues, .. } = &mut self.clients[client];
         *under_way -= 1;
-        self.drain_backlog(client, now);
+        if failed {
+            queues.handle_unserved(group)
+        } else {
+            queues.handle_served(Time::ZERO + now, group)
+        }
+        self.stir(client);
     }
 
     fn count_hops(&mut self, completion: &Completion) {
@@ -253,4 +344,17 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             failed,
         });
     }
+}
+
+/// Returns how many more operations for this group a client may send, which has so many `under_way`.
+fn room(
+    driver: &impl Driver,
+    pace: &Pace,
+    now: Duration,
+    client: usize,
+    under_way: usize,
+    group: Option<GroupId>,
+) -> Room {
+    let by_window = pace.is_pipelined.then(|| driver.room(pace.start + now, client, group)).flatten();
+    by_window.unwrap_or(Room { places: pace.depth.saturating_sub(under_way), needs: Duration::ZERO })
 }

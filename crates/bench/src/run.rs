@@ -14,7 +14,7 @@ use crate::tally::{ReadBack, Tally};
 use crate::workload::Workload;
 use crate::{Args, BenchError, Report};
 
-/// Requests that a pipelined client may have under way.
+/// Requests that a pipelined client may have under way, in a store whose clients have no windows.
 const PIPELINE_DEPTH: usize = 4096;
 /// Operations a second that take about 40% of a core. At 70%, a slow moment of the generator passed for one of the store.
 const RATE_PER_THREAD: u64 = 22_000;
@@ -177,6 +177,7 @@ fn measure<D: Driver>(
         duration: args.total_duration(),
         timeout,
         depth: if args.connections.is_some() { PIPELINE_DEPTH } else { args.traffic.in_flight.into() },
+        is_pipelined: args.connections.is_some(),
         grain: if args.connections.is_some() || on_the_beat { COARSE_GRAIN } else { GRAIN },
         on_the_beat,
         reconnect_every: args.traffic.reconnect_every,

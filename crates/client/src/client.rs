@@ -1,19 +1,19 @@
 //! The handle that applications hold.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_access::Credentials;
 use rightlink_core::admin::{AdminReply, AdminRequest};
-use rightlink_core::client::Router;
+use rightlink_core::client::{Lane, Router};
 use rightlink_tree::{Fact, Fences};
 use rightlink_wire::{Op, Outcome, Page, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::driver::{Answer, Call, Caller, Driver};
-use crate::lane::Lane;
 use crate::{AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, ScanKey, ScanRange};
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
@@ -23,9 +23,8 @@ pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
 pub struct Options {
     /// For each call, or each page of a scan, retries and queueing included. At most eight minutes.
     pub timeout: Duration,
-    /// Calls beyond this many wait their turn, as do fewer while requests queue in the cluster. If calls keep coming
-    /// faster than they are answered for half of `timeout`, the excess is from then on refused at once, unsent.
-    /// Calls for a range that is down do not count. They have a bound of their own: 32,768, with 32 MiB of values.
+    /// The most calls that are in flight to one group's leader, or through proxies. Further ones wait their turn, as do
+    /// fewer while that machine says that requests queue there. A call no longer counts once an attempt of it has failed.
     pub max_in_flight: usize,
     /// For a cluster with TLS. Each new connection uses the files as they are by then.
     pub tls: Option<Credentials>,
@@ -37,7 +36,7 @@ impl Default for Options {
     fn default() -> Options {
         Options {
             timeout: Duration::from_secs(5),
-            max_in_flight: 16 * 1024,
+            max_in_flight: Lane::default().max_in_flight as usize,
             tls: None,
             cluster: Binding::default(),
         }
@@ -52,15 +51,15 @@ pub struct Location {
     pub route: Route,
 }
 
-/// A client of one cluster. Clones share its connections, routes and limit on calls in flight.
+/// A client of one cluster. Clones share its connections, routes, windows and queues.
 ///
-/// Calls that are under way together may take effect in any order. Dropping a write's future does not undo
-/// it: its outcome is then unknown.
+/// Calls that are under way together may take effect in any order. No further attempt is made of a call whose
+/// future has been dropped. That does not undo a write: its outcome is then unknown.
 #[derive(Clone, Debug)]
 pub struct Client {
-    /// Bounded by the lanes.
+    /// The driver empties it as fast as it can, and ends each call by its deadline.
     calls: mpsc::UnboundedSender<Call>,
-    lane: Arc<Lane>,
+    lane: Lane,
     pub(crate) timeout: Duration,
     patience: Duration,
     /// See [`Client::outwaiting_writes`].
@@ -90,7 +89,7 @@ impl Client {
         let router = Router::new(seed, &addresses);
         let (calls, inbox) = mpsc::unbounded_channel();
         tokio::spawn(Driver::new(router, inbox, binding.clone(), tls.clone()).run());
-        let lane = Lane::new(max_in_flight);
+        let lane = new_lane(max_in_flight);
         Ok(Client {
             calls,
             lane,
@@ -136,11 +135,11 @@ impl Client {
 
     /// A clone whose calls wait their turn only among themselves.
     pub fn with_own_limit(&self, max_in_flight: usize) -> Client {
-        Client { lane: Lane::new(max_in_flight), ..self.clone() }
+        Client { lane: new_lane(max_in_flight), ..self.clone() }
     }
 
-    /// A clone for a program that passes on the requests of others. No further attempt is made of a call whose future has
-    /// been dropped, or whose principal has lost its rights. Each call holds `principal` until its last attempt has ended.
+    /// A clone for a program that passes on the requests of others. No further attempt is made of a call whose
+    /// principal has lost its rights. Each call holds `principal` until its last attempt has ended.
     pub fn on_behalf_of(self, principal: Arc<dyn Principal>) -> Client {
         Client { principal: Some(principal), ..self }
     }
@@ -294,9 +293,9 @@ impl Client {
         const STOPPED: &str = "the runtime on which this client was made has stopped";
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
-        let permit = Some(self.lane.enter(deadline).await?);
         let wants_failure = matches!(op, Op::Changes(_));
-        let caller = Caller { reply, permit, principal: self.principal.clone(), seen, wants_failure };
+        let caller =
+            Caller { reply, lane: self.lane, principal: self.principal.clone(), seen, wants_failure };
         let grace = self.patience.saturating_sub(self.timeout);
         self.calls.send(Call { op, deadline, grace, caller }).map_err(|_| Error::unanswered(STOPPED))?;
         let answer = answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)));
@@ -306,6 +305,12 @@ impl Client {
         }
         answer
     }
+}
+
+fn new_lane(max_in_flight: usize) -> Lane {
+    static LANES: AtomicU32 = AtomicU32::new(1);
+    let max_in_flight = max_in_flight.try_into().unwrap_or(u32::MAX);
+    Lane { number: LANES.fetch_add(1, Ordering::Relaxed), max_in_flight }
 }
 
 pub(crate) fn mismatch(writes: bool) -> Error {

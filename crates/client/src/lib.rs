@@ -42,7 +42,6 @@ mod error;
 mod export;
 mod feed;
 mod key_text;
-mod lane;
 mod principal;
 mod revisions;
 mod scan;

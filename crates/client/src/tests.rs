@@ -54,10 +54,9 @@ async fn writes_in_doubt_keep_no_other_call_waiting() {
     }
 }
 
-/// Expected to fail (bug 56). Each put keeps its place for a second, which is longer than the lookup may wait.
+/// The lookup may wait for less time than it takes to tell an outage from an election (bug 56).
 #[tokio::test]
-#[should_panic(expected = "the healthy range is refused")]
-async fn known_56_a_healthy_range_is_served_while_puts_for_a_dead_one_are_new() {
+async fn a_healthy_range_is_served_while_puts_for_a_dead_one_are_new() {
     let client = client_of(|op| match op {
         Op::Write { .. } => Outcome::failed(FailureKind::Unknown, ""),
         Op::Locate { .. } => Outcome::Located { path: Vec::new() },

@@ -66,6 +66,11 @@ impl Load {
         }
     }
 
+    /// Has these clients send the load.
+    pub fn with_clients(self, clients: Vec<ClientNo>) -> Load {
+        Load { clients, ..self }
+    }
+
     /// Leaves out all but so many of the busiest depots.
     pub fn with_depots(mut self, depots: usize) -> Load {
         self.draws.retain(|&depot| depot < depots);

@@ -25,8 +25,7 @@ pub struct Response {
     pub offload_percent: u8,
     /// The machine is slow, or lately was. Prefer another for whatever it does not lead.
     pub on_probation: bool,
-    /// The request was refused because this machine's own queue is full, whatever its key. With a success, it says
-    /// that requests wait in that queue for a second or more.
+    /// The request was refused because this machine's own queue is full, whatever its key.
     pub queue_is_full: bool,
     /// With a success, how long requests wait in that queue, and at most in the socket before it.
     pub queue_millis: u16,

@@ -13,8 +13,8 @@ use rightlink_access::Credentials;
 use rightlink_client::Binding;
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::client::{self, Effect, Router};
-use rightlink_tree::Fences;
+use rightlink_protocol::client::{self, Effect, Flow, Lane, Room, Router};
+use rightlink_tree::{Fences, GroupId, Point};
 use rightlink_wire::{Address, FailureKind, Op};
 
 use self::links::{Links, News, Owner};
@@ -246,7 +246,7 @@ fn classify(cause: &client::Cause) -> Cause {
         client::Cause::Unreachable => Cause::Unreachable,
         client::Cause::NoAnswer => Cause::NoAnswer,
         client::Cause::Failed(failure) => match failure.kind {
-            FailureKind::Overloaded if failure.message == client::BACKLOG_REFUSAL => Cause::Shed,
+            FailureKind::Overloaded if failure.message == client::QUEUE_REFUSAL => Cause::Shed,
             FailureKind::Overloaded => Cause::Overloaded,
             FailureKind::Unavailable => Cause::Unavailable,
             FailureKind::Busy => Cause::Busy,
@@ -265,6 +265,18 @@ impl Driver for ClusterDriver {
     fn scatter(&mut self, now: Instant, client: usize, ticket: Ticket, keys: Fences) -> bool {
         self.submit(now, client, ticket, Op::from(&AdminRequest::Scatter(keys)));
         true
+    }
+
+    fn is_congested(&self, client: usize) -> Option<bool> {
+        Some(self.clients[client].router.is_congested())
+    }
+
+    fn group_of(&self, client: usize, key: &[u8]) -> Option<GroupId> {
+        self.clients[client].router.group_of(Point::At(key))
+    }
+
+    fn room(&self, now: Instant, client: usize, group: Option<GroupId>) -> Option<Room> {
+        Some(self.clients[client].router.room(self.time(now), Flow { lane: Lane::default(), group }))
     }
 
     fn is_dialing(&self) -> bool {

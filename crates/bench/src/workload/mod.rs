@@ -177,29 +177,48 @@ impl Workload {
         Pending(slot)
     }
 
+    /// Returns a key in the range that an operation will most likely ask for, at a fraction of the cost of its task.
+    pub fn likely_key(&self, scanner: &Scanner, Pending(slot): Pending) -> [u8; record::KEY_BYTES] {
+        let (depot, (kind, mut rng)) = (&self.depots[scanner.depot], self.draw(scanner.depot, slot));
+        let (live, hot) = (self.oldest_live(depot, slot)..slot, self.hot_slot(depot, &mut rng));
+        let read =
+            || (kind != Kind::Insert).then(|| self.slot_to_read(depot, live, &mut rng, pick_blindly))?;
+        depot.key(hot.or_else(read).unwrap_or(slot), &self.traffic).0.0
+    }
+
+    fn oldest_live(&self, depot: &Depot, now: Slot) -> Slot {
+        self.retention.map_or(depot.slots().start, |retention| retention.oldest_live(depot, now))
+    }
+
+    fn hot_slot(&self, depot: &Depot, rng: &mut Rng) -> Option<Slot> {
+        (rng.f64() < self.traffic.hot_keys && depot.past.slots > 0)
+            .then(|| Slot(Slot::NOW.0 - rng.u64(1..=HOT_KEYS.min(depot.past.slots))))
+    }
+
+    fn slot_to_read(&self, depot: &Depot, live: Range<Slot>, rng: &mut Rng, pick: Pick) -> Option<Slot> {
+        let old =
+            (rng.f64() < self.traffic.old_reads).then(|| pick(depot, self.any_age(live.clone(), rng), rng));
+        old.flatten().or_else(|| recent(depot, live, rng, pick))
+    }
+
     /// Says what an operation asks. Call it only when the operation is about to be sent, since what has been
     /// acknowledged by then is what the answer must show.
     pub fn task(&self, scanner: &Scanner, Pending(slot): Pending) -> Task {
         let index = scanner.depot;
         let (kind, mut rng) = self.draw(index, slot);
         let depot = &self.depots[index];
-        let oldest =
-            self.retention.map_or(depot.slots().start, |retention| retention.oldest_live(depot, slot));
-        let hot = (rng.f64() < self.traffic.hot_keys && depot.past.slots > 0)
-            .then(|| Slot(Slot::NOW.0 - rng.u64(1..=HOT_KEYS.min(depot.past.slots))));
+        let (live, hot) = (self.oldest_live(depot, slot)..slot, self.hot_slot(depot, &mut rng));
         if kind == Kind::Insert {
             let overwrites = rng.f64() < self.traffic.overwrites;
-            return match hot.or_else(|| overwrites.then(|| recent(depot, oldest..slot, &mut rng)).flatten()) {
+            return match hot.or_else(|| overwrites.then(|| recent(depot, live, &mut rng, pick)).flatten()) {
                 Some(target) => {
                     self.put(index, target, Edition(u64::from(self.signature) << 32 | slot.0 & 0xFFFF_FFFF))
                 }
                 None => self.put(index, slot, Edition::ORIGINAL),
             };
         }
-        let old = rng.f64() < self.traffic.old_reads;
-        let target = hot.or_else(|| old.then(|| self.any_age(depot, oldest..slot, &mut rng)).flatten());
         // A depot that has no record yet is asked for one that does not exist.
-        let target = target.or_else(|| recent(depot, oldest..slot, &mut rng)).unwrap_or(slot);
+        let target = hot.or_else(|| self.slot_to_read(depot, live, &mut rng, pick)).unwrap_or(slot);
         match kind {
             Kind::Scan if rng.f64() < self.traffic.long_scans => self.scan(index, target, LONG_SCAN_ROWS),
             Kind::Scan => self.scan(index, target, SHORT_SCAN_ROWS),
@@ -227,13 +246,13 @@ impl Workload {
         (kind, rng)
     }
 
-    /// Every record is about as likely as any other, whether it was preloaded or not.
-    fn any_age(&self, depot: &Depot, live: Range<Slot>, rng: &mut Rng) -> Option<Slot> {
+    /// Chooses the preloaded slots or the later ones, so that every record is about as likely as any other.
+    fn any_age(&self, live: Range<Slot>, rng: &mut Rng) -> Range<Slot> {
         let divide = live.start.max(Slot::NOW);
         let preloaded = (divide.0 - live.start.0) as f64;
         let inserted = (live.end.0 - divide.0) as f64 * self.inserts_per_slot();
         let in_past = rng.f64() * (preloaded + inserted) < preloaded;
-        pick(depot, if in_past { live.start..divide } else { divide..live.end }, rng)
+        if in_past { live.start..divide } else { divide..live.end }
     }
 
     fn inserts_per_slot(&self) -> f64 {
@@ -279,13 +298,20 @@ impl Workload {
 }
 
 /// A record of the last second. If the run has inserted none, the end of the preload stands in.
-fn recent(depot: &Depot, live: Range<Slot>, rng: &mut Rng) -> Option<Slot> {
+fn recent(depot: &Depot, live: Range<Slot>, rng: &mut Rng, pick: Pick) -> Option<Slot> {
     let before = |end: Slot, era: &Era| {
         let slots = era.slots_in(RECENT).max(MIN_RECENT_SLOTS);
         Slot(end.0.saturating_sub(slots)).max(live.start)..end
     };
     pick(depot, before(live.end, &depot.present), rng)
         .or_else(|| pick(depot, before(Slot::NOW, &depot.past), rng))
+}
+
+type Pick = fn(&Depot, Range<Slot>, &mut Rng) -> Option<Slot>;
+
+/// The slot at which [`pick`] would first look.
+fn pick_blindly(_: &Depot, slots: Range<Slot>, rng: &mut Rng) -> Option<Slot> {
+    (!slots.is_empty()).then(|| Slot(rng.u64(slots.start.0..slots.end.0)))
 }
 
 /// An acknowledged record at or just after a random slot in the range.

@@ -5,8 +5,8 @@ mod machine;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
+use futures_util::{FutureExt, TryStreamExt};
 use machine::Machine;
 use rightlink_client::*;
 use rightlink_core::admin::{AdminReply, AdminRequest};
@@ -137,6 +137,19 @@ async fn silence_leaves_a_write_unknown_and_holds_back_the_calls_behind_it() {
     let (first, second) = tokio::join!(biased; patient.put(key(1), "v"), hasty.put(key(2), "v"));
     assert!(matches!(first, Err(Error::Unknown { .. })), "{first:?}");
     assert!(matches!(second, Err(Error::Refused { .. })), "{second:?}");
+    assert!(!machine.state().records.contains_key(&key(2)));
+}
+
+#[tokio::test]
+async fn a_call_that_is_dropped_while_it_waits_is_never_sent() {
+    let (machine, client) = start(1, 1).await;
+    let (first, dropped, last) = tokio::join!(
+        biased;
+        client.put(key(1), "v"),
+        async { client.put(key(2), "v").now_or_never() },
+        client.put(key(3), "v"),
+    );
+    assert_eq!((first, dropped, last), (Ok(()), None, Ok(())));
     assert!(!machine.state().records.contains_key(&key(2)));
 }
 

@@ -13,21 +13,20 @@
 //! | `operation` | whether to try again, and whether a failure is *refused* or *unknown* |
 //! | `backoff` | how soon it is fair to try again |
 //! | `retry_queue` | whose retry the budget pays for next |
-//! | `backlog` | which operation goes next when a driver's limit is reached, and which are refused unsent |
-//! | `trend` | whether the backlog is growing |
-//! | `stuck` | how many operations for a range that is down may wait outside a driver's limit |
+//! | `flow` | how many operations are in flight to each leader, which goes next, and which are refused unsent |
+//! | `stuck` | how many operations for a range that is down may wait outside a proxy's bounds |
 //! | `session` | the ids that make a retried write apply at most once |
 //! | `receipts` | which receipts a request presents, and whether an answer may come from a group that has gone back |
 //! | `agenda` | which operation to look at next, so that nothing scans them all |
 
 mod agenda;
-mod backlog;
 mod backoff;
 mod clock_sample;
 mod completion;
 mod connections;
 mod demand;
 pub mod feed;
+mod flow;
 mod operation;
 mod probing;
 mod receipts;
@@ -38,14 +37,13 @@ mod session;
 mod stuck;
 #[cfg(test)]
 mod tests;
-mod trend;
 
 use rightlink_wire::{Address, Request};
 
-pub use self::backlog::{BACKLOG_REFUSAL, Backlog, Turn};
 pub use self::clock_sample::not_after;
 pub use self::completion::{Cause, Completion, Error};
 pub use self::connections::ConnectionId;
+pub use self::flow::{Flow, Lane, QUEUE_REFUSAL, Queues, Room, Turn};
 pub use self::router::Router;
 pub use self::stuck::{Stuck, value_bytes};
 

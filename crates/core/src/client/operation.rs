@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::agenda::Appointment;
 use super::backoff::backoff;
 use super::connections::{Connections, Peer};
+use super::flow::{Flow, Place};
 use super::probing::Probe;
 use super::retry_queue::Priority;
 use super::{Cause, Error};
@@ -62,6 +63,8 @@ pub struct Attempt {
     pub detour: Option<GroupId>,
     /// The key's group, if the attempt went to the machine that was thought to lead it.
     pub led: Option<GroupId>,
+    /// It is its operation's first.
+    pub is_first: bool,
     /// Whether the retry budget paid for it.
     pub is_charged: bool,
     /// What it presented.
@@ -138,7 +141,10 @@ pub struct Operation<T> {
     pub is_patient: bool,
     pub appointment: Option<Appointment>,
     pub charge: Charge,
-    /// It counts among the [stuck](super::stuck) operations, and not against its driver's limit.
+    /// Only a caller's operation on a key has these.
+    pub flow: Option<Flow>,
+    pub place: Option<Place>,
+    /// It counts among the [stuck](super::stuck) operations.
     pub is_set_aside: bool,
     /// Its first attempt seems to be lost, and no `Locate` has shown yet that its range is up.
     pub is_hedging: bool,
@@ -171,6 +177,8 @@ impl<T> Operation<T> {
             is_patient: false,
             appointment: None,
             charge: Charge::Free,
+            flow: None,
+            place: None,
             is_set_aside: false,
             is_hedging: false,
             latest: None,
@@ -293,20 +301,13 @@ impl<T> Operation<T> {
         self.setbacks.as_ref().is_some_and(|setbacks| setbacks.overloads > 0)
     }
 
-    /// In an overload that has lasted, one refusal is final.
-    pub fn heed_overload(&mut self, has_lasted: bool) {
-        if has_lasted && self.has_met_overload() {
-            self.accept_overload();
-        }
-    }
-
     /// So much is being refused that asking again would only add to the load.
     pub fn accept_overload(&mut self) {
         self.setbacks.get_or_insert_default().overloads = MAX_OVERLOADS;
     }
 
     /// Returns the time from which the operation should be set aside, unless it has been. One that is merely slow, or
-    /// meets an overload, keeps its place, since that is what holds the load back.
+    /// meets an overload, is not.
     pub fn stuck_at(&self, connections: &Connections) -> Time {
         if self.is_set_aside || matches!(self.purpose, Purpose::Probe(_)) {
             return Time::NEVER;
@@ -445,11 +446,6 @@ impl<T> Operation<T> {
         !matches!(self.purpose, Purpose::Probe(probe) if probe.suspect == peer)
             && !self.live(now).any(|attempt| attempt.peer == peer)
             && !self.setbacks.as_deref().is_some_and(has_spoken)
-    }
-
-    /// Whether it is a caller's operation on a key, of which nothing has been sent yet.
-    pub fn is_unsent_call(&self) -> bool {
-        self.hops == 0 && matches!(self.purpose, Purpose::Caller(_)) && self.op.point().is_some()
     }
 
     pub fn is_fresh_read(&self) -> bool {

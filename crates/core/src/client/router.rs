@@ -13,9 +13,9 @@ use rightlink_wire::{
 use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Slot};
-use super::backlog::BACKLOG_REFUSAL;
 use super::backoff::Overload;
 use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer, Transfer};
+use super::flow::{Admission, Call, Feedback, Lane};
 use super::operation::{Attempt, Charge, Operation, Purpose, Step};
 use super::probing::Probe;
 use super::receipts::Receipts;
@@ -35,9 +35,10 @@ const DOUBT_STAMP_AFTER: Duration = Duration::from_secs(1);
 /// What came with a successful answer, besides its outcome.
 type Extras = (Option<Box<Route>>, Option<Receipt>);
 
-/// See the [module](super). The driver bounds how many operations are unfinished.
+/// See the [module](super).
 pub struct Router<T> {
     pub(super) operations: Slab<Operation<T>>,
+    pub(super) admission: Admission<T>,
     agenda: Agenda,
     pub(super) connections: Connections,
     pub(super) routes: Routes,
@@ -49,7 +50,6 @@ pub struct Router<T> {
     /// The operations whose appointments wait for [`Event::Budget`].
     retries: RetryQueue,
     stuck: Stuck,
-    overload: Overload,
     /// When a write was last acknowledged, or a request refused as overload. See [`Router::submit_patient`].
     at_work: Time,
     /// When any machine last answered anything.
@@ -61,8 +61,6 @@ pub struct Router<T> {
     pub(super) effects: Vec<Effect<T>>,
     /// See [`Router::abandoning_if`].
     is_abandoned: fn(&T) -> bool,
-    /// See [`Router::on_setting_aside`].
-    give_up_place: fn(&mut T),
     /// The latest stamp that any machine sent, and when it came.
     clock_sample: Option<(Stamp, Time)>,
     /// See [`Router::relaying_deadlines`].
@@ -84,6 +82,7 @@ impl<T> Router<T> {
         }
         Router {
             operations: Slab::new(),
+            admission: Admission::default(),
             agenda: Agenda::default(),
             connections,
             routes: Routes::default(),
@@ -93,7 +92,6 @@ impl<T> Router<T> {
             budget: RetryBudget::new(),
             retries: RetryQueue::default(),
             stuck: Stuck::default(),
-            overload: Overload::default(),
             at_work: Time::ZERO,
             heard_at: Time::ZERO,
             fetching_stamp_until: Time::ZERO,
@@ -101,7 +99,6 @@ impl<T> Router<T> {
             rng,
             effects: Vec::new(),
             is_abandoned: |_| false,
-            give_up_place: |_| {},
             caller_of: |_| None,
             seen_by: |_| None,
             clock_sample: None,
@@ -115,10 +112,10 @@ impl<T> Router<T> {
         Router { is_abandoned, ..self }
     }
 
-    /// Calls this with an operation's tag when its range seems to be down, and it begins to count as [`Stuck`]. A driver
-    /// that limits the operations in flight should cease to count it then.
-    pub fn on_setting_aside(self, give_up_place: fn(&mut T)) -> Router<T> {
-        Router { give_up_place, ..self }
+    /// Asks this of an operation's tag, and lets it wait only behind the others of that lane.
+    pub fn in_lanes(mut self, lane_of: fn(&T) -> Lane) -> Router<T> {
+        self.admission.lane_of = lane_of;
+        self
     }
 
     /// Asks this of a write's tag, and names that caller in each attempt. See [`Request::caller`].
@@ -144,7 +141,7 @@ impl<T> Router<T> {
 
     /// How many operations were submitted and are not done.
     pub fn in_flight(&self) -> usize {
-        self.operations.len() - self.probes.len()
+        self.operations.len() - self.probes.len() + self.waiting()
     }
 
     /// Returns the part of those that is set aside, which the router bounds itself.
@@ -177,26 +174,29 @@ impl<T> Router<T> {
         self.submit_extensible(now, op, deadline..=deadline, tag);
     }
 
-    /// Does the same with the earliest of these `deadlines`. While a slow link holds the operation up, its time begins
-    /// anew with each sign of progress, up to the latest.
+    /// Does the same with the earliest of these `deadlines`. The operation's time begins anew when it leaves a queue, and
+    /// with each sign of progress while a slow link holds it up, up to the latest.
     pub fn submit_extensible(&mut self, now: Time, op: Op, deadlines: RangeInclusive<Time>, tag: T) {
-        self.begin(now, op, deadlines, false, tag);
+        self.accept(now, Call { op, deadlines, is_patient: false, tag });
     }
 
     /// Does the same, but its time also begins anew whenever one of this router's writes is acknowledged, or a request is
     /// refused as overload, unless its own range seems to be down. So a slow cluster does not leave a write in doubt.
     pub fn submit_patient(&mut self, now: Time, op: Op, deadlines: RangeInclusive<Time>, tag: T) {
-        self.begin(now, op, deadlines, true, tag);
+        self.accept(now, Call { op, deadlines, is_patient: true, tag });
     }
 
-    fn begin(&mut self, now: Time, op: Op, deadlines: RangeInclusive<Time>, is_patient: bool, tag: T) {
-        if let Err(reason) = op.validate() {
-            return self.end_unsent(tag, Error::Invalid(reason));
+    fn accept(&mut self, now: Time, call: Call<T>) {
+        match call.op.validate() {
+            Ok(()) => self.offer(now, now, call),
+            Err(reason) => self.end_unsent(call.tag, Error::Invalid(reason)),
         }
+    }
+
+    /// Takes on a caller's operation whose turn has come.
+    pub(super) fn begin(&mut self, now: Time, operation: Operation<T>) {
         self.budget.earn(self.operations.len());
         self.connections.note_operation(now);
-        let mut operation = Operation::new(now, op, *deadlines.start(), Purpose::Caller(tag));
-        (operation.latest_deadline, operation.is_patient) = (*deadlines.end(), is_patient);
         let slot = Slot(self.operations.insert(operation));
         self.advance(now, slot);
     }
@@ -219,7 +219,7 @@ impl<T> Router<T> {
         self.advance(now, slot);
     }
 
-    fn end_unsent(&mut self, tag: T, error: Error) {
+    pub(super) fn end_unsent(&mut self, tag: T, error: Error) {
         let completion = Completion {
             result: Err(error),
             hops: 0,
@@ -332,7 +332,7 @@ impl<T> Router<T> {
                 // A full queue still takes about half of what it is sent, so its retries would pay for themselves.
                 // An operation that was never refused may be for another range, which should not wait for that one.
                 let is_overloaded = self.operations[slot.0].has_met_overload()
-                    && self.overload.has_refused_since(attempt.awaited_since);
+                    && self.overload_of(slot).has_refused_since(attempt.awaited_since);
                 self.refund(now, slot, if is_overloaded { 1 } else { REFUNDED_RETRIES });
             }
             // A new leader that is asked for the right group sees nothing to correct, and sends no route.
@@ -358,7 +358,7 @@ impl<T> Router<T> {
         if !had_stamp && self.session.has_stamp(now) {
             self.announce(now, Event::Stamp);
         }
-        if self.connections.check_for_clog(now, peer) {
+        if self.connections.is_clogged(now, peer) {
             self.unclog(now, connection);
         } else if was_silent {
             self.announce(now, Event::Reachable);
@@ -380,8 +380,13 @@ impl<T> Router<T> {
     /// Hand over the responses that have arrived first, or a pause of the driver's will pass for silence.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect<T>>) -> Time {
         self.check_connections(now);
-        while let Some(slot) = self.next_due(now) {
-            self.advance(now, slot);
+        loop {
+            while let Some(slot) = self.next_due(now) {
+                self.advance(now, slot);
+            }
+            if !self.give_turns(now) {
+                break;
+            }
         }
         let retry_at = self.next_retry_at();
         let stranded = self.agenda.awaiting(Event::Reachable).next().is_some();
@@ -390,7 +395,8 @@ impl<T> Router<T> {
         effects.append(&mut self.effects);
         // An idle client needs no timer. Its connections are checked when it next has work.
         let wake_at = redial_at.min(retry_at).min(self.connections.next_check());
-        self.agenda.earliest().map_or(Time::NEVER, |(at, _)| at.min(wake_at))
+        let turn_at = self.next_turn_at(now);
+        self.agenda.earliest().map_or(turn_at, |(at, _)| at.min(wake_at).min(turn_at))
     }
 
     /// Returns an operation whose appointment has come, or else one whose retry has just been paid for.
@@ -469,10 +475,22 @@ impl<T> Router<T> {
 
     /// Acts on the answer to one attempt, however late it is and whatever others are open.
     fn conclude(&mut self, now: Time, slot: Slot, attempt: &Attempt, response: Response) {
+        let only_located = matches!(self.operations[slot.0].op, Op::Write { .. }) && !attempt.writes;
+        match response.outcome {
+            Outcome::Failed(_) if response.queue_is_full => {
+                self.release_place(now, slot, Feedback::QueueIsFull)
+            }
+            Outcome::Failed(_) => self.release_place(now, slot, Feedback::Other),
+            _ if only_located => {}
+            _ if !attempt.is_first => self.release_place(now, slot, Feedback::Retried),
+            _ => {
+                let queued = Duration::from_millis(response.queue_millis.into());
+                self.release_place(now, slot, Feedback::Served { queued });
+            }
+        }
         let operation = &mut self.operations[slot.0];
         operation.hops = operation.hops.saturating_add(response.forwards);
         operation.root_restarts = operation.root_restarts.saturating_add(response.root_restarts);
-        let only_located = matches!(operation.op, Op::Write { .. }) && !attempt.writes;
         if let Some(receipt) = response.receipt {
             let may_repeat = !matches!(operation.op, Op::Write { .. });
             if may_repeat && self.receipts.doubt(&receipt, &attempt.seen) {
@@ -513,10 +531,7 @@ impl<T> Router<T> {
             failure.kind = FailureKind::Busy;
         }
         if failure.kind == FailureKind::Overloaded {
-            self.handle_overload(now);
-            if self.overload.has_lasted(now) && response.queue_is_full {
-                self.connections.note_full_queue(now, attempt.peer);
-            }
+            self.handle_overload(now, slot);
         }
         let operation = &mut self.operations[slot.0];
         // A stamp from the future is turned away as busy, and a failure brings no other.
@@ -530,23 +545,36 @@ impl<T> Router<T> {
             operation.handle_lapse(self.not_after_of.is_none());
         }
         let pause = operation.fail(now, attempt, failure, &mut self.rng);
-        operation.heed_overload(self.overload.has_lasted(now));
-        match operation.next_step(now, &self.connections) {
+        self.heed_overload(now, slot);
+        match self.operations[slot.0].next_step(now, &self.connections) {
             Step::Try if !pause.is_zero() => self.schedule(now, slot, now + pause, None),
             _ => self.advance(now, slot),
         }
     }
 
     /// Notes an `OVERLOADED`. Once that proves to be no hiccup, the operations that were refused earlier stop waiting for
-    /// retries. They would otherwise keep their places until their deadlines, and leave the machines without work.
-    fn handle_overload(&mut self, now: Time) {
-        let had_lasted = self.overload.has_lasted(now);
-        self.overload.handle_refusal(now);
+    /// retries, which would only take the turns of new ones.
+    fn handle_overload(&mut self, now: Time, slot: Slot) {
         self.at_work = now;
-        if !had_lasted && self.overload.has_lasted(now) {
-            let waiting: Vec<_> = self.agenda.awaiting(Event::Budget).collect();
+        let Some(flow) = self.operations[slot.0].flow else { return };
+        let had_lasted = self.overload_of(slot).has_lasted(now);
+        self.admission.windows.handle_refusal(now, flow);
+        if !had_lasted && self.overload_of(slot).has_lasted(now) {
+            let waiting = self.agenda.awaiting(Event::Budget);
+            let waiting: Vec<_> = waiting.filter(|slot| self.operations[slot.0].flow == Some(flow)).collect();
             waiting.into_iter().for_each(|slot| self.wake_by(slot, now));
         }
+    }
+
+    /// Makes one refusal final, if the operation's leader has kept refusing.
+    fn heed_overload(&mut self, now: Time, slot: Slot) {
+        if self.operations[slot.0].has_met_overload() && self.overload_of(slot).has_lasted(now) {
+            self.operations[slot.0].accept_overload();
+        }
+    }
+
+    fn overload_of(&self, slot: Slot) -> Overload {
+        self.operations[slot.0].flow.map(|flow| self.admission.windows.overload(flow)).unwrap_or_default()
     }
 
     fn announce(&mut self, now: Time, event: Event) {
@@ -566,7 +594,7 @@ impl<T> Router<T> {
     pub(super) fn advance(&mut self, now: Time, slot: Slot) {
         self.operations[slot.0].allow_for_transfers(&self.connections);
         self.operations[slot.0].allow_for_slowness(self.at_work);
-        self.operations[slot.0].heed_overload(self.overload.has_lasted(now));
+        self.heed_overload(now, slot);
         self.set_aside_if_stuck(now, slot);
         let operation = &self.operations[slot.0];
         let lacks_stamp = matches!(operation.op, Op::Write { id: None, .. }) && !self.session.has_stamp(now);
@@ -613,10 +641,10 @@ impl<T> Router<T> {
             return;
         }
         operation.is_set_aside = self.stuck.admit(&operation.op);
-        match &mut operation.purpose {
-            Purpose::Caller(tag) if operation.is_set_aside => (self.give_up_place)(tag),
-            _ => operation.accept_outage(),
+        if !operation.is_set_aside {
+            operation.accept_outage();
         }
+        self.release_place(now, slot, Feedback::Other);
     }
 
     /// Pays for another attempt and makes it, or waits for its turn.
@@ -692,10 +720,6 @@ impl<T> Router<T> {
 
     fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>, any_replica: bool) {
         let operation = &mut self.operations[slot.0];
-        if operation.is_unsent_call() && self.connections.is_swamped(now, peer, operation.deadline - now) {
-            let failure = Failure::new(FailureKind::Overloaded, BACKLOG_REFUSAL);
-            return self.finish(now, slot, Err(Error::Refused(Cause::Failed(Box::new(failure)))), None);
-        }
         let connection = self.connections.id(peer);
         if let Op::Write { id, .. } = &mut operation.op
             && !operation.has_foreign_id
@@ -740,6 +764,7 @@ impl<T> Router<T> {
             writes,
             detour,
             led,
+            is_first: operation.hops == 0,
             is_charged,
             seen: seen.clone(),
         };
@@ -814,7 +839,11 @@ impl<T> Router<T> {
     fn finish(&mut self, now: Time, slot: Slot, result: Result<Outcome, Error>, extras: Option<Extras>) {
         let (route, receipt) = extras.unwrap_or_default();
         self.cancel_appointment(slot);
+        self.release_place(now, slot, Feedback::Other);
         let operation = self.operations.remove(slot.0);
+        if let Some(flow) = operation.flow {
+            self.count_end(now, flow, result.is_ok());
+        }
         if operation.is_set_aside {
             self.stuck.release(&operation.op);
         }

@@ -1,7 +1,7 @@
 //! The operations that are set aside, because their range seems to be down.
 //!
-//! Such an operation may last until its deadline, and a caller can have thousands. If they kept their places in their
-//! driver's limit, the requests for healthy ranges would wait behind them. So they are counted here
+//! Such an operation may last until its deadline, and a caller can have thousands. If they kept their room in a
+//! proxy, the requests for healthy ranges would be refused. So they are counted here
 //! instead, against a bound of their own, and go on as before.
 
 use rightlink_wire::Op;

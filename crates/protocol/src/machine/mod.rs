@@ -288,7 +288,7 @@ impl Machine {
     /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.
     pub fn handle_queue(&mut self, queue: RequestQueue) {
         self.intake = Intake::new(queue);
-        if queue.is_full || queue.delay >= self.env.limits.balance_window {
+        if queue.is_backlog() {
             self.env.load.gauge.note_backlog(self.env.now);
         }
     }

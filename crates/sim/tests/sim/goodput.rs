@@ -82,11 +82,10 @@ fn edges_are_not_gathered_from_leaders_that_cannot_keep_up() -> Result<(), Viola
     overload_slowed_leaders(64, 8)
 }
 
-/// Bug 89 is open, so this is expected to fail. The queues have their real length, which outlasts the timeout here.
+/// The queues have their real length, which outlasts the timeout here (bug 89).
 #[test]
-#[should_panic(expected = "the throughput has fallen")]
-fn known_89_slow_leaders_with_long_queues_keep_their_throughput() {
-    overload_slowed_leaders(65_536, 3).unwrap();
+fn slow_leaders_with_long_queues_keep_their_throughput() -> Result<(), Violation> {
+    overload_slowed_leaders(65_536, 3)
 }
 
 fn overload_slowed_leaders(queue_limit: usize, periods: usize) -> Result<(), Violation> {

@@ -15,25 +15,22 @@ const PERIODS_AFTER: usize = 6;
 const RATE: u32 = 1700;
 const MACHINES_ON_HOST: usize = 6;
 
-/// Expected to fail (bug 73). About one seed in five shows it, and any change to the protocol changes which.
-/// So the test goes on until one does.
-///
-/// A seed counts only if the load is no overload: it is served in full without the fault, and in the end by the survivors.
+/// Requests used to fail with about one seed in five (bug 73).
 #[test]
-#[should_panic(expected = "the host's failure cost requests")]
-fn known_73_a_load_that_the_survivors_can_carry_is_served_when_a_host_fails() {
-    let failed = |reports: &[Report]| reports.iter().map(|report| report.failed).sum::<usize>();
-    for seed in 25..125 {
-        let reports = run(seed, MACHINES_ON_HOST).unwrap();
-        let (just_after, last) = (&reports[PERIODS_BEFORE..][..2], reports.last().unwrap());
-        let has_recovered = last.failed == 0 && last.goodput > 0.95 * f64::from(RATE);
-        let is_shown = failed(just_after) > 0 && has_recovered && failed(&run(seed, 0).unwrap()) == 0;
-        assert!(!is_shown, "the host's failure cost requests with seed {seed}: {reports:#?}");
+fn a_load_that_the_survivors_can_carry_is_served_when_a_host_fails() -> Result<(), Violation> {
+    for seed in 25..33 {
+        let reports = run(seed)?;
+        let has_recovered = reports.last().unwrap().goodput > 0.95 * f64::from(RATE);
+        assert!(
+            has_recovered && reports.iter().all(|report| report.failed == 0),
+            "seed {seed}: {reports:#?}"
+        );
     }
+    Ok(())
 }
 
-/// Returns the reports of the periods before and after so many machines lose power.
-fn run(seed: u64, victims: usize) -> Result<Vec<Report>, Violation> {
+/// Returns the reports of the periods before and after the host's machines lose power.
+fn run(seed: u64) -> Result<Vec<Report>, Violation> {
     let limits = Limits { batch_rate: (RATE / 3) as f32, ..Limits::default() };
     let settings = Settings { leaf_records: 64, ..Settings::default() };
     let costs = Some(Costs::on_cores(18).divided_by(4));
@@ -46,7 +43,7 @@ fn run(seed: u64, victims: usize) -> Result<Vec<Report>, Violation> {
     let mut reports = Vec::new();
     for period in 0..PERIODS_BEFORE + PERIODS_AFTER {
         if period == PERIODS_BEFORE {
-            for machine in busiest_host(&world, victims) {
+            for machine in busiest_host(&world, MACHINES_ON_HOST) {
                 world.inject(Fault::Crash(machine, Crash::PowerCut))?;
             }
         }

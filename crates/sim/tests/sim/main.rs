@@ -50,6 +50,7 @@ mod unborn_groups;
 mod undated_keys;
 mod unsalvaged;
 mod upgrade;
+mod windows;
 
 /// The same allocator as in `rightlink-sim`, for the same reason.
 #[global_allocator]

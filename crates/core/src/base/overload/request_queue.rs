@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use rightlink_wire::{FailureKind, Outcome, Response};
 
+/// Clients keep their requests from waiting for much longer than this, and hold the rest back.
+pub const QUEUE_TARGET: Duration = Duration::from_millis(20);
+
 /// The state of the queue in which the driver keeps clients' requests until the machine takes them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RequestQueue {
@@ -14,6 +17,11 @@ pub struct RequestQueue {
 }
 
 impl RequestQueue {
+    /// Whether clients may be asking for more than the machine serves.
+    pub fn is_backlog(&self) -> bool {
+        self.is_full || self.delay >= QUEUE_TARGET
+    }
+
     /// Whether a request with so much time left would be answered too late to be of use.
     pub fn is_too_slow_for(&self, time_left: Option<Duration>) -> bool {
         time_left.is_some_and(|time_left| time_left <= self.delay)

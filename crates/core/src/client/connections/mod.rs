@@ -35,9 +35,9 @@ use self::pipeline::Pipeline;
 pub use self::transfer::Transfer;
 use super::Effect;
 use super::agenda::Slot;
-use super::backoff::{Ration, backoff};
+use super::backoff::backoff;
 use super::demand::Demand;
-use crate::{MODEST_REQUESTS, Time};
+use crate::Time;
 
 /// How long a machine that owes answers may say nothing at all, before it counts as silent.
 pub const MIN_PATIENCE: Duration = Duration::from_millis(120);
@@ -128,7 +128,6 @@ struct Machine {
     offload: OffloadRequest,
     transfer: Transfer,
     pipeline: Pipeline,
-    ration: Ration,
     /// It serves requests that name no group, and teaches no routes.
     is_proxy: bool,
     /// How many rounds of questions its latest silence has had.
@@ -231,7 +230,6 @@ impl Connections {
                 offload: OffloadRequest::default(),
                 transfer: Transfer::default(),
                 pipeline: Pipeline::default(),
-                ration: Ration::default(),
                 is_proxy: false,
                 checks: 0,
                 probed: Vec::new(),
@@ -421,33 +419,17 @@ impl Connections {
         let machine = self.machine_mut(peer);
         machine.state = State::Closed { redial_at: now + pause };
         machine.transfer.break_off();
-        machine.pipeline.break_off(now);
+        machine.pipeline = Pipeline::default();
         machine.failures = machine.failures.saturating_add(1);
         std::mem::take(&mut machine.awaited)
     }
 
     pub fn sent(&mut self, now: Time, peer: Peer, request: u64, deadline: Time, slot: Slot) {
         self.machine_mut(peer).pipeline.handle_sent(now, request, deadline);
-        self.machine_mut(peer).ration.handle_sent();
         self.machine_mut(peer).awaited.insert(request, slot);
         if self.machine(peer).state == (State::Open { quiet_since: None }) {
             self.set_state(peer, State::Open { quiet_since: Some(now) });
         }
-    }
-
-    /// Whether the machine has been refusing requests or answering them too late, and would do so again for one with so
-    /// much time left. A machine that does not answer at all is probed for instead, which takes a few requests, and no more:
-    /// a slow one falls silent after each batch of answers.
-    pub fn is_swamped(&self, now: Time, peer: Peer, time_left: Duration) -> bool {
-        let machine = self.machine(peer);
-        let owes_answers = machine.awaited.len() >= MODEST_REQUESTS;
-        (owes_answers && machine.ration.is_spent(now))
-            || ((owes_answers || machine.is_open()) && machine.pipeline.is_too_long_for(time_left))
-    }
-
-    /// Notes that the machine's queue is full, in an overload that has lasted.
-    pub fn note_full_queue(&mut self, now: Time, peer: Peer) {
-        self.machine_mut(peer).ration.handle_full_queue(now);
     }
 
     /// Whether a later request has been answered, and so has every earlier one but this.
@@ -457,9 +439,9 @@ impl Connections {
         overtaken.map(|(&request, _)| request).eq([request])
     }
 
-    /// See [`Pipeline::check_for_clog`].
-    pub fn check_for_clog(&mut self, now: Time, peer: Peer) -> bool {
-        self.machine_mut(peer).pipeline.check_for_clog(now)
+    /// See [`Pipeline::is_clogged`].
+    pub fn is_clogged(&self, now: Time, peer: Peer) -> bool {
+        self.machine(peer).pipeline.is_clogged(now)
     }
 
     /// Returns when `request` was last seen to be waiting behind others that were getting on, if it was.
@@ -509,20 +491,14 @@ impl Connections {
                 (2 * (now - since)).max(machine.patience / 2).clamp(MIN_PATIENCE, MAX_PATIENCE);
         }
         (machine.failures, machine.answered_at, machine.heard_at) = (0, now, now);
-        let failure = if let Outcome::Failed(failure) = outcome { Some(failure.kind) } else { None };
-        match failure {
-            Some(FailureKind::Overloaded) => machine.pipeline.handle_refusal(now, request),
-            Some(FailureKind::Busy | FailureKind::Unavailable | FailureKind::Unknown)
-                if !response.queue_is_full =>
-            {
-                machine.pipeline.handle_unserved(now, request)
-            }
-            _ => machine.pipeline.handle_answer(now, request, response.queue_is_full),
-        }
-        if failure != Some(FailureKind::Overloaded) {
-            machine.ration.handle_taken();
-        }
         let slot = machine.awaited.remove(&request);
+        match outcome {
+            Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded => {
+                machine.pipeline.handle_refusal(now, request)
+            }
+            Outcome::Failed(_) => machine.pipeline.handle_answer(now, request, false),
+            _ => machine.pipeline.handle_answer(now, request, slot.is_none()),
+        }
         let quiet_since = (!machine.awaited.is_empty()).then_some(now);
         self.set_state(peer, State::Open { quiet_since });
         slot
@@ -618,7 +594,7 @@ mod tests {
     use super::*;
 
     /// Sends a request with 300 ms left every 50 ms. Each gets this answer 400 ms later.
-    fn is_swamped_by_late(outcome: Outcome) -> bool {
+    fn is_clogged_by_late(outcome: Outcome) -> bool {
         let mut connections = Connections::new(Rng::with_seed(1));
         let peer = connections.introduce(&"m1".to_owned().into());
         let at = |step: u64| Time::ZERO + Duration::from_millis(50 * step);
@@ -626,17 +602,18 @@ mod tests {
         for step in 0..=30 {
             connections.sent(at(step), peer, step, at(step + 6), Slot(step as usize));
             if let Some(request) = step.checked_sub(8) {
+                connections.forget(peer, request);
                 connections.answered(at(step), peer, &Response::plain(request, outcome.clone()));
             }
         }
-        connections.is_swamped(at(30), peer, Duration::from_millis(300))
+        connections.is_clogged(at(30), peer)
     }
 
     #[test]
     fn requests_that_wait_for_a_stopped_group_are_not_taken_for_a_long_queue() {
-        assert!(is_swamped_by_late(Outcome::Written));
+        assert!(is_clogged_by_late(Outcome::Written));
         for kind in [FailureKind::Busy, FailureKind::Unavailable, FailureKind::Unknown] {
-            assert!(!is_swamped_by_late(Outcome::failed(kind, "")), "{kind:?}");
+            assert!(!is_clogged_by_late(Outcome::failed(kind, "")), "{kind:?}");
         }
     }
 }

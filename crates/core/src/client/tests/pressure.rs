@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
+use rightlink_tree::{Fences, GroupId};
+use rightlink_wire::{FailureKind, Op, Outcome, Request, Response, Route};
 
-use crate::client::{Backlog, Cause, ConnectionId, Effect, Error, Router, Turn};
+use crate::client::{Cause, ConnectionId, Effect, Error, Lane, Router};
 use crate::{RequestQueue, Time};
 
 const TIMEOUT_MS: u64 = 5000;
+/// An overload is shed once it has outlasted the timeout, and so within this time.
+const ONSET_MS: u64 = TIMEOUT_MS + 500;
 /// What the machine serves in a millisecond, unless a test changes it.
 const CAPACITY: u64 = 10;
 /// The Rust client's default.
@@ -34,17 +37,20 @@ struct Rig {
     capacity: u64,
     /// The machine's answers come together, once in so long.
     turn_ms: u64,
-    /// The queue is the machine's own, so its answers say when that is long.
+    /// The queue is the machine's own, so its answers say how long that is.
     reports_queue: bool,
+    /// Its next answer teaches the route to all keys. A proxy's never does.
+    teaches_route: bool,
     max_in_flight: usize,
     network_ms: u64,
     timeout_ms: u64,
     now_ms: u64,
-    /// An operation's tag is the time of its submission.
-    router: Router<u64>,
-    backlog: Backlog<u64>,
-    queue: VecDeque<(ConnectionId, u64)>,
-    answers: VecDeque<(u64, ConnectionId, u64)>,
+    /// An operation's tag is the time of its submission, and its lane's limit.
+    router: Router<(u64, usize)>,
+    /// Each request with the time of its arrival.
+    queue: VecDeque<(u64, ConnectionId, u64)>,
+    /// Each answer with the time when it is due, and how long its request has queued, in whole turns.
+    answers: VecDeque<(u64, ConnectionId, u64, u64)>,
     /// The lookups of [`STALLED_KEY`], each with the time of its refusal.
     held: VecDeque<(Time, ConnectionId, u64)>,
     record: Record,
@@ -65,20 +71,25 @@ struct Record {
 impl Rig {
     /// Returns a rig that has run for a second at half its capacity.
     fn warm() -> Rig {
-        let (router, (backlog, queue, answers, record)) =
-            (Router::new(1, &["m:1".into()]), Default::default());
+        Rig::warm_with(true)
+    }
+
+    fn warm_with(teaches_route: bool) -> Rig {
+        let lane_of = |&(_, limit): &(u64, usize)| Lane { number: 0, max_in_flight: limit as u32 };
+        let router = Router::new(1, &["m:1".into()]).in_lanes(lane_of);
+        let (queue, answers, record) = Default::default();
         let mut rig = Rig {
             queue_limit: usize::MAX,
             healthy_one_in: 1,
             capacity: CAPACITY,
             turn_ms: 1,
             reports_queue: false,
+            teaches_route,
             max_in_flight: MAX_IN_FLIGHT,
             network_ms: 1,
             timeout_ms: TIMEOUT_MS,
             now_ms: 0,
             router,
-            backlog,
             queue,
             answers,
             held: VecDeque::new(),
@@ -95,6 +106,11 @@ impl Rig {
         Rig { capacity: 10 * CAPACITY, ..rig }
     }
 
+    fn submit(&mut self, key: &'static str, timeout_ms: u64, tag: u64) {
+        let (now, deadline) = (at(self.now_ms), at(self.now_ms + timeout_ms));
+        self.router.submit(now, Op::Get { key: key.into() }, deadline, (tag, self.max_in_flight));
+    }
+
     /// Submits a burst of lookups, and returns how many are served in the next ten seconds.
     fn serve_burst(&mut self, lookups: u64) -> usize {
         self.offer(lookups, 1).served.len() + self.offer(0, 10_000).served.len()
@@ -107,27 +123,42 @@ impl Rig {
 
     /// In each millisecond, submits as many lookups as `count` gives for the number that are unfinished.
     fn run(&mut self, span_ms: u64, count: impl Fn(u64) -> u64) -> Record {
+        self.run_timed(span_ms, |_, unfinished| count(unfinished))
+    }
+
+    /// Does the same, and tells `count` the time too.
+    fn run_timed(&mut self, span_ms: u64, count: impl Fn(u64, u64) -> u64) -> Record {
         for _ in 0..span_ms {
             self.now_ms += 1;
             let now = at(self.now_ms);
-            for (connection, id) in self.queue.drain(..self.queue.len().min(self.capacity as usize)) {
+            for (came_ms, connection, id) in self.queue.drain(..self.queue.len().min(self.capacity as usize))
+            {
                 self.answers.push_back((
                     self.now_ms.next_multiple_of(self.turn_ms) + self.network_ms,
                     connection,
                     id,
+                    (self.now_ms - came_ms - 1) / self.turn_ms * self.turn_ms,
                 ));
             }
             let arrived = self.answers.iter().take_while(|answer| answer.0 <= self.now_ms).count();
-            for (_, connection, id) in self.answers.drain(..arrived) {
+            for (_, connection, id, queued_ms) in self.answers.drain(..arrived) {
                 let outcome = match id % self.healthy_one_in {
                     0 => Outcome::Value(None),
                     _ => Outcome::failed(FailureKind::Unavailable, "the range is down"),
                 };
-                let queue_is_full = self.reports_queue && self.queue.len() as u64 >= 1000 * self.capacity;
+                let queue_millis = if self.reports_queue { queued_ms as u16 } else { 0 };
+                let route = std::mem::take(&mut self.teaches_route).then(|| {
+                    Box::new(Route {
+                        fences: Fences::all(),
+                        group: GroupId(1),
+                        leader: "m:1".into(),
+                        replicas: Vec::new(),
+                    })
+                });
                 self.router.handle_response(
                     now,
                     connection,
-                    Response { queue_is_full, ..Response::plain(id, outcome) },
+                    Response { queue_millis, route, ..Response::plain(id, outcome) },
                 );
             }
             let due = self.held.iter().take_while(|held| held.0 <= now).count();
@@ -135,19 +166,8 @@ impl Rig {
                 let outcome = Outcome::failed(FailureKind::Unavailable, "the range has stalled");
                 self.router.handle_response(now, connection, Response::plain(id, outcome));
             }
-            for _ in 0..count((self.router.in_flight() + self.backlog.len()) as u64) {
-                self.backlog.push(now, at(self.now_ms + self.timeout_ms), self.now_ms);
-            }
-            while let Some(turn) = self.backlog.next(now, self.router.in_flight(), self.max_in_flight) {
-                match turn {
-                    Turn::Send(began) => self.router.submit(
-                        now,
-                        Op::Get { key: "k".into() },
-                        at(began + self.timeout_ms),
-                        began,
-                    ),
-                    Turn::Refuse(began) => self.record.refused.push(self.now_ms - began),
-                }
+            for _ in 0..count(self.now_ms, self.router.in_flight() as u64) {
+                self.submit("k", self.timeout_ms, self.now_ms);
             }
             self.poll(now);
         }
@@ -173,7 +193,7 @@ impl Rig {
                 }
                 Effect::Send(connection, request) => {
                     if self.queue.len() < self.queue_limit {
-                        self.queue.push_back((connection, request.id));
+                        self.queue.push_back((self.now_ms, connection, request.id));
                     } else {
                         self.router.handle_response(
                             now,
@@ -184,14 +204,16 @@ impl Rig {
                     self.record.sent += 1;
                 }
                 Effect::Close(_) => self.queue.clear(),
-                Effect::Done(HASTY, _) => {}
-                Effect::Done(began, done) if done.result.is_ok() => {
-                    self.backlog.handle_served(now, self.router.in_flight());
+                Effect::Done((HASTY, _), _) => {}
+                Effect::Done((began, _), done) if done.result.is_ok() => {
                     self.record.served.push(self.now_ms - began)
                 }
                 Effect::Done(_, done) if done.hops > 0 => self.record.timed_out += 1,
-                Effect::Done(began, done) => {
-                    assert!(matches!(done.result, Err(Error::Refused(Cause::Failed(_)))), "{done:?}");
+                Effect::Done((began, _), done) => {
+                    assert!(
+                        matches!(done.result, Err(Error::Refused(Cause::Failed(_) | Cause::NoAnswer))),
+                        "{done:?}"
+                    );
                     self.record.refused.push(self.now_ms - began);
                 }
             }
@@ -208,14 +230,14 @@ fn p99(sorted: &[u64]) -> u64 {
 fn an_overload_is_served_at_capacity_and_the_rest_is_refused_early_and_unsent() {
     for factor in [2, 4, 10] {
         let mut rig = Rig { max_in_flight: TIGHT_LIMIT, ..Rig::warm() };
-        let onset = rig.offer(factor * CAPACITY, 3000);
-        let steady = rig.offer(factor * CAPACITY, 7000);
+        let onset = rig.offer(factor * CAPACITY, ONSET_MS);
+        let steady = rig.offer(factor * CAPACITY, 10_000 - ONSET_MS);
         let served = onset.served.len() + steady.served.len();
         assert!(served as u64 >= 95 * CAPACITY * 10_000 / 100, "{factor}: {served}");
         assert!(p99(&steady.served) <= 100, "{factor}: {}", p99(&steady.served));
         assert!(p99(&onset.served) <= 250, "{factor}: {}", p99(&onset.served));
         assert!(steady.refused.last().is_some_and(|&slowest| slowest <= 50), "{factor}");
-        assert!(steady.sent >= 4 * CAPACITY as usize * steady.batches, "{factor}: the batches fell apart");
+        assert!(steady.sent >= CAPACITY as usize * steady.batches, "{factor}: the batches fell apart");
 
         rig.offer(CAPACITY / 2, 500);
         let after = rig.offer(CAPACITY / 2, 1000);
@@ -229,14 +251,14 @@ fn with_the_default_limit_that_takes_only_as_much_longer_as_its_queue() {
     let queue_ms = (MAX_IN_FLIGHT - TIGHT_LIMIT) as u64 / CAPACITY;
     for factor in [2, 4, 10] {
         let mut rig = Rig::warm();
-        let onset = rig.offer(factor * CAPACITY, 3000 + queue_ms);
-        let steady = rig.offer(factor * CAPACITY, 7000);
+        let onset = rig.offer(factor * CAPACITY, ONSET_MS + queue_ms);
+        let steady = rig.offer(factor * CAPACITY, 10_000 - ONSET_MS);
         let served = onset.served.len() + steady.served.len();
         assert!(served as u64 >= 95 * CAPACITY * (10_000 + queue_ms) / 100, "{factor}: {served}");
         assert!(p99(&steady.served) <= 100 + queue_ms, "{factor}: {}", p99(&steady.served));
         assert!(p99(&onset.served) <= 250 + queue_ms, "{factor}: {}", p99(&onset.served));
         assert!(steady.refused.last().is_some_and(|&slowest| slowest <= 50), "{factor}");
-        assert!(steady.sent >= (factor.min(4) * CAPACITY) as usize * steady.batches, "{factor}");
+        assert!(steady.sent >= CAPACITY as usize * steady.batches, "{factor}");
 
         // Half the capacity is left to work the queue off.
         let draining = rig.offer(CAPACITY / 2, 500 + 2 * queue_ms);
@@ -253,12 +275,13 @@ fn so_it_is_with_the_default_limit_however_slow_the_bottleneck() {
         [1, 2, 4, 10, 40].into_iter().flat_map(|capacity| [(capacity, 2), (capacity, 10)])
     {
         let mut rig = Rig { capacity, ..Rig::warm() };
-        for span in 0..7 {
+        for span in 0..8 {
             let record = rig.offer(factor * capacity, 3000);
             let (served, case) = (record.served.len() as u64, (capacity, factor, span));
             assert!(served >= if span < 5 { 2100 } else { 2850 } * capacity, "{case:?}: {served}");
             assert!(rig.queue.len() <= 2 * MAX_IN_FLIGHT, "{case:?}");
-            assert!(span < 5 || (record.timed_out == 0 && p99(&record.refused) <= 250), "{case:?}");
+            assert!(span < 5 || record.timed_out == 0, "{case:?}");
+            assert!(span < 6 || p99(&record.refused) <= 250, "{case:?}");
         }
         rig.offer(0, TIMEOUT_MS);
         let after = rig.offer(capacity, 1000);
@@ -306,11 +329,11 @@ fn a_long_queue_that_takes_under_half_the_timeout_refuses_nothing() {
 fn a_machine_whose_queue_is_full_is_kept_busy_and_spared_most_of_the_refusing() {
     for factor in [2, 4, 10] {
         let mut rig = Rig { queue_limit: TIGHT_LIMIT, ..Rig::warm() };
-        rig.offer(factor * CAPACITY, 2000);
+        rig.offer(factor * CAPACITY, ONSET_MS);
         let steady = rig.offer(factor * CAPACITY, 3000);
         assert_eq!(steady.served.len() as u64, CAPACITY * 3000, "{factor}");
         assert!(steady.sent <= 2 * steady.served.len() + TIGHT_LIMIT, "{factor}: {}", steady.sent);
-        assert!(steady.refused.iter().all(|&took| took <= 1), "{factor}");
+        assert!(steady.refused.iter().all(|&took| took <= 50), "{factor}: {:?}", steady.refused.last());
 
         rig.offer(CAPACITY / 2, 500);
         let after = rig.offer(CAPACITY, 1000);
@@ -337,12 +360,17 @@ fn it_is_kept_as_busy_if_most_of_its_requests_are_for_a_range_that_is_down() {
     }
 }
 
+/// It ends too soon to be told from a cold start, so what it leaves is served for as long as its deadlines allow.
 #[test]
 fn a_short_steep_overload_does_not_keep_the_client_slow_for_a_whole_timeout() {
-    for (max_in_flight, recovery_ms) in [(TIGHT_LIMIT, 2500), (MAX_IN_FLIGHT, TIMEOUT_MS - 500)] {
-        let mut rig = Rig { max_in_flight, ..Rig::warm() };
+    for (max_in_flight, reports_queue) in [(TIGHT_LIMIT, false), (MAX_IN_FLIGHT, true)] {
+        let mut rig = Rig { max_in_flight, reports_queue, ..Rig::warm() };
         rig.offer(10 * CAPACITY, 1500);
-        rig.offer(CAPACITY / 2, recovery_ms);
+        rig.offer(CAPACITY / 2, 500);
+        let meanwhile = rig.offer(CAPACITY / 2, 2500);
+        let quick = meanwhile.served.iter().filter(|&&took| took <= 60).count() as u64;
+        assert!(quick >= 2450 * CAPACITY / 2 && meanwhile.refused.is_empty(), "{max_in_flight}: {quick}");
+        rig.offer(CAPACITY / 2, 1000);
         let after = rig.offer(CAPACITY / 2, 500);
         assert!(after.refused.is_empty() && p99(&after.served) <= 5, "{max_in_flight}");
     }
@@ -394,7 +422,7 @@ fn a_loader_with_a_fixed_number_under_way_is_served_in_order_and_at_capacity() {
 /// Rule 5 in the client: requests for a dead range must not hold the others back.
 #[test]
 fn requests_that_get_no_answer_hold_no_others_back() {
-    let mut rig = Rig::warm();
+    let mut rig = Rig::warm_with(false);
     rig.capacity = 0;
     assert_eq!(rig.offer(2000, 1).sent, 2000);
 }
@@ -405,7 +433,7 @@ fn hasty_callers_on_a_slow_network_get_no_other_call_refused() {
     let mut rig = Rig { network_ms: 3000, ..Rig::warm() };
     for _ in 0..1200 {
         let now_ms = rig.now_ms;
-        rig.router.submit(at(now_ms), Op::Get { key: "k".into() }, at(now_ms + 100), HASTY);
+        rig.submit("k", 100, HASTY);
         let record = rig.offer(2, 10);
         assert!(record.refused.is_empty() && record.timed_out == 0, "at {now_ms} ms");
     }
@@ -425,37 +453,23 @@ fn a_stall_that_outlasts_the_timeout_refuses_nothing_once_it_is_over() {
 /// A scanner has one request in flight, so its excess never reaches a machine, and no machine could refuse it.
 #[test]
 fn a_scanner_that_is_given_twice_what_it_can_send_refuses_the_excess_early() {
-    let (mut backlog, mut answer_at) = (Backlog::default(), None);
-    let (mut served, mut refused) = (Vec::new(), Vec::new());
-    for ms in 0..10_000 {
-        if answer_at.take_if(|&mut answer_at| answer_at == ms).is_some() {
-            backlog.handle_served(at(ms), 1);
-        }
-        if ms % 10 == 0 {
-            backlog.push(at(ms), at(ms + TIMEOUT_MS), ms);
-        }
-        while let Some(turn) = backlog.next(at(ms), usize::from(answer_at.is_some()), 1) {
-            match turn {
-                Turn::Send(due) => served.push(*answer_at.insert(ms + 20) - due),
-                Turn::Refuse(due) => refused.push((due, ms - due)),
-            }
-        }
-    }
-    assert!(served.len() == 500 && served.iter().all(|&took| took <= 250));
-    assert!(refused.len() >= 490 && refused.iter().all(|&(due, took)| took <= 50 || due < 3000));
+    let mut rig = Rig { max_in_flight: 1, network_ms: 19, ..Rig::warm() };
+    let mut offer = |span_ms: u64| rig.run_timed(span_ms, |now_ms, _| u64::from(now_ms % 10 == 0));
+    let (onset, steady) = (offer(ONSET_MS), offer(10_000 - ONSET_MS));
+    let served = [onset.served, steady.served].concat();
+    assert!(served.len() >= 499 && served.iter().all(|&took| took <= 250), "{served:?}");
+    assert!(onset.refused.len() + steady.refused.len() >= 490);
+    assert!(steady.refused.iter().all(|&took| took <= 60), "{:?}", steady.refused);
 }
 
 #[test]
 fn an_operation_expires_on_time_behind_one_that_has_longer() {
-    let mut backlog = Backlog::default();
-    for (name, deadline) in [("patient", 900), ("hasty", 100), ("between", 300)] {
-        backlog.push(at(0), at(deadline), name);
+    let mut rig = Rig { max_in_flight: 1, capacity: 0, ..Rig::warm() };
+    rig.submit("k", TIMEOUT_MS, HASTY);
+    for timeout_ms in [900, 100, 300] {
+        rig.submit("k", timeout_ms, rig.now_ms);
     }
-    for (name, deadline) in [("hasty", 100), ("between", 300), ("patient", 900)] {
-        assert_eq!(backlog.next(at(deadline - 1), 1, 1), None);
-        assert_eq!(backlog.wake_at(), at(deadline));
-        assert_eq!(backlog.next(at(deadline), 1, 1), Some(Turn::Refuse(name)));
-    }
+    assert_eq!(rig.offer(0, 1000).refused, [100, 300, 900]);
 }
 
 #[test]
@@ -473,12 +487,13 @@ fn a_request_says_how_much_time_it_has_left() {
 /// The calls come all at once, and take a second to serve. A stall in the middle says nothing about that pace.
 #[test]
 fn a_burst_that_meets_a_stall_is_served_if_there_is_still_time() {
-    let mut backlog = Backlog::default();
-    (0..1000).for_each(|call| backlog.push(at(0), at(TIMEOUT_MS), call));
-    for (call, ms) in (0..300).chain(3000..3700).enumerate() {
-        backlog.handle_served(at(ms), 1);
-        assert_eq!(backlog.next(at(ms), 0, 1), Some(Turn::Send(call)));
-    }
+    let mut rig = Rig { max_in_flight: 2, capacity: 1, ..Rig::warm() };
+    rig.offer(0, 10);
+    let mut served = rig.offer(1000, 1).served.len() + rig.offer(0, 300).served.len();
+    rig.capacity = 0;
+    served += rig.offer(0, 2700).served.len();
+    rig.capacity = 1;
+    assert_eq!(served + rig.offer(0, 1000).served.len(), 1000);
 }
 
 /// Between the bursts the connection is always busy with a trickle, so its pace is that of the trickle (bug 89).
@@ -512,15 +527,14 @@ fn nor_are_those_of_hasty_callers_on_a_slow_link() {
 fn a_hasty_call_in_a_long_queue_gets_no_other_call_refused() {
     let mut rig = Rig { capacity: 4, reports_queue: true, ..Rig::warm() };
     rig.run(5000, |unfinished| 9000 - unfinished);
-    rig.router.submit(at(rig.now_ms), Op::Get { key: "k".into() }, at(rig.now_ms + 3000), HASTY);
+    rig.submit("k", 3000, HASTY);
     let record = rig.run(20_000, |unfinished| 9000_u64.saturating_sub(unfinished));
     assert_eq!((record.refused.len(), record.timed_out), (0, 0));
 }
 
-/// Expected to fail (bug 89). The queue takes 3 s of the 5 s, and the guide promises that such a caller is only slowed down.
+/// The queue takes 3 s of the 5 s (bug 89).
 #[test]
-#[should_panic(expected = "the caller was refused")]
-fn known_89_a_caller_that_waits_for_its_answers_is_only_slowed_down() {
+fn a_caller_that_waits_for_its_answers_is_only_slowed_down() {
     let mut rig = Rig { capacity: 4, reports_queue: true, ..Rig::warm() };
     let refused = rig.run(8000, |unfinished| (12_000 - unfinished).min(50)).refused.len();
     assert!(refused == 0, "the caller was refused: {refused}");
@@ -581,10 +595,9 @@ fn what_a_slow_link_has_kept_of_the_limit_ends_with_it() {
     }
 }
 
-/// Expected to fail (bug 89). The link takes over half the timeout, so the limit never lets the queue become short.
+/// The link takes over half the timeout, which must not keep the window small (bug 89).
 #[test]
-#[should_panic(expected = "the load is still refused")]
-fn known_89_a_steady_load_on_a_slow_link_is_served_again_after_an_overload() {
+fn a_steady_load_on_a_slow_link_is_served_again_after_an_overload() {
     let mut rig = Rig { network_ms: 110, ..Rig::after_overload(200, true, 7000) };
     rig.offer(2, 60_000);
     let refused = rig.offer(2, 4000).refused.len();
@@ -596,18 +609,16 @@ fn known_89_a_steady_load_on_a_slow_link_is_served_again_after_an_overload() {
 fn a_healthy_range_is_served_beside_a_stalled_one_after_an_overload() {
     let (mut rig, mut refused) = (Rig::after_overload(3000, false, 12_300), 0);
     for ms in 0..60_000 {
-        let (now, deadline) = (at(rig.now_ms), at(rig.now_ms + rig.timeout_ms));
-        rig.router.submit(now, Op::Get { key: STALLED_KEY.into() }, deadline, HASTY);
+        rig.submit(STALLED_KEY, rig.timeout_ms, HASTY);
         let record = rig.offer(u64::from(ms % 3000 == 7), 1);
         refused += if ms >= 30_000 { record.refused.len() } else { 0 };
     }
     assert!(refused == 0, "the healthy range is refused: {refused}");
 }
 
-/// Expected to fail (bug 89). The pause ends the limit although the machine is as slow as before, so the burst is sent whole.
+/// The machine is as slow as before, so the pause must not open the window (bug 89).
 #[test]
-#[should_panic(expected = "the excess was not refused")]
-fn known_89_the_excess_of_a_burst_is_refused_unsent_after_a_pause_in_an_overload() {
+fn the_excess_of_a_burst_is_refused_unsent_after_a_pause_in_an_overload() {
     let mut rig = Rig { capacity: 1, reports_queue: true, ..Rig::warm() };
     rig.offer(4, 15_000);
     rig.offer(0, 10_000);

@@ -7,7 +7,7 @@ use rightlink_tree::{Fences, GroupId, Point, RowsBuilder};
 use rightlink_wire::*;
 
 use crate::Time;
-use crate::client::{Completion, ConnectionId, Effect, Error, Router, value_bytes};
+use crate::client::{Completion, ConnectionId, Effect, Error, Lane, Router, value_bytes};
 
 pub const TIMEOUT_MS: u64 = 5000;
 
@@ -129,7 +129,7 @@ impl World {
             handshake_queues: BTreeMap::new(),
             ended: BTreeMap::new(),
             now: Time::ZERO,
-            router: Router::new(seed, &addresses),
+            router: Router::new(seed, &addresses).in_lanes(|_| Lane { number: 0, max_in_flight: u32::MAX }),
             submitted: 0,
             sockets: BTreeMap::new(),
             news: BTreeMap::new(),

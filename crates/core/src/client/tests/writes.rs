@@ -155,6 +155,7 @@ fn an_unanswered_attempt_that_is_forgotten_to_make_room_leaves_the_write_in_doub
         detour: None,
         led: None,
         seen: Default::default(),
+        is_first: false,
         is_charged: false,
     };
     assert!((0..100).any(|request| operation.begin(attempt(request)).is_some()));

@@ -11,9 +11,6 @@ use rightlink_wire::{FailureKind, Outcome, Response};
 use crate::base::limits::MODEST_REQUESTS;
 use crate::{MachineId, RequestQueue, Time};
 
-/// From this delay on, the machine's answers say that its queue is long.
-const LONG_DELAY: Duration = Duration::from_secs(1);
-
 /// Admits or refuses requests, by the state of the queue.
 #[derive(Default)]
 pub struct Intake {
@@ -32,7 +29,6 @@ impl Intake {
     pub fn annotate(&self, mut response: Response) -> Response {
         if !matches!(response.outcome, Outcome::Failed(_)) {
             response.queue_millis = self.queue.delay.as_millis().try_into().unwrap_or(u16::MAX);
-            response.queue_is_full |= self.queue.delay >= LONG_DELAY;
         }
         response
     }
@@ -67,19 +63,11 @@ impl Intake {
 mod tests {
     use super::*;
 
-    /// On a refusal the same field would have the client ration its requests.
     #[test]
-    fn only_successes_say_that_the_queue_is_long() {
-        let says_so = |delay, outcome| {
-            Intake::new(RequestQueue { delay, is_full: false })
-                .annotate(Response::plain(1, outcome))
-                .queue_is_full
-        };
-        assert!(says_so(LONG_DELAY, Outcome::Value(None)));
-        assert!(!says_so(LONG_DELAY / 2, Outcome::Value(None)));
-        assert!(!says_so(
-            LONG_DELAY,
-            Outcome::failed(FailureKind::Overloaded, "the group has too much work")
-        ));
+    fn only_successes_say_how_long_the_queue_is() {
+        let intake = Intake::new(RequestQueue { delay: Duration::from_millis(30), is_full: false });
+        let millis = |outcome| intake.annotate(Response::plain(1, outcome)).queue_millis;
+        assert_eq!(millis(Outcome::Value(None)), 30);
+        assert_eq!(millis(Outcome::failed(FailureKind::Overloaded, "the group has too much work")), 0);
     }
 }

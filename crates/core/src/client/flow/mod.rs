@@ -1,0 +1,59 @@
+//! Flow control: how much a client has in flight, and what becomes of the rest.
+//!
+//! A *flow* is the operations of one lane for one group, and so for one leader. Each has a window and a queue of its own,
+//! so a range that is dead or slow holds no other back. After a failover the same flow feeds the new leader.
+//!
+//! | Module | Decides |
+//! |---|---|
+//! | `window` | how many of a flow's operations may be in flight |
+//! | `queues` | which waiting operation goes next, and which are refused unsent |
+//! | `forecast` | whether what waits can be served in time |
+//! | `line` | nothing: it holds one queue's operations, and finds those that have expired |
+//! | `admission` | nothing: it puts the windows and queues in front of the router |
+
+mod admission;
+mod forecast;
+mod line;
+mod queues;
+mod window;
+
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+
+pub(super) use self::admission::{Admission, Call};
+pub use self::queues::{Queues, Turn};
+pub(super) use self::window::{Feedback, Place};
+
+/// What the caller of an operation that a queue has refused is told.
+pub const QUEUE_REFUSAL: &str =
+    "the cluster answers more slowly than this client is asking, so this was not sent";
+
+/// A class of operations that wait only behind each other, such as those of one of a gateway's callers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Lane {
+    pub number: u32,
+    /// The largest size of each of its windows.
+    pub max_in_flight: u32,
+}
+
+impl Default for Lane {
+    fn default() -> Lane {
+        Lane { number: 0, max_in_flight: 16 * 1024 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Flow {
+    pub lane: Lane,
+    /// `None` for the keys to which the client has no route, as for all behind a proxy.
+    pub group: Option<GroupId>,
+}
+
+/// What a flow's window can take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Room {
+    pub places: usize,
+    /// The time that an operation needs once it is sent. It is zero unless answers keep coming.
+    pub needs: Duration,
+}

@@ -1,0 +1,236 @@
+//! How many of a flow's operations may be in flight.
+//!
+//! If a request left with `n` in flight and took the time `d`, then by Little's law `n * a / d` requests would take the
+//! time `a`. The window is sized so, for the shorter of two times:
+//!
+//! - **The delay without the machine's queue, with a quarter and [`QUEUE_TARGET`] more.** Each answer says how long requests wait there.
+//!   Only the machine can tell a queue from a slow link or disk, which takes any number of requests at once.
+//! - **Three quarters of the timeout.** This bounds a queue that no machine sees, such as one in the network.
+//!
+//! A window begins small, and doubles in each round trip in which it is used, as in TCP's slow start. It also doubles while no
+//! answer comes at all. That is no sign of a queue, and a link that has become slow must be filled before the calls expire.
+
+use std::time::Duration;
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+
+use super::{Flow, Room};
+use crate::Time;
+use crate::base::overload::request_queue::QUEUE_TARGET;
+use crate::client::backoff::Overload;
+
+/// Each window has this many more than its share of the delay, as in FAST TCP. So the windows of clients that compete
+/// converge on equal sizes, and none closes.
+const SLACK: f64 = 8.0;
+/// A new window has this share of its largest size, but at least so many places.
+const FIRST_SIZE: (f64, f64) = (1.0 / 16.0, 256.0);
+/// A window doubles for each such span in which answers are overdue.
+pub const SILENT_DOUBLING: Duration = Duration::from_millis(100);
+/// A window that has changed is remembered for this long after its last use.
+const MEMORY: Duration = Duration::from_secs(60);
+
+/// A client's windows. One is kept only while it differs from a new one.
+#[derive(Default)]
+pub struct Windows {
+    windows: IndexMap<Flow, Window, FxBuildHasher>,
+    /// How many of them have no room, unless silence has made some.
+    full: usize,
+    sweep_at: Time,
+}
+
+#[derive(Default)]
+struct Window {
+    size: f64,
+    /// The places that are taken.
+    taken: usize,
+    /// The number of the latest place that was given out, and of the latest whose operation has been served.
+    given: u64,
+    served: u64,
+    /// How many were in flight when the latest place was given out.
+    used: usize,
+    /// When the latest success came, how long it took, and how many were in flight when its request left.
+    served_at: Time,
+    delay: Duration,
+    depth: usize,
+    /// When any of its operations was last served, or it began to have some in flight.
+    quiet_since: Time,
+    /// When successes last began to come after a stall. A delay counts only from then.
+    resumed_at: Time,
+    /// The latest time at which the whole timeout of any operation so far would end.
+    patient_until: Time,
+    overload: Overload,
+}
+
+/// An operation's place in its window. It lasts until the operation ends, or one of its attempts fails.
+pub struct Place {
+    number: u64,
+    sent: Time,
+    in_flight: usize,
+    /// The timeout of the flow's most patient caller. A hasty one must not shrink the window of the others.
+    timeout: Duration,
+}
+
+/// Why a place is given back.
+#[derive(Clone, Copy)]
+pub enum Feedback {
+    /// The operation was served at the first attempt, by a machine at which requests are `queued` for so long.
+    Served { queued: Duration },
+    /// It was served at a later attempt.
+    Retried,
+    /// The machine had no room for it.
+    QueueIsFull,
+    /// It met some trouble of its own, so its delay says nothing of any queue.
+    Other,
+}
+
+impl Windows {
+    pub fn is_any_full(&self) -> bool {
+        self.full > 0
+    }
+
+    pub fn room(&self, now: Time, flow: Flow) -> Room {
+        match self.windows.get(&flow) {
+            Some(window) => Room {
+                places: (window.size_at(now, flow) as usize).saturating_sub(window.in_flight(flow)),
+                needs: window.time_needed(now),
+            },
+            None => Room { places: first_size(flow) as usize, needs: Duration::ZERO },
+        }
+    }
+
+    /// Gives a place to an operation that was allowed this `timeout` in all.
+    pub fn occupy(&mut self, now: Time, flow: Flow, timeout: Duration) -> Place {
+        if now >= self.sweep_at {
+            self.sweep_at = now + MEMORY;
+            self.windows.retain(|_, window| window.taken > 0 || now < window.patient_until + MEMORY);
+        }
+        self.update(now, flow, |window| {
+            if window.taken == 0 {
+                window.quiet_since = now;
+            }
+            (window.taken, window.given) = (window.taken + 1, window.given + 1);
+            window.patient_until = window.patient_until.max(now + timeout);
+            let (in_flight, timeout) = (window.in_flight(flow), window.patient_until - now);
+            window.used = in_flight;
+            Place { number: window.given, sent: now, in_flight, timeout }
+        })
+    }
+
+    pub fn release(&mut self, now: Time, flow: Flow, place: Place, feedback: Feedback) {
+        self.update(now, flow, |window| {
+            window.taken -= 1;
+            if matches!(feedback, Feedback::Served { .. } | Feedback::Retried) {
+                // What was sent in a silence may be what the link now needs.
+                window.size = window.size.max(window.size_at(now, flow).min(window.used as f64));
+                window.quiet_since = now;
+            }
+            match feedback {
+                Feedback::Served { .. } if flow.group.is_none() && place.number < window.served => {}
+                Feedback::Served { queued } => window.handle_served(now, flow, &place, queued),
+                Feedback::QueueIsFull => window.size = window.size.min((window.taken as f64).max(SLACK)),
+                Feedback::Retried | Feedback::Other => {}
+            }
+            window.size = window.size.min(largest(flow));
+        });
+    }
+
+    /// Returns what the flow's leader has lately refused.
+    pub fn overload(&self, flow: Flow) -> Overload {
+        self.windows.get(&flow).map(|window| window.overload).unwrap_or_default()
+    }
+
+    /// Notes an `OVERLOADED`.
+    pub fn handle_refusal(&mut self, now: Time, flow: Flow) {
+        self.update(now, flow, |window| window.overload.handle_refusal(now));
+    }
+
+    fn update<R>(&mut self, now: Time, flow: Flow, change: impl FnOnce(&mut Window) -> R) -> R {
+        let entry = self.windows.entry(flow);
+        let index = entry.index();
+        let window = entry.or_insert_with(|| Window { size: first_size(flow), ..Window::default() });
+        self.full -= usize::from(window.places(flow) == 0);
+        let result = change(window);
+        self.full += usize::from(window.places(flow) == 0);
+        if window.taken == 0 && window.size == first_size(flow) && window.overload.is_calm(now) {
+            self.windows.swap_remove_index(index);
+        }
+        result
+    }
+}
+
+fn largest(flow: Flow) -> f64 {
+    flow.lane.max_in_flight.max(1).into()
+}
+
+/// Without a route, requests that get no answer may be for one range among many, and must not hold the others back.
+fn first_size(flow: Flow) -> f64 {
+    let (share, least) = if flow.group.is_some() { FIRST_SIZE } else { (1.0, 0.0) };
+    (share * largest(flow)).max(least).min(largest(flow))
+}
+
+impl Window {
+    /// Keys without a route may be in any number of ranges. A request among them that a later one has overtaken has
+    /// passed every queue that they share, and waits for a range of its own, so it does not count.
+    fn in_flight(&self, flow: Flow) -> usize {
+        if flow.group.is_some() { self.taken } else { self.taken.min((self.given - self.served) as usize) }
+    }
+
+    fn places(&self, flow: Flow) -> usize {
+        (self.size as usize).saturating_sub(self.in_flight(flow))
+    }
+
+    /// Returns the size with what a silence has added.
+    fn size_at(&self, now: Time, flow: Flow) -> f64 {
+        let overdue = now - (self.quiet_since + 2 * self.delay);
+        if overdue < SILENT_DOUBLING || self.taken == 0 {
+            return self.size;
+        }
+        let doublings = overdue.div_duration_f64(SILENT_DOUBLING).min(32.0) as u32;
+        largest(flow).min(self.size * (1_u64 << doublings) as f64)
+    }
+
+    /// This shrinks with what is in flight, so refusing by it cannot keep it from being corrected.
+    fn time_needed(&self, now: Time) -> Duration {
+        let delay = self.delay.min(self.served_at - self.resumed_at);
+        if now - self.served_at >= delay {
+            return Duration::ZERO;
+        }
+        let micros = (delay + delay / 4 + delay.min(QUEUE_TARGET)).as_micros() as u64;
+        Duration::from_micros(micros * self.taken.min(self.depth) as u64 / self.depth as u64)
+    }
+
+    /// A window at most doubles in a round trip, and grows by only one while the leader refuses.
+    fn handle_served(&mut self, now: Time, flow: Flow, place: &Place, queued: Duration) {
+        let delay = now - place.sent;
+        if now - self.served_at > delay / 2 {
+            self.resumed_at = now;
+        }
+        self.served = self.served.max(place.number);
+        (self.served_at, self.delay, self.depth) = (now, delay, place.in_flight);
+        let longest = place.timeout - place.timeout / 4;
+        let mut allowed = longest;
+        // A request that was alone has made no queue, and says nothing of how many would fit.
+        if place.in_flight == 1 && self.size >= first_size(flow) {
+            return;
+        }
+        if !queued.is_zero() {
+            // The wait in a socket is only an upper bound, so no report counts for more than two thirds of the delay.
+            let rest = delay - queued.min(delay - delay / 3);
+            allowed = allowed.min(rest + rest / 4 + QUEUE_TARGET);
+        }
+        let fits = SLACK + place.in_flight as f64 * allowed.div_duration_f64(delay);
+        let least = if delay > longest {
+            0.0
+        } else if queued.is_zero() {
+            // A prompt answer to one of few is no reason to hold the next burst back.
+            self.size
+        } else {
+            // This stops the sending as surely, and the last few of a batch do not speak for all of it.
+            self.size.min(self.used as f64) - 1.0
+        };
+        let grown = self.size + if self.overload.is_calm(now) { 1.0 } else { self.size.recip() };
+        let usable = first_size(flow).max(2.0 * self.used as f64);
+        self.size = fits.min(grown).min(usable).max(least);
+    }
+}
