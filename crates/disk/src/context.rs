@@ -13,6 +13,7 @@ use crate::error::{DiskError, Doing, Result, contain, is_out_of_room};
 use crate::free_space::Room;
 use crate::fs::{FileSystem, SECTOR_BYTES};
 use crate::opened::Opened;
+use crate::pace::Pace;
 use crate::{SyncHook, free_space};
 
 type OnEvent = Box<dyn Fn(Result<DiskEvent>) + Send + Sync>;
@@ -22,6 +23,7 @@ pub(crate) struct Context {
     pub dir: PathBuf,
     pub room: Room,
     pub opened: Opened,
+    pub pace: Pace,
     /// As of the start, or of the last commit.
     pub trouble: Mutex<FileTrouble>,
     before_sync: Option<SyncHook>,
@@ -45,6 +47,7 @@ impl Context {
         Ok(Context {
             opened: Opened::new(fs.clone(), &dir, constant_files)?,
             room: Room::new(fs.clone(), &dir),
+            pace: Pace::default(),
             fs,
             dir,
             trouble: Mutex::default(),

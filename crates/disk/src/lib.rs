@@ -28,6 +28,7 @@ mod identity;
 pub mod log;
 mod note;
 mod opened;
+mod pace;
 mod recovery;
 mod scrub;
 mod seal;

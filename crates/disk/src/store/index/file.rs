@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::context::Context;
 use crate::error::{DiskError, Result};
-use crate::file::{DataFile, SYNC_BYTES};
+use crate::file::DataFile;
 use crate::fs::SECTOR_BYTES;
 use crate::identity::superblock::DiskId;
 use crate::seal::{checksum, seal_as, try_unseal};
@@ -134,7 +134,7 @@ impl IndexFile {
         let (place, bytes) = (place_at(room.offset, &bytes), pad(bytes));
         self.copies.iter().try_for_each(|copy| copy.write(room.offset, &bytes))?;
         self.unsynced_bytes += room.len;
-        if self.unsynced_bytes >= SYNC_BYTES {
+        if self.copies[0].is_sync_due(self.unsynced_bytes) {
             self.sync()?;
         }
         Ok(place)
