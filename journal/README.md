@@ -184,7 +184,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [82](bug-82-founders-lose-power.md) | Founders that lose power before their first sync need an operator | fixed |
 | [83](bug-83-bench-keeps-old-addresses.md) | `bench` never looked up a name again | fixed |
 | [84](bug-84-overload-during-handoffs.md) | An overloaded cluster gathered its edges, and served much less than it could | fixed |
-| [85](bug-85-restart-waits-for-a-drained-machine.md) | A cluster that restarted just after a drain waited for the drained machine | partly fixed |
+| [85](bug-85-restart-waits-for-a-drained-machine.md) | A cluster that restarted just after a drain waited for the drained machine | fixed |
 | [86](bug-86-copies-of-queued-requests.md) | Requests that waited in an overloaded machine's queue were sent again | fixed |
 | [87](bug-87-no-advice-beside-a-cut-off-voter.md) | `status` gave no `vouch` while the third member was cut off | fixed |
 | [88](bug-88-searches-keep-asking-a-dead-leader.md) | Searches kept asking a leader that had died just after a pause | fixed |

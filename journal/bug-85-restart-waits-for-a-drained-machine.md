@@ -1,6 +1,6 @@
 # Bug 85: a cluster that restarted just after a drain waited for the drained machine
 
-Status: partly fixed. A restart no longer waits, but in one rare case the drained machine now fails to leave.
+Status: fixed.
 
 ## How it showed
 
@@ -45,7 +45,7 @@ An independent reader looked for ways in which a drained machine now fails to le
 
 The first is fixed. A seed's answer put the removal in doubt again even after a member had confirmed it. The server takes in news for a tenth of a second while it stops, and only then looks whether to erase its directory.
 So a machine whose seed answered in that time would have said farewell, and exited with its directory intact. Now only a seed that brings the news of the removal causes the wait.
-`a_seed_that_answers_after_the_farewell_does_not_call_off_the_erasure`, in `crates/protocol/src/machine/races/farewell.rs`, fails without that. The server's part was found by reading. The second is under "What is left".
+`a_seed_that_answers_after_the_farewell_does_not_call_off_the_erasure`, in `crates/protocol/src/machine/races/farewell.rs`, fails without that. The server's part was found by reading. The second is [below](#a-kill-just-after-the-farewell).
 
 On real processes, a dead machine that was drained together with all the machines that it knew, and was restarted with their successors as seeds, erased itself in about a second.
 With TLS, one that was killed just after its farewell erased itself within a second of its restart: with no seed while the members that it knew still ran, and with a live seed after they had all been replaced.
@@ -53,9 +53,16 @@ A drained founder whose erasure was interrupted still leaves (bug 11). By readin
 
 A further reader saw the test of the late seed fail with the new condition taken out, and found by reading no way round the wait. A machine that already knows of its removal has it from a member, or from a seed or its disk, and in those two cases it is waiting already.
 
-## What is left
+## A kill just after the farewell
 
-A machine that is killed between its farewell and its erasure is no longer called, and its disk does not say that a member has confirmed its removal. If every machine that it knew has left when it next starts, and no seed answers,
-it keeps running, where it used to erase itself. That was seen on real processes. It holds no replica, and the cluster does not wait for it. A restart with a `--join` that names a member ends it.
-The fix is to record the confirmation on the disk before the farewell, which changes the log's format, and has not been tried.
-`known_85_a_machine_that_is_killed_after_its_farewell_leaves_with_nobody_to_ask`, in the same file as the test above, is expected to fail.
+A machine that was killed between its farewell and its erasure was no longer called, and its disk did not say that a member had confirmed its removal. If every machine that it knew had left when it next started, and no seed answered,
+it kept running, empty. That was seen on real processes.
+
+We first meant to log the confirmation, which needs a new record and a new row, works only in format 8, and would make a machine with a full log wait. But the server already has a durable note, by which a start finishes an
+erasure that was interrupted. It was only written too late, a tenth of a second after the farewell. Now it comes first, and the machine says farewell only when its driver allows it. No format changed.
+A machine that is removed while it is already stopping for a signal erases itself without a farewell, and is then called in vain, as after a farewell that was lost.
+
+### Replaced tests
+
+`known_85_a_machine_that_is_killed_after_its_farewell_leaves_with_nobody_to_ask` restarted a bare `Machine` after its farewell, which a server no longer does. Two tests replace it, and each failed without the mend.
+`a_machine_is_called_until_its_erasure_is_certain` shows that no farewell comes unasked, and `a_drained_machine_has_begun_its_erasure_when_its_farewell_is_heard` that a real server has its note by then.

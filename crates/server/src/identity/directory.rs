@@ -202,13 +202,18 @@ impl Directory {
         replace_durably(&OsFs, &self.path.join(IDENTITY), &identity.encode())
     }
 
-    /// A note comes first and goes last, so that a start which finds it finishes the work. What is left by then may
-    /// be an identity whose roster is from when the machine was the whole cluster.
-    pub fn erase(&self, owner: Owner) -> io::Result<()> {
+    /// Leaves the note by which any later start erases this owner's data, and returns its path.
+    pub fn begin_erasure(&self, owner: Owner) -> io::Result<PathBuf> {
         self.check_in_place()?;
         let note = self.path.join(owner.folder_name() + DRAINED);
         OsFs.open(&note)?;
-        self.locked.sync_all()?;
+        self.locked.sync_all().map(|()| note)
+    }
+
+    /// A note comes first and goes last, so that a start which finds it finishes the work. What is left by then may
+    /// be an identity whose roster is from when the machine was the whole cluster.
+    pub fn erase(&self, owner: Owner) -> io::Result<()> {
+        let note = self.begin_erasure(owner)?;
         OsFs.remove(&self.path.join(owner.folder_name()))?;
         let identity = self.path.join(IDENTITY);
         // Somebody may have put another machine's files here since the note was written.

@@ -147,6 +147,9 @@ impl Driver {
         }
         let Phase::Member(member) = &mut self.phase else { return Ok(()) };
         tracing::info!(event = "stopping", "handing over its groups and stopping");
+        if member.is_removed() {
+            member.bid_farewell(&self.host.directory)?;
+        }
         member.prepare_to_stop(Instant::now());
         self.due = Some(Instant::now());
         self.run_for(HANDOVER_PATIENCE, |phase| matches!(phase, Phase::Member(m) if m.leads_any_group()))?;

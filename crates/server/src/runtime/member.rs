@@ -22,6 +22,7 @@ use rightlink_tree::{Point, prefetch_bytes};
 use rightlink_wire::{Address, Op, Request, Response};
 
 use crate::ServerError;
+use crate::identity::directory::Directory;
 use crate::identity::directory::{IDENTITY, IDENTITY_MIRROR};
 use crate::identity::file::{Identity, Owner};
 use crate::identity::mark_lock::MarkLock;
@@ -441,6 +442,15 @@ impl Member {
 
     pub fn is_removed(&self) -> bool {
         self.machine.is_removed()
+    }
+
+    /// Has a machine that was removed say so, once no later start could go on with its directory.
+    pub fn bid_farewell(&mut self, directory: &Directory) -> Result<(), ServerError> {
+        directory
+            .begin_erasure(self.owner)
+            .map_err(ServerError::while_trying_to("erase the data of a drained machine"))?;
+        self.machine.allow_farewell();
+        Ok(())
     }
 
     /// Closes the disk and removes its mark. Returns whose data is now to be erased.

@@ -114,3 +114,26 @@ fn a_machine_that_is_alone_asks_its_seeds_and_stands_aside_if_they_know_better()
         _ => None,
     });
 }
+
+/// Nobody calls it afterwards, so a kill at any later moment must leave a directory that the next start erases (bug 85).
+#[test]
+fn a_drained_machine_has_begun_its_erasure_when_its_farewell_is_heard() {
+    let (root, nodes) = three_nodes();
+    let dir = root.path().join("3");
+    let drained = Node::start(joining(&dir, nodes[0].address()));
+    let roster = || match nodes[0].connect().admin(&AdminRequest::Roster) {
+        Ok(AdminReply::Roster(roster)) => Some(roster),
+        _ => None,
+    };
+    let id = eventually("it has joined", || drained.cluster().and(roster()?.machine_at(drained.address())));
+    eventually("the drain has begun", || {
+        nodes.iter().find_map(|node| node.connect().admin(&AdminRequest::Drain(id)).ok())
+    });
+    eventually("it has said farewell", || {
+        roster().filter(|roster| roster.has_removed_machine(id) && roster.untold.is_empty())
+    });
+    let has_note = fs::read_dir(&dir)
+        .unwrap()
+        .any(|entry| entry.unwrap().path().extension() == Some("drained".as_ref()));
+    assert!(has_note || !dir.join("identity").exists());
+}

@@ -216,6 +216,8 @@ impl World {
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         machine.handle_format(host.disk.image.format);
         machine.declare_applications(application.as_slice());
+        // A simulated machine leaves for good in the step in which it is removed.
+        machine.allow_farewell();
         if trusts_watermark {
             machine.trust_watermark();
         }

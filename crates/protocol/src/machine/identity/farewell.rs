@@ -10,6 +10,8 @@
 //! Nor may it leave before some member's disk has its removal, or a cluster that restarts would wait for it. A peer
 //! [holds the roster back](Gossiper::may_send_roster) until then, but a seed does not. So a machine that has the news from
 //! a seed, or from its own disk, stays until a member has sent it the same roster.
+//!
+//! Nobody calls a machine that has said farewell. So it says that only once its next start would finish the erasure unasked.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,6 +54,7 @@ pub struct Departure {
     removed_since: Option<Time>,
     /// The machine knows of its removal, but not that any member's disk has it.
     awaits_member: bool,
+    pub may_say_farewell: bool,
     has_said_farewell: bool,
     /// The machines that keep their data outside the cluster, and that the roster has yet to list.
     unreported: BTreeMap<MachineId, Address>,
@@ -105,7 +108,7 @@ impl Departure {
 
     /// The machine is about to stop, so its neighbours take the word to the roster. If that is lost, it is called in vain.
     pub fn bid_farewell(&mut self, env: &mut Env) {
-        if !std::mem::replace(&mut self.has_said_farewell, true) {
+        if self.may_say_farewell && !std::mem::replace(&mut self.has_said_farewell, true) {
             self.unreported.clear();
             env.overlay
                 .neighbours()

@@ -317,6 +317,11 @@ impl Machine {
         self.replicas.follow_roster(env);
     }
 
+    /// Lets the machine say farewell once it [is removed](Machine::is_removed). By then its next start must be sure to erase it.
+    pub fn allow_farewell(&mut self) {
+        self.upkeep.departure.may_say_farewell = true;
+    }
+
     /// Whether the machine has been drained and removed, and has dropped every replica. Each was proved to be elsewhere,
     /// so nothing on its disk is of use any more. Some member's disk has the removal, so no restart will wait for it.
     pub fn is_removed(&self) -> bool {

@@ -26,20 +26,19 @@ fn a_seed_that_answers_after_the_farewell_does_not_call_off_the_erasure() {
     assert!(trio.machine(DRAINED).is_removed());
 }
 
-/// Expected to fail (bug 85). Its disk does not say that a member had confirmed the removal.
+/// Its disk does not say that a member had confirmed the removal, so only the leader's calls can tell it again (bug 85).
 #[test]
-#[should_panic(expected = "the drained machine stays")]
-fn known_85_a_machine_that_is_killed_after_its_farewell_leaves_with_nobody_to_ask() {
+fn a_machine_is_called_until_its_erasure_is_certain() {
     let mut trio = Trio::new();
     trio.add_spare(MEMBER);
     trio.run_ms(3000);
     trio.ask(MEMBER, &AdminRequest::Drain(DRAINED)).unwrap();
     trio.run_until(|trio| trio.machine(DRAINED).is_removed());
-    trio.run_until(|trio| trio.machine(MEMBER).roster().untold.is_empty());
+    trio.run_ms(3000);
+    assert!(trio.machine(MEMBER).roster().untold.contains_key(&DRAINED));
 
-    [1, 2, 3].map(MachineId).into_iter().for_each(|member| trio.suspend(member));
     trio.restart(DRAINED);
-    trio.run_ms(10_000);
-    assert!(trio.machine(DRAINED).roster().has_removed_machine(DRAINED));
-    assert!(trio.machine(DRAINED).is_removed(), "the drained machine stays");
+    trio.run_until(|trio| trio.machine(DRAINED).is_removed());
+    trio.machine_mut(DRAINED).allow_farewell();
+    trio.run_until(|trio| trio.machine(MEMBER).roster().untold.is_empty());
 }
