@@ -19,6 +19,7 @@ that the work began from.
 |---|---|
 | [log](log.md), [page-store](page-store.md) | Files of our own, against `raft-engine` and `redb` |
 | [disk-faults](disk-faults.md) | Failed reads, failed starts, torn sectors and flipped bits, and a file system that draws them |
+| [write-path-disk](write-path-disk.md) | The watermark's sync leaves a write's path, the log is written ahead, and the store keeps pace with large values |
 | [full-disks](full-disks.md) | Keeping room for an election when the disk has none |
 | [index](index.md) | Where the bytes written went, and an index that is only appended to |
 | [checkpoints](checkpoints.md), [memory](memory.md) | Saving without a pause, and keeping a node within its cache and 256 MiB |
