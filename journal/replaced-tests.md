@@ -893,3 +893,9 @@ These were read, and not run.
 
 `test_a_write_is_unknown_only_if_it_may_have_been_sent` failed once on a loaded computer. Its client had 8 s to compare clusters, probe a machine, fetch a stamp and send the write, and the stamp was not answered in that time.
 The client rightly said *refused*, since it had sent nothing. We did not find which process had been kept waiting. The test now makes one write with a long timeout first, and the same 8 s cover only the write whose answer is lost. Its assertions are unchanged.
+
+## Half of six electors
+
+With another timing, seed 92302 took the watermarks of three machines of six, which shared no group at the time, and crashed the whole cluster so often that none was enrolled again. The restart check then never passed.
+That is the second refusal of the fault model, but the seeds' verdict accepted it only for lists of two and of four. It now accepts it for any list of which injuries have taken half, and still checks the history.
+That is weaker in one way: an enrolment that is merely slow could end in such a refusal unnoticed. A cluster that keeps its quorum must still enrol every machine before it counts as settled.

@@ -136,16 +136,6 @@ impl World {
         self.roster().electorate().is_some_and(|electorate| !electorate.has_read_quorum(is_intact))
     }
 
-    /// Whether that has happened to a list of two, for which one fault is enough, or of four, for which it takes one each on
-    /// two machines that share no group.
-    pub(crate) fn has_lost_half_of_few_electors(&self) -> bool {
-        let mut lists = self.roster().electorate().into_iter().flat_map(|electorate| electorate.lists());
-        lists.any(|list| {
-            let lost = list.iter().filter(|&(&machine, &id)| !self.is_intact(machine, id)).count();
-            matches!((list.len(), lost), (2, 1..) | (4, 2..))
-        })
-    }
-
     fn is_intact(&self, machine: MachineId, id: ElectorId) -> bool {
         !self.ever_injured.contains(&machine) || self.elector_id(machine) == Some(id)
     }
