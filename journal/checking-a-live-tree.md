@@ -68,8 +68,8 @@ The target of 20 s for 9 million leaves was **not shown**. In the run that was s
 - With 450 nodes the first version failed a sound tree, with 2,285 replicas unread. Nodes that had moved were looked for in every replica of every group, for 32 doubts at once, and nothing bounded the connections.
   That the tool ran out of files is inferred: a limit of 1,024 gave unread replicas on 240 nodes. Calls are now bounded by that limit, and the copies are asked first, and then only leaders. Asking every replica within the bound had taken 78 s.
 - An extra poll after each page of nodes shifted the simulator's timing, and a script then named a leader in the instant of a transfer. The poll was needless, and is gone.
-- **Still wrong:** a node is counted where it begins, and a doubt's bounds are fixed before it is read. If leaves are sealed into a segment across such a bound meanwhile, `records` counts some twice or not at all:
-  9,450,542 for 9,450,000 in one run. The verdict is not affected. The cure is to widen the doubt to the segment, and to take the stretches that it then covers out of the sum.
+- A node is counted where it begins, and a doubt's bounds are fixed before it is read. If leaves are sealed into a segment across such a bound meanwhile, `records` counts some twice or not at all:
+  9,450,542 for 9,450,000 in one run. The verdict is not affected. The check now holds sealing by a lease, which the runs above did not. A machine that is short of memory still seals. The full cure is to widen the doubt to the segment, and to take the stretches that it then covers out of the sum.
 
 ## Why a check after a drain was not complete
 

@@ -154,6 +154,8 @@ pub enum Chore {
     Forwarding,
     /// The same work as `Moves`. The `check` of format 7 holds it under this name, so that it cannot shorten an operator's hold.
     MovesDuringCheck,
+    /// Sealing leaves into segments, unless memory is short. A check holds it.
+    Sealing,
 }
 
 /// A request that fails is answered with [`Outcome::Failed`](rightlink_wire::Outcome::Failed) instead.

@@ -21,8 +21,8 @@ use crate::files;
 pub const PAUSE: Duration = Duration::from_millis(200);
 /// A machine that is up is asked so many times before it counts as unread.
 const ATTEMPTS: usize = 3;
-/// What a census needs beside the connections of the reader, with a few to spare.
-const OTHER_FILES: usize = 576;
+/// What a census and a hold need beside the connections of the reader, with a few to spare.
+const OTHER_FILES: usize = 1088;
 
 /// One machine's replica of one group.
 pub type Seat = (MachineId, GroupId);
@@ -134,7 +134,7 @@ impl<'a> Reader<'a> {
         let machines = roll.census.machines.len();
         let (refreshing, idle, lost, unread, behind) = Default::default();
         let (due, roll) = (roll.members(), RefCell::new(Rc::new(roll)));
-        let most_calls = (files::limit().saturating_sub(OTHER_FILES) / 2).max(16);
+        let most_calls = (files::limit().saturating_sub(OTHER_FILES) / 2).max(64);
         let (calls, most_idle_a_machine) = (Semaphore::new(most_calls), most_calls.div_ceil(machines));
         Ok(Reader {
             fleet,

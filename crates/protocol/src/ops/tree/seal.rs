@@ -136,7 +136,7 @@ impl Sealer {
         if let Some(low) = crowded.map(|node| node.fences().low.clone()) {
             self.relieve(&low, nodes, env).map(|command| (low, command))
         } else if nodes.leaf_count() > env.limits.unsealed_nodes
-            && (!env.is_held(Chore::Moves) || is_hurried(env))
+            && (!(env.is_held(Chore::Moves) || env.is_held(Chore::Sealing)) || is_hurried(env))
         {
             self.next_run(nodes, env).map(|seal| (seal.fences.low.clone(), Command::SealSegment(seal)))
         } else {
