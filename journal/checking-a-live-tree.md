@@ -69,7 +69,8 @@ The target of 20 s for 9 million leaves was **not shown**. In the run that was s
   That the tool ran out of files is inferred: a limit of 1,024 gave unread replicas on 240 nodes. Calls are now bounded by that limit, and the copies are asked first, and then only leaders. Asking every replica within the bound had taken 78 s.
 - An extra poll after each page of nodes shifted the simulator's timing, and a script then named a leader in the instant of a transfer. The poll was needless, and is gone.
 - A node is counted where it begins, and a doubt's bounds are fixed before it is read. If leaves are sealed into a segment across such a bound meanwhile, `records` counts some twice or not at all:
-  9,450,542 for 9,450,000 in one run. The verdict is not affected. The check now holds sealing by a lease, which the runs above did not. A machine that is short of memory still seals. The full cure is to widen the doubt to the segment, and to take the stretches that it then covers out of the sum.
+  9,450,542 for 9,450,000 in one run. The verdict is not affected. The check now holds sealing by a lease, which the runs above did not. Just after a load of 700,000 records, six checks without it gave 701,411 and 700,139 among four exact counts, and six with it were exact. No test covers this.
+  A machine whose leaves take half of their memory still seals, as those of the largest runs would have. The full cure is to widen the doubt to the segment, and to take the stretches that it then covers out of the sum.
 
 ## Why a check after a drain was not complete
 
