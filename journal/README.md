@@ -24,6 +24,7 @@ that the work began from.
 | [index](index.md) | Where the bytes written went, and an index that is only appended to |
 | [checkpoints](checkpoints.md), [memory](memory.md) | Saving without a pause, and keeping a node within its cache and 256 MiB |
 | [leaf-size](leaf-size.md), [compression](compression.md) | What a page should hold |
+| [segments](segments.md) | Sealing cold leaves, so that they cost no memory |
 | [cost-of-an-operation](cost-of-an-operation.md) | Counting instructions, and what frames, sessions and searches cost |
 | [bulk-loading](bulk-loading.md) | Sorting an import, and batches for vacant ranges |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
@@ -171,7 +172,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |
 | [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | fixed |
 | [70](bug-70-repair-doubles-up-in-a-zone.md) | A repair left a majority in one zone, although three zones were up | partly fixed |
-| [71](bug-71-memory-grows-with-leaves.md) | Memory grew with the number of leaves | partly fixed |
+| [71](bug-71-memory-grows-with-leaves.md) | Memory grew with the number of leaves | fixed by [segments](segments.md) |
 | [72](bug-72-too-many-pages.md) | Scattered inserts left a leaf in more than five pages | fixed |
 | [73](bug-73-large-clusters.md) | What large clusters refused, and their restarts from the root | partly fixed |
 | [74](bug-74-refusal-on-hearsay.md) | The client refused a healthy range on the word of a machine that was cut off | fixed |

@@ -61,6 +61,9 @@ pub struct Traffic {
     #[arg(long, value_name = "N", default_value_t = 100)]
     #[arg(value_parser = clap::value_parser!(u32).range(MIN_VALUE_BYTES as i64..=65_536))]
     pub value_bytes: u32,
+    /// Make each value a scan in JSON, of about 175 bytes, which can be compressed as real ones can
+    #[arg(long, overrides_with = "value_bytes")]
+    pub json_values: bool,
     /// How unevenly busy the depots are. With 0 they are all alike
     #[arg(long, value_name = "EXPONENT", default_value_t = 0.99)]
     pub zipf: f64,

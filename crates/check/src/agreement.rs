@@ -101,9 +101,8 @@ fn compare(group: GroupId, one: &Holdings, other: &Holdings, report: &mut Report
 
 /// A leaf that cannot be read is compared by all but its contents.
 fn identical(a: &NodeReport, b: &NodeReport) -> bool {
-    if a.contents == ContentsReport::Unreadable || b.contents == ContentsReport::Unreadable {
-        *a == NodeReport { contents: a.contents.clone(), ..b.clone() }
-    } else {
-        a == b
-    }
+    let is_unreadable = a.contents == ContentsReport::Unreadable || b.contents == ContentsReport::Unreadable;
+    let contents = if is_unreadable { &a.contents } else { &b.contents };
+    // How a segment is divided into leaves is each replica's own affair.
+    *a == NodeReport { contents: contents.clone(), ext: a.ext.clone(), ..b.clone() }
 }

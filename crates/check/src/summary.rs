@@ -97,7 +97,7 @@ impl Summariser {
 }
 
 pub(crate) fn counts_of(node: &NodeReport) -> NodeCounts {
-    let one = NodeCounts { nodes: 1, ..NodeCounts::default() };
+    let one = NodeCounts { nodes: 1 + node.ext.further_leaves, ..NodeCounts::default() };
     match &node.contents {
         &ContentsReport::Leaf { records, .. } => {
             NodeCounts { records, empty_leaves: u64::from(records == 0), ..one }

@@ -32,6 +32,7 @@ fn linked(level: Level, nodes: Vec<(Fences, ContentsReport)>) -> Vec<NodeReport>
     let link = |i: usize| Link { version: Version(5), group: GroupId(1 + i as u32 % GROUPS) };
     let count = nodes.len();
     let node = |(i, (fences, contents))| NodeReport {
+        ext: Default::default(),
         fact: Fact { level, fences, version: link(i).version, group: link(i).group },
         right: (i + 1 < count).then(|| link(i + 1)),
         is_root: count == 1,

@@ -210,7 +210,7 @@ impl LogBatch {
 pub struct StoreWrite {
     /// A page may hold deletions as well as values.
     pub pages: Vec<(PageId, Arc<Records>)>,
-    /// Those of the pages that are [segments](segment), with the limits of the cluster's leaves. They need format 8.
+    /// Those of the pages that are [segments](segment), with the limits that their leaves must not pass. They need format 8.
     pub segments: BTreeMap<PageId, LeafLimits>,
     /// Pages that will not be read again. Unknown ids are ignored.
     pub free: Vec<PageId>,

@@ -261,8 +261,11 @@ impl Workload {
 
     fn put(&self, depot: usize, slot: Slot, edition: Edition) -> Task {
         let (key, _) = self.depots[depot].key(slot, &self.traffic);
-        let write =
-            Write::Put { key: key.to_bytes(), value: key.value(edition, self.traffic.value_bytes as usize) };
+        let value = match self.traffic.json_values {
+            true => key.json_value(edition),
+            false => key.value(edition, self.traffic.value_bytes as usize),
+        };
+        let write = Write::Put { key: key.to_bytes(), value };
         Task { op: Op::Write { id: None, write }, check: Check::written(depot, slot, edition) }
     }
 

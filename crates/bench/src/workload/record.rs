@@ -4,6 +4,7 @@
 //! ```text
 //! key     depot (4)  microseconds (8)  nanoseconds (2 letters)  serial (8 letters)  checksum (8 letters)
 //! value   edition, masked (8)  noise that follows from the key, the edition and the length
+//!         or a scan in JSON: its edition, and fields that follow from the key and the edition
 //! ```
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 pub const KEY_BYTES: usize = 30;
 pub const MIN_VALUE_BYTES: usize = 16;
 const CHECKSUM_AT: usize = 22;
+const JSON_START: &str = "{\"edition\":";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(pub [u8; KEY_BYTES]);
@@ -64,8 +66,36 @@ impl Key {
         value.into()
     }
 
+    /// Returns a scan at one of a depot's 48 stations. Its weight, size, chute and postal code are drawn evenly.
+    pub fn json_value(&self, edition: Edition) -> Bytes {
+        const EVENTS: [&str; 8] =
+            ["SORTED", "SORTED", "SORTED", "SORTED", "SORTED", "INDUCTED", "LOADED", "EXCEPTION"];
+        const SERVICES: [&str; 8] =
+            ["GROUND", "GROUND", "GROUND", "GROUND", "GROUND", "EXPRESS", "EXPRESS", "FREIGHT"];
+        const COUNTRIES: [&str; 8] = ["DE", "DE", "DE", "DE", "NL", "FR", "PL", "AT"];
+        let draw = |field: u64, below: u64| mix(mix(self.hash(), edition.0), field) % below;
+        let (depot, station) = (u32::from_be_bytes(self.0[..4].try_into().expect("four bytes")), draw(0, 48));
+        let [event, service, country] =
+            [(1, EVENTS), (2, SERVICES), (3, COUNTRIES)].map(|(field, names)| names[draw(field, 8) as usize]);
+        let (belt, operator) = (station / 4 + 1, mix(depot.into(), station) % 100_000);
+        let (chute, grams, postal_code) = (draw(4, 200), 50 + draw(5, 20_000), draw(6, 100_000));
+        let (length, width, height, edition) =
+            (10 + draw(7, 70), 10 + draw(8, 40), 2 + draw(9, 38), edition.0);
+        let json = format!(
+            "{JSON_START}{edition},\"event\":\"{event}\",\"belt\":{belt},\"chute\":{chute},\
+             \"scanner\":\"SC-{depot:03}-{station:02}\",\"operator\":\"u{operator:05}\",\"weight_g\":{grams},\
+             \"size_cm\":[{length},{width},{height}],\"service\":\"{service}\",\
+             \"destination\":\"{country}-{postal_code:05}\"}}"
+        );
+        json.into()
+    }
+
     /// `None` if no run of the generator gave this key that value.
     pub fn edition_of(&self, value: &[u8]) -> Option<Edition> {
+        if let Some(rest) = value.strip_prefix(JSON_START.as_bytes()) {
+            let edition = Edition(str::from_utf8(rest).ok()?.split_once(',')?.0.parse().ok()?);
+            return (self.json_value(edition) == value).then_some(edition);
+        }
         let (masked, rest) = value.split_first_chunk().filter(|_| value.len() >= MIN_VALUE_BYTES)?;
         let edition = Edition(self.hash() ^ u64::from_le_bytes(*masked));
         let mut noise = self.noise(edition, value.len());

@@ -124,14 +124,14 @@ async fn a_machine_holds_more_leaves_than_its_memory_can_keep_track_of_by_sealin
     assert_within_bound(&cluster, 16);
 }
 
-/// All these records would be a million leaves, and take 600 MiB. None is sealed until its parent has been told of it.
+/// All these records would be a million leaves, and take 600 MiB. None is sealed while moves are held.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
 async fn a_machine_refuses_more_leaves_than_its_memory_can_keep_track_of() {
     const CACHE_MIB: usize = 64;
     let cluster = Cluster::up(1, &format!("--cache-mb {CACHE_MIB} --leaf-records 4"));
     cluster.run("put first value").succeeds();
-    cluster.run("hold posts 1h").succeeds();
+    cluster.run("hold moves 1h").succeeds();
     cluster
         .run("bench --preload 3000000 --value-bytes 16 --duration 0s")
         .fails(4, "needs a larger --cache-mb");

@@ -21,7 +21,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::counters::{Counters, CountersExt};
 pub use self::naming::{NamingReply, NamingRequest, UnnamedCaller};
-pub use self::nodes::{ContentsReport, CopyReport, FactSum, NodeCounts, NodeReport, Stretch, Summary};
+pub use self::nodes::{
+    ContentsReport, CopyReport, FactSum, NodeCounts, NodeReport, NodeReportExt, Stretch, Summary,
+};
 pub use self::receipts::ReceiptAlarms;
 pub use self::status::*;
 pub use self::upgrade::{UpgradeRequest, UpgradeStatus};

@@ -6,9 +6,11 @@ use rightlink_tree::{Fact, Fences, Key, Link, Records, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
+use crate::base::extension::extension;
 
 /// The primary copy of a node, as one replica has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct NodeReport {
     pub fact: Fact,
     pub right: Option<Link>,
@@ -22,6 +24,16 @@ pub struct NodeReport {
     /// The log entry that last changed it. Replicas that agree on this must agree on all the rest.
     pub changed_at: Index,
     pub contents: ContentsReport,
+    #[serde(skip)]
+    pub ext: NodeReportExt,
+}
+
+extension! {
+    #[derive(Eq)]
+    pub struct NodeReportExt for NodeReport {
+        /// The leaves of a segment beyond its first. It is an estimate unless the segment could be read.
+        1 => pub further_leaves: u64,
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

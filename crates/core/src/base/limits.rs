@@ -124,7 +124,7 @@ impl Default for Limits {
             copy_batch_bytes: 16 << 20,
             nodes_a_step: 128,
             run_bytes: 2 << 20,
-            unsealed_nodes: 32_768,
+            unsealed_nodes: 8192,
             segment_leaves: 256,
             segment_bytes: 2 << 20,
             cold_after: Duration::from_secs(30),

@@ -5,15 +5,19 @@ use std::sync::Arc;
 
 use rightlink_tree::{Fences, High, Key, LeafLimits, Point, Records};
 
-/// A segment's leaves are no larger than this. They take no writes in place, so they need no room to spare.
-const LEAF_BYTES: usize = 8 << 10;
-
 /// Asks for the leaf of a page that covers some point, and for its neighbours in the direction of a scan.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PartRequest {
     bound: High,
     is_leftward: bool,
-    neighbours: usize,
+    ahead: Share,
+}
+
+/// So many of a segment's records, of so many in all. The disk chooses how many leaves that is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Share {
+    pub records: usize,
+    pub of: usize,
 }
 
 /// All that a page holds within some fences. A page that is no segment has one part, for all keys.
@@ -27,12 +31,12 @@ pub struct PagePart {
 pub struct Directory(pub Vec<Key>);
 
 impl PartRequest {
-    pub fn new(point: Point<'_>, neighbours: usize) -> PartRequest {
+    pub fn new(point: Point<'_>, ahead: Share) -> PartRequest {
         let bound = match point {
             Point::At(key) | Point::Below(key) => High::Key(key.into()),
             Point::End => High::End,
         };
-        PartRequest { bound, is_leftward: !matches!(point, Point::At(_)), neighbours }
+        PartRequest { bound, is_leftward: !matches!(point, Point::At(_)), ahead }
     }
 
     fn point(&self) -> Point<'_> {
@@ -68,9 +72,10 @@ impl Directory {
     pub fn select(&self, requests: &[PartRequest]) -> Vec<Range<usize>> {
         let run = |request: &PartRequest| {
             let leaf = self.0.partition_point(|low| request.point().has_reached(low)).saturating_sub(1);
+            let neighbours = (request.ahead.records * self.0.len()).div_ceil(request.ahead.of.max(1));
             match request.is_leftward {
-                true => leaf.saturating_sub(request.neighbours)..leaf + 1,
-                false => leaf..self.0.len().min(leaf + 1 + request.neighbours),
+                true => leaf.saturating_sub(neighbours)..leaf + 1,
+                false => leaf..self.0.len().min(leaf + 1 + neighbours),
             }
         };
         let mut runs: Vec<_> = requests.iter().map(run).collect();
@@ -84,14 +89,9 @@ impl Directory {
     }
 }
 
-/// Returns the limits of a segment's leaves, in a cluster whose other leaves have these.
-pub fn leaf_limits(limits: LeafLimits) -> LeafLimits {
-    LeafLimits { bytes: limits.bytes.min(LEAF_BYTES), ..limits }
-}
-
 /// Returns the positions of each leaf's records. There is always a first leaf, and only that can be empty.
 pub fn leaves(records: &Records, limits: LeafLimits) -> Vec<Range<usize>> {
-    let (limits, mut leaves, mut start, mut bytes) = (leaf_limits(limits), Vec::new(), 0, 0);
+    let (mut leaves, mut start, mut bytes) = (Vec::new(), 0, 0);
     for (position, record) in records.iter().enumerate() {
         bytes += record.packed_len();
         if limits.exceeded_by(position + 1 - start, bytes) {

@@ -4,6 +4,7 @@
 //! and their unpacked size, then for each record: how much of its key it shares with the one before, the
 //! length of the rest, its value's length plus one (0 for a deletion), the rest of the key, and the value.
 //! In a page with revisions, each value is followed by its revision less the one before, in zigzag form.
+//! In a leaf of a segment the values may be kept apart from the rest, so that zstd can model each by itself.
 //! All numbers are LEB128. The checksum is kept in the index, where it also shows up a write that the disk
 //! lost or put in the wrong place.
 
@@ -11,6 +12,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use rightlink_tree::{Record, Records, Revision};
+use zstd::bulk::{Compressor, Decompressor};
 
 /// The flags are followed by the plain length and an LZ4 block.
 const COMPRESSED: u8 = 1;
@@ -18,6 +20,11 @@ const COMPRESSED: u8 = 1;
 const HAS_REVISIONS: u8 = 2;
 /// LZ4 never does better than this.
 const BEST_RATIO: usize = 255;
+/// The flags are followed by two columns: all but the values, and the values. Each is its plain length, the length of a zstd
+/// frame, and that frame.
+const COLUMNS: u8 = 4;
+/// No column is longer, since a leaf of a segment has one record or at most 32 KiB.
+const MAX_COLUMN_BYTES: usize = 1 << 20;
 
 /// Appends to `out`.
 pub fn encode(records: &Records, out: &mut Vec<u8>) {
@@ -26,10 +33,10 @@ pub fn encode(records: &Records, out: &mut Vec<u8>) {
 
 /// Does the same for the records at some positions.
 pub fn encode_leaf(records: &Records, positions: Range<usize>, out: &mut Vec<u8>) {
-    let has_revisions = records.slice(positions.clone()).any(|record| record.revision != Revision::NONE);
-    out.push(if has_revisions { HAS_REVISIONS } else { 0 });
+    let flags = flags_of(records, positions.clone());
+    out.push(flags);
     let start = out.len();
-    encode_plain(records, positions, has_revisions, out);
+    encode_plain(records, positions, flags, out, |value, out| out.extend_from_slice(value));
     let (plain_len, block) = (out.len() - start, lz4_flex::compress(&out[start..]));
     // Every cold read pays to undo it, so a small gain is not taken.
     if block.len() < plain_len - plain_len / 8 {
@@ -40,22 +47,54 @@ pub fn encode_leaf(records: &Records, positions: Range<usize>, out: &mut Vec<u8>
     }
 }
 
+/// Does the same in less room and more time. The records must be a leaf of a segment.
+pub fn encode_columns(
+    records: &Records,
+    positions: Range<usize>,
+    compressor: &mut Compressor<'_>,
+    out: &mut Vec<u8>,
+) {
+    let (flags, mut keys, mut values) = (flags_of(records, positions.clone()), Vec::new(), Vec::new());
+    encode_plain(records, positions, flags, &mut keys, |value, _| values.extend_from_slice(value));
+    out.push(flags | COLUMNS);
+    for column in [keys, values] {
+        assert!(column.len() <= MAX_COLUMN_BYTES, "a leaf of a segment is small");
+        let frame = compressor.compress(&column).expect("there is room for any outcome");
+        [column.len(), frame.len()].into_iter().for_each(|len| put_number(len, out));
+        out.extend_from_slice(&frame);
+    }
+}
+
+fn flags_of(records: &Records, positions: Range<usize>) -> u8 {
+    if records.slice(positions).any(|record| record.revision != Revision::NONE) { HAS_REVISIONS } else { 0 }
+}
+
 pub fn decode(bytes: &[u8]) -> Option<Records> {
     decode_joined(&[bytes])
 }
 
 /// Decodes pages whose keys ascend from each to the next, as one.
 pub fn decode_joined(pages: &[&[u8]]) -> Option<Records> {
-    let pages: Vec<_> = pages.iter().map(|page| Plain::of(page)).collect::<Option<_>>()?;
+    let mut decompressor = None;
+    let pages: Vec<_> = pages.iter().map(|page| Plain::of(page, &mut decompressor)).collect::<Option<_>>()?;
     // The room to spare is for late records, so that the leaf need not be copied to take its patch.
     let expected: usize = pages.iter().map(|page| page.count.min(page.bytes.len())).sum();
-    let room: usize = pages.iter().map(|page| page.size.min(8 * page.bytes.len())).sum();
+    let room: usize = pages
+        .iter()
+        .map(|page| page.size.min(8 * page.bytes.len() + page.values.as_ref().map_or(0, Vec::len)))
+        .sum();
     let mut packed = Vec::with_capacity(room + room / 32);
     pages.iter().try_for_each(|page| page.unpack_into(&mut packed))?;
     Records::from_packed(packed, expected + expected / 32).ok()
 }
 
-fn encode_plain(records: &Records, positions: Range<usize>, has_revisions: bool, out: &mut Vec<u8>) {
+fn encode_plain(
+    records: &Records,
+    positions: Range<usize>,
+    flags: u8,
+    out: &mut Vec<u8>,
+    mut put_value: impl FnMut(&[u8], &mut Vec<u8>),
+) {
     put_number(positions.len(), out);
     put_number(records.slice(positions.clone()).map(|record| record.packed_len()).sum(), out);
     let (mut previous, mut previous_revision): (&[u8], _) = (&[], Revision::NONE);
@@ -65,8 +104,8 @@ fn encode_plain(records: &Records, positions: Range<usize>, has_revisions: bool,
         put_number(key.len() - shared, out);
         put_number(value.map_or(0, |value| value.len() + 1), out);
         out.extend_from_slice(&key[shared..]);
-        out.extend_from_slice(value.unwrap_or_default());
-        if has_revisions {
+        put_value(value.unwrap_or_default(), out);
+        if flags & HAS_REVISIONS != 0 {
             let step = revision.0.wrapping_sub(previous_revision.0) as i64;
             put_wide_number((step << 1 ^ step >> 63) as u64, out);
         }
@@ -77,6 +116,8 @@ fn encode_plain(records: &Records, positions: Range<usize>, has_revisions: bool,
 /// A page that is no longer compressed.
 struct Plain<'a> {
     bytes: Cow<'a, [u8]>,
+    /// Set if they are not among the `bytes`.
+    values: Option<Vec<u8>>,
     /// Where the records begin, after their number and their unpacked size.
     start: usize,
     count: usize,
@@ -85,13 +126,26 @@ struct Plain<'a> {
 }
 
 impl Plain<'_> {
-    fn of(mut page: &[u8]) -> Option<Plain<'_>> {
-        let flags = *page.split_off_first()?;
+    fn of<'a>(mut page: &'a [u8], decompressor: &mut Option<Decompressor<'_>>) -> Option<Plain<'a>> {
+        let (flags, mut values) = (*page.split_off_first()?, None);
         let bytes = match flags & !HAS_REVISIONS {
             0 => Cow::Borrowed(page),
             COMPRESSED => {
                 let plain_len = take_number(&mut page).filter(|&len| len <= page.len() * BEST_RATIO)?;
                 Cow::Owned(lz4_flex::decompress(page, plain_len).ok()?)
+            }
+            COLUMNS => {
+                let mut column = || {
+                    let plain_len = take_number(&mut page).filter(|&len| len <= MAX_COLUMN_BYTES)?;
+                    let frame_len = take_number(&mut page)?;
+                    decompressor
+                        .get_or_insert_default()
+                        .decompress(page.split_off(..frame_len)?, plain_len)
+                        .ok()
+                };
+                let keys = column()?;
+                values = Some(column()?);
+                Cow::Owned(keys)
             }
             _ => return None,
         };
@@ -100,6 +154,7 @@ impl Plain<'_> {
         Some(Plain {
             start: bytes.len() - rest.len(),
             bytes,
+            values,
             count,
             size,
             has_revisions: flags & HAS_REVISIONS != 0,
@@ -108,6 +163,7 @@ impl Plain<'_> {
 
     fn unpack_into(&self, packed: &mut Vec<u8>) -> Option<()> {
         let (mut bytes, end) = (&self.bytes[self.start..], packed.len() + self.size);
+        let mut values = self.values.as_deref();
         let (mut key, mut revision) = (Vec::with_capacity(64), Revision::NONE);
         for _ in 0..self.count {
             let shared = take_number(&mut bytes).filter(|&shared| shared <= key.len())?;
@@ -115,7 +171,7 @@ impl Plain<'_> {
             key.truncate(shared);
             key.extend_from_slice(bytes.split_off(..rest_len)?);
             let value = match value_len.checked_sub(1) {
-                Some(len) => Some(bytes.split_off(..len)?),
+                Some(len) => Some(values.as_mut().unwrap_or(&mut bytes).split_off(..len)?),
                 None => None,
             };
             if self.has_revisions {
@@ -128,7 +184,7 @@ impl Plain<'_> {
             }
             record.pack_into(packed);
         }
-        (bytes.is_empty() && packed.len() == end).then_some(())
+        (bytes.is_empty() && values.is_none_or(<[u8]>::is_empty) && packed.len() == end).then_some(())
     }
 }
 

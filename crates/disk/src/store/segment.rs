@@ -10,6 +10,7 @@ use std::sync::Arc;
 use rightlink_protocol::storage::PageId;
 use rightlink_protocol::storage::segment::{self, Directory, PagePart};
 use rightlink_tree::{LeafLimits, Record, Records};
+use zstd::bulk::Compressor;
 
 use super::page;
 use crate::seal::checksum;
@@ -17,6 +18,13 @@ use crate::seal::checksum;
 /// No other page begins with this. Format 7 has no segments.
 const SEGMENT: u8 = 0x80;
 const HEADER_BYTES: usize = 1 + size_of::<u32>();
+/// A leaf is cut to take about this much of the disk, which is what a lookup reads. It never passes the cluster's limits.
+const STORED_LEAF_BYTES: usize = 8 << 10;
+const MAX_LEAF_BYTES: usize = 32 << 10;
+/// Higher levels save up to a tenth more, at a quarter of the speed (journal/compression.md).
+const ZSTD_LEVEL: i32 = 1;
+/// Records that zstd leaves larger than this share of their size in memory are not worth its time.
+const WORTHWHILE_RATIO: f64 = 0.7;
 
 /// What the start of a segment says.
 pub struct Head {
@@ -28,11 +36,15 @@ pub struct Head {
 
 /// Appends to `out`.
 pub fn encode(id: PageId, records: &Records, limits: LeafLimits, out: &mut Vec<u8>) {
+    let (limits, mut compressor) = choose_layout(records, limits);
     let leaves = segment::leaves(records, limits);
     let (mut entries, mut body) = (Records::default(), Vec::with_capacity(records.bytes()));
     for (low, leaf) in Directory::new(records, &leaves).0.iter().zip(leaves) {
         let start = body.len();
-        page::encode_leaf(records, leaf, &mut body);
+        match &mut compressor {
+            Some(compressor) => page::encode_columns(records, leaf, compressor, &mut body),
+            None => page::encode_leaf(records, leaf, &mut body),
+        }
         let entry = [(body.len() - start) as u32, leaf_checksum(id, &body[start..])].map(u32::to_le_bytes);
         assert!(entries.push(Record::new(low, Some(entry.as_flattened()))), "low keys ascend");
     }
@@ -42,6 +54,19 @@ pub fn encode(id: PageId, records: &Records, limits: LeafLimits, out: &mut Vec<u
     out.extend_from_slice(&(directory.len() as u32).to_le_bytes());
     out.extend_from_slice(&directory);
     out.extend_from_slice(&body);
+}
+
+/// Compresses a sample of the records. Returns the limits of their leaves, and the compressor if it is worth using.
+pub fn choose_layout(records: &Records, limits: LeafLimits) -> (LeafLimits, Option<Compressor<'static>>) {
+    let limits = LeafLimits { bytes: limits.bytes.min(MAX_LEAF_BYTES), ..limits };
+    let leaves = segment::leaves(records, limits);
+    let (sample, mut stored) = (leaves[(leaves.len() - 1) / 2].clone(), Vec::new());
+    let mut compressor = Compressor::new(ZSTD_LEVEL).expect("the level is valid");
+    page::encode_columns(records, sample.clone(), &mut compressor, &mut stored);
+    let ratio =
+        stored.len() as f64 / records.slice(sample).map(|record| record.packed_len()).sum::<usize>() as f64;
+    let bytes = limits.bytes.min((STORED_LEAF_BYTES as f64 / ratio.min(1.0)) as usize);
+    (LeafLimits { bytes, ..limits }, (ratio <= WORTHWHILE_RATIO).then_some(compressor))
 }
 
 /// Returns the length of all that comes before the leaves, if `page` begins as a segment does.

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use rightlink_protocol::storage::segment::{self, PagePart, PartRequest};
+use rightlink_disk::store::segment::choose_layout;
+use rightlink_protocol::storage::segment::{self, PagePart, PartRequest, Share};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest, PageId, StoreWrite};
 use rightlink_tree::{LeafLimits, Point, Record, Records, Revision};
 
@@ -45,10 +46,19 @@ fn a_read_of_parts_gives_the_leaves_that_were_asked_for() {
             assert!(open.verify(ID.0).is_some_and(|read| read == records));
             for key in records.iter().step_by(487).map(|record| record.key) {
                 let points = [Point::At(key), Point::Below(key), Point::At(&[]), Point::End];
-                let requests: Vec<_> =
-                    (0..).zip(points).map(|(ahead, point)| PartRequest::new(point, ahead)).collect();
+                let requests: Vec<_> = (0..)
+                    .zip(points)
+                    .map(|(ahead, point)| PartRequest::new(point, Share { records: ahead, of: 100 }))
+                    .collect();
                 let parts = read_parts(&requests, &open).unwrap();
-                assert!(parts == segment::parts(&records, limits, &requests));
+                assert!(
+                    parts
+                        == segment::parts(
+                            &records,
+                            limits.map(|limits| choose_layout(&records, limits).0),
+                            &requests
+                        )
+                );
                 assert!(points.iter().all(|&point| parts.iter().any(|part| part.fences.covers(point))));
                 let alone = read_parts(&requests[..1], &open).unwrap();
                 assert!(matches!(&alone[..], [part] if part.records.get(key) == records.get(key)));
@@ -64,8 +74,9 @@ fn a_flipped_bit_fails_the_reads_that_meet_it_and_changes_no_other() {
     let (open, _) = rig.open();
     store(&records, Some(LIMITS), &open);
     let length = std::fs::metadata(rig.path("pages")).unwrap().len() as usize;
-    let requests = [PartRequest::new(Point::At(records.at(1200).key), 0)];
-    let (expected, mut outcomes) = (segment::parts(&records, Some(LIMITS), &requests), [0; 2]);
+    let requests = [PartRequest::new(Point::At(records.at(1200).key), Share::default())];
+    let (expected, mut outcomes) =
+        (segment::parts(&records, Some(choose_layout(&records, LIMITS).0), &requests), [0; 2]);
     for offset in (4096..4104).chain((4104..length).step_by(211)) {
         rig.flip("pages", offset, offset);
         assert!(open.verify(ID.0).is_none(), "offset {offset}");
@@ -75,4 +86,26 @@ fn a_flipped_bit_fails_the_reads_that_meet_it_and_changes_no_other() {
         rig.flip("pages", offset, offset);
     }
     assert!(outcomes[0] > 0 && outcomes[1] > 10 * outcomes[0], "{outcomes:?}");
+}
+
+#[test]
+fn text_is_compressed_in_large_leaves_and_noise_is_left_in_small_ones() {
+    let limits = LeafLimits { records: usize::MAX, ..LIMITS };
+    for (is_text, most_bytes, leaf_records) in [(true, 30_000, 200..300), (false, 600_000, 50..90)] {
+        let (rig, mut records) = (Rig::in_memory(), Records::default());
+        for nth in 0..5000u64 {
+            let value = if is_text { format!("{{\"scan\":{nth:090}}}").into() } else { noise(nth, 100) };
+            records.push(Record {
+                key: &nth.to_be_bytes(),
+                value: Some(&value),
+                revision: Revision(nth + 1),
+            });
+        }
+        let (open, _) = rig.open();
+        store(&records, Some(limits), &open);
+        assert!(std::fs::metadata(rig.path("pages")).unwrap().len() < most_bytes);
+        assert!(open.verify(ID.0).is_some_and(|read| read == records));
+        let parts = read_parts(&[PartRequest::new(Point::At(&[]), Share::default())], &open).unwrap();
+        assert!(leaf_records.contains(&parts[0].records.len()), "{}", parts[0].records.len());
+    }
 }

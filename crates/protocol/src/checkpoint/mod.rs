@@ -36,10 +36,13 @@ const CHANGED_NODES: usize = 16_384;
 const CROWDED: f32 = 2048.0;
 /// Bounds the memory of a checkpoint, likewise.
 const ROWS: usize = 32_768;
+/// With so many waiting for the store, a machine takes on no more. Tiny leaves make far more rows than log.
+const BACKLOG_ROWS: usize = 4 * ROWS;
 /// Saving a row is taken to cost as much as copying this many bytes of records.
 const ROW_WEIGHT_BYTES: usize = 1024;
-/// For each group and poll, so that no request waits long behind them.
-const QUIET_NODES_A_POLL: usize = 16;
+/// For each group and poll, so that no request waits long behind them. Between these bounds it is a 32nd of those that wait,
+/// or sealing would leave the checkpoint thousands to remove at once.
+const QUIET_NODES_A_POLL: (usize, usize) = (16, 1024);
 /// Just after a checkpoint there is no hurry, and a node must have been quiet this many times as long.
 const LEISURE: f32 = 48.0;
 /// Once a checkpoint is this near, interior nodes are gathered too. They are large, and seldom stay quiet.
@@ -309,7 +312,8 @@ impl Checkpoints {
         let hurry = progress.max(nodes.unsaved_count() as f32 / CROWDED).min(1.0);
         let entries = env.limits.quiet_entries as f32 * (1.0 + LEISURE * (1.0 - hurry));
         let is_wanted = |node: &Node| node.leaf().is_some() || progress >= NEARLY_DUE;
-        nodes.take_quiet(entries as u64, QUIET_NODES_A_POLL, is_wanted, |key, node| {
+        let most = (nodes.unsaved_count() / 32).clamp(QUIET_NODES_A_POLL.0, QUIET_NODES_A_POLL.1);
+        nodes.take_quiet(entries as u64, most, is_wanted, |key, node| {
             env.moments |= Moment::SavedEarly;
             if let Some(Node { body: Body::Leaf(leaf), .. }) = node {
                 leaf.tighten();
@@ -327,6 +331,11 @@ impl Checkpoints {
         let by_log = by_bytes.max(by_backlog);
         let by_time = (env.now - self.last_at).div_duration_f32(env.limits.checkpoint_interval);
         by_log.max(by_time).max(self.pending.rows.len() as f32 / ROWS as f32) / self.share
+    }
+
+    /// Notes how far the store is behind, with so many nodes changed and not yet gathered.
+    pub fn note_backlog(&self, changed_nodes: usize, env: &mut Env) {
+        env.storage.pages.gathered_rows = self.pending.rows.len() + changed_nodes;
     }
 
     /// `awaited` says that a replica can do nothing until the next checkpoint.
@@ -359,6 +368,7 @@ impl Checkpoints {
     pub fn is_backlog(env: &Env) -> bool {
         let limit = Checkpoints::backlog_limit(env);
         env.storage.log.replay_bytes() > limit
+            || env.storage.pages.gathered_rows > BACKLOG_ROWS
             || env.storage.log.unsynced_bytes() > (limit / 2).min(MAX_UNSYNCED_BYTES)
             // Pages wait for the store in memory, at the cache's expense for as long as it has any to spare.
             || (env.storage.cache.is_squeezed() && env.storage.pages.unstored_bytes() > limit)

@@ -1,8 +1,8 @@
 //! A replica's nodes, as `rightlink check` and the simulator see them.
 
-use rightlink_tree::{Fences, GroupId, Key, Level, MAX_KEY_BYTES};
+use rightlink_tree::{Fences, GroupId, Key, LeafLimits, Level, MAX_KEY_BYTES};
 
-use crate::admin::{AdminReply, ContentsReport, NodeReport};
+use crate::admin::{AdminReply, ContentsReport, NodeReport, NodeReportExt};
 use crate::base::codec;
 use crate::env::Env;
 use crate::persist::{Pages, Unread};
@@ -47,7 +47,8 @@ impl Inspections {
         }
         if let Some(&place) = read.first() {
             let Inspection { asker: (client, id), group, applied, nodes, next } = self.0.remove(place);
-            let nodes = nodes.iter().map(|node| report(node, group)).collect();
+            let nodes =
+                nodes.iter().map(|node| report(node, group, env.roster.settings.leaf_limits())).collect();
             env.reply(client, id, AdminReply::Nodes { applied, nodes, next }.into());
         }
     }
@@ -86,9 +87,13 @@ pub(super) fn is_read(node: &mut Node, pages: &mut Pages) -> bool {
     !matches!(leaf.fetch(pages), Err(Unread::Reading(_)))
 }
 
-pub fn inspect(core: &Core) -> (GroupId, Index, Vec<NodeReport>) {
+pub fn inspect(core: &Core, limits: LeafLimits) -> (GroupId, Index, Vec<NodeReport>) {
     let group = core.state.group();
-    (group, core.consensus.applied().index, core.state.nodes.iter().map(|node| report(node, group)).collect())
+    (
+        group,
+        core.consensus.applied().index,
+        core.state.nodes.iter().map(|node| report(node, group, limits)).collect(),
+    )
 }
 
 /// Returns the most that the report of `node` can take when it is encoded. It need not read a leaf.
@@ -100,8 +105,9 @@ fn report_bytes(node: &Node) -> usize {
     SMALL_FIELDS + codec::encoded_len(&node.header) + contents
 }
 
-pub(super) fn report(node: &Node, group: GroupId) -> NodeReport {
+pub(super) fn report(node: &Node, group: GroupId, limits: LeafLimits) -> NodeReport {
     NodeReport {
+        ext: NodeReportExt { further_leaves: node.further_leaves(limits) as u64 },
         fact: node.header.fact(group),
         right: node.header.right,
         is_root: node.header.is_root,

@@ -555,6 +555,7 @@ impl Machine {
     /// is reported as unreadable.
     pub fn inspect(&self) -> Vec<(GroupId, Index, Vec<NodeReport>)> {
         let cores = self.replicas.iter().map(|replica| replica.core());
-        cores.filter(|core| core.state.is_whole()).map(inspection::inspect).collect()
+        let limits = self.env.roster.settings.leaf_limits();
+        cores.filter(|core| core.state.is_whole()).map(|core| inspection::inspect(core, limits)).collect()
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rightlink_check::Summariser;
-use rightlink_tree::{Fences, GroupId, Key, Level};
+use rightlink_tree::{Fences, GroupId, Key, LeafLimits, Level};
 use rightlink_wire::{FailureKind, Outcome};
 
 use super::inspection::{BYTES_A_PAGE, MAX_INSPECTIONS, NODES_A_PAGE, is_read, report, verify_pages};
@@ -100,7 +100,7 @@ impl Summaries {
         let is_ready = |job: &Job| job.batches.front().map_or(!job.wants_batch(env.now), Batch::is_read);
         let Some(place) = self.jobs.iter().position(is_ready) else { return false };
         let job = &mut self.jobs[place];
-        let unsummarised = job.summarise_batch(env.limits.frame_bytes);
+        let unsummarised = job.summarise_batch(env.limits.frame_bytes, env.roster.settings.leaf_limits());
         if unsummarised.is_some() || (job.batches.is_empty() && !job.wants_batch(env.now)) {
             let Job { asker: (client, id), rest, begun, summariser, .. } =
                 self.jobs.remove(place).expect("it was found");
@@ -164,12 +164,12 @@ impl Job {
     }
 
     /// Summarises the first batch. If the summary reaches `most_bytes`, returns the low key of the node that it left out.
-    fn summarise_batch(&mut self, most_bytes: usize) -> Option<Key> {
+    fn summarise_batch(&mut self, most_bytes: usize, limits: LeafLimits) -> Option<Key> {
         for (node, digested) in self.batches.pop_front()?.nodes {
             if self.summariser.bytes() >= most_bytes {
                 return Some(node.header.fences.low);
             }
-            let report = report(&node, self.group);
+            let report = report(&node, self.group, limits);
             self.summariser.add(&match digested {
                 Some(contents) => NodeReport { contents, ..report },
                 None => report,

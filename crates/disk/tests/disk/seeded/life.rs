@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rightlink_disk::fs::Call;
 use rightlink_disk::{Disk, DiskError, Options};
-use rightlink_protocol::storage::segment::PartRequest;
+use rightlink_protocol::storage::segment::{PartRequest, Share};
 use rightlink_protocol::storage::*;
 use rightlink_tree::{LeafLimits, Point};
 
@@ -250,5 +250,5 @@ fn segment_limits(id: PageId) -> Option<LeafLimits> {
 }
 
 fn some_parts() -> Vec<PartRequest> {
-    vec![PartRequest::new(Point::End, 1)]
+    vec![PartRequest::new(Point::End, Share { records: 1, of: 4 })]
 }

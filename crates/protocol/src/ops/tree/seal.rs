@@ -23,6 +23,9 @@ use crate::{Index, Moment, Time};
 
 /// Among how many nodes one tick looks for runs. Those that it seals do not count.
 const LOOKS_A_TICK: usize = 2048;
+const HURRIED_LOOKS_A_TICK: usize = 16_384;
+/// Puts wait while a hurried group has so many more leaves than its last pass had to leave unsealed.
+const MOST_LEAVES_BEHIND: usize = 16_384;
 /// So many segments may be proposed and not yet written by the leader. That paces sealing by its disk. One poll proposes a
 /// quarter of them, since each costs every replica about a millisecond.
 const SEALS_AT_ONCE: usize = 4;
@@ -83,6 +86,11 @@ pub struct Sealer {
     looks: usize,
     /// The low keys of what has been proposed, until it is applied and written.
     pending: Vec<(Key, Probe)>,
+    /// How many leaves the present pass and the one before have left unsealed.
+    left: usize,
+    left_before: Option<usize>,
+    /// See [`Sealer::is_behind`].
+    is_behind: bool,
 }
 
 /// What a node means for a run that has reached it.
@@ -109,7 +117,17 @@ impl Sealer {
         while self.edits.get(1).is_some_and(|&(at, _)| env.now - at >= env.limits.cold_after) {
             self.edits.pop_front();
         }
-        self.looks = if has_room { LOOKS_A_TICK } else { 0 };
+        let is_hurried = has_room && is_hurried(nodes, env) && may_seal(nodes, env);
+        self.looks = usize::from(has_room) * if is_hurried { HURRIED_LOOKS_A_TICK } else { LOOKS_A_TICK };
+        // What a new leader or an upgrade finds unsealed is no reason to refuse anything.
+        let allowance = self.left_before.filter(|_| is_hurried).map(|left| left + MOST_LEAVES_BEHIND);
+        self.is_behind = allowance.is_some_and(|most| nodes.unsealed_count() > most);
+        self.left_before.take_if(|_| !has_room || !may_seal(nodes, env));
+    }
+
+    /// Whether memory is short and puts make leaves faster than they are sealed, so that puts should wait.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
     }
 
     pub fn poll(&mut self, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) {
@@ -121,7 +139,7 @@ impl Sealer {
             !proposals.has_applied(*probe)
                 || node.is_some_and(|node| node.awaits_layout() && !node.is_unreadable(&env.storage.pages))
         });
-        let most = if is_hurried(env) { HURRIED_SEALS_AT_ONCE } else { SEALS_AT_ONCE };
+        let most = if is_hurried(nodes, env) { HURRIED_SEALS_AT_ONCE } else { SEALS_AT_ONCE };
         for _ in (self.pending.len()..most).take(most / SEALS_AT_ONCE) {
             let Some((low, command)) = self.next_command(nodes, env) else { break };
             proposals.push(&command);
@@ -135,9 +153,7 @@ impl Sealer {
         let crowded = nodes.crowded().iter().filter_map(|key| nodes.get(key)).find(is_due);
         if let Some(low) = crowded.map(|node| node.fences().low.clone()) {
             self.relieve(&low, nodes, env).map(|command| (low, command))
-        } else if nodes.leaf_count() > env.limits.unsealed_nodes
-            && (!(env.is_held(Chore::Moves) || env.is_held(Chore::Sealing)) || is_hurried(env))
-        {
+        } else if nodes.leaf_count() > env.limits.unsealed_nodes && may_seal(nodes, env) {
             self.next_run(nodes, env).map(|seal| (seal.fences.low.clone(), Command::SealSegment(seal)))
         } else {
             self.looks = 0;
@@ -168,7 +184,7 @@ impl Sealer {
 
     /// Goes on with the pass, until it finds a run that is worth sealing or the allowance is spent.
     fn next_run(&mut self, nodes: &Nodes, env: &Env) -> Option<Seal> {
-        let is_hurried = is_hurried(env);
+        let is_hurried = is_hurried(nodes, env);
         let settled = self.entry_before(env.limits.cold_after / BUSY_DIVISOR, env);
         let cold = if is_hurried { settled } else { self.entry_before(env.limits.cold_after, env) };
         let mut run: Option<Candidate> = None;
@@ -183,6 +199,7 @@ impl Sealer {
                     return Some(ended.seal);
                 }
                 self.looks = self.looks.saturating_sub(ended.seal.nodes);
+                self.left += ended.seal.nodes;
             }
             if run.is_none() && self.looks == 0 {
                 self.cursor = node.fences().low.clone();
@@ -192,10 +209,13 @@ impl Sealer {
                 Role::Member(share) => {
                     run.get_or_insert_with(|| Candidate::from(&node.fences().low)).add(node, share, cold)
                 }
-                Role::Busy | Role::Boundary => self.looks -= 1,
+                Role::Busy | Role::Boundary => {
+                    self.looks -= 1;
+                    self.left += usize::from(!node.is_segment());
+                }
             }
         }
-        (self.cursor, self.looks) = (Key::first(), 0);
+        (self.cursor, self.looks, self.left_before) = (Key::first(), 0, Some(std::mem::take(&mut self.left)));
         run.filter(Candidate::is_ripe).map(|run| run.seal)
     }
 }
@@ -224,9 +244,18 @@ impl Candidate {
     }
 }
 
-/// Whether leaves have taken half of the memory that they may. They are then sealed as soon as they are not busy.
-fn is_hurried(env: &Env) -> bool {
-    env.storage.cache.metadata(&env.limits).percent_used() >= 50
+/// Whether the machine's nodes have taken a quarter of the memory that they may, and sealing this group's leaves would help.
+/// They are then sealed as soon as they are not busy.
+fn is_hurried(nodes: &Nodes, env: &Env) -> bool {
+    env.storage.cache.metadata(&env.limits).percent_used() >= 25
+        && nodes.unsealed_count() > env.limits.unsealed_nodes
+}
+
+/// A check would have to read new segments again, so they wait for it unless memory is short.
+fn may_seal(nodes: &Nodes, env: &Env) -> bool {
+    let is_held_by_operator = env.holds.get(&Chore::Moves).is_some_and(|&until| env.now < until);
+    !(env.is_held(Chore::Moves) || env.is_held(Chore::Sealing))
+        || (is_hurried(nodes, env) && !is_held_by_operator)
 }
 
 fn role(node: &Node, settled: Index, env: &Env) -> Role {
@@ -235,10 +264,7 @@ fn role(node: &Node, settled: Index, env: &Env) -> Role {
     if node.leaving || share > 0.5 || is_about_to_expire(node, env) || node.is_unreadable(&env.storage.pages)
     {
         Role::Boundary
-    } else if node.changed_at > settled
-        || node.duties.any()
-        || node.leaf().is_some_and(|leaf| leaf.size().records == 0)
-    {
+    } else if node.changed_at > settled || node.leaf().is_some_and(|leaf| leaf.size().records == 0) {
         Role::Busy
     } else {
         Role::Member(share)

@@ -10,7 +10,7 @@ use super::parts::Parts;
 use crate::Time;
 use crate::base::planted::planted;
 use crate::roster::Settings;
-use crate::storage::segment::{PagePart, PartRequest};
+use crate::storage::segment::{PagePart, PartRequest, Share};
 use crate::storage::{DiskRequest, PageId, StoreWrite};
 
 /// A page that was read for somebody who has not come back for it is dropped after this long.
@@ -65,6 +65,8 @@ pub enum Unread {
 
 #[derive(Default)]
 pub struct Pages {
+    /// How many rows the next checkpoint has so far.
+    pub gathered_rows: usize,
     last_id: u64,
     released: Arc<Mutex<Vec<PageId>>>,
     /// Saved and not yet durable, with their sizes in `unstored_bytes`.
@@ -143,13 +145,8 @@ impl Pages {
         page
     }
 
-    /// Returns the part of a page that covers `point`, or asks for it and so many of its `neighbours`.
-    pub fn request_part(
-        &mut self,
-        id: PageId,
-        point: Point<'_>,
-        neighbours: usize,
-    ) -> Result<PagePart, Unread> {
+    /// Returns the part of a page that covers `point`, or asks for it and for what lies `ahead`.
+    pub fn request_part(&mut self, id: PageId, point: Point<'_>, ahead: Share) -> Result<PagePart, Unread> {
         // What is at hand stays so, since the caller may still be waiting for another page.
         if let Some((part, at)) = self.arrived_parts.covering(id, point) {
             *at = self.ticked_at.max(*at);
@@ -162,7 +159,7 @@ impl Pages {
             return Err(Unread::Damaged(id));
         }
         if !self.reading.contains_key(&id) {
-            self.wanted_parts.entry(id).or_default().insert(PartRequest::new(point, neighbours));
+            self.wanted_parts.entry(id).or_default().insert(PartRequest::new(point, ahead));
         }
         Err(Unread::Reading(id))
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rightlink_tree::{FactMap, Fences, Header, Key, LeafRevisions, Level, Records, Revision};
+use rightlink_tree::{FactMap, Fences, Header, Key, LeafLimits, LeafRevisions, Level, Records, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
@@ -187,6 +187,16 @@ impl Node {
             self.leaf_mut().lay_out(sealed, changed_at, pages);
         }
         self.leaf_mut().save(changed_at, pages)
+    }
+
+    /// Returns how many leaves beyond the first a segment needs for its records. It may have been cut into more.
+    #[inline]
+    pub fn further_leaves(&self, limits: LeafLimits) -> usize {
+        let Some(size) = self.leaf().filter(|_| self.is_segment()).map(Leaf::size) else { return 0 };
+        size.records
+            .div_ceil(limits.records)
+            .max(size.bytes.div_ceil(limits.bytes).min(size.records))
+            .saturating_sub(1)
     }
 
     /// Whether it is a segment that has yet to be written as one.

@@ -11,7 +11,7 @@ use crate::base::coverage::Coverage;
 use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
 use crate::state::{Body, Leaf, Node, Size, Span};
-use crate::storage::segment::{self, PagePart};
+use crate::storage::segment::{PagePart, Share};
 use crate::{Index, Moment, Moments};
 
 /// An interior node is sparse when it is down to this part of the fan-out, or to one child.
@@ -48,6 +48,7 @@ struct Indexes {
     leaf_limits: LeafLimits,
     fanout: usize,
     total: Size,
+    segments: usize,
     /// The leaves in segments, beyond one in each.
     further_leaves: usize,
     metadata_bytes: usize,
@@ -83,6 +84,7 @@ impl Nodes {
             leaf_limits: settings.leaf_limits(),
             fanout: settings.fanout as usize,
             total: Size::default(),
+            segments: 0,
             further_leaves: 0,
             metadata_bytes: 0,
             overfull: BTreeSet::new(),
@@ -222,6 +224,11 @@ impl Nodes {
         self.levels.first().map_or(0, |leaves| leaves.slots.len())
     }
 
+    /// Returns how many leaves are in no segment.
+    pub fn unsealed_count(&self) -> usize {
+        self.leaf_count() - self.index.segments
+    }
+
     /// The size of all the leaves that are not leaving.
     pub fn total(&self) -> Size {
         self.index.total
@@ -255,6 +262,7 @@ impl Nodes {
         if let Body::Leaf(leaf) = &mut node.body {
             leaf.set_segment(is_segment);
         }
+        self.index.segments += usize::from(is_segment);
         self.to_lay_out.extend(node.awaits_layout().then(|| low.clone()));
         node.is_unsaved = true;
         while self.levels.len() <= level.index() {
@@ -285,6 +293,7 @@ impl Nodes {
     pub fn remove(&mut self, key: &NodeKey) -> Node {
         let Slot { node } = *self.levels[key.0.index()].slots.remove(&key.1).expect("the node is here");
         self.views.preserve(&node);
+        self.index.segments -= usize::from(node.is_segment());
         self.extents[key.0.index()].remove(node.fences());
         if key.0 == Level::LEAF && !node.leaving {
             self.coverage.remove(node.fences());
@@ -360,10 +369,9 @@ impl Nodes {
         let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
         if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_segment()) {
             let Size { records, bytes } = leaf.size();
-            let rows = rows.min(records * SCAN_AHEAD_BYTES / bytes.max(1));
-            let neighbours = (rows * self.index.leaves_in(leaf.size())).div_ceil(records.max(1));
+            let ahead = Share { records: rows.min(records * SCAN_AHEAD_BYTES / bytes.max(1)), of: records };
             let read =
-                leaf.read_part(node.fences(), point, neighbours, pages, cache).map(|part| self.opened = part);
+                leaf.read_part(node.fences(), point, ahead, pages, cache).map(|part| self.opened = part);
             return Some((node, read.map(|()| (&self.opened.fences, &self.opened.records))));
         }
         let fetched = self.index.fetch(self.group, node, pages, cache);
@@ -517,12 +525,6 @@ impl Indexes {
         fetched
     }
 
-    /// Returns about how many leaves a segment of this size has.
-    fn leaves_in(&self, size: Size) -> usize {
-        let limits = segment::leaf_limits(self.leaf_limits);
-        size.records.div_ceil(limits.records).max(size.bytes.div_ceil(limits.bytes).min(size.records)).max(1)
-    }
-
     #[inline(always)]
     fn entry(&self, node: &Node) -> Entry {
         if node.leaving {
@@ -539,7 +541,7 @@ impl Indexes {
         } && !node.fences().low.is_empty();
         let crowded = node.leaf().is_some_and(Leaf::is_crowded);
         let needs = Needs { overfull, sparse, crowded, has_duties: node.duties.any() };
-        let further_leaves = if node.is_segment() { self.leaves_in(size) - 1 } else { 0 };
+        let further_leaves = node.further_leaves(self.leaf_limits);
         Entry { size, further_leaves, metadata_bytes: node.metadata_bytes(), needs }
     }
 

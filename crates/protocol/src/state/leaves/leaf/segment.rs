@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::{Layer, Layers, Leaf, Size};
 use crate::Index;
 use crate::persist::{Cache, Page, Pages, Unread};
-use crate::storage::segment::PagePart;
+use crate::storage::segment::{PagePart, Share};
 
 /// Every cold read of a segment reads its late records too. With more of them than this, it is *crowded*.
 const LATE_BYTES: usize = 16 << 10;
@@ -27,9 +27,10 @@ impl Leaf {
     pub fn sealed<'a>(leaves: impl Iterator<Item = (&'a Fences, &'a Leaf)>, at: Index) -> Leaf {
         let (mut layers, mut patch, mut size) = (Layers::new(), Records::default(), Size::default());
         for (fences, leaf) in leaves {
-            layers.extend(leaf.layers.iter().filter_map(|layer| layer.clipped_to(fences)));
-            let unsaved = if leaf.layers.is_empty() { leaf.image.as_ref() } else { leaf.patch() };
-            for record in unsaved.iter().flat_map(|records| records.iter()) {
+            // What is in memory need not be read again.
+            let needed = leaf.layers.iter().filter(|_| leaf.image.is_none());
+            layers.extend(needed.filter_map(|layer| layer.clipped_to(fences)));
+            for record in leaf.image.as_ref().or(leaf.patch()).iter().flat_map(|records| records.iter()) {
                 assert!(patch.push(record), "the leaves come from left to right");
             }
             size =
@@ -117,28 +118,23 @@ impl Leaf {
         cache: &mut Cache,
     ) -> Result<Records, Unread> {
         // Only the first page has a directory, so any one part of the others is all of them.
-        let parts = parts_at(self.layers[1..].iter(), Point::End, 0, pages, cache)?;
+        let parts = parts_at(self.layers[1..].iter(), Point::End, Share::default(), pages, cache)?;
         let stack = parts.iter().map(|(_, part)| &part.records).chain(self.patch());
         Ok(overlay(stack.flat_map(|page| page.iter()), with_deletions))
     }
 
     /// Returns the records around `point` of a segment with these `fences`, for about one of its leaves. If that has to be
-    /// read, so are as many `neighbours`.
+    /// read, so is what lies `ahead`.
     pub(crate) fn read_part(
         &self,
         fences: &Fences,
         point: Point<'_>,
-        neighbours: usize,
+        ahead: Share,
         pages: &mut Pages,
         cache: &mut Cache,
     ) -> Result<PagePart, Unread> {
-        let parts = parts_at(
-            self.layers.iter().filter(|layer| layer.covers(point)),
-            point,
-            neighbours,
-            pages,
-            cache,
-        )?;
+        let parts =
+            parts_at(self.layers.iter().filter(|layer| layer.covers(point)), point, ahead, pages, cache)?;
         let mut fences = self.same_pages_around(point, fences);
         parts.iter().for_each(|(_, part)| narrow(&mut fences, &part.fences));
         let stack = || parts.iter().map(|(_, part)| &part.records).chain(self.patch());
@@ -171,14 +167,14 @@ impl Leaf {
 fn parts_at<'a>(
     layers: impl Iterator<Item = &'a Layer<Page>>,
     point: Point<'_>,
-    neighbours: usize,
+    ahead: Share,
     pages: &mut Pages,
     cache: &mut Cache,
 ) -> Result<Stack<'a>, Unread> {
     let (mut parts, mut unread) = (Stack::new(), None);
     for layer in layers {
         let page = layer.page.id();
-        match cache.part(page, point).map_or_else(|| pages.request_part(page, point, neighbours), Ok) {
+        match cache.part(page, point).map_or_else(|| pages.request_part(page, point, ahead), Ok) {
             Ok(part) => parts.push((layer, part)),
             Err(damaged @ Unread::Damaged(_)) => return Err(damaged),
             Err(reading) => unread = Some(reading),

@@ -1,0 +1,54 @@
+# Cold leaves are sealed into segments
+
+**The problem** (bug 71). Thirty days at the brief's rate are 18 million leaves and 500 GB on each machine. A leaf cost about 450 bytes whether it was cached or not: its node, its fact in the parent, its page's place in the
+store's directory, and a row that every start read. With 9.45 million leaves a node had 4,738 MiB and took 51 s to restart. The targets at 18 million, with `--cache-mb 256`, were 512 MiB, 5 s, and no turn over 50 ms.
+
+## The options
+
+1. **A directory of leaves on disk.** Each replica pages the rows of cold leaves out, and nothing is rewritten. [The prototype](patches/leaf-directory.patch) builds that directory for 18 million leaves:
+
+   | | Measured, on a crowded box |
+   |---|---|
+   | The directory | 571 MiB on disk, and 7 MiB in memory |
+   | A cold lookup | 27.5 KB in two reads, of which the leaf's page is taken to be 25 KB |
+   | The parents, which it leaves in memory | **1,551 MiB**, and 12 s to build them |
+   | Reading every place, from which a start works out the free space | 2.1 s from the system's cache, after 571 MiB from the disk |
+
+   So it would also need parents on disk and a stored map of free space. Worse, a split, a range delete and a handoff all depend on the fences and versions of single leaves. A follower would have to read those before it
+   could apply the entry, [which we do not allow](leaves-without-reads.md). And a damaged block would lose the names of pages, which no peer can supply.
+2. **Segments as files of 64 MB, with the same bytes on every replica.** Not built. One insert in a hundred is late, so such a file gathers 640 KB of late records, which need an index of their own. It would also need
+   its own ways to be moved, copied, repaired, salvaged and cut, and a descriptor each.
+3. **A segment is one wide node, whose first page has a directory.** A cold leaf was already a stack of pages that could be written, cut and cleared unread. A segment is such a leaf, so snapshots, handoffs, repairs, recoveries and
+   `check` took it as they were. **Chosen.** The first 700 seeds in which every cluster sealed gave no wrong answer.
+
+**What it gives up.** A parent has one fact for a segment, so parents merge, and a tree that is sealed as it grows stays lower than it would have been. Its directory is in effect one more level. The fences between a segment's leaves are
+cut afresh by each replica, and are in no parent and no right link. Copies hold runs, so they do not change. Damage to one leaf makes the whole segment unreadable on that replica until a peer has sent it.
+Every record is written once more.
+
+## Why 2 MiB
+
+Late records set the size. A cold lookup reads them all, so they are held to 16 KiB, and then the segment is written again. At 2 MiB that happens about once in a segment's life, and costs 18 KB for each late record, by arithmetic. At 4 MiB it would
+cost twice that. Smaller segments would take too much memory: 500 GB are 250,000 of them, at 450 to 600 bytes. It is also the most that a handoff moves at once. The limit of 256 leaves matters only for tiny ones.
+
+A late write changes a whole segment, so a replica that had been away for seconds would have copied most of its group, and the feed would have read 2 MiB for each late record. Both now take only the late page. For the feed that needs the
+late page to hold every record newer than the seal on every replica. So a replica that lays a segment out writes those records in both pages.
+
+## What went wrong
+
+All on one node with `--leaf-records 2`, where a bulk load makes a leaf of each record, and `--cache-mb 256`. Single runs on a crowded box.
+
+| | Metadata, MiB | Peak, MiB |
+|---|---|---|
+| As first built | 330, which is the limit | 720 |
+| Unposted leaves are sealed too, sealing hurries from a quarter of the limit, and writes wait while 131,072 rows do | 320 | 635 |
+| Cached leaves are not read again, removed rows are gathered sooner, and **puts wait while they outrun sealing** | 80 | 403 |
+
+We guessed that posts held sealing up, and that a slow checkpoint's rows were the excess. Neither cured it. The machine's thread was simply full, and puts won until the limit refused them. We did not measure the last line's three changes apart.
+
+- A crowded segment was not split while moves were held, which the simulator's outages found.
+- Sealing under `hold moves` stops, as merging does. A `check` holds moves too, so it does not stop a group that is short of memory.
+
+## Replaced tests
+
+- `growth::a_machine_refuses_more_leaves_than_its_memory_can_keep_track_of` now holds moves, since its leaves would otherwise be sealed. Its limits are the same.
+- A third of the seeds seal all the time. In those, the probe that overfills a leaf and demands a new version also writes 16 KiB of long keys, since a segment takes that much before it changes.
