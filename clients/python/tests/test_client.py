@@ -68,6 +68,12 @@ def test_a_scan_crosses_pages_and_keeps_to_its_bounds_and_limit(client: Client, 
     assert list(client.scan(Key(3, 5), Key(3, 5), reverse=reverse)) == []
 
 
+def test_large_values_are_found_after_many_small_ones(client: Client) -> None:
+    records = {Key(41, time, "P"): os.urandom(65_536 if time >= 4500 else time % 3) for time in range(4650)}
+    client.put_many(records)
+    assert client.get_many(records) == list(records.values())
+
+
 def test_batches_larger_than_a_call_are_split(client: Client) -> None:
     records = {Key(4, time, "P"): os.urandom(65_536) for time in range(100)}
     client.put_many(records)

@@ -1,61 +1,93 @@
 """Carrying out lookups, puts and deletes. One alone is a batch of one."""
 
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from itertools import chain
 
 from . import store_pb2 as pb
 from ._errors import Error
 from ._machines import Machine, Machines, Trouble
 from ._receipts import Receipts
-from ._setbacks import CALL_ERRORS, Setbacks, failure_of
-from ._shield import shielded
+from ._setbacks import CALL_ERRORS, Setbacks, TooLarge, failure_of
+from ._shield import all_shielded
 
-MAX_OPERATIONS = 1000
+# A machine works on so many of one caller's operations at once.
+MAX_OPERATIONS = 2000
 MAX_BYTES = 1 << 20
+# Each call of a batch has a thread of its own here, and another in the machine.
+OPERATIONS_A_CALL = 500
 
 Outcome = pb.OperationResult | Error
 
 
-def split(operations: Iterable[pb.Operation]) -> Iterator[list[pb.Operation]]:
-    """Into batches that a machine takes."""
-    batch: list[pb.Operation] = []
-    size = 0
-    for operation in operations:
-        if batch and (len(batch) == MAX_OPERATIONS or size + operation.ByteSize() > MAX_BYTES):
-            yield batch
-            batch, size = [], 0
-        batch.append(operation)
-        size += operation.ByteSize()
-    if batch:
-        yield batch
+def puts_of(records: Iterable[tuple[bytes, bytes]]) -> list[pb.BatchRequest]:
+    """Makes batches of puts. Each is built in place, which is several times as fast as an object for each put."""
+    batches, room, count = [], 0, 0
+    for key, value in records:
+        size = len(required(key)) + len(required(value))
+        if size >= room or count == MAX_OPERATIONS:
+            batches.append(pb.BatchRequest())
+            add, room, count = batches[-1].operations.add, MAX_BYTES, 0
+        put = add().put
+        put.key, put.value = key, value
+        room, count = room - size, count + 1
+    return batches
+
+
+def required(data: bytes | None) -> bytes:
+    """Rejects `None`, which protobuf would take for empty bytes."""
+    if data is None:
+        raise TypeError("a key or a value must be bytes, not None. Nothing was changed.")
+    return data
 
 
 def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) -> list[Outcome]:
     """Writes must have their ids, since those that fail are sent again, to other machines."""
     outcomes: list[Outcome] = [pb.OperationResult()] * len(batch)
-    pending = {place: Setbacks(writes=not operation.HasField("get")) for place, operation in enumerate(batch)}
+    pending = list(range(len(batch)))
+    troubled: dict[int, Setbacks] = {}
+
+    def setbacks_of(place: int) -> Setbacks:
+        return troubled.setdefault(place, Setbacks(writes=not batch[place].HasField("get")))
+
     trouble, owner = Trouble(), b""
     for retries, (machine, patience) in enumerate(machines.attempts(deadline, trouble)):
         # Under a certificate with other write ids, a write that has been applied would be applied again.
-        if machine.owner_of_ids != owner and any(setbacks.in_doubt for setbacks in pending.values()):
+        if retries and machine.owner_of_ids != owner and any(troubled[place].in_doubt for place in pending):
             break
         owner = machine.owner_of_ids
         results = ask_with_receipts(machine, [batch[place] for place in pending], machines.receipts, patience)
         if retries and not any(result.HasField("failure") for result in results):
             machines.budget.refund()
-        for (place, setbacks), result in zip(list(pending.items()), results, strict=True):
+        asked, pending = pending, []
+        for place, result in zip(asked, results, strict=True):
             if not result.HasField("failure"):
                 outcomes[place] = result
-                del pending[place]
                 continue
-            setbacks.note(result.failure)
+            (setbacks := setbacks_of(place)).note(result.failure)
             if setbacks.is_hopeless:
-                outcomes[place] = pending.pop(place).error(trouble.text)
+                outcomes[place] = setbacks.error(trouble.text)
+            else:
+                pending.append(place)
         if not pending:
             break
-    for place, setbacks in pending.items():
-        outcomes[place] = setbacks.error(trouble.text)
+    for place in pending:
+        outcomes[place] = setbacks_of(place).error(trouble.text)
+    return outcomes
+
+
+def shrink_if_too_large(
+    send: Callable[[list[pb.Operation]], list[Outcome]], batch: list[pb.Operation], modest: int
+) -> list[Outcome]:
+    """Sends the batch. What a machine refuses for the batch's size is sent again, at most `modest` operations at a time."""
+    outcomes = send(batch)
+    if len(batch) > modest:
+        refused = [place for place, outcome in enumerate(outcomes) if type(outcome) is TooLarge]
+        for start in range(0, len(refused), modest):
+            places = refused[start : start + modest]
+            for place, outcome in zip(places, send([batch[place] for place in places])):
+                outcomes[place] = outcome
     return outcomes
 
 
@@ -64,18 +96,20 @@ def ask_with_receipts(
 ) -> list[pb.OperationResult]:
     """Keeps the receipts of the answers, and repeats the lookups whose groups must first be shown an earlier one."""
     deadline, shared = time.monotonic() + patience, receipts.to_present()
-    results = list(ask(machine, pb.BatchRequest(operations=operations, receipts=shared), patience))
+    results = ask(machine, operations, shared, patience)
     repeats: dict[int, pb.Operation] = {}
-    # Most operations of a batch get the same receipt as the one before.
-    kept = b""
-    for place, (operation, result) in enumerate(zip(operations, results, strict=True)):
-        if (receipt := result.receipt) == kept:
+    # The operations of a batch get few different receipts.
+    kept = {b""}
+    for place, result in enumerate(results):
+        if (receipt := result.receipt) in kept:
             continue
+        operation = operations[place]
         presented = operation.get.receipts or shared
         if operation.HasField("get") and (owed := receipts.owed(receipt, presented)):
             repeats[place] = pb.Operation(get=pb.GetRequest(key=operation.get.key, receipts=owed))
         else:
-            receipts.keep(kept := receipt, presented)
+            receipts.keep(receipt, presented)
+            kept.add(receipt)
     if repeats:
         repeated = ask_with_receipts(machine, list(repeats.values()), receipts, deadline - time.monotonic())
         for place, result in zip(repeats, repeated, strict=True):
@@ -83,8 +117,14 @@ def ask_with_receipts(
     return results
 
 
-def ask(machine: Machine, request: pb.BatchRequest, patience: float) -> Sequence[pb.OperationResult]:
-    try:
-        return shielded(partial(machine.batch, request, patience)).results
-    except CALL_ERRORS as error:
-        return [pb.OperationResult(failure=failure_of(error, machine.address))] * len(request.operations)
+def ask(machine: Machine, operations: list[pb.Operation], receipts: bytes, patience: float) -> list[pb.OperationResult]:
+    """Sends the operations in as many calls as they need, all at once."""
+
+    def call(part: list[pb.Operation]) -> Sequence[pb.OperationResult]:
+        try:
+            return machine.batch(pb.BatchRequest(operations=part, receipts=receipts), patience).results
+        except CALL_ERRORS as error:
+            return [pb.OperationResult(failure=failure_of(error, machine.address))] * len(part)
+
+    parts = [operations[start : start + OPERATIONS_A_CALL] for start in range(0, len(operations), OPERATIONS_A_CALL)]
+    return list(chain.from_iterable(all_shielded([partial(call, part) for part in parts])))

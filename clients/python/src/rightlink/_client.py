@@ -12,6 +12,7 @@ from typing import NamedTuple, TypeVar
 
 from . import _batch
 from . import store_pb2 as pb
+from ._batch import required
 from ._binding import Binding, parse_address
 from ._errors import ConditionFailed, Error, Incomplete, Invalid, Refused
 from ._feed import Feed
@@ -26,6 +27,7 @@ AnyKey = TypeVar("AnyKey", bound=bytes)
 
 # Groups remember a write's id for ten minutes, and its stamp may be two minutes old.
 MAX_TIMEOUT_S = 8 * 60
+RESPONSE_BYTES = 3 << 20
 # So many of the largest values fit one response.
 LOOKUPS_AT_ONCE = 48
 
@@ -80,7 +82,7 @@ class Client:
 
     def lookup(self, key: bytes) -> Entry | None:
         """Reads a record as `get` does, together with its revision. The cluster must be in format 8."""
-        result = result_of(*_batch.perform(self._machines, [lookup_of(key)], time.monotonic() + self._timeout))
+        result = result_of(*self._read([lookup_of(key)]))
         if not result.HasField("value"):
             return None
         if not result.revision:
@@ -99,9 +101,8 @@ class Client:
             condition = pb.Condition(absent=True) if if_absent else pb.Condition(revision=if_revision)
             request = pb.PutIfRequest(key=required(key), value=required(value), condition=condition)
             return self._write_if(pb.Operation(put_if=request), condition)
-        operation = put_of(key, value)
-        operation.put.wants_revision = True
-        return result_of(*self._write([operation])).revision
+        put = pb.PutRequest(key=required(key), value=required(value), wants_revision=True)
+        return result_of(*self._write([pb.Operation(put=put)])).revision
 
     def delete(self, key: bytes, *, if_revision: int | None = None) -> None:
         """Succeeds whether or not the key was there. With `if_revision` it raises `ConditionFailed` as `put` does."""
@@ -168,23 +169,31 @@ class Client:
 
     def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
         """The values in the order of the keys."""
-        lookups = map(lookup_of, keys)
+        lookups, largest, count = map(lookup_of, keys), 1, LOOKUPS_AT_ONCE
         values: list[bytes | None] = []
-        while batch := list(islice(lookups, LOOKUPS_AT_ONCE)):
-            values += map(value_of, _batch.perform(self._machines, batch, time.monotonic() + self._timeout))
+        while batch := list(islice(lookups, count)):
+            found = list(map(value_of, _batch.shrink_if_too_large(self._read, batch, LOOKUPS_AT_ONCE)))
+            values += found
+            # The next batch is as large as one response can be, if no value is larger than those so far.
+            largest = max(largest, max(map(len, filter(None, found)), default=0))
+            count = min(_batch.MAX_OPERATIONS, RESPONSE_BYTES // largest)
         return values
 
     def put_many(self, records: Mapping[AnyKey, bytes]) -> None:
         """Much faster than one at a time, but not atomic: `Incomplete` names the writes that failed."""
         failures: dict[Key, Error] = {}
         # All are checked before any is sent, or one record's TypeError would hide what became of the earlier ones.
-        puts = [put_of(key, value) for key, value in records.items()]
-        for batch in _batch.split(puts):
-            for operation, outcome in zip(batch, self._write(batch)):
+        for request in _batch.puts_of(records.items()):
+            batch = list(request.operations)
+            outcomes = _batch.shrink_if_too_large(self._write, batch, _batch.OPERATIONS_A_CALL)
+            for operation, outcome in zip(batch, outcomes):
                 if isinstance(outcome, Error):
                     failures[Key.of(operation.put.key)] = outcome
         if failures:
             raise Incomplete(failures)
+
+    def _read(self, batch: list[pb.Operation]) -> list[_batch.Outcome]:
+        return _batch.perform(self._machines, batch, time.monotonic() + self._timeout)
 
     def _write_if(self, operation: pb.Operation, condition: pb.Condition) -> int:
         result = result_of(*self._write([operation]))
@@ -255,16 +264,7 @@ def value_of(outcome: _batch.Outcome) -> bytes | None:
     return result.value if result.HasField("value") else None
 
 
-def put_of(key: bytes, value: bytes) -> pb.Operation:
-    return pb.Operation(put=pb.PutRequest(key=required(key), value=required(value)))
-
-
 def lookup_of(key: bytes) -> pb.Operation:
-    return pb.Operation(get=pb.GetRequest(key=required(key)))
-
-
-def required(data: bytes | None) -> bytes:
-    """Rejects `None`, which protobuf would take for empty bytes."""
-    if data is None:
-        raise TypeError("a key or a value must be bytes, not None. Nothing was changed.")
-    return data
+    operation = pb.Operation()
+    operation.get.key = required(key)
+    return operation

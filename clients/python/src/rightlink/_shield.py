@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import _thread
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from queue import SimpleQueue
 from typing import TypeVar
@@ -28,20 +28,28 @@ _abandoned: list[object] = []
 
 def shielded(work: Callable[[], T]) -> T:
     """Does `work` on another thread and waits for it. If the wait is interrupted, the work still runs to its end."""
-    require_unspoilt()
-    ended: SimpleQueue[tuple[T] | BaseException] = SimpleQueue()
+    return all_shielded([work])[0]
 
-    def run() -> None:
+
+def all_shielded(works: Sequence[Callable[[], T]]) -> list[T]:
+    """Does the same for several pieces of work at once, and returns their results in order."""
+    require_unspoilt()
+
+    def run(work: Callable[[], T], ended: SimpleQueue[tuple[T] | BaseException]) -> None:
         try:
             ended.put((between_forks(work),))
         except BaseException as error:
             ended.put(error)
 
-    start(run)
-    outcome = ended.get()
-    if isinstance(outcome, BaseException):
-        raise outcome
-    return outcome[0]
+    endings: list[SimpleQueue[tuple[T] | BaseException]] = [SimpleQueue() for _ in works]
+    for work, ended in zip(works, endings):
+        start(partial(run, work, ended))
+    results = []
+    for outcome in [ended.get() for ended in endings]:
+        if isinstance(outcome, BaseException):
+            raise outcome
+        results.append(outcome[0])
+    return results
 
 
 def start(work: Callable[[], None]) -> None:
