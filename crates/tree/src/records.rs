@@ -135,7 +135,7 @@ impl Records {
 
     /// Adds `record` in place of any with the same key, and says whether there was one.
     pub fn insert(&mut self, record: Record<'_>) -> bool {
-        let found = self.search(record.key);
+        let found = if self.is_after_all(record.key) { Err(self.len()) } else { self.search(record.key) };
         let offset = self.packed.len() as u32;
         if self.packed.capacity() - self.packed.len() < record.packed_len() {
             // Doubling would leave most leaves half empty for the sake of one late record.
@@ -256,6 +256,13 @@ impl Records {
     #[inline]
     pub(crate) fn hint(&self, key: &[u8]) -> Hint {
         self.prefix.hint(key)
+    }
+
+    /// Whether the key would be the last. A load's keys soon outrun the prefix, and a search among their tied hints is slow.
+    #[inline]
+    fn is_after_all(&self, key: &[u8]) -> bool {
+        let is_before = |last: &Slot| Bytewise::of(self.unpack(last.offset).key) < Bytewise::of(key);
+        self.sorted.last().is_some_and(|last| last.hint == Hint::MAX && is_before(last))
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
