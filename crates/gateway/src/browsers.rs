@@ -8,13 +8,9 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::{HeaderValue, Method, header};
-use axum::middleware::Next;
 use axum::response::Response;
-
-use crate::grpc;
-use crate::refusal::Refusal;
 
 /// Sent with every response, for the browser to enforce.
 const RESPONSE_HEADERS: [(&str, &str); 5] = [
@@ -46,22 +42,15 @@ impl Hosts {
     }
 }
 
-/// Refuses what another site's page may have asked for, and tells the browser to guard the response to the rest.
-pub async fn enforce(State(hosts): State<Hosts>, request: Request, next: Next) -> Response {
-    let is_grpc = grpc::is_call(&request);
-    let mut response = match check(&request, &hosts) {
-        Ok(()) => next.run(request).await,
-        Err(reason) => Refusal::CrossSite(reason).answer(&request),
-    };
-    if !is_grpc {
-        for (name, value) in RESPONSE_HEADERS {
-            response.headers_mut().insert(name, HeaderValue::from_static(value));
-        }
+/// Tells the browser to guard the response.
+pub fn guard(response: &mut Response) {
+    for (name, value) in RESPONSE_HEADERS {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
-    response
 }
 
-fn check(request: &Request, hosts: &Hosts) -> Result<(), String> {
+/// Refuses what another site's page may have asked for.
+pub fn check(request: &Request, hosts: &Hosts) -> Result<(), String> {
     let text = |name: &str| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
     if !is_from_browser(request) {
         return Ok(());

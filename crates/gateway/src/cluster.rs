@@ -4,12 +4,8 @@
 //! names the machine's cluster in a header, and a request that names another in the same header is refused. The store's
 //! calls must name one, with the exceptions that [`Naming`] makes.
 
-use std::sync::Arc;
-
-use axum::Extension;
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::{HeaderName, HeaderValue};
-use axum::middleware::Next;
 use axum::response::Response;
 use rightlink_client::{Binding, ClusterId, FailureKind};
 use rightlink_server::{Naming, Party};
@@ -21,13 +17,13 @@ const CLUSTER_ID: HeaderName = HeaderName::from_static("rightlink-cluster-id");
 /// Says that the caller has the id from a machine's answer, and not from its user.
 const IS_ADOPTED: HeaderName = HeaderName::from_static("rightlink-cluster-adopted");
 
-/// Refuses a request that is meant for another cluster, and names ours in the response to any other.
-pub async fn enforce(State(ours): State<Binding>, request: Request, next: Next) -> Response {
-    let mut named = request.headers().get_all(CLUSTER_ID).iter();
-    if let Err(refusal) = named.try_for_each(|theirs| check(theirs, ours.cluster())) {
-        return refusal.answer(&request);
-    }
-    let mut response = next.run(request).await;
+/// Refuses a request that is meant for another cluster.
+pub fn refuse_another(request: &Request, ours: &Binding) -> Result<(), Refusal> {
+    request.headers().get_all(CLUSTER_ID).iter().try_for_each(|theirs| check(theirs, ours.cluster()))
+}
+
+/// Names our cluster in a response.
+pub fn name_in(mut response: Response, ours: &Binding) -> Response {
     // A gRPC call that fails at once has trailers only, and those speak only of the failure.
     if let Some(cluster) = ours.cluster().filter(|_| !response.headers().contains_key("grpc-status")) {
         let value = HeaderValue::try_from(cluster.to_string()).expect("it is hexadecimal");
@@ -37,23 +33,19 @@ pub async fn enforce(State(ours): State<Binding>, request: Request, next: Next) 
 }
 
 /// Refuses a call that names no cluster, since its caller may have meant another.
-pub async fn require_name(
-    State((naming, always_requires_header)): State<(Arc<Naming>, bool)>,
-    Extension(party): Extension<Arc<Party>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let verdict = match [CLUSTER_ID, IS_ADOPTED].map(|header| request.headers().contains_key(header)) {
+pub fn require_name(
+    request: &Request,
+    party: &Party,
+    naming: &Naming,
+    always_requires_header: bool,
+) -> Result<(), Refusal> {
+    match [CLUSTER_ID, IS_ADOPTED].map(|header| request.headers().contains_key(header)) {
         [true, false] => Ok(()),
         [false, _] if always_requires_header => Err(unnamed()),
-        _ => naming.admit(&party, "gRPC").map_err(|failure| match failure.kind {
+        _ => naming.admit(party, "gRPC").map_err(|failure| match failure.kind {
             FailureKind::Busy => Refusal::NotReady(failure.message),
             _ => unnamed(),
         }),
-    };
-    match verdict {
-        Ok(()) => next.run(request).await,
-        Err(refusal) => refusal.answer(&request),
     }
 }
 

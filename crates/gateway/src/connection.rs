@@ -5,16 +5,13 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::response::Response;
-use futures_util::TryFutureExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
-use hyper_util::service::TowerToHyperService;
 use rightlink_access::{Credentials, Identity};
 use rightlink_client::Client;
 use rightlink_server::WebCaller;
@@ -24,6 +21,7 @@ use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio_rustls::TlsAcceptor;
 
+use crate::front::Front;
 use crate::grpc;
 use crate::socket::Socket;
 use crate::tab::{MAX_CANCELLED, MAX_STREAMS, Tab};
@@ -35,15 +33,20 @@ const MAX_HEAD_BYTES: u32 = 16 * 1024;
 
 type Ended = Result<(), Box<dyn Error + Send + Sync>>;
 
-/// Every request carries its caller among its extensions, as an `Arc<Identity>`, an `Arc<Party>` and an `Arc<Visitor>`.
-pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Arc<Client>, router: Router) {
+/// Every request carries its caller among its extensions, as an `Arc<Identity>` and an `Arc<Visitor>`.
+pub async fn serve(
+    caller: WebCaller,
+    credentials: Option<Credentials>,
+    lane: Arc<Client>,
+    front: Arc<Front>,
+) {
     let WebCaller { socket, tls, share, readings, .. } = caller;
     let identity = Arc::new(tls.as_ref().map_or_else(Identity::anyone, |(_, pass)| pass.identity().clone()));
     let pass = tls.as_ref().map(|(_, pass)| pass.clone());
     let number = CallerNumber::new(share.party_number());
-    let party = Arc::new(share.party().clone());
+    let entrance = Arc::new((front, share.party().clone()));
     let tab = Tab::new(share);
-    let (router, charged) = (TowerToHyperService::new(router), tab.clone());
+    let charged = tab.clone();
     let service = service_fn(move |request: Request<Incoming>| {
         let (mut request, bill) = charged.charge_request(request);
         // Nothing else reads a body, and one that waited unread would not be charged for.
@@ -58,9 +61,12 @@ pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Ar
             readings: readings.clone(),
         };
         request.extensions_mut().insert(identity.clone());
-        request.extensions_mut().insert(party.clone());
         request.extensions_mut().insert(Arc::new(visitor));
-        router.call(request).map_ok(move |response| bill.pass_to(response))
+        let entrance = entrance.clone();
+        async move {
+            let (front, party) = &*entrance;
+            Ok(bill.pass_to(front.answer(party, request).await))
+        }
     });
     let converse = async {
         let socket = TcpStream::from_std(socket)?;

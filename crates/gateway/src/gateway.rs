@@ -5,17 +5,16 @@ use std::io;
 use std::net::TcpStream;
 use std::sync::{Arc, Mutex};
 
-use axum::Router;
-use axum::middleware::from_fn_with_state;
 use rightlink_access::Credentials;
 use rightlink_client::{Binding, Client, Host};
 use rightlink_server::{InProcess, Naming, ProxyMonitor, WebCaller};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::browsers::{self, Hosts};
+use crate::browsers::Hosts;
+use crate::front::Front;
 use crate::lanes::Lanes;
 use crate::member::Inquiry;
-use crate::{cluster, connection, grpc, http};
+use crate::{connection, grpc, http};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -39,7 +38,7 @@ pub struct Gateway {
 
 struct Running {
     runtime: Runtime,
-    router: Router,
+    front: Arc<Front>,
     lanes: Lanes,
 }
 
@@ -81,9 +80,9 @@ impl Gateway {
             let cluster = Binding::following(caller.cluster.clone()).inside(Arc::new(own));
             *running = Running::start(&self.options, cluster, caller.naming.clone()).inspect_err(warn).ok();
         }
-        if let Some(Running { runtime, router, lanes }) = &mut *running {
+        if let Some(Running { runtime, front, lanes }) = &mut *running {
             let lane = lanes.of(caller.share.party());
-            runtime.spawn(connection::serve(caller, self.options.tls.clone(), lane, router.clone()));
+            runtime.spawn(connection::serve(caller, self.options.tls.clone(), lane, front.clone()));
         }
     }
 }
@@ -103,12 +102,8 @@ impl Running {
             rightlink_client::Options { tls, cluster: cluster.clone(), ..Default::default() },
         ))?;
         let store = Store { client, address, inquiry: Default::default(), proxy };
-        let router = runtime.block_on(async {
-            grpc::routes(&store, naming, requires_cluster_id).merge(http::routes(&store))
-        });
-        let router = router
-            .layer(from_fn_with_state(cluster, cluster::enforce))
-            .layer(from_fn_with_state(hosts, browsers::enforce));
-        Ok(Running { runtime, router, lanes: Lanes::new(store.client) })
+        let router = runtime.block_on(async { grpc::routes(&store).merge(http::routes(&store)) });
+        let front = Arc::new(Front { hosts, cluster, naming, requires_cluster_id, router });
+        Ok(Running { runtime, front, lanes: Lanes::new(store.client) })
     }
 }

@@ -7,12 +7,9 @@ use std::sync::Arc;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
-use axum::middleware::Next;
-use axum::response::Response;
 use futures_util::stream::{self, StreamExt};
 use prost::Message;
 use tokio::sync::mpsc;
-use tonic::Status;
 
 use super::proto::Failure;
 use crate::visitor::Visitor;
@@ -30,13 +27,6 @@ const HEADER_BYTES: usize = 5;
 struct Outline {
     #[prost(message, repeated, tag = "1")]
     operations: Vec<()>,
-}
-
-pub async fn enforce_limits(request: Request, next: Next) -> Response {
-    match read(request).await {
-        Ok(request) => next.run(request).await,
-        Err(failure) => Status::from(failure).into_http(),
-    }
 }
 
 /// Takes the messages of a streaming call as they come, so that they are charged for. Its handler reads no more of them while
@@ -63,7 +53,8 @@ pub async fn read_ahead(request: Request) -> Request {
     })
 }
 
-async fn read(request: Request) -> Result<Request, Failure> {
+/// Reads the whole request, and refuses it if it is beyond the limits.
+pub async fn read(request: Request) -> Result<Request, Failure> {
     let (head, body) = request.into_parts();
     // Or it broke off, and then nobody is left to read the reason.
     let too_large = |_| Failure::invalid(format!("the request is beyond the limit of {MAX_BYTES} bytes"));

@@ -15,14 +15,14 @@ mod scan;
 mod selection;
 mod service;
 
-use std::sync::Arc;
-
 use axum::Router;
+use axum::body::Body;
 use axum::extract::Request;
 use axum::http::{Method, StatusCode, header};
-use axum::middleware::{Next, from_fn, from_fn_with_state, map_request};
+use axum::middleware::{Next, from_fn, map_request};
 use axum::response::{IntoResponse, Response};
-use rightlink_server::Naming;
+use tonic::Status;
+use tonic::codegen::Service;
 use tonic::server::NamedService;
 use tonic_health::pb::health_server::HealthServer;
 use tonic_reflection::server::Builder;
@@ -38,7 +38,8 @@ const SCHEMA: &[u8] = tonic::include_file_descriptor_set!("schema");
 /// A request for health or for a schema holds one name. tonic reserves whatever length a message claims, up to this.
 const MAX_NAME_BYTES: usize = 4096;
 
-pub(crate) fn routes(store: &Store, naming: Arc<Naming>, requires_cluster_id: bool) -> Router {
+/// Returns the routes of the services beside the store's own.
+pub(crate) fn routes(store: &Store) -> Router {
     let reflection = || {
         Builder::configure()
             .register_encoded_file_descriptor_set(SCHEMA)
@@ -46,21 +47,34 @@ pub(crate) fn routes(store: &Store, naming: Arc<Naming>, requires_cluster_id: bo
     };
     let (current, older) = (reflection().build_v1(), reflection().build_v1alpha());
     let (current, older) = (current.expect("the schemas are sound"), older.expect("the schemas are sound"));
-    let (service, health) = (StoreServer::new(service::Service), HealthServer::new(store.clone()));
-    let health = health.max_decoding_message_size(MAX_NAME_BYTES);
+    let health = HealthServer::new(store.clone()).max_decoding_message_size(MAX_NAME_BYTES);
     let current = current.max_decoding_message_size(MAX_NAME_BYTES);
     let older = older.max_decoding_message_size(MAX_NAME_BYTES);
     // Not tonic's own router, which would also answer every path that is left for HTTP.
-    let router = Router::new()
-        .route_service(&methods_of(&service), service)
-        .route_layer(from_fn(intake::enforce_limits))
-        .route_layer(from_fn_with_state((naming, requires_cluster_id), crate::cluster::require_name));
     let reflection = Router::new()
         .route_service(&methods_of(&current), current)
         // Many tools still speak only this version.
         .route_service(&methods_of(&older), older)
         .route_layer(map_request(intake::read_ahead));
-    router.route_service(&methods_of(&health), health).merge(reflection).route_layer(from_fn(require_call))
+    Router::new()
+        .route_service(&methods_of(&health), health)
+        .merge(reflection)
+        .route_layer(from_fn(require_call))
+}
+
+pub(crate) fn is_for_store(request: &Request) -> bool {
+    let service = request.uri().path().strip_prefix('/').and_then(|path| path.split_once('/'));
+    service.is_some_and(|(name, _)| name == proto::store_server::SERVICE_NAME)
+}
+
+pub(crate) async fn call_store(request: Request) -> Response {
+    match intake::read(request).await {
+        Ok(request) => {
+            let Ok(response) = StoreServer::new(service::Service).call(request).await;
+            response.map(Body::new)
+        }
+        Err(failure) => Status::from(failure).into_http(),
+    }
 }
 
 /// Whether the request is a gRPC call. No page can make a browser send one to another site without first asking
@@ -76,12 +90,11 @@ pub(crate) fn is_call(request: &Request) -> bool {
 
 /// tonic would carry out a request of any method and any content type.
 async fn require_call(request: Request, next: Next) -> Response {
-    if is_call(&request) {
-        next.run(request).await
-    } else {
-        (StatusCode::UNSUPPORTED_MEDIA_TYPE, "this path takes only a POST of application/grpc\n")
-            .into_response()
-    }
+    if is_call(&request) { next.run(request).await } else { not_a_call() }
+}
+
+pub(crate) fn not_a_call() -> Response {
+    (StatusCode::UNSUPPORTED_MEDIA_TYPE, "this path takes only a POST of application/grpc\n").into_response()
 }
 
 fn methods_of<S: NamedService>(_: &S) -> String {
