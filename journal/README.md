@@ -27,6 +27,7 @@ that the work began from.
 | [segments](segments.md) | Sealing cold leaves, so that they cost no memory |
 | [cost-of-an-operation](cost-of-an-operation.md) | Counting instructions, and what frames, sessions and searches cost |
 | [bulk-loading](bulk-loading.md) | Sorting an import, and batches for vacant ranges |
+| [speed-through-grpc](speed-through-grpc.md) | Larger batches from Python, and a gateway without layers |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
 | [reconnection](reconnection.md) | Why thousands of TLS clients that dialled at once dialled again and again |
 | [tls](tls.md), [damaged-tls-record](damaged-tls-record.md) | What TLS costs, a default that made it collapse, and a record that stopped a node |
