@@ -32,7 +32,7 @@ The old members passed their restart check only by fetching the present roster. 
 
 That alone left a second way in, which is step 3 above. An image that was vouched for before the check was proven against its own old roster, and a proven replica consults no receipts.
 So a replica of the roster's group is now proven only once it is cleared (`receipts-roster-outranks-an-early-vouch`). It could not have voted earlier, so that costs no time.
-Each script fails with its half of the mend taken out (`RosterIsNoWitness`, `RosterProvenBeforeCheck`).
+Each script fails with its half of the mend taken out (`RosterIsNoWitness`, `RosterProvenBeforeCheck`). The audit's story was not run again with this mend, and the new use of `remains` was run only in the simulator.
 
 ## What is case 1, and the advice
 

@@ -36,8 +36,8 @@ It lies in padding that `53923e61` ignores, so no format changed. The slots are 
 **What is given up.** A disk that goes back by its last 100 ms at a power cut is no longer recognised, whether it was restored from that moment, ignored its syncs, or had its last frame damaged. It is a rollback.
 One in a group is harmless, since such a disk still needs every voter. But two can lose a write, and so can one together with a `vouch`. `--trust-watermark` gives that word in advance, so under it every batch still waits.
 
-The model `proofs` now has power cuts that take the last write from a watermark. It holds for every run of two faults with one rollback, and reaches the state in which the lag hides an old disk.
-The simulator's clusters that reboot and restore machines lose as much of each watermark as the contract allows, up to a second. Its other clusters, and the older scripts, keep exact watermarks, since they restore several
+The model `proofs` now has power cuts that take the last write from a watermark. It holds for every run of up to three faults with one rollback (2.3 million states), and reaches the state in which the lag hides an old disk.
+The simulator's clusters that reboot and restore machines lose as much of each watermark as the contract allows, up to a second. Those of the seeds 13500000 to 13505999 passed, with 112,000 faults (`--only "watermarks_lag: true"`). Its other clusters, and the older scripts, keep exact watermarks, since they restore several
 disks from moments before a power cut and expect each to be recognised. `rule9-trusted-watermark-does-not-lag` fails if batches lag under that flag.
 
 ### The log's first lap
@@ -63,6 +63,9 @@ Generators offered far more than could be stored, with a timeout of 2 s, and the
 
 A trace showed the log writing 245 MB while the store wrote 104, with a sync for every 256 KiB and another for every request. Those small pieces keep a checkpoint from delaying the log, so they stay for ordinary loads.
 A piece is now what the log writes in 20 ms, between 256 KiB and 8 MiB, and pages that no row names yet are not synced for their own sake. The log also keeps a buffer of 8 MiB, not 2, which was not measured by itself.
+
+Two more changes were tried on a crowded machine, three runs each, and not kept. Syncing a piece in another thread while the next is encoded ([the patch](patches/store-syncs-in-the-background.patch)) gave 155, 163 and 176 MB/s against 155, 146 and 165
+for 64 KiB, and 114, 110 and 156 against 94, 130 and 143 for 4 KiB. Writes of a quarter of a piece, not 64 KiB, seemed to add a little to that, but alone they gave 248, 146 and 187 against 253, 302 and 209. Both deserve a quiet machine.
 
 **The target of 60% of `dd` is missed.** We reach 20 to 34% for 64 KiB, and 18 to 19% for 4 KiB. Each replica writes every byte twice, to the log and to a page, and the system counted 1.6 to 2.5 times the values' bytes.
 So 50% is the most that this layout allows on a disk that is limited by bandwidth. To go further, pages must refer to values where the log wrote them. That changes the format, the accounts of a full disk and the scrub, and was not attempted.
