@@ -34,6 +34,11 @@ pub fn greatest_slack_after(slack: Duration) -> Duration {
     (MAX_GROWTH * slack + FIRST_STEP).min(MAX_SLACK)
 }
 
+/// Returns the delay that a machine's `slack` allows for.
+pub fn longest_delay(slack: Duration) -> Duration {
+    TOLERATED + slack / SLACK_PER_DELAY
+}
+
 /// See the [module](self).
 #[derive(Default)]
 pub struct Lateness {

@@ -14,8 +14,6 @@ use crate::message::Message;
 use crate::roster::Roster;
 use crate::{MachineId, Time};
 
-/// How long an elder may take to answer a hail, and how often one is hailed while it is relied on.
-const PATIENCE: Duration = Duration::from_millis(100);
 const HAIL_SILENT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -56,7 +54,8 @@ impl Overlay {
     /// `None` if this machine is a root.
     pub fn choose_elder(&mut self, now: Time, peers: &mut Peers) -> Option<MachineId> {
         self.elders.iter_mut().find_map(|elder| {
-            let patience = PATIENCE + peers.lenience();
+            // An elder has as long to answer as a leader has to be heard, and is hailed that often while it is relied on.
+            let patience = peers.patience_with(elder.machine);
             let is_silent = peers.is_closed(elder.machine)
                 || elder.unanswered_since.is_some_and(|since| now - since >= patience);
             if now >= elder.hail_at {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rightlink_wire::Address;
 
-use crate::cluster::lateness::{Lateness, greatest_slack_after};
+use crate::cluster::lateness::{Lateness, greatest_slack_after, longest_delay};
 use crate::cluster::outbox::Outbox;
 use crate::message::Message;
 use crate::message::identity::Seniority;
@@ -146,6 +146,17 @@ impl Peers {
     /// Returns what to add to a wait for `machine`: its slack or this machine's, whichever is greater.
     pub fn slack_with(&self, machine: MachineId) -> Duration {
         self.by_id.get(&machine).map_or(Duration::ZERO, |peer| peer.slack).max(self.lenience())
+    }
+
+    /// Returns the longest for which `machine` has lately kept its own heartbeats waiting.
+    pub fn longest_delay_of(&self, machine: MachineId) -> Duration {
+        longest_delay(self.by_id.get(&machine).map_or(Duration::ZERO, |peer| peer.slack))
+    }
+
+    /// Returns the running time since `machine` was last heard, or since this machine started.
+    pub fn silence_of(&self, now: Time, machine: MachineId) -> Duration {
+        self.lateness.running_time(now)
+            - self.by_id.get(&machine).and_then(|peer| peer.heard_at).unwrap_or(Time::ZERO)
     }
 
     pub fn silence(&self) -> Duration {

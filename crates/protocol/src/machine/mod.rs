@@ -288,9 +288,7 @@ impl Machine {
     /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.
     pub fn handle_queue(&mut self, queue: RequestQueue) {
         self.intake = Intake::new(queue);
-        if queue.is_backlog() {
-            self.env.load.gauge.note_backlog(self.env.now);
-        }
+        self.env.load.gauge.handle_queue(queue, self.env.now, &self.env.limits);
     }
 
     /// The machines to which the driver has much still to send, once in each turn. The answers to their reads wait, or
@@ -418,7 +416,8 @@ impl Machine {
         env.load.throttle.tick(env.now, env.storage.pages.is_store_busy());
         env.counters.pages_damaged += env.storage.pages.give_up_stuck_reads();
         env.storage.pages.test_failing_disk(env.now);
-        if env.health.tick(env.now, DiskProgress::measure(Checkpoints::is_falling_behind(env), env)) {
+        let disk = DiskProgress::measure(Checkpoints::is_falling_behind(env), env);
+        if env.health.tick(env.now, disk, &env.peers) {
             env.counters.probations += 1;
             env.moments |= Moment::ProbationBegun;
         }

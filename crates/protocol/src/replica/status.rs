@@ -28,11 +28,15 @@ impl Replica {
         let voters = consensus.membership().voters.iter().copied();
         let silent = voters.filter(|&voter| voter != env.me && !env.hears(voter));
         let unmet = self.receipt_check.unmet(&self.core, env).filter(|_| !self.is_proven());
+        // A replica that is installing a snapshot follows no new leader, although it hears one.
+        let is_led_meanwhile =
+            self.intake.is_installing() && self.core.mates.live_leaders(0, env).next().is_some();
         ReplicaStatus {
             group: state.group(),
             term: consensus.term(),
             leader: consensus.leader(),
-            hears_leader: matches!(self.outlook(env), LeaderStatus::Leading | LeaderStatus::Following(_)),
+            hears_leader: is_led_meanwhile
+                || matches!(self.outlook(env), LeaderStatus::Leading | LeaderStatus::Following(_)),
             serving: leads && self.core.is_current(),
             proof: match self.has_other_history(env) {
                 true => ProofStatus::Forked,

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use rightlink_protocol::admin::{Chore, MachineStatus};
+use rightlink_protocol::admin::{AdminRequest, Chore, MachineStatus};
 use rightlink_protocol::roster::FIRST_GROUP;
-use rightlink_protocol::{Condition, MachineId, Symptom};
+use rightlink_protocol::{Condition, Limits, MachineId, Moment, Symptom};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
 use rightlink_sim::world::{ClientKind, ClientNo, Costs, Crash, DiskHealth, Fault, Party, Setup, World};
@@ -264,5 +264,61 @@ fn a_pipelined_client_refuses_no_write_that_slow_disks_can_take() -> Result<(), 
         let failed = world.take_all_ended().iter().filter(|ended| ended.result.is_err()).count();
         assert_eq!(failed, 0, "with syncs of {slowdown} ms");
     }
+    Ok(())
+}
+
+/// The leader's turns take up to a tenth of a second, and its heartbeats wait for them.
+#[test]
+fn a_leader_that_is_late_only_by_its_own_work_keeps_its_lead() -> Result<(), Violation> {
+    let costs = Costs { requests_per_turn: 640, queue_limit: 4096, ..Costs::on_cores(6) };
+    let mut world = World::new(Setup { machines: 6, costs: Some(costs), ..Setup::default() });
+    world.await_groups()?;
+    world.hold(Chore::Balance, 1000 * SECOND);
+    let mut load = Load::new(&mut world, 8);
+    load.offer(&mut world, 1000, 2 * SECOND)?;
+    let report = load.offer(&mut world, 12_000, 4 * SECOND)?;
+    let probations = |id| world.machine(id).unwrap().status().counters.probations;
+    assert_eq!(
+        (world.machines().into_iter().map(probations).sum::<u64>(), report.elections),
+        (0, 0),
+        "{report:?}"
+    );
+    world.check_history()
+}
+
+#[test]
+fn a_replica_that_is_installing_a_snapshot_is_not_out_of_touch() -> Result<(), Violation> {
+    let mut depot =
+        Depot::new(Setup { limits: Limits { tail_bytes: 0, ..Limits::default() }, ..Setup::default() })?;
+    let (leader, follower) = (depot.leader(), depot.followers()[0]);
+    depot.world.inject(Fault::Crash(follower, Crash::Kill))?;
+    depot.work(8 * SECOND)?;
+    let installs = |world: &World| world.coverage().reached.get(&Moment::SnapshotInMemory).copied();
+    let before = installs(&depot.world);
+    depot.world.inject(Fault::Disk(follower, VERY_SLOW))?;
+    depot.world.inject(Fault::Restart(follower))?;
+    assert!(depot.world.run_until(20 * SECOND, |world| installs(world) != before)?, "it took no snapshot");
+    depot.world.inject(Fault::CloseLink(leader, follower))?;
+    depot.world.run_for(300 * MILLISECOND)?;
+    let replicas = depot.status(follower).replicas;
+    assert!(
+        replicas.iter().any(|replica| replica.group == FIRST_GROUP && replica.hears_leader),
+        "{replicas:?}"
+    );
+    Ok(())
+}
+
+/// A machine that has left a group stops its heartbeats before all its former mates do.
+#[test]
+fn nobody_is_blamed_for_falling_silent_in_a_group_that_it_has_left() -> Result<(), Violation> {
+    let mut depot = Depot::new(Setup { machines: 18, ..Setup::default() })?;
+    let machines = depot.world.machines();
+    for &leaver in machines.iter().skip(5).step_by(6) {
+        depot.world.tell(machines[0], &AdminRequest::Drain(leaver));
+    }
+    depot.world.await_drains()?;
+    depot.work(2 * SECOND)?;
+    let running = machines.into_iter().filter_map(|id| depot.world.machine(id));
+    assert_eq!(running.map(|machine| machine.status().counters.probations).sum::<u64>(), 0);
     Ok(())
 }

@@ -17,9 +17,9 @@ pub struct RequestQueue {
 }
 
 impl RequestQueue {
-    /// Whether clients may be asking for more than the machine serves.
-    pub fn is_backlog(&self) -> bool {
-        self.is_full || self.delay >= QUEUE_TARGET
+    /// Whether clients may be asking for more than the machine serves, if this lasts. They keep the delay near its target.
+    pub fn is_long(&self) -> bool {
+        self.delay >= QUEUE_TARGET / 2
     }
 
     /// Whether a request with so much time left would be answered too late to be of use.

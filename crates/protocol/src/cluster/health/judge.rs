@@ -1,8 +1,12 @@
-//! This machine as a judge of its peers: it times each one, and accuses one that is much slower than the others.
+//! The judge of slowness. It times each peer, accuses one that is much slower than the others, and counts the peers'
+//! accusations of this machine. Who is alive, and how late each machine runs, it takes from the [failure detector](Peers).
 //!
 //! A peer's *latency* is the round trip to it plus the wait for its disk. It is compared with the median of the other
 //! peers. So a judge that is slow itself, and finds all of its peers equally slow, accuses nobody. Neither does any judge
 //! in a cluster that is overloaded as a whole, or spread over distant regions.
+//!
+//! A machine that is busy is not slow. Its heartbeats wait for its own work, which a new leader would inherit. So while its
+//! thread is running for most of the time, it is excused for the delays that it has named.
 //!
 //! A machine that is short of processor time still answers heartbeats quickly, since they go ahead of its requests. The
 //! queue of those requests is no sign either, since a sound machine has one when it is overloaded. What sets the two
@@ -14,6 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::clock_rate::ClockRate;
+use crate::cluster::peers::Peers;
 use crate::message::heartbeat::{CpuUse, MachineHeartbeat, SelfReport};
 use crate::{MachineId, Time};
 
@@ -40,8 +45,13 @@ const MOST_EVIDENCE: Duration = Duration::from_millis(500);
 const FADE_DIVISOR: u32 = 4;
 /// The longest interval between the ticks, and so the heartbeats, of a machine that is well.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// A peer that has been silent for this long may be dead, and is no yardstick for the others.
-const SILENT: Duration = Duration::from_millis(300);
+/// A thread is busy if it runs for this share of the time.
+const BUSY: f32 = 0.5;
+/// So many of its turns can go into its latency: one before it reads a heartbeat, one before the echo leaves, and one before it
+/// learns of a sync.
+const TURNS_EXCUSED: u32 = 3;
+/// One accuser is not enough, since the fault may lie in the link between the two.
+const FEWEST_ACCUSERS: usize = 2;
 /// A peer is forgotten once this machine has sent it no heartbeat for this long, since they no longer share a group.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
@@ -73,13 +83,13 @@ impl CpuUse {
 #[derive(Default)]
 pub struct Judge {
     peers: BTreeMap<MachineId, Peer>,
+    /// In running time. If this machine was paused, it has seen nothing of what the peers did meanwhile.
     ticked_at: Time,
     abstains_until: Time,
 }
 
 #[derive(Default)]
 struct Peer {
-    heard_at: Time,
     addressed_at: Time,
     /// The `sent_at` of the heartbeat that is to be echoed next, and when that arrived.
     to_echo: Option<(Time, Time)>,
@@ -88,18 +98,13 @@ struct Peer {
     report: SelfReport,
     /// For how long it has lately been an outlier.
     evidence: Duration,
+    accuses_me: bool,
 }
 
 impl Peer {
-    /// The round trip, or the time by which its heartbeat is overdue. So a paused peer is judged while it is silent.
-    fn response_time(&self, now: Time) -> Duration {
-        self.round_trip.max(now - (self.heard_at + self.clock_rate.to_local(HEARTBEAT_INTERVAL)))
-    }
-
-    /// Whether it is much slower than a machine with the usual latency and slowdown.
-    fn is_outlier(&self, now: Time, usual_latency: Duration, usual_slowdown: f32) -> bool {
-        self.response_time(now) + self.report.disk_delay > latency_limit(usual_latency, usual_slowdown)
-            || self.report.cpu.is_starved_beside(usual_slowdown)
+    /// Returns the round trip, or the time by which its heartbeat is overdue. So a paused peer is judged while it is silent.
+    fn response_time(&self, silence: Duration) -> Duration {
+        self.round_trip.max(silence.saturating_sub(self.clock_rate.to_local(HEARTBEAT_INTERVAL)))
     }
 }
 
@@ -132,7 +137,7 @@ impl Judge {
     /// Takes in what a heartbeat from `from` carried.
     pub fn handle_vitals(&mut self, from: MachineId, vitals: MachineHeartbeat, now: Time) {
         let peer = self.peers.entry(from).or_insert_with(|| Peer { addressed_at: now, ..Peer::default() });
-        (peer.heard_at, peer.report) = (now, vitals.report);
+        (peer.report, peer.accuses_me) = (vitals.report, vitals.accuses_you);
         // Of several heartbeats, the one that took longest is echoed. Any other could hide a pause of this machine.
         let sent_at = Time::from_micros(vitals.sent_at);
         if peer.to_echo.is_none_or(|(earlier, arrived)| sent_at < earlier + (now - arrived)) {
@@ -155,14 +160,22 @@ impl Judge {
         self.peers.get(&peer).map_or(Duration::ZERO, |peer| peer.round_trip)
     }
 
+    /// Returns whether most of the peers that are alive accuse this machine, and at least two.
+    pub fn is_convicted(&self, now: Time, detector: &Peers) -> bool {
+        let judges = self.peers.iter().filter(|&(&id, _)| detector.is_alive(now, id));
+        let accusers = judges.clone().filter(|(_, peer)| peer.accuses_me).count();
+        accusers >= FEWEST_ACCUSERS && 2 * accusers > judges.count()
+    }
+
     /// Compares each peer with the others, and adds to the evidence against it or takes some away.
-    pub fn tick(&mut self, now: Time, own: SelfReport) {
-        // If this machine was paused, it has seen nothing of what the peers did meanwhile.
-        let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).min(HEARTBEAT_INTERVAL);
+    pub fn tick(&mut self, now: Time, own: SelfReport, detector: &Peers) {
+        let running_time = detector.lateness.running_time(now);
+        let elapsed = running_time - std::mem::replace(&mut self.ticked_at, running_time);
         self.peers.retain(|_, peer| now - peer.addressed_at < FORGET_AFTER);
-        let heard = || self.peers.iter().filter(|(_, peer)| now - peer.heard_at < SILENT);
+        let heard = || self.peers.iter().filter(|&(&id, _)| detector.is_alive(now, id));
+        let response_time = |id, peer: &Peer| peer.response_time(detector.silence_of(now, id));
         let latencies = Ranking::of(
-            heard().map(|(&id, peer)| (id, peer.response_time(now) + peer.report.expected_disk_delay)),
+            heard().map(|(&id, peer)| (id, response_time(id, peer) + peer.report.expected_disk_delay)),
         );
         let slowdowns = Ranking::of(heard().map(|(&id, peer)| (id, peer.report.cpu.slowdown())));
         let starved = heard().filter(|(_, peer)| peer.report.cpu.is_starved()).count()
@@ -176,10 +189,13 @@ impl Judge {
                 // The judge's own network shows in every round trip. Its own disk and processor must be allowed for.
                 let (latency, slowdown) =
                     (latency.max(own.expected_disk_delay), slowdown.max(own.cpu.slowdown()));
+                let SelfReport { cpu, disk_delay, disk_stall, .. } = peer.report;
+                let turns = if cpu.running >= BUSY { TURNS_EXCUSED } else { 0 };
+                let limit = latency_limit(latency, slowdown) + turns * detector.longest_delay_of(id);
                 if now < self.abstains_until {
-                    peer.report.disk_stall > latency_limit(latency, slowdown) + INEXCUSABLE_STALL
+                    disk_stall > limit + INEXCUSABLE_STALL
                 } else {
-                    peer.is_outlier(now, latency, slowdown)
+                    response_time(id, peer) + disk_delay > limit || cpu.is_starved_beside(slowdown)
                 }
             });
             peer.evidence = if is_outlier {
@@ -212,6 +228,7 @@ impl<T: Copy + PartialOrd> Ranking<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Start;
 
     const STARVED: CpuUse = CpuUse { running: 0.2, waiting: 0.8 };
     const SATURATED: CpuUse = CpuUse { running: 1.0, waiting: 0.0 };
@@ -219,10 +236,10 @@ mod tests {
 
     /// Returns the positions of the peers that an idle judge accuses after hearing these figures for a second.
     fn accused_among(peers: &[CpuUse]) -> Vec<u32> {
-        let (mut judge, mut accused) = (Judge::default(), Vec::new());
+        let (mut judge, mut detector, mut accused) = (Judge::default(), Peers::default(), Vec::new());
         for tick in 0..20 {
             let now = Time::ZERO + tick * Duration::from_millis(50);
-            judge.tick(now, SelfReport::default());
+            judge.tick(now, SelfReport::default(), &detector);
             accused.clear();
             for (position, &cpu) in (0..).zip(peers) {
                 let report = SelfReport { cpu, ..SelfReport::default() };
@@ -233,6 +250,7 @@ mod tests {
                     accuses_you: false,
                     ext: Default::default(),
                 };
+                detector.hear(now, MachineId(position), Start(0), Duration::ZERO);
                 judge.handle_vitals(MachineId(position), vitals, now);
                 let reply = judge.vitals_for(MachineId(position), SelfReport::default(), now);
                 accused.extend(reply.accuses_you.then_some(position));
@@ -245,12 +263,12 @@ mod tests {
     /// `rate` times that of the others, and its heartbeats take `delay_ms` to arrive.
     fn is_accused_with(rate: f64, delay_ms: u64) -> bool {
         let (mut judge, mut peers) = (Judge::default(), [(); 3].map(|()| Judge::default()));
-        let (me, report) = (MachineId(9), SelfReport::default());
+        let (me, report, mut detector) = (MachineId(9), SelfReport::default(), Peers::default());
         let (mut due, mut on_the_way, mut is_accused) = ([Time::ZERO; 3], Vec::new(), false);
         for millis in 0..5000 {
             let now = Time::from_micros(millis * 1000);
             if millis % 70 == 0 {
-                judge.tick(now, report);
+                judge.tick(now, report, &detector);
             }
             for (position, peer) in peers.iter_mut().enumerate() {
                 let (rate, delay_ms) = if position == 0 { (rate, delay_ms) } else { (1.0, 0) };
@@ -267,6 +285,7 @@ mod tests {
                 }
             }
             for (_, id, vitals) in on_the_way.extract_if(.., |(arrival, ..)| *arrival <= millis) {
+                detector.hear(now, id, Start(0), Duration::ZERO);
                 judge.handle_vitals(id, vitals, now);
             }
         }

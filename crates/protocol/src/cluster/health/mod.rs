@@ -7,8 +7,8 @@
 //! | Module | Does |
 //! |---|---|
 //! | [`disk`] | measures how long work waits for this machine's disk, and notices when the disk has failed |
-//! | [`judge`] | times each peer, and accuses one that stands out from the others |
-//! | [`probation`] | counts the accusations against this machine, and keeps it from leading for a while afterwards |
+//! | [`judge`] | times each peer, accuses one that stands out from the others, and counts the accusations against this machine |
+//! | [`probation`] | keeps it from leading for a while after each conviction |
 //!
 //! The result is the machine's [`Condition`], which its heartbeats carry. It decides who leads and when a replica is
 //! replaced. No answer to a client depends on it.
@@ -25,6 +25,7 @@ pub use self::disk::DiskProgress;
 use self::judge::Judge;
 use self::probation::Probation;
 use crate::base::condition::{Condition, Symptom};
+use crate::cluster::peers::Peers;
 use crate::message::heartbeat::{CpuUse, MachineHeartbeat, SelfReport};
 use crate::storage::WatermarkPlace;
 use crate::{MachineId, Time};
@@ -72,7 +73,6 @@ impl Health {
 
     /// Takes in what a heartbeat from `peer` carried.
     pub fn handle_vitals(&mut self, peer: MachineId, vitals: MachineHeartbeat, now: Time) {
-        self.probation.handle_verdict(peer, vitals.accuses_you, now);
         self.judge.handle_vitals(peer, vitals, now);
     }
 
@@ -82,10 +82,10 @@ impl Health {
     }
 
     /// Judges the peers and this machine afresh. Returns whether a term of probation has just begun.
-    pub fn tick(&mut self, now: Time, disk: DiskProgress) -> bool {
+    pub fn tick(&mut self, now: Time, disk: DiskProgress, detector: &Peers) -> bool {
         self.disk.tick(now, disk);
-        self.judge.tick(now, self.self_report());
-        self.slowness = self.probation.is_convicted(now).then(|| self.likeliest_cause());
+        self.judge.tick(now, self.self_report(), detector);
+        self.slowness = self.judge.is_convicted(now, detector).then(|| self.likeliest_cause());
         self.fault().or(self.slowness).is_some_and(|symptom| self.probation.impose(symptom, now))
     }
 

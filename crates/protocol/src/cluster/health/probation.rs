@@ -1,18 +1,13 @@
-//! This machine as the accused: it counts its peers' verdicts, and serves a term of probation after each conviction.
+//! This machine as the accused: it serves a term of probation after each conviction.
 //!
 //! A machine that has given up its leads has little to do, and may look well for that reason alone. So it stays out of
 //! the way for a while, and for longer each time that the trouble returns.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::Time;
 use crate::base::condition::Symptom;
-use crate::{MachineId, Time};
 
-/// One accuser is not enough, since the fault may lie in the link between the two.
-const FEWEST_ACCUSERS: usize = 2;
-/// A peer's verdict counts for this long after the heartbeat that carried it.
-const VERDICT_LIFE: Duration = Duration::from_millis(500);
 /// The first term. The peers go on measuring the network and the disk meanwhile, and renew it while either is slow.
 const FIRST_TERM: Duration = Duration::from_secs(10);
 /// A shortage of processor time may show only under load, so a quiet spell says less about it.
@@ -23,11 +18,9 @@ const LONGEST_TERM: Duration = Duration::from_secs(30 * 60);
 /// A conviction is a relapse if it comes within so many lengths of the last term after that term's end.
 const RELAPSE_WITHIN_TERMS: u32 = 8;
 
-/// The peers' verdicts on this machine, and its latest term of probation.
+/// This machine's latest term of probation.
 #[derive(Default)]
 pub struct Probation {
-    /// Whether each peer accuses this machine, and when it last said so.
-    verdicts: BTreeMap<MachineId, (bool, Time)>,
     latest: Option<Term>,
 }
 
@@ -39,17 +32,6 @@ struct Term {
 }
 
 impl Probation {
-    pub fn handle_verdict(&mut self, judge: MachineId, accuses: bool, now: Time) {
-        self.verdicts.insert(judge, (accuses, now));
-    }
-
-    /// Whether most of the peers that are in touch accuse this machine, and at least two.
-    pub fn is_convicted(&mut self, now: Time) -> bool {
-        self.verdicts.retain(|_, (_, heard_at)| now - *heard_at < VERDICT_LIFE);
-        let accusers = self.verdicts.values().filter(|(accuses, _)| *accuses).count();
-        accusers >= FEWEST_ACCUSERS && 2 * accusers > self.verdicts.len()
-    }
-
     /// Begins a term, or starts the running one again. Returns whether none was running.
     pub fn impose(&mut self, symptom: Symptom, now: Time) -> bool {
         let is_new = self.remaining(now).is_none();

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::Loads;
 use crate::message::load::MachineLoad;
-use crate::{Limits, MachineId, Time};
+use crate::{Limits, MachineId, RequestQueue, Time};
 
 const READING_SPAN: Duration = Duration::from_secs(1);
 /// A thread that is busy for more than this share of the time keeps most requests waiting.
@@ -49,6 +49,8 @@ pub struct LoadMeter {
     /// The rounds of reads since the last reading that queued, less those that did not.
     queued_rounds: i32,
     congested_readings: u32,
+    /// Since when the queue of requests has been long in every turn.
+    queued_since: Option<Time>,
     /// Until this time the machine counts as having more requests than it can take.
     backlog_until: Time,
 }
@@ -61,7 +63,7 @@ impl LoadMeter {
         if now - at >= READING_SPAN {
             self.burden.growth = (self.burden.bytes - before) / (now - at).as_secs_f32();
             self.last_reading = Some((now, self.burden.bytes));
-            self.read_congestion(me, loads, limits);
+            self.read_congestion(now, me, loads, limits);
         }
     }
 
@@ -81,12 +83,15 @@ impl LoadMeter {
         self.queued_rounds += if waited > 3 * quickest + READ_QUEUEING { 1 } else { -1 };
     }
 
-    /// Notes that the queue of clients' requests is full or long.
-    pub fn note_backlog(&mut self, now: Time) {
-        self.backlog_until = now + READING_SPAN;
+    /// Takes in the state of the queue of clients' requests, once in each turn.
+    pub fn handle_queue(&mut self, queue: RequestQueue, now: Time, limits: &Limits) {
+        self.queued_since = queue.is_long().then(|| self.queued_since.unwrap_or(now));
+        if queue.is_full || self.queued_since.is_some_and(|since| now - since >= limits.balance_window) {
+            self.backlog_until = now + READING_SPAN;
+        }
     }
 
-    /// Returns whether that has just been so. The machine's rate then says what it can serve, and not what it is asked for.
+    /// Returns whether the queue has just been full, or has stood for a window. The machine's rate then says what it can serve, and not what it is asked for.
     pub fn has_backlog(&self, now: Time) -> bool {
         now < self.backlog_until
     }
@@ -96,15 +101,15 @@ impl LoadMeter {
         self.congested_readings = 0;
     }
 
-    fn read_congestion(&mut self, me: MachineId, loads: &Loads, limits: &Limits) {
+    fn read_congestion(&mut self, now: Time, me: MachineId, loads: &Loads, limits: &Limits) {
+        let has_queued = std::mem::take(&mut self.queued_rounds) > 0 || self.has_backlog(now);
         let own = &mut self.burden;
-        let reads_queued = std::mem::take(&mut self.queued_rounds) > 0;
-        own.is_congested = reads_queued || own.busy > SATURATED || self.core_wait > LONG_CORE_WAIT;
+        own.is_congested = has_queued || own.busy > SATURATED || self.core_wait > LONG_CORE_WAIT;
         // Batches shrink to fill a thread's time, so one that is always busy may be far from its capacity. It is compared
         // with the other leaders of edges.
         let others = loads.iter().filter(|load| load.has_edges && load.leader != me);
         let others_are_at_ease = others.map(|load| load.burden.busy - AT_EASE).sum::<f32>() <= 0.0;
-        let requests_queued = reads_queued || (own.busy > SATURATED && others_are_at_ease);
+        let requests_queued = has_queued || (own.busy > SATURATED && others_are_at_ease);
         let is_widespread = loads.congested_share(me) > FEW;
         self.quickest_round =
             self.quickest_round.map(|quickest| quickest.mul_f32(ROUND_TRIP_DRIFT) + Duration::from_micros(1));
@@ -162,11 +167,25 @@ mod tests {
             let mut gauge = LoadMeter::default();
             (gauge.burden.busy, gauge.burden.rate) = (busy, 20_000.0);
             gauge.handle_core_wait(4 * LONG_CORE_WAIT);
-            (0..READINGS_AT_CAPACITY)
-                .for_each(|_| gauge.read_congestion(MachineId(9), &Loads::default(), &Limits::default()));
+            (0..READINGS_AT_CAPACITY).for_each(|_| {
+                gauge.read_congestion(Time::ZERO, MachineId(9), &Loads::default(), &Limits::default())
+            });
             gauge.burden.handicap > 1.0
         };
         assert_eq!([is_overloaded(0.7), is_overloaded(1.0)], [false, true]);
+    }
+
+    #[test]
+    fn only_a_queue_that_stands_is_a_backlog() {
+        let has_backlog = |delays_ms: [u64; 4]| {
+            let (mut gauge, mut now) = (LoadMeter::default(), Time::ZERO);
+            for delay in delays_ms.map(Duration::from_millis) {
+                now = now + Duration::from_millis(100);
+                gauge.handle_queue(RequestQueue { delay, is_full: false }, now, &Limits::default());
+            }
+            gauge.has_backlog(now)
+        };
+        assert_eq!([[20; 4], [90, 90, 1, 90]].map(has_backlog), [true, false]);
     }
 
     #[test]
