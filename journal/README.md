@@ -52,6 +52,7 @@ that the work began from.
 | [incarnations](incarnations.md) | One process for a machine, whatever wakes, is copied or starts without its volume |
 | [balance](balance.md), [moving-an-edge](moving-an-edge.md) | Spreading load and data with no master |
 | [gathering-edges](gathering-edges.md) | Few, busy leaders in place of an even spread |
+| [one-judge](one-judge.md) | A busy machine is not a slow one, and only the failure detector times silence |
 | [one-planner](one-planner.md) | One cost and one planner in place of eight reasons to move an edge |
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |
@@ -209,7 +210,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [104](bug-104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |
 | [105](bug-105-handoff-needs-both-groups.md) | A range in the middle of a handoff needs both groups | part of the fault model |
 | [120](bug-120-condition-fails-by-an-old-state.md) | A condition could fail by a state that a follower had left behind | fixed |
-| [106](bug-106-unborn-groups-outlast-elections.md) | Groups that were never born can stay for long | open |
+| [106](bug-106-unborn-groups-outlast-elections.md) | Groups that were never born can stay for long | fixed |
 | [164](bug-164-dead-former-member-is-awaited.md) | A group stayed on two copies, waiting for a dead former member | fixed |
 | [130](bug-130-old-members-take-over-the-roster.md) | Old members can take over the roster's group | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

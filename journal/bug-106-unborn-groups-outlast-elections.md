@@ -1,6 +1,6 @@
 # Bug 106: groups that were never born can stay for long
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,10 +12,10 @@ and `status` said that all was well. The other two, which seem to have been unbo
 Only the roster's leader counts how long a group has been unborn, and a new leader begins again (`abandon_stillborn` in `machine/identity/roster_sync.rs`). In that run slow disks kept putting machines on probation.
 The test shows that changes of leader are enough to keep such groups. We have not shown that they were the cause in that run.
 
-## What is left
+## Fix
 
-All of it. It was found in the last check, and we tried no fix. Every member of the roster's group could keep the count.
+Every member of the roster's group keeps the count, and whichever leads acts on it. A member that has restarted begins again.
 
 ## Test
 
-`known_106_unborn_groups_are_given_up_although_the_roster_changes_its_leader`, in `crates/sim/tests/sim/unborn_groups.rs`, is expected to fail. Its twin with a steady leader passes.
+`unborn_groups_are_given_up_although_the_roster_changes_its_leader`, in `crates/sim/tests/sim/unborn_groups.rs`, failed before the fix.

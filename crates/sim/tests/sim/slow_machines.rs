@@ -316,6 +316,7 @@ fn nobody_is_blamed_for_falling_silent_in_a_group_that_it_has_left() -> Result<(
     for &leaver in machines.iter().skip(5).step_by(6) {
         depot.world.tell(machines[0], &AdminRequest::Drain(leaver));
     }
+    depot.work(SECOND)?;
     depot.world.await_drains()?;
     depot.work(2 * SECOND)?;
     let running = machines.into_iter().filter_map(|id| depot.world.machine(id));

@@ -35,9 +35,8 @@ fn unborn_groups_are_given_up() {
     assert_eq!(unborn_groups_left(false).unwrap(), 0);
 }
 
-/// Expected to fail (bug 106). Each new leader of the roster begins the 15 s again.
+/// Each new leader of the roster used to begin the 15 s again (bug 106).
 #[test]
-#[should_panic(expected = "some groups still do not serve")]
-fn known_106_unborn_groups_are_given_up_although_the_roster_changes_its_leader() {
+fn unborn_groups_are_given_up_although_the_roster_changes_its_leader() {
     assert_eq!(unborn_groups_left(true).unwrap(), 0, "some groups still do not serve");
 }

@@ -137,7 +137,7 @@ impl Judge {
     /// Takes in what a heartbeat from `from` carried.
     pub fn handle_vitals(&mut self, from: MachineId, vitals: MachineHeartbeat, now: Time) {
         let peer = self.peers.entry(from).or_insert_with(|| Peer { addressed_at: now, ..Peer::default() });
-        (peer.report, peer.accuses_me) = (vitals.report, vitals.accuses_you);
+        peer.report = vitals.report;
         // Of several heartbeats, the one that took longest is echoed. Any other could hide a pause of this machine.
         let sent_at = Time::from_micros(vitals.sent_at);
         if peer.to_echo.is_none_or(|(earlier, arrived)| sent_at < earlier + (now - arrived)) {
@@ -145,6 +145,8 @@ impl Judge {
         }
         peer.clock_rate.observe(sent_at, now);
         if let Some((echoed, held)) = vitals.echo {
+            // Without an echo, the peer may only be missing the heartbeats of a group that this machine has left.
+            peer.accuses_me = vitals.accuses_you;
             let held = peer.clock_rate.to_local(Duration::from_micros(held));
             peer.round_trip = now - (Time::from_micros(echoed) + held);
         }

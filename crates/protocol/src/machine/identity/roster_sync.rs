@@ -132,14 +132,16 @@ impl RosterSync {
     }
 
     fn abandon_stillborn(&mut self, replicas: &Replicas, env: &mut Env) {
-        if replicas.outlook(env.roster.home(), env) != LeaderStatus::Leading {
+        // Every member keeps the count, so that a new leader need not begin it again.
+        if replicas.get(env.roster.home()).is_none() {
             return self.unborn_since.clear();
         }
+        let leads = replicas.outlook(env.roster.home(), env) == LeaderStatus::Leading;
         let unborn = env.roster.groups.iter().filter(|(_, entry)| entry.stage == Stage::Unborn);
         let since = |group| self.unborn_since.get(&group).copied().unwrap_or(env.now);
         self.unborn_since = unborn.map(|(&group, _)| (group, since(group))).collect();
         for (&group, &since) in &self.unborn_since {
-            if env.now - since >= env.limits.stillborn_after {
+            if leads && env.now - since >= env.limits.stillborn_after {
                 env.moments |= Moment::GroupAbandoned;
                 env.petition(Change::Abandon(group));
             }
