@@ -22,7 +22,7 @@ store's directory, and a row that every start read. With 9.45 million leaves a n
    `check` took it as they were. **Chosen.** The first 700 seeds in which every cluster sealed gave no wrong answer.
 
 **What it gives up.** A parent has one fact for a segment, so parents merge, and a tree that is sealed as it grows stays lower than it would have been. Its directory is in effect one more level. The fences between a segment's leaves are
-cut afresh by each replica, and are in no parent and no right link. Copies hold runs, so they do not change. Damage to one leaf makes the whole segment unreadable on that replica until a peer has sent it.
+cut afresh by each replica, and are in no parent and no right link. Copies hold runs, so they do not change. A damaged segment is fetched whole, so only a peer that can read all of it can repair it.
 Every record is written once more.
 
 ## Why 2 MiB
@@ -45,6 +45,7 @@ All on one node with `--leaf-records 2`, where a bulk load makes a leaf of each 
 
 We guessed that posts held sealing up, and that a slow checkpoint's rows were the excess. Neither cured it. The machine's thread was simply full, and puts won until the limit refused them. We did not measure the last line's three changes apart.
 
+- A damaged leaf at first made its whole segment unreadable, so a last copy would have lost 2 MiB to one bad sector. Reads, salvage and reversion now go leaf by leaf. A read that hangs still costs the segment.
 - A crowded segment was not split while moves were held, which the simulator's outages found.
 - Sealing under `hold moves` stops, as merging does. A `check` holds moves too, so it does not stop a group that is short of memory.
 

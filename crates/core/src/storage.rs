@@ -18,7 +18,7 @@ use bytes::Bytes;
 use rightlink_tree::{GroupId, LeafLimits, Records};
 use serde::{Deserialize, Serialize};
 
-use self::segment::{PagePart, PartRequest};
+use self::segment::{PartRequest, PartsRead};
 use crate::Start;
 use crate::admin::ContentsReport;
 use crate::roster::{ElectorId, Epoch, RecoveryNumber};
@@ -239,8 +239,8 @@ pub enum DiskEvent {
     Read(PageId, Option<Records>),
     /// Answers a [`DiskRequest::Digest`] with [`ContentsReport::of_page`] for each page, or `None` where it could not be read.
     Digested(DigestId, Vec<Option<ContentsReport>>),
-    /// Answers a [`DiskRequest::ReadParts`] in the same way.
-    Parts(PageId, Option<Vec<PagePart>>),
+    /// Answers a [`DiskRequest::ReadParts`].
+    Parts(PageId, PartsRead),
     /// The disk is nearly full, or has room again. While it is full, writes may wait, but they do not fail.
     Full(bool),
     /// The disk is down to the blocks that it holds in reserve, and the log had room for only so many `bytes` when it had

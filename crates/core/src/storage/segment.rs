@@ -27,6 +27,14 @@ pub struct PagePart {
     pub records: Arc<Records>,
 }
 
+/// The outcome of a read of parts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PartsRead {
+    pub sound: Vec<PagePart>,
+    /// The fences of those that fail their checksums or cannot be read.
+    pub damaged: Vec<Fences>,
+}
+
 /// The leaves of a segment, by their low keys. The first begins below all keys, and the last has no high key.
 pub struct Directory(pub Vec<Key>);
 
@@ -51,6 +59,17 @@ impl PartRequest {
 impl PagePart {
     pub fn whole(records: Arc<Records>) -> PagePart {
         PagePart { fences: Fences::all(), records }
+    }
+}
+
+impl PartsRead {
+    /// Returns the outcome for a page of which nothing can be read.
+    pub fn failed() -> PartsRead {
+        PartsRead { sound: Vec::new(), damaged: vec![Fences::all()] }
+    }
+
+    pub fn of(sound: Vec<PagePart>) -> PartsRead {
+        PartsRead { sound, damaged: Vec::new() }
     }
 }
 
@@ -104,9 +123,11 @@ pub fn leaves(records: &Records, limits: LeafLimits) -> Vec<Range<usize>> {
 }
 
 /// Returns what a disk answers to `requests`, for a page with these records. A segment has `limits`.
-pub fn parts(records: &Records, limits: Option<LeafLimits>, requests: &[PartRequest]) -> Vec<PagePart> {
-    let Some(limits) = limits else { return vec![PagePart::whole(Arc::new(records.clone()))] };
+pub fn parts(records: &Records, limits: Option<LeafLimits>, requests: &[PartRequest]) -> PartsRead {
+    let Some(limits) = limits else { return PartsRead::of(vec![PagePart::whole(Arc::new(records.clone()))]) };
     let directory = Directory::new(records, &leaves(records, limits));
     let fences = directory.select(requests).into_iter().flatten().map(|leaf| directory.fences(leaf));
-    fences.map(|fences| PagePart { records: Arc::new(records.clip(&fences)), fences }).collect()
+    PartsRead::of(
+        fences.map(|fences| PagePart { records: Arc::new(records.clip(&fences)), fences }).collect(),
+    )
 }

@@ -5,10 +5,9 @@
 //! its length and its checksum (u32 each, little-endian). The checksum in the index covers all that comes before the leaves.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use rightlink_protocol::storage::PageId;
-use rightlink_protocol::storage::segment::{self, Directory, PagePart};
+use rightlink_protocol::storage::segment::{self, Directory};
 use rightlink_tree::{LeafLimits, Record, Records};
 use zstd::bulk::Compressor;
 
@@ -112,13 +111,9 @@ impl Head {
         self.leaves[run.start].0.start..self.leaves[run.end - 1].0.end
     }
 
-    /// Decodes a run of leaves from the bytes at its [extent](Head::extent).
-    pub fn decode_parts(&self, run: Range<usize>, bytes: &[u8]) -> Option<Vec<PagePart>> {
-        let leaves = self.checked_leaves(run.clone(), bytes)?.into_iter().zip(run);
-        let part = |(bytes, leaf)| {
-            Some(PagePart { fences: self.directory.fences(leaf), records: Arc::new(page::decode(bytes)?) })
-        };
-        leaves.map(part).collect()
+    /// Checks and decodes one leaf.
+    pub fn decode_leaf(&self, leaf: usize, bytes: &[u8]) -> Option<Records> {
+        page::decode_joined(&self.checked_leaves(leaf..leaf + 1, bytes)?)
     }
 
     fn checked_leaves<'a>(&self, run: Range<usize>, mut bytes: &'a [u8]) -> Option<Vec<&'a [u8]>> {

@@ -33,7 +33,7 @@ fn store(records: &Records, limits: Option<LeafLimits>, open: &Open) {
 fn read_parts(requests: &[PartRequest], open: &Open) -> Option<Vec<PagePart>> {
     open.disk.submit(DiskRequest::ReadParts(ID, requests.to_vec()));
     let DiskEvent::Parts(ID, parts) = open.event() else { panic!("another event came") };
-    parts
+    parts.damaged.is_empty().then_some(parts.sound)
 }
 
 #[test]
@@ -58,6 +58,7 @@ fn a_read_of_parts_gives_the_leaves_that_were_asked_for() {
                             limits.map(|limits| choose_layout(&records, limits).0),
                             &requests
                         )
+                        .sound
                 );
                 assert!(points.iter().all(|&point| parts.iter().any(|part| part.fences.covers(point))));
                 let alone = read_parts(&requests[..1], &open).unwrap();
@@ -76,7 +77,7 @@ fn a_flipped_bit_fails_the_reads_that_meet_it_and_changes_no_other() {
     let length = std::fs::metadata(rig.path("pages")).unwrap().len() as usize;
     let requests = [PartRequest::new(Point::At(records.at(1200).key), Share::default())];
     let (expected, mut outcomes) =
-        (segment::parts(&records, Some(choose_layout(&records, LIMITS).0), &requests), [0; 2]);
+        (segment::parts(&records, Some(choose_layout(&records, LIMITS).0), &requests).sound, [0; 2]);
     for offset in (4096..4104).chain((4104..length).step_by(211)) {
         rig.flip("pages", offset, offset);
         assert!(open.verify(ID.0).is_none(), "offset {offset}");

@@ -73,7 +73,7 @@ fn visit(query: &Query) -> Option<(&[u8], Visit)> {
 /// Serves a read whose round has been confirmed.
 pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
     if let Some(listing) = query.ask.listing() {
-        return recover::list(listing, &mut state.nodes, env).map_err(Miss::Unread);
+        return recover::list(listing, false, &mut state.nodes, env).map_err(Miss::Unread);
     }
     let (format, mut reader) = (state.ledger.format(), reader(state, env));
     match &query.ask {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::admin::ContentsReport;
 use rightlink_protocol::roster::Roster;
-use rightlink_protocol::storage::segment::{self, PartRequest};
+use rightlink_protocol::storage::segment::{self, PartRequest, PartsRead};
 use rightlink_protocol::storage::{
     DigestId, DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LONGEST_WATERMARK_LAG, LogBatch,
     LogSeq, Mark, PageId, Recovered, STORE_RESERVE_BYTES, StoreWrite, WatermarkPlace,
@@ -65,6 +65,9 @@ pub struct Image {
     pages: BTreeMap<PageId, Option<Bytes>>,
     /// Those that were written as segments.
     segments: BTreeMap<PageId, LeafLimits>,
+    /// What some of the damaged segments held. Only one of their leaves is unreadable.
+    partly_sound: BTreeMap<PageId, Bytes>,
+    damaged_position: usize,
     /// The pages whose reads never finish.
     hung: BTreeSet<PageId>,
     covered: LogSeq,
@@ -111,6 +114,8 @@ impl Image {
             rows,
             pages,
             segments: BTreeMap::new(),
+            partly_sound: BTreeMap::new(),
+            damaged_position: 1,
             hung,
             covered,
             log,
@@ -150,6 +155,7 @@ impl Image {
             return Err(Broken::Storage.by("a segment was written to a directory of format 7"));
         }
         for (id, records) in write.pages {
+            self.partly_sound.remove(&id);
             match write.segments.get(&id) {
                 Some(&limits) => self.segments.insert(id, limits),
                 None => self.segments.remove(&id),
@@ -201,7 +207,33 @@ impl Image {
     }
 
     pub fn damage_pages(&mut self, share: f64, rng: &mut Rng) {
-        self.pages.values_mut().filter(|_| rng.f64() < share).for_each(|page| *page = None);
+        for (&id, page) in self.pages.iter_mut().filter(|_| rng.f64() < share) {
+            let sound = page.take().filter(|_| id.0 % 2 == 0 && self.segments.contains_key(&id));
+            self.partly_sound.extend(sound.map(|bytes| (id, bytes)));
+        }
+    }
+
+    /// Damages one leaf of every segment: that with the record at this position, counted round and round.
+    pub fn damage_a_leaf_of_each_segment(&mut self, position: usize) {
+        self.damaged_position = position;
+        for (&id, page) in self.pages.iter_mut().filter(|(id, _)| self.segments.contains_key(id)) {
+            self.partly_sound.extend(page.take().map(|bytes| (id, bytes)));
+        }
+    }
+
+    /// `page` is `None` if it cannot be read whole.
+    fn read_parts(&self, id: PageId, page: Option<Records>, requests: &[PartRequest]) -> PartsRead {
+        let limits = self.segments.get(&id).copied();
+        let Some(bytes) = self.partly_sound.get(&id).filter(|_| self.pages[&id].is_none()) else {
+            return page.map_or_else(PartsRead::failed, |page| segment::parts(&page, limits, requests));
+        };
+        let records = Records::try_from(bytes.clone()).expect("it was written whole");
+        let lost = records.at(self.damaged_position % records.len()).key;
+        let (damaged, sound): (Vec<_>, _) = segment::parts(&records, limits, requests)
+            .sound
+            .into_iter()
+            .partition(|part| part.fences.contains(lost));
+        PartsRead { sound, damaged: damaged.into_iter().map(|part| part.fences).collect() }
     }
 
     pub fn damage_newest_page(&mut self) {
@@ -474,8 +506,13 @@ impl Disk {
                 let Some(requests) = self.wanted_parts.remove(&id) else {
                     return Ok(DiskEvent::Read(id, page));
                 };
-                let limits = self.image.segments.get(&id).copied();
-                Ok(DiskEvent::Parts(id, page.map(|page| segment::parts(&page, limits, &requests))))
+                Ok(DiskEvent::Parts(
+                    id,
+                    match self.health {
+                        DiskHealth::FailingReads => PartsRead::failed(),
+                        _ => self.image.read_parts(id, page, &requests),
+                    },
+                ))
             }
         }
     }

@@ -429,3 +429,18 @@ fn the_ranges_at_risk_are_told_again_by_status_and_by_a_repeat() -> Result {
     assert!(matches!(&repeat.told[..], [Progress::AlreadyOver(losses)] if losses[0].list == [Fences::all()]));
     Ok(())
 }
+
+#[test]
+fn a_damaged_leaf_of_a_segment_costs_none_of_its_other_leaves() -> Result {
+    let settings = Settings { leaf_records: 4, ..Settings::default() };
+    let limits = Limits { unsealed_nodes: 0, cold_after: 2 * SECOND, ..Limits::default() };
+    let mut world = World::new(Setup { settings, limits, cache_bytes: 0, ..Setup::default() });
+    world.await_groups()?;
+    put(0..RECORDS, &mut world)?;
+    MEMBERS[..2].iter().try_for_each(|&machine| restart_after(Injury::Wipe, machine, &mut world))?;
+    restart_after(Injury::DamageSegments(10), SURVIVOR, &mut world)?;
+    assert!(Command::plain(&mut world)?.finish(&mut world)?.is_err());
+    assert_eq!(Command::advised(&mut world)?.finish(&mut world)?, Ok(()));
+    assert_eq!(found_and_absent(RECORDS, &mut world)?, (RECORDS - 4, 4));
+    Ok(())
+}

@@ -8,6 +8,7 @@ use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Format, Limits, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Finalizer, Injury, Setup, World};
+use rightlink_tree::Fences;
 use rightlink_wire::{Op, Outcome, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
@@ -182,6 +183,27 @@ fn damaged_segments_are_repaired_from_a_peer() -> Result {
     }
     assert!(stage.count(Moment::PageMended) > 0);
     stage.finish(RECORDS + RECORDS / 100)
+}
+
+#[test]
+fn a_segment_that_is_damaged_on_every_replica_loses_only_the_leaves_that_none_can_read() -> Result {
+    for (positions, lost_leaves_each) in [([0, 10, 20], 0), ([10, 10, 10], 1)] {
+        let mut stage = Stage::filled(Format::NEWEST)?;
+        let segments = stage.world.machine(stage.follower()).expect("it is up").inspect();
+        let segments =
+            segments.iter().flat_map(|(.., nodes)| nodes).filter(|node| node.ext.further_leaves > 0).count();
+        for (id, position) in stage.world.machines().into_iter().zip(positions) {
+            stage.world.inject(Fault::Injure(id, Injury::DamageSegments(position)))?;
+            stage.world.inject(Fault::Crash(id, Crash::Kill))?;
+        }
+        stage.world.heal();
+        stage.world.run_for(5 * SECOND)?;
+        assert!(stage.holds(2 * 30)?, "a sound leaf of a damaged segment is served");
+        assert_eq!(stage.world.revert_leaves(FIRST_GROUP, Fences::all(), &[])?, Ok(()));
+        let kept = (0..RECORDS).filter(|number| stage.holds(2 * number).unwrap()).count();
+        assert_eq!(kept, RECORDS - 4 * lost_leaves_each * segments);
+    }
+    Ok(())
 }
 
 #[test]

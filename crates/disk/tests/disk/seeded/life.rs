@@ -235,7 +235,7 @@ impl Life<'_> {
             }
             Notice::Disk(Ok(DiskEvent::Parts(id, parts))) => {
                 let expected = segment::parts(&page(id.0), segment_limits(id), &some_parts());
-                self.judge_read(id, parts.map(|parts| parts == expected))
+                self.judge_read(id, parts.damaged.is_empty().then(|| parts == expected))
             }
             Notice::Disk(Ok(DiskEvent::Digested(..))) => unreachable!("no digest is asked for"),
             Notice::Disk(Ok(DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited)) => {}

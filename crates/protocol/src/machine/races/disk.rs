@@ -46,7 +46,7 @@ impl Disk {
             DiskRequest::Digest(id, pages) => Some(DiskEvent::Digested(id, vec![None; pages.len()])),
             DiskRequest::ReadParts(page, requests) => {
                 let parts = self.pages.get(&page).map(|records| segment::parts(records, None, &requests));
-                Some(DiskEvent::Parts(page, parts))
+                Some(DiskEvent::Parts(page, parts.unwrap_or_else(segment::PartsRead::failed)))
             }
             DiskRequest::ReleaseSetAside => {
                 self.has_set_aside = false;

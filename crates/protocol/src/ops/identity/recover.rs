@@ -16,7 +16,7 @@ use crate::base::dated::TimeOfDay;
 use crate::base::identity::history::History;
 use crate::base::planted::planted;
 use crate::consensus::Consensus;
-use crate::env::Env;
+use crate::env::{Env, Storage};
 use crate::ops::records::revisions;
 use crate::ops::tree::{handoff, split};
 use crate::ops::{Applied, Command, Proposals};
@@ -166,7 +166,7 @@ pub fn read_sound_part(keys: &Fences, nodes: &Nodes, pages: &mut Pages) -> Resul
     };
     let leaf = node.leaf().expect("the lowest level");
     if node.is_segment() {
-        keys = leaf.same_pages_around(Point::At(&keys.low), &keys);
+        keys = leaf.first_alike(&keys, pages)?;
     }
     let mut part = leaf.sound_part(&keys, node.changed_at, pages)?;
     keys.high = end_of_part(&part.changes(), &keys, SOUND_PART_BYTES);
@@ -194,8 +194,14 @@ pub fn resume(recovery: RecoveryNumber, state: &mut GroupState) -> Applied {
     Applied::Nothing
 }
 
-/// Reads one page of a listing. The leaves that it names as unreadable may be given up.
-pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outcome, Unread> {
+/// Reads one page of a listing. The leaves that it names as unreadable may be given up. If it `is_salvage`, it has what is sound
+/// of a damaged segment. Otherwise it names that whole, since a segment is reverted from its first key to its last.
+pub fn list(
+    listing: &Listing,
+    is_salvage: bool,
+    nodes: &mut Nodes,
+    env: &mut Env,
+) -> Result<Outcome, Unread> {
     let group = nodes.group();
     let reply = match listing {
         Listing::Extents(level, keys) => {
@@ -209,7 +215,7 @@ pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outco
         }
         Listing::Leaves(keys) => {
             let is_lost = |pages: &Pages, unread| pages.is_unreadable(unread) && !pages.may_be_sound(unread);
-            match page_of_leaves(keys, is_lost, nodes, env) {
+            match page_of_leaves(keys, is_salvage, is_lost, nodes, env) {
                 Err(unread) if env.storage.pages.is_unreadable(unread) => return Ok(stalled()),
                 page => page?,
             }
@@ -220,7 +226,7 @@ pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outco
 
 /// Reads one page of leaves for an operator who saves them. That gives nothing up, so it waits for no disk that has stalled.
 pub fn list_for_saving(keys: &Fences, nodes: &mut Nodes, env: &mut Env) -> Result<Outcome, Unread> {
-    page_of_leaves(keys, Pages::is_unreadable, nodes, env).map(|page| AdminReply::Recovery(page).into())
+    page_of_leaves(keys, true, Pages::is_unreadable, nodes, env).map(|page| AdminReply::Recovery(page).into())
 }
 
 fn stalled() -> Outcome {
@@ -267,6 +273,7 @@ fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {
 /// one that is still being read, and within one that is too large for it.
 fn page_of_leaves(
     keys: &Fences,
+    is_salvage: bool,
     is_lost: fn(&Pages, Unread) -> bool,
     nodes: &mut Nodes,
     env: &mut Env,
@@ -285,19 +292,31 @@ fn page_of_leaves(
             rest = None;
             break;
         };
-        match nodes
-            .fetch(Point::At(&fences.low), &mut env.storage.pages, &mut env.storage.cache)
-            .expect("the leaf is here")
-        {
-            (leaf, Ok(records)) => {
+        let Storage { pages, cache, .. } = &mut env.storage;
+        let (low, node) = (fences.low.clone(), nodes.covering(Level::LEAF, Point::At(&fences.low)));
+        let damaged = node.filter(|node| is_salvage && node.is_segment() && node.is_unreadable(pages));
+        let read = if let Some(segment) = damaged.and_then(Node::leaf) {
+            segment.first_alike(&fences, pages).and_then(|alike| {
+                fences = alike;
+                let (node, read) = nodes.fetch_part(Point::At(&low), 0, pages, cache).expect("it is here");
+                let (part, records) = read?;
+                fences.high = fences.high.clone().min(part.high.clone());
+                Ok((node, records))
+            })
+        } else {
+            let (node, read) = nodes.fetch(Point::At(&low), pages, cache).expect("the leaf is here");
+            read.map(|records| (node, records))
+        };
+        match read {
+            Ok((leaf, records)) => {
                 fences.high = end_of_part(records, &fences, room);
                 let records = Arc::new(records.clip(&fences));
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
                 remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
             }
-            (_, Err(unread)) if is_lost(&env.storage.pages, unread) => unreadable.push(fences.clone()),
-            (_, Err(unread)) if passed == 0 => return Err(unread),
-            (_, Err(_)) => break,
+            Err(unread) if is_lost(&env.storage.pages, unread) => unreadable.push(fences.clone()),
+            Err(unread) if passed == 0 => return Err(unread),
+            Err(_) => break,
         }
         rest = fences.high.key().and_then(|low| keys.intersect(&Fences::new(low, None)));
     }

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use rightlink_tree::{Key, LeafLimits, Point, Records};
+use rightlink_tree::{Fences, Key, LeafLimits, Point, Records};
 
 use super::parts::Parts;
 use crate::Time;
 use crate::base::planted::planted;
 use crate::roster::Settings;
-use crate::storage::segment::{PagePart, PartRequest, Share};
+use crate::storage::segment::{PagePart, PartRequest, PartsRead, Share};
 use crate::storage::{DiskRequest, PageId, StoreWrite};
 
 /// A page that was read for somebody who has not come back for it is dropped after this long.
@@ -105,6 +105,8 @@ pub struct Pages {
     /// A page has one read at a time, so the parts that one poll wants of it are asked for together.
     wanted_parts: BTreeMap<PageId, BTreeSet<PartRequest>>,
     arrived_parts: Parts<Time>,
+    /// The parts of damaged pages that have failed since the whole page last did. The others may be sound.
+    damaged_parts: BTreeMap<PageId, Vec<Fences>>,
     damaged: BTreeSet<PageId>,
     /// When the next of the damaged pages are read again, and the id from which they are taken.
     retry_at: Time,
@@ -155,13 +157,20 @@ impl Pages {
         if let Some(records) = self.arrived.get(&id).map(|(records, _)| records).or(self.unstored.get(&id)) {
             return Ok(PagePart::whole(records.clone()));
         }
-        if self.is_damaged(id) {
+        if self.is_damaged(id) && self.damaged_part(id, point).is_some() {
             return Err(Unread::Damaged(id));
         }
         if !self.reading.contains_key(&id) {
             self.wanted_parts.entry(id).or_default().insert(PartRequest::new(point, ahead));
         }
         Err(Unread::Reading(id))
+    }
+
+    /// Returns the fences of the part at `point` of a damaged page, if that part is known to be unreadable.
+    pub fn damaged_part(&self, id: PageId, point: Point<'_>) -> Option<Fences> {
+        let known =
+            self.damaged_parts.get(&id).and_then(|parts| parts.iter().find(|part| part.covers(point)));
+        known.cloned().or_else(|| self.stuck.contains_key(&id).then(Fences::all))
     }
 
     /// Takes the part that begins at `low`, if it has been read and is still here.
@@ -335,6 +344,7 @@ impl Pages {
     /// Takes in the outcome of a read. Returns whether it has found damage that was not yet known.
     pub fn handle_read(&mut self, now: Time, id: PageId, records: Option<Records>) -> bool {
         let began = self.end_read(now, id);
+        self.damaged_parts.remove(&id);
         if self.canary.take_if(|canary| canary.id() == id).is_some() {
             self.canary_read_at = began;
             self.failed_reads = if records.is_some() { 0 } else { self.failed_reads };
@@ -350,12 +360,15 @@ impl Pages {
     }
 
     /// Does the same for a read of some parts. That those are sound does not show that the page is.
-    pub fn handle_parts(&mut self, now: Time, id: PageId, parts: Option<Vec<PagePart>>) -> bool {
+    pub fn handle_parts(&mut self, now: Time, id: PageId, parts: PartsRead) -> bool {
         self.end_read(now, id);
-        let Some(parts) = parts else { return self.note_damage(id) };
-        self.failed_reads = self.failed_reads.saturating_sub(1);
-        parts.into_iter().for_each(|part| _ = self.arrived_parts.insert(id, part, now));
-        false
+        parts.sound.into_iter().for_each(|part| _ = self.arrived_parts.insert(id, part, now));
+        if parts.damaged.is_empty() {
+            self.failed_reads = self.failed_reads.saturating_sub(1);
+            return false;
+        }
+        self.damaged_parts.entry(id).or_default().extend(parts.damaged);
+        self.note_damage(id)
     }
 
     /// Returns when the read began.
@@ -390,6 +403,7 @@ impl Pages {
             self.stored_at = now;
         }
         self.arrived.retain(|_, (_, at)| now - *at < UNCLAIMED);
+        self.damaged_parts.retain(|id, _| self.damaged.contains(id));
         self.arrived_parts.0.retain(|_, (_, at)| now - *at < UNCLAIMED);
         if now >= self.retry_at {
             self.retry_at = now + RETRY_INTERVAL;

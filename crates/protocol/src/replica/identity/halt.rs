@@ -88,7 +88,7 @@ impl Replica {
         if self.is_unsalvaged(env) {
             return recover::list_for_saving(&keys, &mut self.core.state.nodes, env).ok();
         }
-        recover::list(&Listing::Leaves(keys), &mut self.core.state.nodes, env).ok()
+        recover::list(&Listing::Leaves(keys), true, &mut self.core.state.nodes, env).ok()
     }
 
     /// Returns false if some entry waits for the disk.

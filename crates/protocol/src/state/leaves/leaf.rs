@@ -17,6 +17,7 @@ use crate::Index;
 use crate::admin::recovery::{Delta, SoundPart};
 use crate::persist::{Page, Pages, Unread};
 use crate::storage::PageId;
+use crate::storage::segment::Share;
 
 /// A leaf with more pages than this is read, so that those above the first can be written again as one.
 const MAX_LAYERS: usize = 4;
@@ -320,7 +321,7 @@ impl Leaf {
     }
 
     /// Reads the pages that are not damaged, and returns what they and the patch hold within `keys`. In a segment, those
-    /// must all have the [same pages](Leaf::same_pages_around).
+    /// must all be [alike](Leaf::first_alike).
     pub fn sound_part(
         &self,
         keys: &Fences,
@@ -343,17 +344,23 @@ impl Leaf {
             top.changes.insert(change);
         };
         for layer in layers() {
-            if !sound.contains(&layer.page.id()) {
+            let page = layer.page.id();
+            let records = match sound.contains(&page) {
+                true => Some(pages.share(page)),
+                false if self.is_segment => pages
+                    .request_part(page, Point::At(&keys.low), Share::default())
+                    .ok()
+                    .map(|part| part.records),
+                false => None,
+            };
+            let Some(records) = records else {
                 let ended = std::mem::replace(&mut top, begin(Some(layer.as_of)));
                 deltas.extend(beneath.take().map(|up_to| Delta { up_to, ..ended }));
                 continue;
-            }
+            };
             beneath = Some(layer.as_of);
             if let Some(clip) = keys.intersect(layer.clip.as_deref().unwrap_or(keys)) {
-                pages
-                    .share(layer.page.id())
-                    .within(&clip)
-                    .for_each(|change| add(change, &mut top, &mut deltas));
+                records.within(&clip).for_each(|change| add(change, &mut top, &mut deltas));
             }
         }
         let patch = self.patch().into_iter().flat_map(|patch| patch.within(keys));

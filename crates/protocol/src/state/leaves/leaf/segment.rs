@@ -149,8 +149,28 @@ impl Leaf {
         Ok(PagePart { fences, records: Arc::new(records) })
     }
 
+    /// Returns the first of these keys of a segment that have the same pages, and in each of those that is damaged the same leaf.
+    /// So the damage to one leaf does not cost its neighbours.
+    pub fn first_alike(&self, keys: &Fences, pages: &mut Pages) -> Result<Fences, Unread> {
+        let point = Point::At(&keys.low);
+        let mut alike = self.same_pages_around(point, keys);
+        for page in self.layers.iter().filter(|layer| layer.covers(point)).map(|layer| layer.page.id()) {
+            if pages.damaged().contains(&page) {
+                // The caller goes on to the following leaves.
+                match pages.request_part(page, point, Share { records: 1, of: 1 }) {
+                    Ok(part) => narrow(&mut alike, &part.fences),
+                    Err(Unread::Damaged(_)) => {
+                        pages.damaged_part(page, point).iter().for_each(|part| narrow(&mut alike, part))
+                    }
+                    Err(reading) => return Err(reading),
+                }
+            }
+        }
+        Ok(alike)
+    }
+
     /// Returns the part of `fences` around `point` in which no page's clip begins or ends.
-    pub fn same_pages_around(&self, point: Point<'_>, fences: &Fences) -> Fences {
+    fn same_pages_around(&self, point: Point<'_>, fences: &Fences) -> Fences {
         let mut fences = fences.clone();
         for bound in self.layers.iter().flat_map(|layer| layer.clip.iter().flat_map(|clip| clip.bounds())) {
             if point.has_reached(bound) && *bound > fences.low {
