@@ -11,6 +11,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".rightlink.v1.Response.outcome.changes")
         .boxed(".rightlink.v1.Request.op.summary")
         .boxed(".rightlink.v1.Response.outcome.summary")
+        .boxed(".rightlink.v1.Request.op.find_parcel")
+        .boxed(".rightlink.v1.Response.outcome.whereabouts")
         .compile_fds(schema)?;
     Ok(())
 }

@@ -48,6 +48,7 @@ def test_a_scanner_keeps_to_its_depots(secured: Cluster) -> None:
         ("scanner:17", "Changes", {"start": Key(17), "end": Key(19)}),
         ("scanner:17", "Count", {"selection": {"depots": "17,19"}}),
         ("scanner:17", "Export", {"selection": {"since": 1}}),
+        ("scanner:17", "Where", {"parcel": b"1Z9"}),
         ("scanner:17", "GetStamp", {"key": FOREIGN}),
         ("scanner:17", "Scan", {"start": Key(17), "end": Key(18) + b"\0"}),
         ("scanner:17", "Scan", {"end": Key(18), "reverse": True, "limit": 1}),

@@ -171,6 +171,7 @@ fn stays_within(depots: &Depots, op: &Op) -> Result<(), &'static str> {
                 | Write::Conditional(Conditional { key, .. }),
             ..
         } => (depots.run_around(key).is_some(), OUTSIDE),
+        Op::Where(_) => (false, "may not look a parcel up, since that reads every depot"),
         Op::Admin(_) | Op::Ping => (false, OUTSIDE),
     };
     if is_within { Ok(()) } else { Err(limit) }

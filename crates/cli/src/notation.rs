@@ -27,6 +27,13 @@ impl Notation {
         if self.hex { unhex(text) } else { ScanKey::parse_bound(text).map_err(|e| Exit::BadInput.because(e)) }
     }
 
+    pub fn parcel(self, text: OsString) -> Result<Bytes> {
+        match text.to_str() {
+            Some(text) if !self.hex => Ok(ScanKey::parse_parcel(text)),
+            _ => self.value(text),
+        }
+    }
+
     /// Without `--hex`, a value is exactly the bytes of the argument.
     pub fn value(self, text: OsString) -> Result<Bytes> {
         if self.hex { unhex(&text.to_string_lossy()) } else { Ok(text.into_vec().into()) }

@@ -8,6 +8,7 @@ use std::fmt::Write;
 use jiff::Timestamp;
 use jiff::fmt::temporal::DateTimePrinter;
 use rightlink_client::{Revision, ScanKey};
+use rightlink_wire::scan_fields;
 
 pub const CSV_HEADER: &str = "depot,time,parcel,value,key_hex,value_hex";
 /// It tells bytes that are empty from a cell that is, and keeps other programs from taking the digits for a number.
@@ -15,7 +16,7 @@ pub const CSV_HEX_PREFIX: &str = r"\x";
 
 /// Appends a line of JSON. With `hex`, both `key_hex` and `value_hex` are always given.
 pub fn write_json(out: &mut String, key: &[u8], value: &[u8], revision: Option<Revision>, hex: bool) {
-    let is_key_exact = match ScanKey::fields_of(key) {
+    let is_key_exact = match scan_fields(key) {
         Some((depot, micros, parcel)) => {
             _ = write!(out, r#"{{"depot":{depot},"micros":{micros},"parcel":"#);
             push_json_text(out, parcel)
@@ -77,7 +78,7 @@ fn push_json_text(out: &mut String, bytes: &[u8]) -> bool {
 /// Appends a row of CSV under [`CSV_HEADER`]. A parcel or a value is given either as text or in hexadecimal.
 pub fn write_csv(out: &mut String, key: &[u8], value: &[u8], hex: bool) {
     const TIMES: DateTimePrinter = DateTimePrinter::new().precision(Some(6));
-    let scan = ScanKey::fields_of(key);
+    let scan = scan_fields(key);
     if let Some((depot, micros, _)) = scan {
         _ = write!(out, "{depot},");
         let time = Timestamp::from_microsecond(micros as i64).expect("a scan's time can be written");

@@ -13,7 +13,7 @@ use std::fmt::Write;
 
 use bytes::Bytes;
 use rightlink_tree::Fences;
-use rightlink_wire::{END_OF_SCAN_TIMES, depot_and_time};
+use rightlink_wire::scan_fields;
 
 use crate::scan_key::{DEPOT_BYTES, PREFIX_BYTES, is_number, parse_depot, to_timestamp};
 use crate::{KeyError, ScanKey};
@@ -48,13 +48,12 @@ impl ScanKey {
 
     /// The key, if it has a parcel and a time before the year 10000. Text and random bytes hardly ever do.
     pub fn recognise(key: &[u8]) -> Option<ScanKey> {
-        ScanKey::fields_of(key).and_then(|_| ScanKey::decode(key))
+        scan_fields(key).and_then(|_| ScanKey::decode(key))
     }
 
-    /// Returns the depot, the time and the parcel of such a key, without copying it.
-    pub fn fields_of(key: &[u8]) -> Option<(u32, u64, &[u8])> {
-        let ((depot, micros), parcel) = (depot_and_time(key), key.get(PREFIX_BYTES..)?);
-        (!parcel.is_empty() && micros < END_OF_SCAN_TIMES).then_some((depot, micros, parcel))
+    /// Reads a parcel's id, in which `\xNN` stands for any byte.
+    pub fn parse_parcel(text: &str) -> Bytes {
+        unescape(text).into()
     }
 
     /// A record's key, as text that both [`ScanKey::parse_key`] and [`ScanKey::parse_bound`] read.
@@ -139,6 +138,7 @@ pub(crate) fn unescape(text: &str) -> Vec<u8> {
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
+    use rightlink_wire::END_OF_SCAN_TIMES;
 
     use super::*;
 

@@ -42,6 +42,7 @@ mod error;
 mod export;
 mod feed;
 mod key_text;
+mod parcels;
 mod principal;
 mod revisions;
 mod scan;
@@ -64,7 +65,10 @@ pub use rightlink_access::Credentials;
 pub use rightlink_core::client::feed::Until;
 pub use rightlink_core::{ClusterId, Depots};
 pub use rightlink_tree::Rows;
-pub use rightlink_wire::{Bucket, ChangePage, Condition, FailureKind, Grouping, Page, Revision, Route, Scan};
+pub use rightlink_wire::{
+    Bucket, ChangePage, Condition, FailureKind, Gap, Grouping, Page, Revision, Route, Scan, Where,
+    Whereabouts,
+};
 pub use scan::{Pages, ScanError, ScanRange};
 pub use scan_key::{KeyError, ScanKey};
 pub use selection::Selection;

@@ -11,7 +11,8 @@
 //!   a refused write that took effect are all found here.
 //! - The revisions of each key rise with its writes, and each condition was judged rightly (`revisions`).
 //!
-//! The copy that a reader of the change feed keeps is judged as the scans that it stands for (`feed`).
+//! The copy that a reader of the change feed keeps is judged as the scans that it stands for (`feed`), and a lookup by
+//! parcel as lookups by key (`parcels`).
 //!
 //! The cost is O(n log n) in the number of such reads and writes, however many overlap on one key. The last check is
 //! quadratic in the accesses to a key, and is made only where some operation has a revision or a condition.
@@ -22,6 +23,7 @@ mod export;
 mod feed;
 mod loss;
 mod page;
+mod parcels;
 mod record;
 mod register;
 mod revisions;
@@ -30,6 +32,7 @@ mod violation;
 
 pub use contender::Contender;
 pub use feed::FeedCopy;
+pub use parcels::draw_parcel_operation;
 pub use record::{Ending, History, Timing};
 pub use violation::{Violation, ViolationKind};
 

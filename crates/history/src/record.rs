@@ -126,8 +126,11 @@ impl History {
             Ending::Unknown => (Status::Unknown, None),
         };
         let action = match (op, outcome) {
+            (Op::Where(request), Some(Outcome::Whereabouts(page))) => {
+                return self.record_whereabouts(timing, request, page);
+            }
             (Op::Locate { .. } | Op::Changes(_) | Op::Summary(_) | Op::Admin(_) | Op::Ping, _)
-            | (Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_), None) => return,
+            | (Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Where(_), None) => return,
             (Op::Write { write: Write::PutIfAbsent { .. }, .. }, Some(Outcome::Kept)) => return,
             (Op::Lookup { key }, Some(Outcome::Found { value, .. })) => {
                 Action::Get { key: self.intern(key), value: Some(Digest::of(value)) }

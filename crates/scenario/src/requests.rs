@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_sim::world::{ClientNo, Ended, Ticket};
-use rightlink_wire::{Condition, Conditional, FailureKind, Op, Outcome, Scan, Write};
+use rightlink_wire::{Condition, Conditional, FailureKind, Op, Outcome, Scan, Where, Write};
 
 use crate::cast::Who;
 use crate::keys::{ScriptKey, spell};
@@ -31,8 +32,9 @@ impl Stage {
             Some("unchanged") => Some(Condition::Revision(self.looked_up)),
             Some(other) => return Err(malformed(format!("`{other}` is no condition"))),
         };
-        let mut ended = Vec::new();
-        for key in ScriptKey::parse_all(line)?.into_iter().map(ScriptKey::bytes) {
+        let (mut ended, parcel) = (Vec::new(), line.option("parcel"));
+        for key in ScriptKey::parse_all(line)? {
+            let key = parcel.map_or(key.bytes(), |parcel| key.scan_of(parcel));
             self.puts += 1;
             let value = value.map_or(format!("put {}", self.puts), String::from);
             let value = format!("{value:padded_len$}").into();
@@ -130,6 +132,42 @@ impl Stage {
         } else {
             Err(Flop::Unmet(format!("the count is {count}")))
         }
+    }
+
+    pub fn switch_index(&mut self, word: &str) -> Result<()> {
+        let request = Op::from(&AdminRequest::Set(Setting::ParcelIndex(word == "on")));
+        self.call(request)?
+            .result
+            .map(drop)
+            .map_err(|error| Flop::Unmet(format!("the switch gave {error:?}")))
+    }
+
+    /// Looks a parcel up, and asks again for some seconds while the answer has a gap.
+    pub fn find_parcel(&mut self, line: &mut Line<'_>) -> Result<String> {
+        let request =
+            Op::Where(Box::new(Where { parcel: line.word()?.to_owned().into(), ..Where::default() }));
+        let deadline = self.world.now() + Duration::from_secs(3);
+        let seen = loop {
+            match self.call(request.clone())?.result {
+                Ok(Outcome::Whereabouts(page)) if page.gap.is_none() => {
+                    break format!("{} found", page.scans.len());
+                }
+                _ if self.world.now() < deadline => (0..10).try_for_each(|_| self.step())?,
+                Ok(Outcome::Whereabouts(page)) => break format!("{} found, partial", page.scans.len()),
+                _ => break "refused".into(),
+            }
+        };
+        if line.expectation() == Some(&seen) {
+            Ok(seen)
+        } else {
+            Err(Flop::Unmet(format!("the lookup gave `{seen}`")))
+        }
+    }
+
+    fn call(&mut self, op: Op) -> Result<Ended> {
+        let client = self.cast.client(Who::parse(&mut Line::new("")), &mut self.world)?;
+        let ticket = self.world.submit(client, op, Duration::from_secs(TIMEOUT_S));
+        self.wait(ticket)
     }
 
     fn wait(&mut self, ticket: Ticket) -> Result<Ended> {

@@ -119,6 +119,8 @@ impl Stage {
             "finish" => seen = Some(self.finish(&mut line)?),
             verb @ ("scan" | "scan-back") => seen = Some(self.scan(verb == "scan-back", &mut line)?),
             "changes" => seen = Some(self.changes(&mut line)?),
+            "index" => self.switch_index(line.word()?)?,
+            "where" => seen = Some(self.find_parcel(&mut line)?),
             "count" => seen = Some(self.count(&mut line)?),
             "go-on" => seen = Some(self.go_on(&mut line)?),
             "load" => {

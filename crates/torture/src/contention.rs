@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_bench::{Driver, Ticket};
-use rightlink_history::Contender;
+use rightlink_history::{Contender, draw_parcel_operation};
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Scan, Write};
 use slab::Slab;
@@ -19,6 +19,7 @@ const MAX_UNDER_WAY: usize = 256;
 /// Beyond those of the standard workload.
 const DEPOTS: std::ops::Range<u32> = 1001..1004;
 const GENERATION: Duration = Duration::from_secs(4);
+const TRACKING_GAP: Duration = Duration::from_millis(15);
 const KEYS: u8 = 40;
 const HOT_KEYS: u8 = 4;
 /// The first depot keeps everything. In the others, generations expire at this age.
@@ -29,6 +30,24 @@ const BEYOND_RETENTION: u64 = 1 << 60;
 /// Returns the range in which these clients work.
 pub fn keys() -> Fences {
     Fences::new(&DEPOTS.start.to_be_bytes(), Some(&DEPOTS.end.to_be_bytes()))
+}
+
+/// Runs clients that write the scans of a few parcels, and look them up in the index.
+pub fn track_parcels(mut driver: impl Driver, seed: u64, duration: Duration) {
+    let (mut rng, start) = (Rng::with_seed(seed), Instant::now());
+    let (mut due, mut under_way, mut completions) = (start, Slab::new(), Vec::new());
+    while due < start + duration || !under_way.is_empty() {
+        if Instant::now() >= due {
+            let elapsed = due - start;
+            if elapsed < duration && under_way.len() < CLIENTS {
+                let op = draw_parcel_operation(elapsed.as_secs(), value(seed, elapsed), &mut rng);
+                driver.submit(Instant::now(), rng.usize(..CLIENTS), Ticket(under_way.insert(())), op);
+            }
+            due += TRACKING_GAP;
+        }
+        driver.wait(due, &mut completions);
+        completions.drain(..).for_each(|completion| under_way.remove(completion.ticket.0));
+    }
 }
 
 /// Runs some clients. If they are `conditional`, their operations on single keys deal in revisions.

@@ -48,6 +48,15 @@ impl Load {
         Ok(Load { standard, contended, end: Instant::now() + duration })
     }
 
+    /// Adds clients that look parcels up. The index must be on.
+    pub fn track_parcels(&mut self, recorder: &Recorder, seed: u64) -> Result<()> {
+        let driver =
+            recorder.connect(STANDARD_TIMEOUT, Share { clients: contention::CLIENTS, threads: 1 })?;
+        let duration = self.end.saturating_duration_since(Instant::now());
+        self.contended.push(thread::spawn(move || contention::track_parcels(driver, seed, duration)));
+        Ok(())
+    }
+
     pub fn is_over(&self) -> bool {
         Instant::now() >= self.end
     }

@@ -59,6 +59,9 @@ struct Args {
     /// Put the standard workload on one depot and pipeline it, so that followers serve reads
     #[arg(long)]
     hot: bool,
+    /// Turn the parcel index on, and look parcels up too
+    #[arg(long)]
+    parcel_index: bool,
     /// Use TLS, for clients and between machines
     #[arg(long)]
     secure: bool,
@@ -140,7 +143,12 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     let addresses = proxies.as_ref().map_or_else(|| cluster.addresses(), Proxies::addresses);
     let clients = recorder.knowing(addresses);
     let follower = Follower::start(&clients, stopwatch)?;
-    let load = Load::start(&clients, args.seed, args.rate, args.duration, args.hot)?;
+    let mut load = Load::start(&clients, args.seed, args.rate, args.duration, args.hot)?;
+    if args.parcel_index {
+        let set = cluster.rightlink(&["set", "parcel-index", "on"])?;
+        ensure!(set.status.success(), "cannot turn the index on: {}", String::from_utf8_lossy(&set.stderr));
+        load.track_parcels(&clients, args.seed)?;
+    }
 
     let mut excusable_delay = Duration::ZERO;
     let survived = std::thread::scope(|scope| {
@@ -180,17 +188,18 @@ impl Args {
         let faults = if self.disaster { " --disaster" } else { &faults };
         let secure = if self.secure { " --secure" } else { "" };
         let hot = if self.hot { " --hot" } else { "" };
+        let index = if self.parcel_index { " --parcel-index" } else { "" };
         let watermarks = if self.trust_watermarks { " --trust-watermarks" } else { "" };
         let proxies = self.proxies.map_or(String::new(), |count| format!(" --proxies {count}"));
         format!(
-            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}{hot}{watermarks}{proxies}"
+            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}{hot}{index}{watermarks}{proxies}"
         )
     }
 }
 
 #[test]
 fn the_command_that_replays_a_run_has_all_that_shaped_it() {
-    for flags in ["--faults kill --faults wipe --secure --hot", "--disaster", "--proxies 2"] {
+    for flags in ["--faults kill --faults wipe --secure --hot", "--disaster", "--parcel-index --proxies 2"] {
         let command = format!("rightlink-torture --duration 1m30s --seed 7 --nodes 21 --rate 100 {flags}");
         assert_eq!(Args::parse_from(command.split(' ')).replay(), command);
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, Changes, Condition, Conditional, Fill, Seen, Summary, Validity};
+use crate::{Caller, Changes, Condition, Conditional, Fill, Seen, Summary, Validity, Where};
 
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
@@ -56,6 +56,8 @@ pub enum Op {
     },
     Changes(Box<Changes>),
     Summary(Box<Summary>),
+    /// It has no key, and any machine answers it.
+    Where(Box<Where>),
 }
 
 /// One page of the keys in `[from, to)`.
@@ -226,7 +228,7 @@ impl Op {
             Op::Scan(scan) => Some(Point::At(&scan.from)),
             Op::Changes(changes) => Some(Point::At(&changes.scan.from)),
             Op::Summary(summary) => Some(Point::At(&summary.from)),
-            Op::Admin(_) | Op::Ping => None,
+            Op::Admin(_) | Op::Ping | Op::Where(_) => None,
         }
     }
 
@@ -280,6 +282,8 @@ impl Op {
                 Err("the end of a summary's range must be above its start".into())
             }
             Op::Summary(summary) => bounds(&summary.from, &summary.to),
+            Op::Where(request) => fits("parcel", &request.parcel, MAX_KEY_BYTES - 12)
+                .and_then(|()| fits("cursor", &request.cursor, 12)),
             Op::Admin(_) | Op::Ping => Ok(()),
         }
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Revision, Rows};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ChangePage, Receipt, Stamp, SummaryPage};
+use crate::{Address, ChangePage, Receipt, Stamp, SummaryPage, Whereabouts};
 
 /// Begins the message of the [`FailureKind::Invalid`] that refuses a put whose key is older than its depot's retention. A
 /// kind of its own would not do, since older clients and proxies take any new kind for an unknown outcome.
@@ -106,6 +106,7 @@ pub enum Outcome {
     },
     Changes(Box<ChangePage>),
     Summary(Box<SummaryPage>),
+    Whereabouts(Box<Whereabouts>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +168,7 @@ impl Outcome {
             }
             Outcome::Page(page) => page.rows.packed_len(),
             Outcome::Changes(page) => page.bytes(),
+            Outcome::Whereabouts(page) => page.scans.packed_len(),
             Outcome::Summary(page) => {
                 page.cuts.iter().map(Bytes::len).sum::<usize>() + size_of_val(&page.counts[..])
             }

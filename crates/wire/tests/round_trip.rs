@@ -78,6 +78,8 @@ fn request() -> impl Strategy<Value = Request> {
                 *counts.get(kind).unwrap_or(&Wanted::Cuts { piece_bytes: 0 }),
             )))
         }),
+        (bytes(), bytes())
+            .prop_map(|(parcel, cursor)| Op::Where(Box::new(rightlink_wire::Where { parcel, cursor }))),
         scan.prop_map(Op::Scan),
         write_op(),
     ];
@@ -152,6 +154,19 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         (vec(bytes(), 0..3), option::of(bytes()), option::of(number())).prop_map(|(cuts, end, hour)| {
             let counts = vec![(rightlink_wire::Bucket { depot: hour.map(|hour| hour as u32), hour }, 7)];
             Outcome::Summary(Box::new(rightlink_wire::SummaryPage { counts, cuts, end }))
+        }),
+        (option::of(bytes()), option::of(number())).prop_map(|(cursor, until)| {
+            let gap = until.map(|n| rightlink_wire::Gap {
+                reason: "why".into(),
+                complete_until: until,
+                records_left: !n,
+                is_blocked: true,
+            });
+            Outcome::Whereabouts(Box::new(rightlink_wire::Whereabouts {
+                scans: Default::default(),
+                cursor,
+                gap,
+            }))
         }),
         Just(Outcome::Pong),
         bytes().prop_map(Outcome::Admin),

@@ -1,4 +1,4 @@
-"""Readers follow the change feed, and are killed, while machines fail and ranges move."""
+"""Readers follow the change feed, and are killed, while machines fail and ranges move. Others count, and look parcels up."""
 
 import collections
 import json
@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from time import time
 from typing import Any
 
-from rig import FIRST, PROXY, Rig, key, now
+from rig import FIRST, HOUR, PROXY, Rig, key, now
 
 from .steps import SINGLE, jolt, join, power_cut, story
 
@@ -66,6 +66,7 @@ def judge(r: Rig, readers: list[Reader]) -> None:
 
     before, codes, after = scan(), [reader.catch_up().returncode for reader in readers], scan()
     r.expect("D121", not any(codes), "a healed cluster holds no feed back", codes)
+    r.expect("D130", before != after or r.run("count").stdout == f"{len(after)}\n", "a count is what a scan finds")
     r.need(len(after) > 10_000, "too few records were followed")
     for reader in readers:
         # A write that its client has given up may land at any time.
@@ -110,3 +111,62 @@ def feeds(r: Rig) -> None:
     r.start(*victims)
     r.settle()
     judge(r, [away])
+
+
+def faults_of_lookup(found: list[str], is_whole: bool, stored: set[str], possible: set[str]) -> Iterator[str]:
+    """What is wrong with a parcel's keys. Those that are `stored` were acknowledged, and only the `possible` may be there."""
+    if is_whole and stored - set(found):
+        yield "a whole answer lacks a scan"
+    if set(found) - possible:
+        yield "an answer has a scan that is not there"
+    if found != sorted(set(found), key=lambda k: (k[8:24], k)):
+        yield "the scans are not in the order of their times"
+
+
+@story(100, safe="D131", volatile=True)
+def parcels(r: Rig) -> None:
+    forged = [key(2, 9, "P"), key(1, 8, "P")]
+    r.need(len(list(faults_of_lookup(forged, True, {key(3, 1, "P")}, set()))) == 3, "the judge misses a forged fault")
+    done, wholes = threading.Event(), []
+
+    def track(name: str) -> None:
+        """Has each of its parcels scanned at some depots, late too, and looks it up after each scan."""
+        for number in range(10**9):
+            parcel, stored, possible = f"{name}{number}", set[str](), set[str]()
+            for _ in range(4):
+                if done.is_set():
+                    return
+                k = key(FIRST + random.randrange(r.depots), now() - random.choice([0, random.randrange(HOUR)]), parcel)
+                code = r.put(k)
+                stored |= {k} if code == 0 else set()
+                possible |= {k} if code in (0, 4) else set()
+                answer = r.run("where", "--hex", parcel.encode().hex(), "--timeout=1s", at=random.choice([None, [PROXY]]), quiet=True)
+                found = [line.split("\t")[0] for line in answer.stdout.splitlines()]
+                faults = list(faults_of_lookup(found, answer.returncode == 0, stored, possible))
+                wholes.append(answer.returncode == 0)
+                if faults or answer.returncode not in (0, 3):
+                    r.expect("D131", False, "a lookup is right, or says that it is partial", (parcel, faults, answer.stderr))
+
+    r.found(range(6), leaf=32)
+    r.start_proxy(PROXY)
+    r.load("-past=20", ways="native grpc".split())
+    r.fill()
+    r.expect("D131", r.run("set", "parcel-index", "on").returncode == 0, "the index is turned on")
+    threads = [threading.Thread(target=track, args=[name], daemon=True) for name in "ABCD"]
+    for thread in threads:
+        thread.start()
+    for step in (lambda: power_cut(r), lambda: join(r, 6), lambda: r.fill(parcel="more")):
+        step()
+        r.settle()
+        ends = time() + 12
+        while time() < ends:
+            jolt(r, kinds=SINGLE)
+            r.settle()
+    r.need(all(thread.is_alive() for thread in threads), "a client failed")
+    done.set()
+    for thread in threads:
+        thread.join()
+    r.notes.append(f"lookups: {sum(wholes)} whole, {len(wholes) - sum(wholes)} partial or refused")
+    r.need(sum(wholes) > 200, "too few lookups were whole")
+    old = r.run("where", "old", "--timeout=30s", quiet=True)
+    r.expect("D131", (old.returncode, old.stdout.count("\n")) == (0, 24000), "the scans from before the index are found")

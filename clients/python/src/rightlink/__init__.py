@@ -24,6 +24,7 @@ from ._errors import (
 )
 from ._feed import Feed, KeyRange, Update
 from ._key import Key
+from ._parcels import Whereabouts
 from ._scan import Scan
 from ._selection import Selection
 
@@ -46,4 +47,5 @@ __all__ = [
     "Selection",
     "StaleCursor",
     "Update",
+    "Whereabouts",
 ]

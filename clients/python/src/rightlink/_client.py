@@ -10,7 +10,7 @@ from itertools import islice
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from . import _batch
+from . import _batch, _parcels
 from . import store_pb2 as pb
 from ._batch import required
 from ._binding import Binding, parse_address
@@ -131,6 +131,13 @@ class Client:
         """
         request = pb.ChangesRequest(start=start, end=end, cursor=cursor, follow=follow)
         return Feed(self._machines, request, self._timeout)
+
+    def where(self, parcel: str | bytes) -> _parcels.Whereabouts:
+        """Returns the parcel's scans at all depots. The cluster's parcel index must be on.
+
+        It waits up to the timeout for an answer that lacks nothing, and then returns what it has, with a `gap`.
+        """
+        return _parcels.find(self._machines, parcel.encode() if isinstance(parcel, str) else required(parcel), self._timeout)
 
     def export(self, selection: Selection | None = None) -> Iterator[tuple[Key, bytes]]:
         """Yields the selected keys in order, with their values, as `scan` does. Several ranges are read at once."""

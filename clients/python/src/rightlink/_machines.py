@@ -90,12 +90,14 @@ class Machine:
         self.changes: Callable[[pb.ChangesRequest, None], Iterator[pb.ChangesResponse]]
         self.count: Callable[[pb.CountRequest, None], Iterator[pb.CountResponse]]
         self.export: Callable[[pb.ExportRequest, None], Iterator[pb.ExportResponse]]
+        self.where: Callable[[pb.WhereRequest, float], pb.WhereResponse]
         self.batch = method(unary, "Batch", pb.BatchRequest, pb.BatchResponse)
         self.stamp = method(unary, "GetStamp", pb.GetStampRequest, pb.GetStampResponse)
         self.scan = method(stream, "Scan", pb.ScanRequest, pb.ScanResponse)
         self.changes = method(stream, "Changes", pb.ChangesRequest, pb.ChangesResponse)
         self.count = method(stream, "Count", pb.CountRequest, pb.CountResponse)
         self.export = method(stream, "Export", pb.ExportRequest, pb.ExportResponse)
+        self.where = method(unary, "Where", pb.WhereRequest, pb.WhereResponse)
         self.health = unary(
             "/grpc.health.v1.Health/Check", HealthCheckRequest.SerializeToString, HealthCheckResponse.FromString
         )

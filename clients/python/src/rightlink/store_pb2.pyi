@@ -290,6 +290,34 @@ class ExportResponse(_message.Message):
     cursor: bytes
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
 
+class WhereRequest(_message.Message):
+    __slots__ = ("parcel", "cursor", "receipts")
+    PARCEL_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    parcel: bytes
+    cursor: bytes
+    receipts: bytes
+    def __init__(self, parcel: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+
+class WhereResponse(_message.Message):
+    __slots__ = ("rows", "cursor", "gap")
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    GAP_FIELD_NUMBER: _ClassVar[int]
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    cursor: bytes
+    gap: Gap
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., gap: _Optional[_Union[Gap, _Mapping]] = ...) -> None: ...
+
+class Gap(_message.Message):
+    __slots__ = ("reason", "complete_until")
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    COMPLETE_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    reason: str
+    complete_until: int
+    def __init__(self, reason: _Optional[str] = ..., complete_until: _Optional[int] = ...) -> None: ...
+
 class BatchRequest(_message.Message):
     __slots__ = ("operations", "receipts")
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]

@@ -29,6 +29,7 @@ mod set;
 mod status;
 mod upgrade;
 mod vouch;
+mod where_is;
 
 use crate::failure::Result;
 use crate::runtime::{block_on, block_on_threads};
@@ -86,6 +87,11 @@ pub enum Command {
         after_help = "One day of depot 17, by hour:\n  rightlink count --from 17/2027-01-02 --to 17/2027-01-03 --by hour"
     )]
     Count(count::Args),
+    /// Print a parcel's scans at every depot, oldest first. It needs `set parcel-index on`
+    ///
+    /// It has every scan that was acknowledged before it began, and none that has been deleted. If that cannot be had within
+    /// --timeout, as while the index is built or a range is down, it prints what it has and exits with 3.
+    Where(where_is::Args),
     /// Print what was written or deleted since the last time, late uploads included
     ///
     /// It prints the latest state of each key that has changed. A `replace` line says that keys were deleted in a
@@ -187,6 +193,7 @@ impl Command {
             Command::Delete(args) => block_on(delete::run(target, args)),
             Command::Scan(args) => block_on(scan::run(target, args)),
             Command::Count(args) => block_on(count::run(target, args)),
+            Command::Where(args) => block_on(where_is::run(target, args)),
             Command::Changes(args) => block_on(changes::run(target, args)),
             Command::Import(args) => block_on_threads(import::LANES, import::run(target, args)),
             Command::Backup(args) => backup::run(target, args),

@@ -23,7 +23,7 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, clap::Args)]
-struct Layout {
+pub struct Layout {
     /// Print JSON lines, which `import` reads. Bytes that are not UTF-8 are also given as key_hex or value_hex
     #[arg(long)]
     json: bool,
@@ -31,7 +31,7 @@ struct Layout {
     #[arg(long, conflicts_with = "json")]
     csv: bool,
     #[command(flatten)]
-    notation: Notation,
+    pub notation: Notation,
 }
 
 pub async fn run(target: &Target, Args { selection, limit, reverse, layout }: Args) -> Result {
@@ -54,7 +54,7 @@ async fn print(
     mut limit: Option<u64>,
     layout: Layout,
 ) -> Result {
-    let mut text = if layout.csv { format!("{}\n", record::CSV_HEADER) } else { String::new() };
+    let mut text = layout.header();
     while limit != Some(0) {
         let page = next_page().await.map_err(|mut stopped| {
             stopped.rest.limit = limit;
@@ -73,8 +73,12 @@ async fn print(
 }
 
 impl Layout {
+    pub fn header(self) -> String {
+        if self.csv { format!("{}\n", record::CSV_HEADER) } else { String::new() }
+    }
+
     /// Appends a line that has nothing which a terminal would obey.
-    fn write(self, out: &mut String, key: &[u8], value: &[u8]) {
+    pub fn write(self, out: &mut String, key: &[u8], value: &[u8]) {
         let Layout { json, csv, notation } = self;
         if json {
             record::write_json(out, key, value, None, notation.hex);

@@ -35,6 +35,7 @@ mod monitoring;
 mod naming;
 mod older_copy;
 mod other_clusters;
+mod parcels;
 mod proxies;
 mod reboots;
 mod receipts;

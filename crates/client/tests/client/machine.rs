@@ -106,7 +106,7 @@ impl State {
             Op::Get { key } | Op::Lookup { key } => Outcome::Value(self.records.get(&key).cloned()),
             Op::Locate { .. } => Outcome::Located { path: Vec::new() },
             Op::Ping => Outcome::Pong,
-            Op::Changes(_) | Op::Summary(_) => unreachable!("no test sends one"),
+            Op::Changes(_) | Op::Summary(_) | Op::Where(_) => unreachable!("no test sends one"),
             Op::Admin(_) => Outcome::Admin(codec::encode(&AdminReply::Done).into()),
             Op::Scan(scan) => Outcome::Page(self.page(&scan)),
             Op::Write { id, write } => self.write(id.expect("the client gives every write an id"), write),

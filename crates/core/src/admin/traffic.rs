@@ -67,7 +67,7 @@ impl Kind {
     pub fn of(op: &Op) -> Option<Kind> {
         match op {
             Op::Get { .. } | Op::Lookup { .. } => Some(Kind::Lookup),
-            Op::Scan(_) | Op::Changes(_) | Op::Summary(_) => Some(Kind::Scan),
+            Op::Scan(_) | Op::Changes(_) | Op::Summary(_) | Op::Where(_) => Some(Kind::Scan),
             Op::Write { .. } => Some(Kind::Write),
             _ => None,
         }

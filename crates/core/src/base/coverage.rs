@@ -41,6 +41,11 @@ impl Coverage {
         self.sums.iter_mut().zip(&other.sums).for_each(|(sum, other)| *sum = sum.wrapping_add(*other));
     }
 
+    /// Returns the sum of all buckets. Those of several collections add up, and still show whether they are a tiling.
+    pub fn total(&self) -> u32 {
+        self.sums.iter().fold(0, |total, &sum| total.wrapping_add(sum))
+    }
+
     /// How far each bucket is from that of a tiling. Anything but zero shows a key that is covered twice, or not at all.
     pub fn imbalance(mut self) -> Vec<u32> {
         self.remove(&Fences::all());

@@ -133,6 +133,7 @@ impl Roster {
             Change::Set(Setting::Retention(retention)) => self.settings.retention = retention,
             Change::Set(Setting::Revoke(name)) => self.revoke(name)?,
             Change::Set(Setting::Reinstate(name)) => _ = self.settings.revoked.remove(&name),
+            Change::Set(Setting::ParcelIndex(on)) => self.switch_parcel_index(on)?,
             Change::Drain(machine) => drain::begin(self, machine)?,
             Change::CancelDrain(machine) => drain::cancel(self, machine),
             Change::Missing(machine) => repair::note_missing(self, machine),
@@ -290,4 +291,6 @@ pub enum Setting {
     /// An identity, by its name.
     Revoke(String),
     Reinstate(String),
+    /// Needs format 8.
+    ParcelIndex(bool),
 }

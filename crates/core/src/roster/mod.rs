@@ -30,6 +30,7 @@ mod encoding;
 mod format;
 mod growth;
 pub mod identity;
+mod parcel_index;
 mod planner;
 mod repair;
 pub(crate) mod retention;
@@ -58,6 +59,7 @@ pub use self::identity::findings::{Finding, Ranges, Survivors};
 use self::identity::loss::Recoveries;
 pub use self::identity::loss::{Lineage, Loss, Recovery, RecoveryNumber, RunId};
 use self::identity::origin::Origin;
+pub use self::parcel_index::IndexBuild;
 pub use self::repair::Outage;
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
@@ -109,6 +111,7 @@ extension! {
         50 => receipt: Option<CommitReceipt>,
         /// The newest backup that has been reported has every write from before this time.
         60 => pub backed_up: Option<TimeOfDay>,
+        61 => parcel_index: IndexBuild,
     }
 }
 

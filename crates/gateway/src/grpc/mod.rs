@@ -10,6 +10,7 @@ mod failure;
 mod health;
 mod intake;
 mod operation;
+mod parcels;
 mod receipts;
 mod scan;
 mod selection;

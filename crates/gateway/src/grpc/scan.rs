@@ -1,7 +1,7 @@
 //! A scan as a stream of pages. The next is read only when HTTP/2's flow control has room for it.
 
 use futures_util::stream::{self, BoxStream, StreamExt};
-use rightlink_client::{Pages, ScanError, ScanRange};
+use rightlink_client::{Pages, Rows, ScanError, ScanRange};
 use rightlink_wire::{Op, Scan};
 use tonic::Status;
 use tonic::metadata::MetadataValue;
@@ -37,14 +37,16 @@ pub async fn begin(caller: &Caller, request: ScanRequest) -> Result<Responses, S
 async fn next_response(pages: &mut Pages, wants_empty: bool) -> Result<Option<ScanResponse>, Status> {
     let page = if wants_empty { pages.next_page_even_if_empty().await } else { pages.next_page().await };
     let Some(rows) = page.map_err(stopped)? else { return Ok(None) };
-    let bytes = rows.packed().clone();
-    let rows =
-        rows.iter().map(|(key, value)| Row { key: bytes.slice_ref(key), value: bytes.slice_ref(value) });
     Ok(Some(ScanResponse {
-        rows: rows.collect(),
+        rows: rows_of(&rows),
         cursor: pages.rest().and_then(ScanRange::cursor).cloned(),
         receipt: receipts::encode(pages.receipt()),
     }))
+}
+
+pub fn rows_of(rows: &Rows) -> Vec<Row> {
+    let bytes = rows.packed();
+    rows.iter().map(|(key, value)| Row { key: bytes.slice_ref(key), value: bytes.slice_ref(value) }).collect()
 }
 
 fn stopped(ScanError { error, rest }: ScanError) -> Status {

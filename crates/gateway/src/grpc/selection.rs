@@ -9,8 +9,8 @@ use tonic::Status;
 
 use super::caller::Caller;
 use super::proto::count_request::By;
-use super::proto::{self, Count, CountRequest, CountResponse, ExportRequest, ExportResponse, Failure, Row};
-use super::receipts;
+use super::proto::{self, Count, CountRequest, CountResponse, ExportRequest, ExportResponse, Failure};
+use super::{receipts, scan};
 
 /// What an export reads ahead of its caller.
 const EXPORT_BYTES: usize = 4 << 20;
@@ -50,11 +50,7 @@ pub fn export(caller: &Caller, request: ExportRequest) -> Result<Responses<Expor
         let Some(rows) = export.next_page().await.map_err(stopped)? else {
             return Ok(Some((ExportResponse::default(), None)));
         };
-        let bytes = rows.packed();
-        let rows: Vec<_> = rows
-            .iter()
-            .map(|(key, value)| Row { key: bytes.slice_ref(key), value: bytes.slice_ref(value) })
-            .collect();
+        let rows = scan::rows_of(&rows);
         let cursor = rows.last().map(|row| Key::after(&row.key).into());
         Ok(Some((ExportResponse { rows, cursor }, Some(export))))
     });

@@ -5,7 +5,7 @@ use tonic::{Request, Response, Status};
 
 use super::caller::Caller;
 use super::proto::*;
-use super::{batch, changes, operation, scan, selection};
+use super::{batch, changes, operation, parcels, scan, selection};
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -72,6 +72,11 @@ impl store_server::Store for Service {
     async fn export(&self, request: Request<ExportRequest>) -> Reply<Self::ExportStream> {
         let (caller, request) = Caller::of(request);
         Ok(Response::new(selection::export(&caller, request)?))
+    }
+
+    async fn r#where(&self, request: Request<WhereRequest>) -> Reply<WhereResponse> {
+        let (caller, request) = Caller::of(request);
+        Ok(Response::new(parcels::find(&caller, request).await?))
     }
 
     async fn batch(&self, request: Request<BatchRequest>) -> Reply<BatchResponse> {

@@ -87,7 +87,8 @@ fn apply(map: &mut Map, op: &Op) -> Outcome {
         | Op::Admin(_)
         | Op::Ping
         | Op::Changes(_)
-        | Op::Summary(_) => {
+        | Op::Summary(_)
+        | Op::Where(_) => {
             unreachable!("never drawn")
         }
     }

@@ -10,6 +10,7 @@ mod inspection;
 mod messages;
 mod operator;
 pub(crate) mod overload;
+mod parcels;
 #[cfg(test)]
 mod races;
 mod replicas;
@@ -35,6 +36,7 @@ use self::identity::rivals::Rivals;
 use self::identity::roster_sync::RosterSync;
 use self::inspection::Inspections;
 use self::overload::intake::Intake;
+use self::parcels::ParcelLookups;
 use self::replicas::Replicas;
 use self::summaries::Summaries;
 use self::tickets::Tickets;
@@ -108,6 +110,7 @@ pub struct Machine {
     inspections: Inspections,
     summaries: Summaries,
     inquirers: Inquirers,
+    parcels: ParcelLookups,
     admissions: Admissions,
     /// The size of the reports that each party has been given since the last poll.
     reported_bytes: BTreeMap<PartyId, usize>,
@@ -203,6 +206,7 @@ impl Machine {
             leaving: Leaving::default(),
             inspections: Inspections::default(),
             summaries: Summaries::default(),
+            parcels: ParcelLookups::default(),
             inquirers: Inquirers::default(),
             admissions: Admissions::new(&env.roster),
             reported_bytes: BTreeMap::new(),
@@ -455,6 +459,9 @@ impl Machine {
         }
         self.env.identity.may_lack_edition =
             self.env.roster.machines.len() == 2 && !self.replicas.has_applied_every_edition(&self.env);
+        for (owner, ask, seen) in self.parcels.take_wanted() {
+            self.search_presenting(owner, ask, seen, Deadline::NONE);
+        }
         for errand in std::mem::take(&mut self.env.errands) {
             self.search(Owner::InternalQuery(errand.group, errand.id), errand.ask, Deadline::NONE);
         }

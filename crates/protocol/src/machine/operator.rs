@@ -11,7 +11,7 @@ use crate::ClientId;
 use crate::Format;
 use crate::admin::{
     AdminReply, AdminRequest, CopyReport, MAX_RUN_DIGESTS, MachineStatus, MachineStatusExt, Move,
-    RevocationsVersion,
+    RevocationsVersion, Setting,
 };
 use crate::base::codec;
 use crate::base::deadline::Deadline;
@@ -171,6 +171,10 @@ impl Machine {
                 roster.check_admission(&applicant.address).map_err(invalid)?;
                 let is_new = self.admissions.hold(asker, applicant.address.clone(), &self.env);
                 if is_new { change(Change::Join(applicant)) } else { Sequel::Held }
+            }
+            AdminRequest::Set(setting @ Setting::ParcelIndex(_)) => {
+                roster.require(Format::V8, "the parcel index").map_err(invalid)?;
+                change(Change::Set(setting))
             }
             AdminRequest::Set(setting) => change(Change::Set(setting)),
             AdminRequest::NoteBackup(age) => {

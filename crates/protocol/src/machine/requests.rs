@@ -52,6 +52,10 @@ impl Machine {
             Err(refusal) => return self.env.reply(client, id, refusal),
         };
 
+        if let Op::Where(request) = op {
+            return self.parcels.begin((client, id), *request, seen, &mut self.env);
+        }
+
         // A caller that could use up a machine's write ids would have other callers' writes taken for repeats.
         if let Op::Write { id: Some(id), .. } = &mut op {
             id.session = id.session.of_caller();
@@ -121,9 +125,12 @@ impl Machine {
                     let response = self.response_after_search(id, finished);
                     self.env.replies.push((client, response));
                 }
+                Owner::Lookup(id, search) => {
+                    self.parcels.handle_outcome(id, search, finished.outcome, &mut self.env)
+                }
                 Owner::InternalQuery(group, errand) => {
                     if let Some(replica) = self.replicas.get_mut(group) {
-                        replica.handle_errand(errand, !matches!(finished.outcome, Outcome::Failed(_)));
+                        replica.handle_errand(errand, &finished.outcome);
                         self.env.wake_at(self.env.now);
                     }
                 }
@@ -185,6 +192,7 @@ fn reduce_to_format_7(op: &mut Op) -> Option<&'static str> {
             *op = Op::Write { id: *id, write: write.clone().into_plain() }
         }
         Op::Write { write: Write::Conditional(_), .. } => return Some("a conditional or add-only write"),
+        Op::Where(_) => return Some("lookup by parcel"),
         Op::Summary(_) => return Some("a count"),
         Op::Changes(_) => return Some("the change feed"),
         Op::Write { write: Write::Fill(_), .. } => return Some("storing rows in one write"),

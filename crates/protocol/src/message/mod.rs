@@ -2,6 +2,7 @@
 
 pub(crate) mod heartbeat;
 pub(crate) mod identity;
+pub(crate) mod index;
 pub(crate) mod leaves;
 pub(crate) mod load;
 pub(crate) mod query;

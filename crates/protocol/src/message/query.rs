@@ -5,6 +5,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
 use rightlink_wire::{Caller, Failure, FailureKind, Op, Outcome, Receipt, Seen, Via, WriteId};
 use serde::{Deserialize, Serialize};
 
+use super::index::IndexAsk;
 use crate::admin::Move;
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
@@ -86,6 +87,7 @@ pub enum Ask {
     EmptyLeaving(GroupId, Fences),
     /// An operation with what its client has presented. It has this form only between two machines: see [`Ask::unpack`].
     Presenting(Box<(Op, Seen)>),
+    Index(Box<IndexAsk>),
 }
 
 /// A [`Point`] that owns its key.
@@ -191,13 +193,24 @@ impl Ask {
             Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
             Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
             Ask::Scatter(keys) => Some((Level::LEAF, Point::At(&keys.low))),
+            Ask::Index(ask) => Some((Level::LEAF, ask.point()?)),
             Ask::Roster(_) | Ask::Recover(..) | Ask::EmptyLeaving(..) => None,
         }
     }
 
     /// The group that must answer a question which has no place in the tree.
     pub fn addressee(&self, roster: &Roster) -> GroupId {
-        if let Ask::Recover(group, _) | Ask::EmptyLeaving(group, _) = self { *group } else { roster.home() }
+        match self {
+            Ask::Recover(group, _) | Ask::EmptyLeaving(group, _) => *group,
+            Ask::Index(ask) => {
+                if let IndexAsk::Backlog(group, _) = **ask {
+                    group
+                } else {
+                    roster.home()
+                }
+            }
+            _ => roster.home(),
+        }
     }
 
     /// What a recovery wants read, if this is such a request.

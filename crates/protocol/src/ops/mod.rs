@@ -8,6 +8,7 @@ pub(crate) mod activate;
 #[cfg(test)]
 mod effects;
 pub(crate) mod identity;
+pub(crate) mod index;
 mod proposals;
 pub(crate) mod records;
 pub(crate) mod tree;
@@ -100,6 +101,7 @@ pub enum Command<'a> {
     /// Makes every later revision greater than this one.
     AdvanceRevisions(Revision),
     SealSegment(seal::Seal),
+    Index(index::IndexCommand),
 }
 
 /// Decodes the commands of one entry.
@@ -171,10 +173,17 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Seal(cleared) => retire::seal(&cleared, state),
         Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),
         Command::Fence(fence) => recover::fence(&fence, state),
-        Command::Adopt(adoption) => recover::adopt(adoption, at, state),
-        Command::Revert(reversion) => recover::revert(reversion, at, state),
+        Command::Adopt(adoption) => {
+            state.ledger.ext.indexed.owe(Fences::all(), Revision::NONE);
+            recover::adopt(adoption, at, state)
+        }
+        Command::Revert(reversion) => {
+            state.ledger.ext.indexed.owe(Fences::all(), Revision::NONE);
+            recover::revert(reversion, at, state)
+        }
         Command::Resume(recovery) => recover::resume(recovery, state),
         Command::Activate(format) => activate::apply(format, state),
+        Command::Index(command) => command.apply(at, state),
         Command::Probe => Applied::Nothing,
         Command::Roster(change) => match &mut state.ledger.roster {
             Some(roster) => Applied::Done(state.draft.apply(change, roster)),

@@ -9,6 +9,7 @@ use crate::admin::Chore;
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Found, Origin, Query};
 use crate::ops::identity::recover;
+use crate::ops::index::hide::{self, Hidden};
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::tail::Tail;
 use crate::ops::records::{changes, logged, summary};
@@ -46,6 +47,7 @@ pub fn command(query: &Query, format: Format) -> Command<'_> {
         | Ask::Adopt(_)
         | Ask::Descend(..)
         | Ask::Move(_)
+        | Ask::Index(_)
         | Ask::Scatter(_) => {
             unreachable!("it needs no log entry")
         }
@@ -75,14 +77,24 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
     if let Some(listing) = query.ask.listing() {
         return recover::list(listing, false, &mut state.nodes, env).map_err(Miss::Unread);
     }
-    let (format, mut reader) = (state.ledger.format(), reader(state, env));
-    match &query.ask {
+    let Ask::Op(op) = &query.ask else { return Err(Miss::Elsewhere) };
+    match state.ledger.ext.indexed.build.is_on().then(|| hide::read(op)).flatten() {
+        None => read_op(op, patient, state, env),
+        Some(Hidden::Narrowed(op)) => read_op(&op, patient, state, env),
+        Some(Hidden::Answered(outcome)) => Ok(outcome),
+    }
+}
+
+#[inline]
+fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
+    let (format, mut reader) = (state.ledger.format(), Reader::of(state, env));
+    match op {
         // In format 7, a record could change and keep its revision.
-        Ask::Op(Op::Lookup { key }) if format >= Format::V8 => reader.lookup(key),
-        Ask::Op(Op::Get { key } | Op::Lookup { key }) => reader.get(key),
-        Ask::Op(Op::Scan(scan)) => reader.scan(scan, patient),
-        Ask::Op(Op::Summary(request)) => summary::read(request, patient, reader.nodes, reader.pages),
-        Ask::Op(Op::Locate { key }) if reader.nodes.serves(Level::LEAF, Point::At(key)) => {
+        Op::Lookup { key } if format >= Format::V8 => reader.lookup(key),
+        Op::Get { key } | Op::Lookup { key } => reader.get(key),
+        Op::Scan(scan) => reader.scan(scan, patient),
+        Op::Summary(request) => summary::read(request, patient, reader.nodes, reader.pages),
+        Op::Locate { key } if reader.nodes.serves(Level::LEAF, Point::At(key)) => {
             Ok(Outcome::Located { path: Vec::new() })
         }
         _ => Err(Miss::Elsewhere),
@@ -101,16 +113,20 @@ pub fn changes(
         return Ok(Outcome::failed(FailureKind::Busy, "the group has yet to move to format 8"));
     }
     let source = changes::Source::of(state, &env.roster);
-    match tail.read(request, source, &state.nodes, env.now) {
-        Some(page) => Ok(Outcome::Changes(Box::new(page))),
-        None => changes::read(request, source, patient, &mut reader(state, env)),
+    let hidden = state.ledger.ext.indexed.build.is_on().then(|| hide::changes(request, source)).flatten();
+    let (request, end) = match &hidden {
+        Some(Hidden::Answered(outcome)) => return Ok(outcome.clone()),
+        Some(Hidden::Narrowed(narrowed)) => (narrowed, narrowed.scan.to.clone()),
+        None => (request, None),
+    };
+    let mut outcome = match tail.read(request, source, &state.nodes, env.now) {
+        Some(page) => Outcome::Changes(Box::new(page)),
+        None => changes::read(request, source, patient, &mut Reader::of(state, env))?,
+    };
+    if let Outcome::Changes(page) = &mut outcome {
+        page.end = page.end.take().or(end);
     }
-}
-
-#[inline]
-fn reader<'a>(state: &'a mut GroupState, env: &'a mut Env) -> Reader<'a> {
-    let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
-    Reader { nodes: &mut state.nodes, pages, cache }
+    Ok(outcome)
 }
 
 /// Answers with `outcome`, and with the facts that spare the asker its next search.

@@ -41,7 +41,12 @@ pub enum Owner {
     /// A connection, the id of its request, and the caller that the request names.
     Client(ClientId, u64, Option<Caller>),
     InternalQuery(GroupId, InternalQueryId),
+    /// A lookup of a parcel, and which of its searches this is.
+    Lookup(LookupId, u16),
 }
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LookupId(pub u64);
 
 pub struct Finished {
     pub owner: Owner,

@@ -5,6 +5,7 @@
 
 pub(crate) mod handoffs;
 mod incoming;
+mod index;
 pub(crate) mod leaves;
 mod progress;
 mod sessions;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::handoffs::{Handoffs, Outgoing, Tally};
 pub use self::incoming::Incoming;
+pub use self::index::{Debt, DebtId, Indexed};
 pub use self::leaves::leaf::{Leaf, LeafRow, Size};
 pub use self::leaves::node::{
     Body, Duties, Node, NodeImage, Span, everything, read_ahead, read_ahead_by, span_of,
@@ -57,6 +59,7 @@ extension! {
     pub struct GroupMetaExt for GroupMeta {
         1 => format: Format,
         8 => last_revision: Revision,
+        60 => pub indexed: Indexed,
     }
 }
 

@@ -18,6 +18,7 @@ mod probe;
 mod rarity;
 mod reboots;
 mod sizes;
+mod tracker;
 mod turnover;
 mod upgrade;
 mod upkeep;
@@ -123,11 +124,20 @@ pub fn run_conditional(seed: u64, detail: Detail) -> Run {
 
 /// Runs one cluster with a reader of the change feed. Some of them also accept a loss, or are upgraded.
 pub fn run_mirrored(seed: u64, detail: Detail) -> Run {
+    run_with_readers(seed, false, detail)
+}
+
+/// Does the same with the parcel index, whose entries that reader must never see.
+pub fn run_indexed(seed: u64, detail: Detail) -> Run {
+    run_with_readers(seed, true, detail)
+}
+
+fn run_with_readers(seed: u64, has_tracker: bool, detail: Detail) -> Run {
     let mut seeds = Rng::with_seed(!seed);
     let draw = [conditions::draw, conditions::draw, loss::draw, upgrade::draw][seeds.usize(..4)];
     let drawn = std::iter::repeat_with(|| seeds.u64(..)).find_map(draw);
     let (plan, mut rng) = drawn.expect("some seed has one");
-    run_cluster(Plan { has_mirror: true, ..plan }, detail, &mut rng)
+    run_cluster(Plan { has_mirror: true, has_tracker, ..plan }, detail, &mut rng)
 }
 
 /// Runs one cluster with many range deletes, of which none adds a leaf. The leaves of other runs are never small enough.
@@ -165,6 +175,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
     let mut contests = plan.contests.then(|| Contests::new(rng.fork()));
     let mut upgrade = Upgrade::new(plan, world);
     let mut mirror = plan.has_mirror.then(Mirror::default);
+    let mut tracker = plan.has_tracker.then(|| tracker::Tracker::new(world, rng.fork()));
     let end = world.now() + plan.length;
     while world.now() < end {
         match &mut loader {
@@ -174,6 +185,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         contests.iter_mut().for_each(|contests| contests.step(world, &mut workload));
         upgrade.iter_mut().for_each(|upgrade| upgrade.step(world));
         mirror.iter_mut().try_for_each(|mirror| mirror.step(world, Until::Dropped))?;
+        tracker.iter_mut().for_each(|tracker| tracker.step(world));
         nemesis.step(world)?;
         upkeep.as_mut().map_or(Ok(()), |upkeep| upkeep.step(world))?;
     }
@@ -213,6 +225,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         });
     let progress =
         progress.and_then(|()| mirror.iter_mut().try_for_each(|mirror| mirror.judge(world).map(drop)));
+    let progress = progress.and_then(|()| tracker.map_or(Ok(()), |tracker| tracker.judge(world)));
     world.check_history().and(progress)
 }
 

@@ -56,6 +56,8 @@ pub struct Plan {
     pub contests: bool,
     /// A reader follows the change feed.
     pub has_mirror: bool,
+    /// Whether a client looks parcels up.
+    pub has_tracker: bool,
 }
 
 impl Plan {
@@ -123,6 +125,7 @@ impl Plan {
             upkeep,
             contests: false,
             has_mirror: false,
+            has_tracker: false,
             mix: Mix::draw(rng).with_sizes(sizes),
             mischief,
             fault_gap: millis(&[60, 150, 300, 600], rng),

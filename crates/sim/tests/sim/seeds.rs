@@ -102,6 +102,26 @@ fn a_feed_with_a_planted_bug_is_caught_by_some_seed() {
     }
 }
 
+/// The same with `INDEX_SEEDS`.
+#[test]
+fn parcels_are_found_through_faults_moves_losses_and_switches_of_the_index() {
+    assert_runs_pass("INDEX_SEEDS", seed::run_indexed);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn an_index_with_a_planted_bug_is_caught_by_some_seed() {
+    use rightlink_protocol::planted::Bug;
+    for bug in [Bug::IndexForgetsAtElection, Bug::IndexForgetsOnMove, Bug::LookupIgnoresBacklog] {
+        let is_caught = |&seed: &u64| {
+            let verdict = bug.plant_during(|| seed::run_indexed(seed, Detail::Nothing)).verdict;
+            verdict.is_err_and(|violation| violation.broken == rightlink_sim::Broken::History)
+        };
+        let first = (0..60).find(is_caught).unwrap_or_else(|| panic!("no seed catches {bug:?}"));
+        println!("{bug:?}: seed {first}");
+    }
+}
+
 fn assert_runs_pass(variable: &str, run: fn(u64, Detail) -> seed::Run) {
     let range = std::env::var(variable).unwrap_or("0..60".into());
     let (from, to) = range.split_once("..").unwrap();

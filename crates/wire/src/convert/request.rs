@@ -10,7 +10,7 @@ use crate::proto::request::Op as ProtoOp;
 use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
     Caller, CallerNumber, Condition, Conditional, Fill, Op, ProxyId, Request, Revision, Scan, SessionId,
-    Stamp, Validity, Via, WireError, Write, WriteId, frame, proto,
+    Stamp, Validity, Via, Where, WireError, Write, WriteId, frame, proto,
 };
 
 impl Request {
@@ -132,6 +132,10 @@ fn op_to_proto(op: Op) -> ProtoOp {
         }
         Op::Changes(changes) => ProtoOp::Changes(Box::new((*changes).into())),
         Op::Summary(request) => ProtoOp::Summary(Box::new(summary::to_proto(*request))),
+        Op::Where(request) => ProtoOp::FindParcel(Box::new(proto::FindParcel {
+            parcel: request.parcel,
+            cursor: request.cursor,
+        })),
         Op::Locate { key } => ProtoOp::Locate(key),
         Op::Admin(request) => ProtoOp::Admin(request),
         Op::Ping => ProtoOp::Ping(proto::Ping {}),
@@ -170,6 +174,9 @@ fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bool) -> Opti
         ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
         ProtoOp::Changes(changes) => Op::Changes(Box::new((*changes).into())),
         ProtoOp::Summary(request) => Op::Summary(Box::new(summary::from_proto(*request)?)),
+        ProtoOp::FindParcel(request) => {
+            Op::Where(Box::new(Where { parcel: request.parcel, cursor: request.cursor }))
+        }
         ProtoOp::Locate(key) => Op::Locate { key },
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,

@@ -84,6 +84,7 @@ fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
         Outcome::Admin(reply) => ProtoOutcome::Admin(reply),
         Outcome::Changes(page) => ProtoOutcome::Changes(Box::new((*page).into())),
         Outcome::Summary(page) => ProtoOutcome::Summary(Box::new((*page).into())),
+        Outcome::Whereabouts(page) => ProtoOutcome::Whereabouts(Box::new((*page).into())),
         Outcome::Pong => ProtoOutcome::Pong(proto::Pong {}),
         Outcome::Failed(Failure { kind, message, range, may_be_cut_off }) => {
             ProtoOutcome::Failure(proto::Failure {
@@ -114,6 +115,7 @@ fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireError> {
         }
         ProtoOutcome::Changes(page) => Outcome::Changes(Box::new((*page).try_into()?)),
         ProtoOutcome::Summary(page) => Outcome::Summary(Box::new((*page).into())),
+        ProtoOutcome::Whereabouts(page) => Outcome::Whereabouts(Box::new((*page).try_into()?)),
         ProtoOutcome::Admin(reply) => Outcome::Admin(reply),
         ProtoOutcome::Pong(proto::Pong {}) => Outcome::Pong,
         // `kind()` reads a number from a later version as `Unknown`, the one kind that promises nothing.

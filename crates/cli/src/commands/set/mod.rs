@@ -1,5 +1,6 @@
 //! `rightlink set`
 
+mod parcel_index;
 mod retention;
 
 use std::time::{Duration, Instant};
@@ -7,7 +8,7 @@ use std::time::{Duration, Instant};
 use rightlink_census::fleet::for_each;
 use rightlink_census::{Census, Fleet, Group};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
-use rightlink_protocol::roster::{Settings, is_roster_group};
+use rightlink_protocol::roster::{Roster, is_roster_group};
 use rightlink_wire::Address;
 
 use crate::failure::{Exit, Result};
@@ -34,6 +35,11 @@ enum Change {
     /// A key that is not DEPOT/TIME/PARCEL, or is dated before 1990, never expires. If the clocks jump, expiry stops
     /// until they are set right or this command is given again.
     Retention(retention::Args),
+    /// Keep an index by parcel, for `rightlink where`, or remove it
+    ///
+    /// Turning it on indexes the records that exist, and shows the progress. While it is on, the keys that begin with eight
+    /// bytes of 0xff are its own, so it refuses to start if there are any.
+    ParcelIndex { switch: parcel_index::Switch },
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
@@ -43,6 +49,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
             note(format!("repair-after is now {}.", humantime::format_duration(duration)));
             Ok(())
         }
+        Change::ParcelIndex { switch } => parcel_index::run(target, switch).await,
         Change::Retention(args) => retention::run(target, args).await,
     }
 }
@@ -83,7 +90,7 @@ async fn until_heard(
 ) -> Vec<Address> {
     let (deadline, mut unaware) = (Instant::now() + timeout, machines.to_vec());
     let unless_aware = async |address: Address| match fleet.probe(&address, AdminRequest::Roster).await {
-        Ok(AdminReply::Roster(roster)) if is_in_force(setting, &roster.settings) => None,
+        Ok(AdminReply::Roster(roster)) if is_in_force(setting, &roster) => None,
         _ => Some(address),
     };
     loop {
@@ -95,10 +102,12 @@ async fn until_heard(
     }
 }
 
-fn is_in_force(setting: &Setting, settings: &Settings) -> bool {
+fn is_in_force(setting: &Setting, roster: &Roster) -> bool {
+    let settings = &roster.settings;
     match setting {
         Setting::RepairAfter(span) => settings.repair_after == *span,
         Setting::Retention(retention) => settings.retention == *retention,
+        Setting::ParcelIndex(on) => roster.parcel_index().is_on() == *on,
         Setting::Revoke(name) => settings.revoked.contains(name),
         Setting::Reinstate(name) => !settings.revoked.contains(name),
     }

@@ -1,4 +1,4 @@
-//! The change feed, counts and exports keep to a role's depots, at a machine and through a proxy.
+//! The change feed, counts, exports and lookups by parcel keep to a role's depots, at a machine and through a proxy.
 
 use super::issue;
 use crate::support::Cluster;
@@ -9,6 +9,7 @@ async fn a_role_follows_counts_and_exports_only_what_it_may_scan() {
     let (scanner, reader) = (issue(&cluster, "gate", "scanner:17"), issue(&cluster, "planner", "reader"));
     let proxy = cluster.proxy(0, Some(&issue(&cluster, "office", "proxy --host 127.0.0.1"))).await;
     cluster.run("put 17/2027-01-01T08:00:00Z/A scanned").succeeds();
+    cluster.run("set parcel-index on").succeeds();
     for (route, address) in [&cluster.local.address(0)[..], proxy.address()].into_iter().enumerate() {
         let changes = |who: &std::path::Path, to: u32| {
             let cursor = cluster.dir().join(format!("cursor-{route}-{to}"));
@@ -20,6 +21,11 @@ async fn a_role_follows_counts_and_exports_only_what_it_may_scan() {
         assert!(changes(&scanner, 18).succeeds().contains("scanned"));
         changes(&scanner, 19).fails(3, "leaves its depots");
         assert!(changes(&reader, 19).succeeds().contains("scanned"));
+        let find = |who: &std::path::Path| {
+            cluster.run(&format!("where A --tls {} --cluster {address}", who.display()))
+        };
+        assert!(find(&reader).succeeds().contains("scanned"));
+        find(&scanner).fails(3, "reads every depot");
         for command in ["count", "scan --csv"] {
             let run = |who: &std::path::Path, depots: &str| {
                 cluster.run(&format!(

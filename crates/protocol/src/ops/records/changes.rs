@@ -31,7 +31,7 @@ impl Source {
         Source { group: state.group(), epoch, last_revision: state.ledger.last_revision() }
     }
 
-    pub(super) fn empty_page(self) -> ChangePage {
+    pub fn empty_page(self) -> ChangePage {
         let Source { group, epoch, last_revision } = self;
         let next_revision =
             if planted!(FeedSkipsNextRevision) { last_revision.next() } else { last_revision }.next();

@@ -8,8 +8,9 @@ use rightlink_tree::{Fences, Key, Level, Point, Records, Revision, Rows, RowsBui
 use rightlink_wire::{Outcome, Page, Scan};
 
 use crate::base::planted::planted;
+use crate::env::Env;
 use crate::persist::{Cache, Pages, Unread};
-use crate::state::{Node, Nodes};
+use crate::state::{GroupState, Node, Nodes};
 
 /// Bounds the work of one page, when leaves are tiny or empty.
 const LEAVES_A_PAGE: usize = 256;
@@ -29,7 +30,13 @@ pub struct Reader<'a> {
     pub cache: &'a mut Cache,
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn of(state: &'a mut GroupState, env: &'a mut Env) -> Reader<'a> {
+        let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
+        Reader { nodes: &mut state.nodes, pages, cache }
+    }
+
     pub fn get(&mut self, key: &[u8]) -> Result<Outcome, Miss> {
         let (.., records) = self.part(Point::At(key), 0)?;
         Ok(Outcome::Value(records.get(key).and_then(|record| record.value).map(Bytes::copy_from_slice)))

@@ -2,11 +2,12 @@
 //!
 //! [`changes::read`](super::changes::read) must look at every leaf of a range, and read those that late uploads have changed. A
 //! reader that keeps up is answered from here instead, at a cost that does not grow with the group's history. This is only a
-//! cache: it is dropped by any command that it cannot describe, and a reader that it does not reach back to is left to the leaves.
+//! cache: a reader whose revisions it does not reach back to, or from before a command that it cannot describe, is left to the leaves.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level, Point, Record, Revision};
@@ -16,6 +17,7 @@ use super::changes::{Room, Source};
 use super::expire::Expiry;
 use crate::Time;
 use crate::base::planted::planted;
+use crate::ops::index::IndexCommand;
 use crate::ops::{Command, LoggedWrite, WriteEffect};
 use crate::state::Nodes;
 
@@ -26,6 +28,8 @@ const BLOCK_BYTES: usize = 2 << 20;
 const BUCKETS: usize = 256;
 /// Bounds the work of one page for a reader that is far behind.
 const MOST_SORTED: usize = 2048;
+/// Stands for the group's next revision, until that is looked up.
+const UNKNOWN: Revision = Revision(u64::MAX);
 /// A follower asks at least once a second.
 const KEPT_UNREAD: Duration = Duration::from_secs(5);
 
@@ -34,6 +38,8 @@ const KEPT_UNREAD: Duration = Duration::from_secs(5);
 pub struct Tail {
     /// Oldest first. There are none while nobody follows.
     blocks: VecDeque<Block>,
+    /// From this revision on, the blocks have all that has happened to the group's records.
+    whole_from: Revision,
     read_at: Time,
 }
 
@@ -71,9 +77,9 @@ impl Tail {
                 WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) | WriteEffect::Fill { .. } => false,
             },
             // Expiry is no change, but a record that has gone must not be served.
-            Command::Expire(Expiry::Range(keys)) => self.since(Revision::NONE, keys).next().is_none(),
+            Command::Expire(Expiry::Range(keys)) => self.since(self.whole_from, keys).next().is_none(),
             Command::Expire(Expiry::Keys(keys)) => keys.first().zip(keys.last()).is_none_or(|(low, last)| {
-                self.since(Revision::NONE, &Fences::new(low, Some(&Key::after(last)))).next().is_none()
+                self.since(self.whole_from, &Fences::new(low, Some(&Key::after(last)))).next().is_none()
             }),
             Command::AdvanceRevisions(_)
             | Command::ForgetSessions { .. }
@@ -86,12 +92,18 @@ impl Tail {
             | Command::Told(..)
             | Command::LetGo(..)
             | Command::Arrived { .. }
-            | Command::Probe => true,
+            | Command::Probe
+            | Command::Index(
+                IndexCommand::Store(..)
+                | IndexCommand::Advance(..)
+                | IndexCommand::Defer(..)
+                | IndexCommand::Pay(..),
+            ) => true,
             Command::TakeOver { .. } => planted!(FeedTailOutlastsHandoff),
             _ => false,
         };
         if !keeps_records {
-            self.blocks.clear();
+            self.whole_from = UNKNOWN;
         }
         None
     }
@@ -119,15 +131,12 @@ impl Tail {
         nodes: &Nodes,
         now: Time,
     ) -> Option<ChangePage> {
-        self.read_at = now;
-        if self.blocks.is_empty() {
-            self.blocks.push_back(Block::new(source.last_revision.next()));
-        }
+        self.keep(source.last_revision, now);
         let asked = Fences::new(&request.scan.from, request.scan.to.as_deref());
         let mut keys = nodes.extent(Level::LEAF, Point::At(&asked.low))?.intersect(&asked)?;
         let steps = request.steps.iter().filter(|(low, _)| keys.contains(low));
         let least = steps.fold(request.since, |least, &(_, since)| least.min(since));
-        if least < self.blocks[0].first {
+        if least < self.first().max(self.whole_from) {
             return None;
         }
         let is_unseen = |change: &Record<'_>| {
@@ -158,6 +167,28 @@ impl Tail {
         }
         page.end = keys.high.key().filter(|_| keys.high < asked.high).cloned().map(Into::into);
         Some(page)
+    }
+
+    /// Keeps the changes from now on, for a few seconds more.
+    pub fn keep(&mut self, last_revision: Revision, now: Time) {
+        self.read_at = now;
+        if self.blocks.is_empty() {
+            self.blocks.push_back(Block::new(last_revision.next()));
+        }
+        if self.whole_from == UNKNOWN {
+            self.whole_from = last_revision.next();
+        }
+    }
+
+    /// Returns the revision from which it has every put that the group has applied.
+    pub fn first(&self) -> Revision {
+        self.blocks.front().map_or(UNKNOWN, |block| block.first)
+    }
+
+    /// Returns the puts that have at least this revision, in no order. Their records may have gone since.
+    pub fn puts_since(&self, least: Revision) -> impl Iterator<Item = Record<'_>> {
+        static ALL: LazyLock<Fences> = LazyLock::new(Fences::all);
+        self.since(least, &ALL).filter(|change| change.value.is_some())
     }
 
     /// Drops the changes once nobody follows them.

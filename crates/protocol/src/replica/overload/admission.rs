@@ -11,6 +11,7 @@ use crate::admin::Chore;
 use crate::base::raft::{Payload, RaftMessage};
 use crate::checkpoint::Checkpoints;
 use crate::env::Env;
+use crate::message::index::IndexAsk;
 use crate::message::query::{Answer, Ask, Author, Origin, Query};
 use crate::ops::records::logged;
 use crate::ops::{Command, LoggedWrite, Proposals, WriteEffect};
@@ -102,7 +103,15 @@ impl Admission {
                 }
                 proposals.is_backlog() || Checkpoints::is_backlog(env)
             }
-            Ask::Op(_) => rounds.is_full(),
+            Ask::Index(ask) if matches!(**ask, IndexAsk::Store(..)) => {
+                let has_room = self.majority_has_room && self.majority_can_store && self.all_have_memory;
+                if !has_room || env.storage.log.room.is_low() || env.health.disk_full {
+                    return Some(Answer::failed(FailureKind::DiskFull, "the index's group has no room"));
+                }
+                // Entries give way before the group's own writes would be refused.
+                proposals.pending_bytes() > env.limits.queue_bytes / 4 || Checkpoints::is_backlog(env)
+            }
+            Ask::Op(_) | Ask::Index(_) => rounds.is_full(),
             // A descent needs no entry, and the key below may be in a healthy group.
             Ask::Descend(..) => false,
             Ask::Post(_) | Ask::Relink(_) | Ask::Roster(_) if core.has_stalled() => {

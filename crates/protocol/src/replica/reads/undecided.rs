@@ -107,6 +107,7 @@ impl Undecided {
             | Command::Arrived { .. }
             | Command::Roster(_)
             | Command::Probe
+            | Command::Index(_)
             | Command::Activate(_) => {}
             Command::Seal(_)
             | Command::ForgetGroup { .. }

@@ -3,6 +3,7 @@
 import { drawFigures } from "./figures.js";
 import { drawFleet } from "./fleet.js";
 import { drawHeat } from "./heat.js";
+import "./parcel.js";
 import { followKey } from "./path.js";
 import { ask, byId, count, element, fill, number } from "./show.js";
 

@@ -35,7 +35,7 @@ use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::leaves::{HandoffMessage, Run};
-use crate::ops::Applied;
+use crate::ops::{Applied, index};
 use crate::persist::{Pages, Unread};
 use crate::state::{Duties, GroupState, Leaf, Node, Nodes, Outgoing};
 use crate::{Index, Limits, Moment};
@@ -99,6 +99,7 @@ pub fn let_go(run: &Run, receiver: GroupId, at: Index, state: &mut GroupState, l
     }
     let forwarding =
         Fact { level: run.level, fences: run.fences.clone(), version: newest.after_move(), group: receiver };
+    index::note_letting_go(&run.fences, state);
     state.ledger.handoffs.give(forwarding, limits.forwarding_facts_kept);
     state.nodes.note(Moment::LetGo);
     Applied::Reshaped(|counters| &mut counters.handoffs)

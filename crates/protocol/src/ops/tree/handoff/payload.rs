@@ -8,6 +8,7 @@ use crate::base::ids::HandoffNumber;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::ops::Applied;
+use crate::ops::index::{self, Handed};
 use crate::state::{Body, GroupState, Leaf, Node, NodeImage, Outgoing, Sessions, read_ahead};
 use crate::transfer::{Piece, Sender};
 use crate::{Format, Index, Moment};
@@ -27,6 +28,8 @@ pub enum PayloadItem {
     Format(Format),
     /// The giver's last revision, above which the receiver goes on.
     LastRevision(Revision),
+    /// In place of `End`, from a giver that has heard of the parcel index.
+    EndWithIndex(Fact, Handed),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -85,7 +88,11 @@ impl PayloadCursor {
                     if state.ledger.format() >= Format::V8 {
                         push(sender, state, &PayloadItem::LastRevision(state.ledger.last_revision()));
                     }
-                    push(sender, state, &PayloadItem::End(forwarding.clone()));
+                    let end = match Handed::by(state) {
+                        Some(handed) => PayloadItem::EndWithIndex(forwarding.clone(), handed),
+                        None => PayloadItem::End(forwarding.clone()),
+                    };
+                    push(sender, state, &end);
                     sender.close();
                 }
             }
@@ -116,6 +123,10 @@ pub fn take_piece(
     }
     let Some(payload) = ledger.incoming.continued_by(giver, piece) else { return Applied::Nothing };
     for item in payload.decoder.decode(piece) {
+        let (item, handed) = match item {
+            PayloadItem::EndWithIndex(forwarding, handed) => (PayloadItem::End(forwarding), Some(handed)),
+            item => (item, None),
+        };
         match item {
             PayloadItem::Format(format) => ledger.ext.activate(format),
             PayloadItem::LastRevision(_) if planted!(ForgetRevisionsOnMove) => {}
@@ -124,10 +135,10 @@ pub fn take_piece(
             PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
             // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.
             PayloadItem::Sessions(sessions) => ledger.sessions.merge(sessions),
-            PayloadItem::End(forwarding) => {
+            PayloadItem::End(forwarding) | PayloadItem::EndWithIndex(forwarding, _) => {
                 let nodes = std::mem::take(&mut payload.nodes);
                 ledger.incoming.forget(giver);
-                return take_over(giver, number, &forwarding, nodes, at, state);
+                return take_over(giver, number, &forwarding, nodes, handed, at, state);
             }
         }
     }
@@ -141,6 +152,7 @@ fn take_over(
     number: HandoffNumber,
     forwarding: &Fact,
     nodes: Vec<NodeImage>,
+    handed: Option<Handed>,
     at: Index,
     state: &mut GroupState,
 ) -> Applied {
@@ -149,7 +161,8 @@ fn take_over(
     }
     state.nodes.note(Moment::TakenOver);
     make_room(forwarding, at, state);
-    settle_in(nodes.into_iter().map(|image| image.map_leaf(Leaf::new)), forwarding, at, &mut state.nodes);
+    let run = nodes.into_iter().map(|image| image.map_leaf(Leaf::new));
+    index::take_over(forwarding, handed, at, state, |nodes| settle_in(run, forwarding, at, nodes));
     Applied::Nothing
 }
 

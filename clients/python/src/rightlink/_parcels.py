@@ -1,0 +1,53 @@
+"""Lookup by parcel."""
+
+from __future__ import annotations
+
+import time
+from datetime import datetime
+from typing import NamedTuple
+
+from . import store_pb2 as pb
+from ._errors import Invalid, Refused
+from ._key import EPOCH, MICROSECOND, Key
+from ._machines import Machine, Machines
+
+
+class Whereabouts(NamedTuple):
+    """A parcel's scans, oldest first. If `gap` is None, none is missing that was acknowledged before the call."""
+
+    scans: list[tuple[Key, bytes]]
+    # Why some may be missing.
+    gap: str | None
+    # With a gap, the time before which all that was written is there, if one is known.
+    complete_until: datetime | None
+
+
+def find(machines: Machines, parcel: bytes, timeout: float) -> Whereabouts:
+    scans: list[tuple[Key, bytes]] = []
+    gaps: list[pb.Gap] = []
+    request, deadline = pb.WhereRequest(parcel=parcel), time.monotonic() + timeout
+
+    def call(machine: Machine, patience: float) -> pb.WhereResponse:
+        request.receipts = machines.receipts.to_present()
+        return machine.where(request, patience)
+
+    while True:
+        # A machine waits for a whole answer only as long as one call's patience.
+        page = machines.read(call, time.monotonic() + timeout)
+        while page.HasField("gap") and time.monotonic() < deadline:
+            try:
+                page = machines.read(call, deadline)
+            except Invalid:
+                raise
+            except Refused:
+                break
+        scans += ((Key.of(row.key), row.value) for row in page.rows)
+        if page.HasField("gap"):
+            gaps.append(page.gap)
+        if not page.HasField("cursor"):
+            break
+        request.cursor = page.cursor
+    if not gaps:
+        return Whereabouts(scans, None, None)
+    gap = min(gaps, key=lambda gap: gap.complete_until)
+    return Whereabouts(scans, gap.reason, EPOCH + gap.complete_until * MICROSECOND if gap.complete_until else None)

@@ -1,0 +1,77 @@
+//! `rightlink set parcel-index`
+
+use std::time::{Duration, Instant};
+
+use rightlink_client::{Client, Gap, ScanRange};
+use rightlink_protocol::admin::Setting;
+use rightlink_wire::INDEX_START;
+
+use super::change;
+use crate::failure::{Exit, Failure, Result};
+use crate::output::{count, note};
+use crate::target::Target;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// It stops waiting if the index has got no further for so many timeouts.
+const PATIENCE_IN_TIMEOUTS: u32 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Switch {
+    On,
+    Off,
+}
+
+pub async fn run(target: &Target, switch: Switch) -> Result {
+    let (client, is_on) = (target.client().await?, switch == Switch::On);
+    let mut reserved =
+        client.scan(ScanRange { from: INDEX_START.into(), limit: Some(1), ..ScanRange::default() });
+    if is_on && reserved.next_page().await.map_err(|stopped| stopped.error)?.is_some() {
+        return Err(keys_in_the_way());
+    }
+    change(target, Setting::ParcelIndex(is_on)).await?;
+    match await_groups(&client, target.timeout * PATIENCE_IN_TIMEOUTS).await {
+        None if is_on => note("The parcel index is on, and complete."),
+        None => note("The parcel index is off, and its entries are removed."),
+        Some(Gap { is_blocked: true, .. }) => {
+            change(target, Setting::ParcelIndex(false)).await?;
+            return Err(keys_in_the_way());
+        }
+        Some(Gap { reason, .. }) => note(format!(
+            "The setting is changed, but {reason}. The cluster goes on by itself, and this command shows how far it is."
+        )),
+    }
+    Ok(())
+}
+
+fn keys_in_the_way() -> Failure {
+    let start = hex::encode(INDEX_START);
+    Exit::BadInput.because(format!(
+        "the index needs the keys that begin with eight bytes of 0xff, and there are records among them. Nothing was \
+         changed. `rightlink scan --hex --from {start}` lists them"
+    ))
+}
+
+/// Shows the progress until no group lacks anything. Returns the gap that is left if there has been none for `patience`.
+async fn await_groups(client: &Client, patience: Duration) -> Option<Gap> {
+    let (mut reported_at, mut progressed_at, mut was_left) = (Instant::now(), Instant::now(), 0);
+    loop {
+        let gap = client.parcel_index_gap().await;
+        let gap =
+            gap.unwrap_or_else(|error| Some(Gap { reason: error.reason().into(), ..Gap::default() }))?;
+        if std::mem::replace(&mut was_left, gap.records_left) > gap.records_left {
+            progressed_at = Instant::now();
+        }
+        if gap.is_blocked || progressed_at.elapsed() > patience {
+            return Some(gap);
+        }
+        if gap.records_left > 0 && reported_at.elapsed() >= REPORT_EVERY {
+            note(format!(
+                "About {} to index. It goes on if this command is interrupted.",
+                count(gap.records_left, "record")
+            ));
+            reported_at = Instant::now();
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}

@@ -1,0 +1,49 @@
+//! Lookups by parcel, judged as the lookups by key that they stand for.
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_wire::{Op, Outcome, Where, Whereabouts, Write, scan_fields};
+
+use crate::{Ending, History, Timing};
+
+/// Beyond those of other workloads.
+const DEPOTS: std::ops::Range<u32> = 3001..3005;
+/// In the year 2096, so that no retention reaches them.
+const FIRST_TIME: u64 = 4_000_000_000_000_000;
+
+/// Draws a put, a delete or a lookup of one of a few parcels. No other put may have `value`. Those of each `generation` are new,
+/// since an entry stays for ever, and only a scan that is written for the first time can lack one.
+pub fn draw_parcel_operation(generation: u64, value: Bytes, rng: &mut Rng) -> Op {
+    let parcel = format!("{}-{}", generation.saturating_sub(rng.u64(..8).saturating_sub(4)), rng.u8(..2));
+    let time = FIRST_TIME + rng.u64(..12) * 1_000_000;
+    let key = [&rng.u32(DEPOTS).to_be_bytes()[..], &time.to_be_bytes(), parcel.as_bytes()].concat().into();
+    match rng.u8(..10) {
+        0..4 => Op::Where(Box::new(Where { parcel: parcel.into(), cursor: Bytes::new() })),
+        4 => Op::Write { id: None, write: Write::Delete { key } },
+        _ => Op::Write { id: None, write: Write::Put { key, value } },
+    }
+}
+
+impl History {
+    /// Each scan that was found is a lookup of its key. An answer that claims to be whole has also found every other key of
+    /// that parcel absent, of those whose operations have ended.
+    pub(crate) fn record_whereabouts(&mut self, timing: Timing, request: &Where, page: &Whereabouts) {
+        let mut lookups: Vec<_> = page
+            .scans
+            .iter()
+            .map(|(key, value)| (Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value))))
+            .collect();
+        if page.gap.is_none() && page.cursor.is_none() && request.cursor.is_empty() {
+            let keys = self.key_ids().map(|id| self.key(id)).filter(|key| key.ends_with(&request.parcel));
+            let is_absent = |key: &&[u8]| {
+                scan_fields(key).is_some_and(|(.., parcel)| parcel == request.parcel)
+                    && page.scans.iter().all(|(found, _)| found != *key)
+                    && !self.may_expire(key)
+            };
+            lookups.extend(keys.filter(is_absent).map(|key| (Bytes::copy_from_slice(key), None)));
+        }
+        for (key, value) in lookups {
+            self.record(timing, &Op::Get { key }, Ending::Ok(&Outcome::Value(value)));
+        }
+    }
+}

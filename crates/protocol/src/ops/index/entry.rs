@@ -1,0 +1,42 @@
+//! The key of an entry, which has no value: [`INDEX_START`], the parcel behind its length, the time and the depot.
+//!
+//! So a parcel's entries are neighbours, oldest first. A long parcel id is cut short, which is harmless since each record is read.
+
+use rightlink_tree::{Fences, Key};
+use rightlink_wire::{INDEX_START, scan_fields};
+
+const MAX_PARCEL_BYTES: usize = 64;
+
+/// A scan's time and depot, both big-endian. They order the scans of one parcel.
+pub type Position = [u8; 12];
+
+/// Returns the keys that are the index's own while it is on.
+pub fn range() -> Fences {
+    Fences::new(INDEX_START, None)
+}
+
+/// Returns the entry for the record with this key, if it is a scan.
+pub fn of_record(key: &[u8]) -> Option<Key> {
+    let (.., parcel) = scan_fields(key)?;
+    Some(at(parcel, &position_of_record(key)))
+}
+
+/// Returns the key of the parcel's entry at this position, or at the start of one.
+pub fn at(parcel: &[u8], position: &[u8]) -> Key {
+    let parcel = &parcel[..parcel.len().min(MAX_PARCEL_BYTES)];
+    [INDEX_START, &[parcel.len() as u8], parcel, position].concat()[..].into()
+}
+
+/// Returns the position of a scan, from its key.
+pub fn position_of_record(key: &[u8]) -> Position {
+    std::array::from_fn(|place| key[(place + 4) % 12])
+}
+
+pub fn position_of_entry(entry: &[u8]) -> Option<Position> {
+    entry.last_chunk().copied()
+}
+
+/// Returns the key of the parcel's scan at this position.
+pub fn record_at(position: &Position, parcel: &[u8]) -> Vec<u8> {
+    [&position[8..], &position[..8], parcel].concat()
+}

@@ -1,0 +1,47 @@
+//! Looking a parcel up in the index that the cluster keeps.
+
+use bytes::Bytes;
+use rightlink_tree::Rows;
+use serde::{Deserialize, Serialize};
+
+use crate::{END_OF_SCAN_TIMES, depot_and_time};
+
+/// While the index is on, the keys from this one to the end of the key space are its own.
+pub const INDEX_START: &[u8] = &[0xff; 8];
+
+/// Asks any machine for a parcel's scans at all depots. It needs format 8.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Where {
+    /// If it is empty, only the state of the index is asked for.
+    pub parcel: Bytes,
+    /// From the page before. It is empty for the first.
+    pub cursor: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Whereabouts {
+    /// Ordered by time, and then by depot. Each was read from its own leaf.
+    pub scans: Rows,
+    /// Where to go on, if there may be more.
+    pub cursor: Option<Bytes>,
+    /// Why scans may be missing. Without it, all that were acknowledged before the request are there.
+    pub gap: Option<Gap>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// For a person to read.
+    pub reason: String,
+    /// No scan is missing that was written before this time by the machines' clocks, in microseconds since 1970.
+    pub complete_until: Option<u64>,
+    /// About how many records have yet to be indexed for the first time. It is counted only if no parcel was named.
+    pub records_left: u64,
+    /// The index cannot start, since users have keys in its range.
+    pub is_blocked: bool,
+}
+
+/// Returns the depot, the time and the parcel of a key that has a parcel, and a time before the year 10000.
+pub fn scan_fields(key: &[u8]) -> Option<(u32, u64, &[u8])> {
+    let ((depot, micros), parcel) = (depot_and_time(key), key.get(12..)?);
+    (!parcel.is_empty() && micros < END_OF_SCAN_TIMES).then_some((depot, micros, parcel))
+}
