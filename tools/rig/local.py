@@ -95,6 +95,11 @@ class LocalCluster:
     def pid(self, node: int) -> int:
         return int((self.dir / f"node-{node}.pid").read_text())
 
+    def cpu_seconds(self) -> float:
+        """Returns the processor time that the nodes have used between them."""
+        fields = [Path(f"/proc/{self.pid(node)}/stat").read_text().split() for node in range(len(self.addresses))]
+        return sum(int(each[13]) + int(each[14]) for each in fields) / os.sysconf("SC_CLK_TCK")
+
     def kill(self, nodes: Iterable[int]) -> None:
         for node in nodes:
             with suppress(OSError):

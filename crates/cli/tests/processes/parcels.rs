@@ -24,6 +24,11 @@ fn the_index_finds_old_and_new_scans_shows_nowhere_and_gives_its_range_back() {
     {
         cluster.run(&format!("put {key} later")).succeeds();
     }
+    let file = cluster.dir().join("scans.csv");
+    std::fs::write(&file, (1..=500).map(|time| format!("20,{time},bulk,v\n")).collect::<String>()).unwrap();
+    cluster.run(&format!("import {}", file.display())).succeeds();
+    assert_eq!(cluster.run("where bulk").succeeds().lines().count(), 500);
+    cluster.run("delete --from 20 --to 21 --yes").succeeds();
     cluster.run("delete 4/1/1Z9").succeeds();
     let expected = "3/2027-01-02T07:00:00Z/1Z9\tlater\n9/2027-01-02T08:00:00Z/1Z9\tfirst\n3/2027-01-02T09:00:00Z/1Z9\tlater\n";
     assert_eq!(cluster.run("where 1Z9").succeeds(), expected);

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, Revision};
 use rightlink_wire::{Changes, FailureKind, INDEX_START, Op, Outcome, Page, Scan, Summary, Write};
 
+use super::entry;
 use crate::ops::records::changes::Source;
 
 /// What becomes of a read that reaches into the range.
@@ -66,6 +67,15 @@ pub fn changes(request: &Changes, source: Source) -> Option<Hidden<Changes>> {
     Some(Hidden::Narrowed(narrowed))
 }
 
+/// Whether the write may put a record into the range, or is for one there.
+pub fn is_for_range(write: &Write) -> bool {
+    if let Write::Fill(fill) = write {
+        fill.range().overlaps(&entry::range())
+    } else {
+        is_reserved(write.key())
+    }
+}
+
 /// Returns the answer to a write that must not be made. A range delete is narrowed instead.
 pub fn write(write: &mut Write) -> Option<Outcome> {
     match write {
@@ -74,7 +84,9 @@ pub fn write(write: &mut Write) -> Option<Outcome> {
             *to = if reaches_in(to) { start() } else { to.take() };
             None
         }
-        _ => is_reserved(write.key()).then(|| {
+        // Its sender then puts the rows one by one.
+        Write::Fill(_) => is_for_range(write).then_some(Outcome::Kept),
+        _ => is_for_range(write).then(|| {
             let reason = "keys that begin with eight bytes of 0xff are reserved while the parcel index is on";
             Outcome::failed(FailureKind::Invalid, reason)
         }),

@@ -10,7 +10,7 @@ use rightlink_tree::{Fences, High, Key, Level, Revision};
 use rightlink_wire::{Changes, FailureKind, INDEX_START, Op, Outcome, Scan, scan_fields};
 
 use super::outbox::Outbox;
-use super::{IndexCommand, entry};
+use super::{IndexCommand, entry, hide};
 use crate::base::codec;
 use crate::base::planted::planted;
 use crate::env::Env;
@@ -101,7 +101,7 @@ impl Indexer {
             return;
         }
         if wanted.is_on() && !self.build.is_on() && !env.roster.may_have_salvaged_index() {
-            let is_in_range = |query: &Query| matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.key() >= INDEX_START);
+            let is_in_range = |query: &Query| matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if hide::is_for_range(write));
             let has_keys = has_keys_in_range(state, env);
             self.is_blocked = has_keys == Some(true);
             if has_keys != Some(false) || waiting.any(is_in_range) || proposals.pending().any(is_in_range) {

@@ -57,8 +57,12 @@ struct Slot {
     offset: usize,
 }
 
-/// A put or a delete that is about to be applied, and the group's last revision before it.
-pub struct Coming<'a>(Record<'a>, Revision);
+/// A write that is about to be applied, and the group's last revision before it.
+pub enum Coming<'a> {
+    One(Record<'a>, Revision),
+    /// Packed rows, which take the next revisions in their order.
+    Rows(&'a [u8], Revision),
+}
 
 impl Tail {
     /// Must be called before each command is applied. What it returns goes to [`Tail::after_write`].
@@ -70,11 +74,14 @@ impl Tail {
         let keeps_records = match command {
             Command::Logged(LoggedWrite { effect, .. }) => match *effect {
                 WriteEffect::Put { key, value } => {
-                    return Some(Coming(Record::new(key, Some(value)), last_revision));
+                    return Some(Coming::One(Record::new(key, Some(value)), last_revision));
                 }
-                WriteEffect::Delete { key } => return Some(Coming(Record::new(key, None), last_revision)),
+                WriteEffect::Delete { key } => {
+                    return Some(Coming::One(Record::new(key, None), last_revision));
+                }
                 WriteEffect::Keep { .. } => true,
-                WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) | WriteEffect::Fill { .. } => false,
+                WriteEffect::Fill { rows, .. } => return Some(Coming::Rows(rows, last_revision)),
+                WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) => false,
             },
             // Expiry is no change, but a record that has gone must not be served.
             Command::Expire(Expiry::Range(keys)) => self.since(self.whole_from, keys).next().is_none(),
@@ -99,8 +106,13 @@ impl Tail {
                 | IndexCommand::Defer(..)
                 | IndexCommand::Pay(..),
             ) => true,
+            // The handoff itself says which of its records the index lacks.
             Command::TakeOver { .. } => planted!(FeedTailOutlastsHandoff),
-            _ => false,
+            // For all that is known here it puts records, so the blocks could no longer say that they have every put.
+            _ => {
+                self.blocks.clear();
+                false
+            }
         };
         if !keeps_records {
             self.whole_from = UNKNOWN;
@@ -109,10 +121,22 @@ impl Tail {
     }
 
     /// Keeps a write that has been applied, unless it took no revision, as a retry does.
-    pub fn after_write(&mut self, Coming(change, before): Coming<'_>, revision: Revision) {
-        if revision == before || (change.value.is_none() && planted!(FeedIgnoresDeletes)) {
-            return;
+    pub fn after_write(&mut self, coming: Coming<'_>, last_revision: Revision) {
+        match coming {
+            Coming::One(_, before) | Coming::Rows(_, before) if before == last_revision => {}
+            Coming::One(change, _) if change.value.is_none() && planted!(FeedIgnoresDeletes) => {}
+            Coming::One(change, _) => self.push(change, last_revision),
+            Coming::Rows(mut rows, mut revision) => {
+                while let Some(row) = Record::unpack(rows) {
+                    (rows, revision) = (&rows[row.packed_len()..], revision.next());
+                    self.push(row, revision);
+                }
+                assert_eq!(revision, last_revision, "each row takes one revision");
+            }
         }
+    }
+
+    fn push(&mut self, change: Record<'_>, revision: Revision) {
         if self.blocks.back().is_some_and(Block::is_full) {
             self.blocks.drain(..self.blocks.len().saturating_sub(BLOCKS - 1));
             self.blocks.push_back(Block::new(revision));
@@ -284,7 +308,7 @@ mod tests {
                 declined += 1;
             }
             let (key, is_put) = (key(&mut rng), rng.u8(..4) > 0);
-            let coming = Coming(Record::new(&key, is_put.then_some(value)), Revision(last));
+            let coming = Coming::One(Record::new(&key, is_put.then_some(value)), Revision(last));
             tail.after_write(coming, Revision(last + 1));
             latest.insert(key, (Revision(last + 1), is_put));
         }
