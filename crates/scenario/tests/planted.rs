@@ -71,9 +71,8 @@ mod hunt {
             Bug::FeedIgnoresDeletes | Bug::FeedSkipsNextRevision => "feed-across-moves",
             Bug::FeedTailOutlastsHandoff => "feed-meets-a-handoff",
             Bug::CountTrustsEstimate => "count-on-cold-leaves",
-            Bug::IndexForgetsAtElection | Bug::IndexForgetsOnMove | Bug::LookupIgnoresBacklog => {
-                "index-across-moves"
-            }
+            Bug::IndexForgetsOnMove => "index-debt-moves-with-its-leaf",
+            Bug::IndexForgetsAtElection | Bug::LookupIgnoresBacklog => "index-across-moves",
             Bug::FeedIgnoresSteps => "feed-under-load",
             Bug::FeedIgnoresLoss => "feed-after-a-loss",
             Bug::ColdLeafIsEmpty => "conditions-on-a-cold-leaf",
