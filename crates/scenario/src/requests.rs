@@ -107,9 +107,13 @@ impl Stage {
     /// Has the reader of the change feed catch up. Unless keys are expected to be held back, its copy must then be exact.
     pub fn changes(&mut self, line: &mut Line<'_>) -> Result<String> {
         const HELD_BACK: &str = ", some held back";
+        // No script has so many extents that are down.
+        const MAX_HELD_BACK: usize = 8;
         const ROLLED_BACK: &str = "refused, rolled back";
+        let is_one_page = line.option_or("one-page", false)?;
         let expected = line.expectation().ok_or_else(|| malformed("`changes` needs an expectation"))?;
         let tally = match expected.ends_with(HELD_BACK) || expected == ROLLED_BACK {
+            _ if is_one_page => self.mirror.read_one_page(&mut self.world)?,
             true => self.mirror.catch_up(&mut self.world)?,
             false => self.mirror.judge(&mut self.world)?,
         };
@@ -120,6 +124,9 @@ impl Stage {
         };
         let start = if tally.began_again { "stale cursor, then " } else { "" };
         let seen = format!("{start}{count} sent{}", if tally.held_back > 0 { HELD_BACK } else { "" });
+        if tally.held_back > MAX_HELD_BACK {
+            return Err(Flop::Unmet(format!("the feed was refused {} times", tally.held_back)));
+        }
         let seen = if tally.is_rolled_back { ROLLED_BACK.into() } else { seen };
         if seen == expected { Ok(seen) } else { Err(Flop::Unmet(format!("the feed gave `{seen}`"))) }
     }

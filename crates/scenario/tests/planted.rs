@@ -73,7 +73,7 @@ mod hunt {
             Bug::CountTrustsEstimate => "count-on-cold-leaves",
             Bug::IndexForgetsOnMove => "index-debt-moves-with-its-leaf",
             Bug::IndexForgetsAtElection | Bug::LookupIgnoresBacklog => "index-across-moves",
-            Bug::FeedIgnoresSteps => "feed-under-load",
+            Bug::FeedIgnoresSteps => "feed-stops-halfway",
             Bug::FeedIgnoresLoss => "feed-after-a-loss",
             Bug::ColdLeafIsEmpty => "conditions-on-a-cold-leaf",
             Bug::RetryIsJudgedAfresh => "rule8-retry-of-a-conditional-write",

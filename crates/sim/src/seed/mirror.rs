@@ -99,14 +99,30 @@ impl Mirror {
 
     /// Asks about every key once, as a new process would that has only the copy and the stored cursor.
     pub fn catch_up(&mut self, world: &mut World) -> Result<Tally, Violation> {
-        let cursor = Cursor::decode(&self.poller.cursor().encode()).expect("a cursor can be read back");
-        self.poller = Poller::new(cursor, Until::CaughtUp);
-        (self.client, self.calls, self.tally) = Default::default();
+        self.restart();
         while !self.poller.has_ended() {
             self.step(world, Until::CaughtUp)?;
             world.run_for(STEP)?;
         }
         Ok(std::mem::take(&mut self.tally))
+    }
+
+    /// Reads one small page, as a process would that is then killed.
+    pub fn read_one_page(&mut self, world: &mut World) -> Result<Tally, Violation> {
+        self.restart();
+        self.requests = 0;
+        let before = self.pages;
+        while self.pages == before && !self.poller.has_ended() {
+            self.step(world, Until::CaughtUp)?;
+            world.run_for(STEP)?;
+        }
+        Ok(std::mem::take(&mut self.tally))
+    }
+
+    fn restart(&mut self) {
+        let cursor = Cursor::decode(&self.poller.cursor().encode()).expect("a cursor can be read back");
+        self.poller = Poller::new(cursor, Until::CaughtUp);
+        (self.client, self.calls, self.tally) = Default::default();
     }
 
     /// Catches up with a healed cluster, and compares the copy and a count with a scan.
