@@ -80,6 +80,7 @@ that the work began from.
 | [probing](probing.md) | Why overload no longer feeds itself through retries and elections |
 | [proxy](proxy.md) | A proxy for each depot: what it saves, what it costs, and what it is trusted with |
 | [back-pressure](back-pressure.md) | Refusing an overload in the client, with batches kept whole |
+| [fair-shares](fair-shares.md) | Sharing a proxy's connections and a machine's memory among callers |
 | [windows](windows.md) | Staying with a proxy; one window and one queue for each leader |
 | [follower-reads](follower-reads.md) | One hot depot |
 | [fewer-packets](fewer-packets.md) | Asking one follower, sockets that follow the load, and reads that a busy leader sends to its followers |
@@ -149,10 +150,10 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [43](bug-43-plain-grpc-changes-cluster.md) | A gRPC caller that names no cluster passes into another | fixed |
 | [44](bug-44-small-false-reports.md) | Small false reports | fixed |
 | [45](bug-45-revoked-caller-at-start.md) | A revoked certificate wrote whenever a node started | fixed, but for what no protocol covers |
-| [46](bug-46-pipelined-scans.md) | A burst of scans took gigabytes, and deposed the leader | partly fixed |
+| [46](bug-46-pipelined-scans.md) | A burst of scans took gigabytes, and deposed the leader | fixed |
 | [47](bug-47-grpc-escapes-the-allowance.md) | gRPC and HTTP/2 escaped a party's 256 MiB | fixed |
 | [48](bug-48-invented-sessions.md) | Invented sessions filled all three replicas, or collided in their hash table | partly fixed |
-| [49](bug-49-long-request-cuts-a-proxy-off.md) | A reader cut a proxy off from the machines | partly fixed |
+| [49](bug-49-long-request-cuts-a-proxy-off.md) | A reader cut a proxy off from the machines | fixed |
 | [50](bug-50-future-stamps-hold-searches.md) | Stamps from the future got another depot's puts refused | fixed |
 | [51](bug-51-idle-connections-and-small-range-deletes.md) | Idle connections and small range deletes held memory without a bound | fixed |
 | [52](bug-52-caller-fills-the-log.md) | Any certificate could fill the log, and a crafted manifest panicked `backup --verify` | fixed |
@@ -168,7 +169,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [62](bug-62-full-disks.md) | Full disks needed an operator | partly fixed |
 | [63](bug-63-refusal-after-a-clean-stop.md) | Two sound disks refused after a clean stop | fixed, but for what the fault model refuses |
 | [64](bug-64-refusal-after-a-power-loss.md) | Two sound disks refuse after one loses power while the third is down | part of the fault model |
-| [65](bug-65-memory-passes-its-bound.md) | Memory passed its bound | partly fixed |
+| [65](bug-65-memory-passes-its-bound.md) | Memory passed its bound | fixed |
 | [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | partly fixed |
 | [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
 | [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |

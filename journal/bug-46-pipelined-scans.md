@@ -1,6 +1,6 @@
 # Bug 46: a burst of scans took gigabytes, and deposed the leader
 
-Status: partly fixed
+Status: fixed. [Fair shares](fair-shares.md) closed what the end of this entry leaves open.
 
 ## How it showed
 

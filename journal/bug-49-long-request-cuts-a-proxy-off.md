@@ -1,6 +1,6 @@
 # Bug 49: a reader cut a proxy off from the machines
 
-Status: partly fixed
+Status: fixed. [Fair shares](fair-shares.md) closed what the end of this entry leaves open.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 65: memory passed its bound
 
-Status: partly fixed
+Status: fixed. [Fair shares](fair-shares.md) closed what the end of this entry leaves open.
 
 ## How it showed
 

@@ -224,6 +224,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             queues.take_turns(
                 Time::ZERO + now,
                 |group| room(&self.driver, &self.pace, now, index, *under_way, group),
+                |_| 1,
                 |turn, group, arrived, (seat, pending)| {
                     turns.push((turn, Job { seat, pending, due: arrived - Time::ZERO, group }))
                 },

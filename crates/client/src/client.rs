@@ -140,8 +140,9 @@ impl Client {
 
     /// A clone for a program that passes on the requests of others. No further attempt is made of a call whose
     /// principal has lost its rights. Each call holds `principal` until its last attempt has ended.
+    /// It counts once more against `max_in_flight` for each kibibyte of its value or page.
     pub fn on_behalf_of(self, principal: Arc<dyn Principal>) -> Client {
-        Client { principal: Some(principal), ..self }
+        Client { principal: Some(principal), lane: Lane { counts_bytes: true, ..self.lane }, ..self }
     }
 
     /// The value of the latest write that was acknowledged before this call, or of a later one.
@@ -310,7 +311,7 @@ impl Client {
 fn new_lane(max_in_flight: usize) -> Lane {
     static LANES: AtomicU32 = AtomicU32::new(1);
     let max_in_flight = max_in_flight.try_into().unwrap_or(u32::MAX);
-    Lane { number: LANES.fetch_add(1, Ordering::Relaxed), max_in_flight }
+    Lane { number: LANES.fetch_add(1, Ordering::Relaxed), max_in_flight, counts_bytes: false }
 }
 
 pub(crate) fn mismatch(writes: bool) -> Error {

@@ -171,19 +171,26 @@ impl<T> Router<T> {
     /// attempts, since whoever owns the id may have made others. An operator's request is treated like a read: it
     /// goes to any machine, and perhaps to several.
     pub fn submit(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
-        self.submit_extensible(now, op, deadline..=deadline, tag);
+        self.submit_extensible(now, op, deadline..=deadline, deadline, tag);
     }
 
     /// Does the same with the earliest of these `deadlines`. The operation's time begins anew when it leaves a queue, and
-    /// with each sign of progress while a slow link holds it up, up to the latest.
-    pub fn submit_extensible(&mut self, now: Time, op: Op, deadlines: RangeInclusive<Time>, tag: T) {
-        self.accept(now, Call { op, deadlines, is_patient: false, tag });
+    /// with each sign of progress while a slow link holds it up, up to the latest. It `waits_until` then in a queue.
+    pub fn submit_extensible(
+        &mut self,
+        now: Time,
+        op: Op,
+        deadlines: RangeInclusive<Time>,
+        waits_until: Time,
+        tag: T,
+    ) {
+        self.accept(now, Call { op, deadlines, waits_until, is_patient: false, tag });
     }
 
     /// Does the same, but its time also begins anew whenever one of this router's writes is acknowledged, or a request is
     /// refused as overload, unless its own range seems to be down. So a slow cluster does not leave a write in doubt.
     pub fn submit_patient(&mut self, now: Time, op: Op, deadlines: RangeInclusive<Time>, tag: T) {
-        self.accept(now, Call { op, deadlines, is_patient: true, tag });
+        self.accept(now, Call { op, waits_until: *deadlines.end(), deadlines, is_patient: true, tag });
     }
 
     fn accept(&mut self, now: Time, call: Call<T>) {

@@ -15,6 +15,8 @@
 //! cluster's list of revoked names, which the proxy keeps fetching.
 
 mod revocations;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -31,7 +33,7 @@ use rustc_hash::FxBuildHasher;
 use self::revocations::{Poll, Revocations};
 use crate::admin::AdminRequest;
 use crate::base::codec;
-use crate::client::{Cause, Completion, ConnectionId, Error, Router};
+use crate::client::{Cause, Completion, ConnectionId, Error, Lane, Router};
 use crate::{ClientId, MODEST_REQUESTS, Time, client};
 
 /// The longest that the proxy works on one request, if its client allows so long. That is enough to refuse a range that has no majority, and
@@ -45,7 +47,10 @@ const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// So is a client that pings while its requests are under way, if any machine has answered the proxy within this time, which
 /// is more than lies between two polls for revocations. A proxy that is cut off lets its clients go.
 const IN_TOUCH: Duration = Duration::from_millis(300);
-/// Requests beyond this many are refused at once, which bounds the proxy's memory while the cluster is stalled.
+/// The most that one party may have in flight to one group, in requests and kibibytes. The others' requests share the connection,
+/// and may have to wait for that much. The rest waits in a queue of the party's own.
+const IN_FLIGHT_PER_PARTY: u32 = 4096;
+/// Beyond this many requests, the longest queue loses its oldest. If none waits the new one is refused. That bounds the proxy's memory while the cluster is stalled.
 const MAX_IN_FLIGHT: usize = 64 * 1024;
 /// The same for the values of puts, which wait in its buffers until a machine has read them.
 const MAX_BYTES_IN_FLIGHT: usize = 64 << 20;
@@ -77,6 +82,8 @@ enum Origin {
         client: ClientId,
         id: u64,
         caller: Option<Caller>,
+        /// The number of its party, or of the caller that a gateway has named.
+        party: u16,
         not_after: Option<Stamp>,
         bytes: usize,
         came: Time,
@@ -121,9 +128,15 @@ impl Proxy {
         let caller_of = |origin: &_| if let Origin::Client { caller, .. } = origin { *caller } else { None };
         let not_after_of =
             |origin: &_| if let Origin::Client { not_after, .. } = origin { *not_after } else { None };
+        let lane_of = |origin: &_| Lane {
+            number: if let Origin::Client { party, .. } = origin { (*party).into() } else { 0 },
+            max_in_flight: IN_FLIGHT_PER_PARTY,
+            counts_bytes: true,
+        };
         Proxy {
             router: Router::new(seed, machines)
                 .abandoning_if(is_abandoned)
+                .in_lanes(lane_of)
                 .naming_callers(caller_of)
                 .relaying_deadlines(not_after_of)
                 .presenting(
@@ -155,8 +168,9 @@ impl Proxy {
         // The proxy's own gateway has named its caller already, by the number that the same door gave it.
         // A range delete names none, which tells the machine that its caller's right to erase was checked.
         let Caller { number, via } = caller.unwrap_or_default();
-        let number = number.or(client.party_number()).filter(|_| !op.deletes_range());
-        let caller = Some(Caller { number, via });
+        let number = number.or(client.party_number());
+        let party = number.map_or(0, |number| number.get());
+        let caller = Some(Caller { number: number.filter(|_| !op.deletes_range()), via });
         let bytes = client::value_bytes(&op);
         if matches!(op, Op::Ping)
             && self.patrons.contains_key(&client)
@@ -164,8 +178,17 @@ impl Proxy {
         {
             self.own_replies.push(Effect::Progress(client));
         }
-        if let Some(answer) = self.own_answer(now, client, &op, bytes) {
+        if let Some(answer) = self.own_answer(now, &op) {
             return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));
+        }
+        while !self.fits(1, bytes)
+            && let Some(Origin::Client { client, id, bytes, .. }) = self.router.evict()
+        {
+            self.release(client, bytes);
+            self.refuse_for_room(client, id);
+        }
+        if !self.has_room_for(client, bytes) {
+            return self.refuse_for_room(client, id);
         }
         self.bytes_in_flight += bytes;
         let patron = self.patrons.entry(client).or_default();
@@ -177,10 +200,12 @@ impl Proxy {
             now,
             op,
             deadline..=latest,
+            time_left.map_or(deadline, |_| latest),
             Origin::Client {
                 client,
                 id,
                 caller,
+                party,
                 not_after: validity.not_after,
                 bytes,
                 came: now,
@@ -236,7 +261,9 @@ impl Proxy {
                 client::Effect::Send(connection, request) => Some(Effect::Send(connection, request)),
                 client::Effect::Close(connection) => Some(Effect::Close(connection)),
                 client::Effect::Done(Origin::Client { client, id, bytes, came, .. }, completion) => {
-                    if matches!(completion.result, Err(Error::Unknown(_) | Error::Refused(Cause::NoAnswer))) {
+                    let is_unanswered =
+                        matches!(completion.result, Err(Error::Unknown(_) | Error::Refused(Cause::NoAnswer)));
+                    if is_unanswered && completion.hops > 0 {
                         self.given_up.push(Reverse((came + REQUEST_TIMEOUT, client, bytes)));
                     } else {
                         self.release(client, bytes);
@@ -269,7 +296,7 @@ impl Proxy {
     }
 
     /// Returns the answer to a request that is not to be passed on.
-    fn own_answer(&self, now: Time, client: ClientId, op: &Op, bytes: usize) -> Option<Outcome> {
+    fn own_answer(&self, now: Time, op: &Op) -> Option<Outcome> {
         let (kind, reason) = if matches!(op, Op::Ping) {
             return Some(Outcome::Pong);
         } else if matches!(op, Op::Admin(request) if !suits_any_machine(request)) {
@@ -280,8 +307,6 @@ impl Proxy {
             (FailureKind::Invalid, "the request is longer than any of its kind")
         } else if !self.is_ready(now) {
             (FailureKind::Busy, "this proxy has not heard from the cluster lately")
-        } else if !self.has_room_for(client, bytes) {
-            (FailureKind::Overloaded, "this proxy has too many requests under way")
         } else {
             return None;
         };
@@ -309,14 +334,22 @@ impl Proxy {
 
     /// Whether another request of this client's, with a value of this size, stays within the bounds.
     fn has_room_for(&self, client: ClientId, bytes: usize) -> bool {
+        let is_modest = || self.patrons.get(&client).is_none_or(|patron| patron.in_flight < MODEST_REQUESTS);
+        self.fits(1, bytes) || (is_modest() && self.fits(MODEST_FACTOR, bytes))
+    }
+
+    /// Whether it stays within so many times the bounds.
+    fn fits(&self, factor: usize, bytes: usize) -> bool {
         // The requests for a range that is down have a bound of their own, and leave this room to the others.
         let stuck = self.router.stuck();
-        let fits = |factor: usize| {
-            self.in_flight() + self.given_up.len() - stuck.operations < factor * MAX_IN_FLIGHT
-                && self.bytes_in_flight - stuck.value_bytes + bytes <= factor * MAX_BYTES_IN_FLIGHT
-        };
-        let is_modest = || self.patrons.get(&client).is_none_or(|patron| patron.in_flight < MODEST_REQUESTS);
-        fits(1) || (is_modest() && fits(MODEST_FACTOR))
+        self.in_flight() + self.given_up.len() - stuck.operations < factor * MAX_IN_FLIGHT
+            && self.bytes_in_flight - stuck.value_bytes + bytes <= factor * MAX_BYTES_IN_FLIGHT
+    }
+
+    fn refuse_for_room(&mut self, client: ClientId, id: u64) {
+        let message = "this proxy has too many requests under way. Nothing was changed.";
+        let refusal = Response::plain(id, Outcome::failed(FailureKind::Overloaded, message));
+        self.own_replies.push(Effect::Reply(client, refusal));
     }
 
     /// Gives back the room that a request took.
@@ -349,315 +382,5 @@ fn failure(error: Error, hops: u32) -> Failure {
             *failure
         }
         Error::Unknown(cause) => Failure::new(FailureKind::Unknown, format!("behind this proxy, {cause}")),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rightlink_tree::MAX_VALUE_BYTES;
-    use rightlink_wire::{SessionId, Write, WriteId};
-
-    use super::*;
-    use crate::admin::{AdminReply, RevocationsVersion};
-
-    /// Returns a proxy that passes requests on, to a machine that never answers.
-    fn stalled_proxy() -> Proxy {
-        Proxy { revocations: Revocations::never_stale(), ..Proxy::new(1, &["a".into()]) }
-    }
-
-    /// So far beyond the write's stamp that a client would send the write again under a new id.
-    const STAMP_AFTER_RECOVERY: Stamp = Stamp(1 << 40);
-
-    /// Passes one write through a proxy. Its first `lost` attempts lose their connections, and all later ones
-    /// fail in this way. Returns the proxy's response.
-    fn fail_write_after(mut lost: u32, kind: FailureKind) -> Response {
-        let mut proxy = Proxy::new(1, &["a".into(), "b".into()]);
-        let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
-        let write = Op::Write { id, write: Write::Delete { key: "k".into() } };
-        let (mut now, mut effects) = (Time::ZERO, Vec::new());
-        loop {
-            now = now + Duration::from_millis(1);
-            proxy.poll(now, &mut effects);
-            for effect in effects.drain(..) {
-                match effect {
-                    Effect::Connect(connection, _) => proxy.handle_connected(now, connection),
-                    Effect::Send(connection, Request { id, op: Op::Admin(_), .. }) => {
-                        let version = RevocationsVersion { recoveries: Default::default(), edition: 1 };
-                        let names = (!proxy.is_ready(now)).then(BTreeSet::new);
-                        let reply = AdminReply::Revocations { version, names };
-                        proxy.handle_response(now, connection, Response::plain(id, reply.into()));
-                    }
-                    Effect::Revoked(_) => {
-                        let request = Request {
-                            id: 1,
-                            group: None,
-                            any_replica: false,
-                            caller: None,
-                            time_left: None,
-                            seen: Default::default(),
-                            validity: Default::default(),
-                            op: write.clone(),
-                        };
-                        proxy.handle_request(now, ClientId(1), request);
-                    }
-                    Effect::Send(connection, _) if lost > 0 => {
-                        lost -= 1;
-                        proxy.handle_closed(now, connection);
-                    }
-                    Effect::Send(connection, request) => {
-                        assert_eq!(request.op, write, "the id is the client's");
-                        let failed = Response::plain(request.id, Outcome::failed(kind, ""));
-                        proxy.handle_response(
-                            now,
-                            connection,
-                            Response { stamp: Some(STAMP_AFTER_RECOVERY), ..failed },
-                        );
-                    }
-                    Effect::Close(_) | Effect::Progress(_) => {}
-                    Effect::Reply(_, response) => return response,
-                }
-            }
-        }
-    }
-
-    #[test]
-    fn forgotten_is_passed_on_only_if_no_other_attempt_can_have_applied() {
-        let told = |response: Response| match response.outcome {
-            Outcome::Failed(failure) => (failure.kind, response.stamp),
-            outcome => panic!("{outcome:?}"),
-        };
-        assert_eq!(
-            told(fail_write_after(0, FailureKind::Forgotten)),
-            (FailureKind::Forgotten, Some(STAMP_AFTER_RECOVERY))
-        );
-        assert_eq!(told(fail_write_after(1, FailureKind::Forgotten)), (FailureKind::Unknown, None));
-    }
-
-    #[test]
-    fn a_refusal_is_passed_on_only_if_no_other_attempt_can_have_applied() {
-        use FailureKind::*;
-        let told = |lost, kind| match fail_write_after(lost, kind).outcome {
-            Outcome::Failed(failure) => failure.kind,
-            outcome => panic!("{outcome:?}"),
-        };
-        for kind in [Busy, Overloaded, Unavailable, DiskFull, Denied, Invalid] {
-            assert_eq!([told(0, kind), told(1, kind)], [kind, Unknown]);
-        }
-    }
-
-    /// The machine answers the first request for the revoked names, and no later one.
-    #[test]
-    fn nothing_is_passed_on_once_the_list_of_revoked_names_is_five_seconds_old() {
-        let (mut proxy, mut effects, mut has_answered) = (Proxy::new(1, &["a".into()]), Vec::new(), false);
-        let op = Op::Get { key: "k".into() };
-        let request = Request {
-            id: 1,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op,
-        };
-        for ms in 0..20_000 {
-            let now = Time::ZERO + Duration::from_millis(ms);
-            proxy.poll(now, &mut effects);
-            for effect in effects.drain(..) {
-                match effect {
-                    Effect::Connect(connection, _) => proxy.handle_connected(now, connection),
-                    Effect::Send(connection, Request { id, op: Op::Admin(_), .. }) if !has_answered => {
-                        has_answered = true;
-                        let version = RevocationsVersion { recoveries: Default::default(), edition: 1 };
-                        let reply = AdminReply::Revocations { version, names: Some(BTreeSet::new()) };
-                        proxy.handle_response(now, connection, Response::plain(id, reply.into()));
-                    }
-                    _ => {}
-                }
-            }
-            if ms % 1000 == 999 || ms == 5000 {
-                proxy.handle_request(now, ClientId(1), request.clone());
-                assert_eq!(proxy.own_replies.is_empty(), ms < 5000, "after {ms} ms");
-            }
-        }
-    }
-
-    #[test]
-    fn nothing_more_is_sent_for_a_client_that_has_been_shut_out() {
-        let (mut proxy, mut now, mut effects) = (stalled_proxy(), Time::ZERO, Vec::new());
-        let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
-        let op = Op::Write { id, write: Write::Delete { key: "k".into() } };
-        let request = Request {
-            id: 1,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op,
-        };
-        proxy.handle_request(now, ClientId(1), request);
-        let mut attempts = 0;
-        while !effects.iter().any(|effect| matches!(effect, Effect::Reply(..))) {
-            for effect in effects.drain(..) {
-                match effect {
-                    Effect::Connect(connection, _) => proxy.handle_connected(now, connection),
-                    Effect::Send(connection, Request { id, op: Op::Write { .. }, .. }) => {
-                        attempts += 1;
-                        if attempts == 2 {
-                            proxy.handle_departure(ClientId(1));
-                        }
-                        let busy = Response::plain(id, Outcome::failed(FailureKind::Busy, ""));
-                        proxy.handle_response(now, connection, busy);
-                    }
-                    _ => {}
-                }
-            }
-            now = now + Duration::from_millis(1);
-            proxy.poll(now, &mut effects);
-        }
-        assert_eq!(attempts, 2);
-    }
-
-    #[test]
-    fn a_padded_request_for_the_roster_is_not_passed_on() {
-        let mut proxy = stalled_proxy();
-        let mut padded = codec::encode(&AdminRequest::Roster);
-        padded.resize(rightlink_wire::MAX_CLIENT_FRAME - 6, 0);
-        let bound = [b'k'; MAX_KEY_BYTES + 1];
-        let longest = AdminRequest::Scatter(rightlink_tree::Fences::new(&bound, Some(&bound)));
-        for (op, in_flight) in [(Op::Admin(padded.into()), 0), (Op::from(&longest), 1)] {
-            let request = Request {
-                id: 1,
-                group: None,
-                any_replica: false,
-                caller: None,
-                time_left: None,
-                seen: Default::default(),
-                validity: Default::default(),
-                op,
-            };
-            proxy.handle_request(Time::ZERO, ClientId(1), request);
-            assert_eq!(proxy.in_flight(), in_flight);
-        }
-    }
-
-    #[test]
-    fn values_that_no_machine_takes_do_not_pile_up() {
-        let mut proxy = stalled_proxy();
-        let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
-        let request = Request {
-            id: 1,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op: Op::Write { id: None, write },
-        };
-        let room = MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES;
-        // The second flood finds room again, since the first has timed out.
-        for now in [Time::ZERO, Time::ZERO + REQUEST_TIMEOUT] {
-            proxy.poll(now, &mut Vec::new());
-            (0..room + 10).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
-            assert_eq!(proxy.own_replies.len(), 10);
-        }
-    }
-
-    /// They would fill the buffer of a connection that all the proxy's clients share, until that is closed.
-    #[test]
-    fn a_short_deadline_does_not_let_a_client_send_more_values_that_no_machine_reads() {
-        let (mut proxy, mut effects, mut sent) = (stalled_proxy(), Vec::new(), 0);
-        let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
-        let op =
-            Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
-        let time_left = Some(Duration::from_millis(2));
-        let request = Request {
-            id: 1,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left,
-            seen: Default::default(),
-            validity: Default::default(),
-            op,
-        };
-        for now in (0..1000).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
-            (0..4).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
-            proxy.poll(now, &mut effects);
-            for effect in effects.drain(..) {
-                match effect {
-                    Effect::Connect(connection, _) => proxy.handle_connected(now, connection),
-                    Effect::Send(_, request) => sent += client::value_bytes(&request.op),
-                    _ => {}
-                }
-            }
-        }
-        assert!((MAX_BYTES_IN_FLIGHT / 2..=MAX_BYTES_IN_FLIGHT).contains(&sent), "{} MiB", sent >> 20);
-        proxy.poll(Time::ZERO + 2 * REQUEST_TIMEOUT, &mut effects);
-        assert!(proxy.bytes_in_flight == 0 && proxy.patrons.is_empty());
-    }
-
-    #[test]
-    fn puts_for_a_range_that_is_down_leave_room_for_others() {
-        let (mut proxy, mut effects) = (stalled_proxy(), Vec::new());
-        let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
-        let op =
-            Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
-        let request = Request {
-            id: 1,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op,
-        };
-        for _ in 0..2 * MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES {
-            proxy.handle_request(Time::ZERO, ClientId(1), request.clone());
-            assert!(proxy.own_replies.is_empty(), "refused with {} in flight", proxy.in_flight());
-            proxy.poll(Time::ZERO, &mut effects);
-            for effect in effects.drain(..) {
-                match effect {
-                    Effect::Connect(connection, _) => proxy.handle_connected(Time::ZERO, connection),
-                    Effect::Send(connection, Request { id, .. }) => {
-                        let down = Response::plain(id, Outcome::failed(FailureKind::Unavailable, ""));
-                        proxy.handle_response(Time::ZERO, connection, down);
-                    }
-                    _ => {}
-                }
-            }
-        }
-        assert!(proxy.bytes_in_flight <= MAX_BYTES_IN_FLIGHT);
-    }
-
-    #[test]
-    fn a_flood_gets_no_modest_client_refused_until_there_are_too_many_of_those() {
-        let mut proxy = stalled_proxy();
-        let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
-        let op = Op::Write { id: None, write };
-        let request = Request {
-            id: 1,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op,
-        };
-        let mut admitted_of = |client, requests| {
-            let before = proxy.in_flight();
-            (0..requests).for_each(|_| proxy.handle_request(Time::ZERO, ClientId(client), request.clone()));
-            proxy.in_flight() - before
-        };
-        let room = MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES;
-        assert_eq!(admitted_of(0, 2 * room), room);
-        assert_eq!(admitted_of(1, room), MODEST_REQUESTS);
-        let crowd: usize = (2..5000).map(|client| admitted_of(client, 1)).sum();
-        assert_eq!(crowd, room - MODEST_REQUESTS);
     }
 }

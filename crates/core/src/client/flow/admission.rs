@@ -18,6 +18,8 @@ pub struct Call<T> {
     pub op: Op,
     /// See [`Router::submit_extensible`].
     pub deadlines: RangeInclusive<Time>,
+    /// The end of its time in a queue.
+    pub waits_until: Time,
     pub is_patient: bool,
     pub tag: T,
 }
@@ -74,7 +76,7 @@ impl<T> Router<T> {
         if places == 0 || (!needs.is_zero() && now + needs >= *call.deadlines.end()) {
             self.admission.waiting += 1;
             let queues = self.admission.queues.entry(flow.lane).or_default();
-            return queues.push(flow.group, arrived, *call.deadlines.end(), call);
+            return queues.push(flow.group, arrived, call.waits_until, call);
         }
         if let Some(queues) = self.admission.queues.get_mut(&flow.lane) {
             queues.handle_asked(flow.group);
@@ -88,10 +90,12 @@ impl<T> Router<T> {
 
     fn start(&mut self, now: Time, arrived: Time, flow: Option<Flow>, call: Call<T>) {
         let (timeout, latest) = (*call.deadlines.start() - arrived, *call.deadlines.end());
+        let place =
+            flow.map(|flow| self.admission.windows.occupy(now, flow, flow.lane.weigh(&call.op), timeout));
         let mut operation =
             Operation::new(now, call.op, latest.min(now + timeout), Purpose::Caller(call.tag));
         (operation.latest_deadline, operation.is_patient, operation.flow) = (latest, call.is_patient, flow);
-        operation.place = flow.map(|flow| self.admission.windows.occupy(now, flow, timeout));
+        operation.place = place;
         self.begin(now, operation);
     }
 
@@ -102,6 +106,7 @@ impl<T> Router<T> {
             queues.take_turns(
                 now,
                 |group| windows.room(now, Flow { lane, group }),
+                |call| lane.weigh(&call.op),
                 |turn, group, arrived, call| turns.push((turn, Flow { lane, group }, arrived, call)),
             );
         }
@@ -120,6 +125,17 @@ impl<T> Router<T> {
             }
         }
         has_given
+    }
+
+    /// Refuses the oldest call of the longest queue, as fair queueing does when it is out of room, and returns its tag. No
+    /// [`Effect::Done`](crate::client::Effect::Done) comes for it.
+    pub fn evict(&mut self) -> Option<T> {
+        let lanes = self.admission.queues.values_mut();
+        let longest = lanes.filter_map(|queues| Some((queues.longest()?, queues)));
+        let ((_, group), queues) = longest.max_by_key(|&(longest, _)| longest)?;
+        let call = queues.evict(group)?;
+        self.admission.waiting -= 1;
+        Some(call.tag)
     }
 
     fn cause_of_wait(&self, arrived: Time) -> Cause {

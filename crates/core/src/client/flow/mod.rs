@@ -20,10 +20,15 @@ mod window;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
+use rightlink_wire::{Op, Scan};
 
 pub(super) use self::admission::{Admission, Call};
 pub use self::queues::{Queues, Turn};
 pub(super) use self::window::{Feedback, Place};
+use super::value_bytes;
+
+/// Where rows are larger, a window is cut by the wait that they cause.
+const USUAL_ROW_BYTES: usize = 256;
 
 /// What the caller of an operation that a queue has refused is told.
 pub const QUEUE_REFUSAL: &str =
@@ -35,11 +40,31 @@ pub struct Lane {
     pub number: u32,
     /// The largest size of each of its windows.
     pub max_in_flight: u32,
+    /// An operation takes one more place for each kibibyte that it sends or may be answered with. This is for lanes of different
+    /// callers, whose requests and answers queue behind each other on one connection.
+    pub counts_bytes: bool,
+}
+
+impl Lane {
+    /// Returns how many places an operation takes in a window.
+    fn weigh(self, op: &Op) -> usize {
+        let page = |scan: &Scan| {
+            let limit = |asked: u32, most: u32| if asked == 0 { most } else { asked.min(most) } as usize;
+            limit(scan.max_bytes, Scan::MAX_BYTES).min(limit(scan.max_rows, Scan::MAX_ROWS) * USUAL_ROW_BYTES)
+        };
+        let bytes = match op {
+            _ if !self.counts_bytes => 0,
+            Op::Scan(scan) => page(scan),
+            Op::Changes(changes) => page(&changes.scan),
+            op => value_bytes(op),
+        };
+        1 + bytes / 1024
+    }
 }
 
 impl Default for Lane {
     fn default() -> Lane {
-        Lane { number: 0, max_in_flight: 16 * 1024 }
+        Lane { number: 0, max_in_flight: 16 * 1024, counts_bytes: false }
     }
 }
 

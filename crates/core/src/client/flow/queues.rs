@@ -143,11 +143,12 @@ impl<W> Queues<W> {
     }
 
     /// Hands out the operations whose turn has come, each with its group and its arrival. Those to send fit into the
-    /// `room` of their groups' windows.
+    /// `room` of their groups' windows, where each takes so many places as it will `weigh`. The last may overfill it.
     pub fn take_turns(
         &mut self,
         now: Time,
         room: impl Fn(Option<GroupId>) -> Room,
+        weigh: impl Fn(&W) -> usize,
         mut take: impl FnMut(Turn, Option<GroupId>, Time, W),
     ) {
         let overflowed = self.queues.values().filter(|queue| queue.has_overflowed);
@@ -156,12 +157,16 @@ impl<W> Queues<W> {
         self.queues.retain(|&group, queue| {
             let mut take = |turn, waiting: Waiting<W>| take(turn, group, waiting.arrived, waiting.operation);
             queue.has_overflowed |= defers && now >= queue.oldest() + BRIEF;
-            let Room { places, needs } = room(group);
+            let Room { mut places, needs } = room(group);
             let expired = from_fn(|| queue.next_expired(now, needs, shedding));
             expired.take(REFUSALS_AT_ONCE).for_each(|waiting| take(Turn::Refuse, waiting));
             // Sending comes before shedding, or a caller with one request in flight could be left with nothing to send.
-            let sends = from_fn(|| queue.next_to_send(now, needs, defers, shedding));
-            sends.take(places).for_each(|waiting| take(Turn::Send, waiting));
+            while places > 0
+                && let Some(waiting) = queue.next_to_send(now, needs, defers, shedding)
+            {
+                places = places.saturating_sub(weigh(&waiting.operation));
+                take(Turn::Send, waiting);
+            }
             let stale = from_fn(|| queue.next_to_shed(now, shedding));
             stale.take(REFUSALS_AT_ONCE).for_each(|waiting| take(Turn::Refuse, waiting));
             queue.line.len() > 0 || (queue.has_overflowed && now < shedding.until)
@@ -170,6 +175,16 @@ impl<W> Queues<W> {
         if self.is_idle() {
             self.forecast = Forecast::default();
         }
+    }
+
+    /// Returns how many operations the longest queue holds, and its group.
+    pub fn longest(&self) -> Option<(usize, Option<GroupId>)> {
+        self.queues.iter().map(|(&group, queue)| (queue.line.len(), group)).max()
+    }
+
+    /// Takes the oldest operation out of a group's queue, to be refused.
+    pub fn evict(&mut self, group: Option<GroupId>) -> Option<W> {
+        Some(self.queues.get_mut(&group)?.line.take_oldest()?.operation)
     }
 
     /// Returns when an operation will have to be refused. It is `now` or sooner if some are left to refuse.

@@ -44,7 +44,7 @@ struct Window {
     size: f64,
     /// The places that are taken.
     taken: usize,
-    /// The number of the latest place that was given out, and of the latest whose operation has been served.
+    /// How many have been given out in all, and how many had been when the latest that has been served was.
     given: u64,
     served: u64,
     /// How many were in flight when the latest place was given out.
@@ -65,6 +65,8 @@ struct Window {
 /// An operation's place in its window. It lasts until the operation ends, or one of its attempts fails.
 pub struct Place {
     number: u64,
+    /// How many places it stands for.
+    weight: usize,
     sent: Time,
     in_flight: usize,
     /// The timeout of the flow's most patient caller. A hasty one must not shrink the window of the others.
@@ -99,8 +101,8 @@ impl Windows {
         }
     }
 
-    /// Gives a place to an operation that was allowed this `timeout` in all.
-    pub fn occupy(&mut self, now: Time, flow: Flow, timeout: Duration) -> Place {
+    /// Gives `weight` places to an operation that was allowed this `timeout` in all.
+    pub fn occupy(&mut self, now: Time, flow: Flow, weight: usize, timeout: Duration) -> Place {
         if now >= self.sweep_at {
             self.sweep_at = now + MEMORY;
             self.windows.retain(|_, window| window.taken > 0 || now < window.patient_until + MEMORY);
@@ -109,17 +111,17 @@ impl Windows {
             if window.taken == 0 {
                 window.quiet_since = now;
             }
-            (window.taken, window.given) = (window.taken + 1, window.given + 1);
+            (window.taken, window.given) = (window.taken + weight, window.given + weight as u64);
             window.patient_until = window.patient_until.max(now + timeout);
             let (in_flight, timeout) = (window.in_flight(flow), window.patient_until - now);
             window.used = in_flight;
-            Place { number: window.given, sent: now, in_flight, timeout }
+            Place { number: window.given, weight, sent: now, in_flight, timeout }
         })
     }
 
     pub fn release(&mut self, now: Time, flow: Flow, place: Place, feedback: Feedback) {
         self.update(now, flow, |window| {
-            window.taken -= 1;
+            window.taken -= place.weight;
             if matches!(feedback, Feedback::Served { .. } | Feedback::Retried) {
                 // What was sent in a silence may be what the link now needs.
                 window.size = window.size.max(window.size_at(now, flow).min(window.used as f64));
@@ -211,7 +213,7 @@ impl Window {
         let longest = place.timeout - place.timeout / 4;
         let mut allowed = longest;
         // A request that was alone has made no queue, and says nothing of how many would fit.
-        if place.in_flight == 1 && self.size >= first_size(flow) {
+        if place.in_flight == place.weight && self.size >= first_size(flow) {
             return;
         }
         if !queued.is_zero() {
@@ -219,6 +221,7 @@ impl Window {
             let rest = delay - queued.min(delay - delay / 3);
             allowed = allowed.min(rest + rest / 4 + QUEUE_TARGET);
         }
+        let weight = place.weight as f64;
         let fits = SLACK + place.in_flight as f64 * allowed.div_duration_f64(delay);
         let least = if delay > longest {
             0.0
@@ -227,9 +230,9 @@ impl Window {
             self.size
         } else {
             // This stops the sending as surely, and the last few of a batch do not speak for all of it.
-            self.size.min(self.used as f64) - 1.0
+            self.size.min(self.used as f64) - weight
         };
-        let grown = self.size + if self.overload.is_calm(now) { 1.0 } else { self.size.recip() };
+        let grown = self.size + if self.overload.is_calm(now) { weight } else { weight / self.size };
         let usable = first_size(flow).max(2.0 * self.used as f64);
         self.size = fits.min(grown).min(usable).max(least);
     }

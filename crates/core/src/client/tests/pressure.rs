@@ -75,7 +75,7 @@ impl Rig {
     }
 
     fn warm_with(teaches_route: bool) -> Rig {
-        let lane_of = |&(_, limit): &(u64, usize)| Lane { number: 0, max_in_flight: limit as u32 };
+        let lane_of = |&(_, limit): &(u64, usize)| Lane { max_in_flight: limit as u32, ..Lane::default() };
         let router = Router::new(1, &["m:1".into()]).in_lanes(lane_of);
         let (queue, answers, record) = Default::default();
         let mut rig = Rig {

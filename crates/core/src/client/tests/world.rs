@@ -129,7 +129,8 @@ impl World {
             handshake_queues: BTreeMap::new(),
             ended: BTreeMap::new(),
             now: Time::ZERO,
-            router: Router::new(seed, &addresses).in_lanes(|_| Lane { number: 0, max_in_flight: u32::MAX }),
+            router: Router::new(seed, &addresses)
+                .in_lanes(|_| Lane { max_in_flight: u32::MAX, ..Lane::default() }),
             submitted: 0,
             sockets: BTreeMap::new(),
             news: BTreeMap::new(),

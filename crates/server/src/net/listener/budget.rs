@@ -11,6 +11,11 @@ const HELD_PER_FREE: isize = 3;
 /// Memory is counted in whole units, so that small requests and replies do not touch counters which threads share.
 pub const UNIT_BYTES: usize = 4096;
 
+/// Whether a party that holds `own` bytes of a budget may have more, while all together hold `all`.
+pub fn is_within_share(own: isize, all: isize, budget: isize) -> bool {
+    own < HELD_PER_FREE * (budget - all)
+}
+
 /// One use of memory that is limited for the whole machine.
 #[derive(Clone, Copy)]
 pub enum Budget {
@@ -61,7 +66,7 @@ impl Holding {
     /// Whether the connection's party may take more of this budget.
     pub fn has_room(&self, budget: Budget) -> bool {
         let [all, own] = [&self.machine, &self.party].map(|usage| usage.0[budget as usize].load(Relaxed));
-        own < HELD_PER_FREE * (budget.bytes() - all)
+        is_within_share(own, all, budget.bytes())
     }
 
     /// Notes how much of this budget the connection holds now.

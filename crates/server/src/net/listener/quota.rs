@@ -11,16 +11,22 @@ use std::{fmt, io};
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
 
-use super::budget::{Holding, Usage};
+use super::budget::{Holding, Usage, is_within_share};
 
 /// Each may make us hold its handshake, which is 16 KiB at most.
 const MAX_STRANGERS: usize = 8192;
 /// A party gets another connection only while it has fewer than this many for each that is still free. So one
 /// alone can have seven eighths, and there is always some left for the next.
 const HELD_PER_FREE: usize = 7;
-/// For all of a party's connections: requests that are half sent or under way, and replies that it is slow to read.
+/// For all parties and protocols together: requests that are half sent or under way, and replies that are slow to be read.
+/// Each party [gets a share](is_within_share) of it.
+const WORK_BYTES: usize = 208 << 20;
+/// New work is admitted by its share of this much. That leaves room to finish the rest, and to say so.
+const ADMITTED_BYTES: usize = 184 << 20;
+/// A party may have this much although others have taken all of that, until the machine holds [`WORK_BYTES`] and an eighth.
+const MODEST_WORK_BYTES: usize = 4 << 20;
+/// What one party may hold in all, with its idle connections. Its new work is refused from three quarters of that.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
-/// Beyond this, the party's new work is refused. That leaves room to finish the rest, and to say so.
 const ADMIT_BELOW_BYTES: usize = MAX_BUFFERED_BYTES / 4 * 3;
 /// What a party's connections may take while they are idle. That leaves some room for their work.
 const MAX_CONNECTION_BYTES: usize = 160 << 20;
@@ -55,12 +61,16 @@ pub struct Quota {
     clients: Arc<()>,
     accounts: HashMap<Party, Arc<Account>>,
     usage: Arc<Usage>,
+    work_bytes: Arc<AtomicUsize>,
 }
 
 struct Account {
     party: Party,
     number: u16,
-    buffered_bytes: AtomicUsize,
+    idle_bytes: AtomicUsize,
+    work_bytes: AtomicUsize,
+    /// That of all parties.
+    all_work_bytes: Arc<AtomicUsize>,
     connections: Arc<()>,
     usage: Arc<Usage>,
 }
@@ -69,7 +79,7 @@ struct Account {
 pub struct Share {
     _client: Arc<()>,
     _connection: Arc<()>,
-    _when_idle: Charge,
+    idle_bytes: usize,
     account: Arc<Account>,
     buffered_bytes: usize,
     /// Its part of the budgets that all parties share.
@@ -102,6 +112,7 @@ impl Quota {
             clients: Arc::default(),
             accounts: HashMap::new(),
             usage: Arc::default(),
+            work_bytes: Arc::default(),
         }
     }
 
@@ -117,18 +128,18 @@ impl Quota {
         }
         let number = (self.accounts.hasher().hash_one(&party) as u16).max(1);
         let account = self.accounts.entry(party).or_insert_with_key(|party| {
-            let (buffered_bytes, connections, usage) = Default::default();
-            Arc::new(Account { party: party.clone(), number, buffered_bytes, connections, usage })
+            let ((idle_bytes, work_bytes, connections, usage), party) = (Default::default(), party.clone());
+            let all_work_bytes = self.work_bytes.clone();
+            Arc::new(Account { party, number, idle_bytes, work_bytes, all_work_bytes, connections, usage })
         });
         let (held, free) = (Arc::strong_count(&account.connections) - 1, self.max_clients - clients);
         if held / HELD_PER_FREE >= free || held * idle_bytes >= MAX_CONNECTION_BYTES {
             return None;
         }
-        let mut when_idle = Charge { account: account.clone(), bytes: 0 };
         // A party that is busy may still connect. If it is overdrawn, its next large request finds that out.
-        when_idle.add(idle_bytes);
+        account.idle_bytes.fetch_add(idle_bytes, Relaxed);
         Some(Share {
-            _when_idle: when_idle,
+            idle_bytes,
             _client: self.clients.clone(),
             _connection: account.connections.clone(),
             account: account.clone(),
@@ -139,6 +150,32 @@ impl Quota {
 
     fn clients(&self) -> usize {
         Arc::strong_count(&self.clients) - 1
+    }
+}
+
+impl Account {
+    /// Adds to the party's work, or takes from it by a `change` that has wrapped around. Returns what it then holds.
+    fn change(&self, change: usize) -> Held {
+        let add = |count: &AtomicUsize| count.fetch_add(change, Relaxed).wrapping_add(change);
+        Held {
+            work: add(&self.work_bytes),
+            idle: self.idle_bytes.load(Relaxed),
+            all: add(&self.all_work_bytes),
+        }
+    }
+}
+
+/// The bytes of a party's work and of its idle connections, and those of all parties' work.
+struct Held {
+    work: usize,
+    idle: usize,
+    all: usize,
+}
+
+impl Held {
+    fn is_fair(&self, budget: usize) -> bool {
+        is_within_share(self.work as isize, self.all as isize, budget as isize)
+            || (self.work <= MODEST_WORK_BYTES && self.all <= WORK_BYTES + WORK_BYTES / 8)
     }
 }
 
@@ -155,7 +192,7 @@ impl Share {
 
     /// All the memory that the party is charged for.
     pub fn party_bytes(&self) -> usize {
-        self.account.buffered_bytes.load(Relaxed)
+        self.account.idle_bytes.load(Relaxed) + self.account.work_bytes.load(Relaxed)
     }
 
     /// Returns a charge of nothing yet.
@@ -173,9 +210,9 @@ impl Share {
     #[cold]
     fn charge(&mut self, bytes: usize) -> io::Result<()> {
         let before = std::mem::replace(&mut self.buffered_bytes, bytes);
-        let change = bytes.wrapping_sub(before);
-        let total = self.account.buffered_bytes.fetch_add(change, Relaxed).wrapping_add(change);
-        if bytes > before && total > MAX_BUFFERED_BYTES {
+        // Native connections are held back by their budgets, so none is closed for what other parties hold.
+        let held = self.account.change(bytes.wrapping_sub(before));
+        if bytes > before && held.work + held.idle > MAX_BUFFERED_BYTES {
             return Err(io::Error::other("its caller leaves too much unsent or unread"));
         }
         Ok(())
@@ -185,9 +222,13 @@ impl Share {
 impl Charge {
     /// Charges for work that can still be refused, and returns whether the party has room for it.
     pub fn admit(&mut self, bytes: usize) -> bool {
-        let add = |total: usize| Some(total + bytes).filter(|&total| total <= ADMIT_BELOW_BYTES);
-        let has_room = self.account.buffered_bytes.fetch_update(Relaxed, Relaxed, add).is_ok();
-        self.bytes += if has_room { bytes } else { 0 };
+        let held = self.account.change(bytes);
+        let has_room = held.work + held.idle <= ADMIT_BELOW_BYTES && held.is_fair(ADMITTED_BYTES);
+        if has_room {
+            self.bytes += bytes;
+        } else {
+            self.account.change(bytes.wrapping_neg());
+        }
         has_room
     }
 
@@ -195,7 +236,8 @@ impl Charge {
     /// and the connection must be closed.
     pub fn add(&mut self, bytes: usize) -> bool {
         self.bytes += bytes;
-        self.account.buffered_bytes.fetch_add(bytes, Relaxed) + bytes <= MAX_BUFFERED_BYTES
+        let held = self.account.change(bytes);
+        held.work + held.idle <= MAX_BUFFERED_BYTES && held.is_fair(WORK_BYTES)
     }
 
     /// Makes the charge last for as long as any slice of `data` does.
@@ -206,7 +248,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.account.buffered_bytes.fetch_sub(self.bytes, Relaxed);
+        self.account.change(self.bytes.wrapping_neg());
     }
 }
 
@@ -218,13 +260,15 @@ impl AsRef<[u8]> for Charged {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.account.buffered_bytes.fetch_sub(self.buffered_bytes, Relaxed);
+        self.account.change(self.buffered_bytes.wrapping_neg());
+        self.account.idle_bytes.fetch_sub(self.idle_bytes, Relaxed);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::net::listener::UNIT_BYTES;
 
     fn named(name: &str) -> Party {
         Party::Named(name.into())
@@ -244,13 +288,26 @@ mod tests {
     fn work_is_charged_until_it_ends_though_its_connection_has_gone() {
         let mut quota = Quota::new(1000);
         let mut charge = quota.share_for(named("a"), 0).unwrap().open_charge();
-        assert!(charge.admit(ADMIT_BELOW_BYTES));
+        assert!(charge.admit(ADMITTED_BYTES / 4 * 3 - 1));
         let key = charge.attach_to("a request".into()).slice(..1);
         let [again, other] = ["a", "b"].map(|name| quota.share_for(named(name), 0).unwrap());
         assert!(!again.open_charge().admit(1));
         assert!(other.open_charge().admit(1));
         drop(key);
         assert!(again.open_charge().admit(1));
+    }
+
+    #[test]
+    fn parties_together_keep_to_the_machines_bound_and_leave_room_for_a_modest_one() {
+        let mut quota = Quota::new(1000);
+        let mut charge_for = |name: &str| quota.share_for(named(name), 0).unwrap().open_charge();
+        let mut hogs = ["a", "b", "c", "d", "e", "f"].map(&mut charge_for);
+        hogs.iter_mut().for_each(|charge| while charge.add(UNIT_BYTES) {});
+        assert!(hogs.iter().map(|charge| charge.bytes).sum::<usize>() <= WORK_BYTES + WORK_BYTES / 16);
+        assert!(charge_for("modest").admit(MODEST_WORK_BYTES));
+        assert!(!charge_for("large").admit(2 * MODEST_WORK_BYTES));
+        drop(hogs);
+        assert!(charge_for("large").admit(128 << 20));
     }
 
     #[test]
