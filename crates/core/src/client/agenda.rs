@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::connections::Peer;
+use super::numbered::Numbered;
 use crate::Time;
 
 /// An operation's place in the router's table.
@@ -28,27 +29,61 @@ pub struct Appointment {
     pub event: Option<Event>,
 }
 
+/// An appointment that is in the agenda.
+#[derive(Clone, Copy, Debug)]
+pub struct Entry {
+    pub appointment: Appointment,
+    /// Its number among the routine ones, if it began there.
+    routine: Option<u64>,
+}
+
 #[derive(Default)]
 pub struct Agenda {
     by_time: BTreeSet<(Time, Slot)>,
     by_event: BTreeSet<(Event, Slot)>,
+    /// Nearly every operation is to be reviewed a fixed time after it was sent, and ends long before. Those appointments come
+    /// in order, and join the others only if they fall due.
+    routine: Numbered<(Time, Slot)>,
+    latest_routine: Time,
 }
 
 impl Agenda {
-    pub fn add(&mut self, slot: Slot, appointment: Appointment) {
+    pub fn add(&mut self, slot: Slot, appointment: Appointment) -> Entry {
         self.by_time.insert((appointment.at, slot));
         self.by_event.extend(appointment.event.map(|event| (event, slot)));
+        Entry { appointment, routine: None }
     }
 
-    pub fn cancel(&mut self, slot: Slot, appointment: Appointment) {
-        self.by_time.remove(&(appointment.at, slot));
+    /// Adds an appointment that is likely to be the latest of those which are added in this way, and to be cancelled.
+    pub fn add_routine(&mut self, slot: Slot, at: Time) -> Entry {
+        let appointment = Appointment { at, event: None };
+        if at < self.latest_routine {
+            return self.add(slot, appointment);
+        }
+        self.latest_routine = at;
+        Entry { appointment, routine: Some(self.routine.push((at, slot))) }
+    }
+
+    pub fn cancel(&mut self, slot: Slot, Entry { appointment, routine }: Entry) {
+        if routine.and_then(|number| self.routine.take(number)).is_none() {
+            self.by_time.remove(&(appointment.at, slot));
+        }
         if let Some(event) = appointment.event {
             self.by_event.remove(&(event, slot));
         }
     }
 
-    pub fn earliest(&self) -> Option<(Time, Slot)> {
-        self.by_time.first().copied()
+    pub fn earliest(&self) -> Option<Time> {
+        let firsts = [self.by_time.first(), self.routine.first().map(|(_, first)| first)];
+        firsts.into_iter().flatten().map(|&(at, _)| at).min()
+    }
+
+    /// Returns the operation with the earliest appointment, if that has come.
+    pub fn due(&mut self, now: Time) -> Option<Slot> {
+        while let Some((number, _)) = self.routine.first().filter(|(_, (at, _))| *at <= now) {
+            self.by_time.extend(self.routine.take(number));
+        }
+        self.by_time.first().filter(|&&(at, _)| at <= now).map(|&(_, slot)| slot)
     }
 
     pub fn awaiting(&self, event: Event) -> impl Iterator<Item = Slot> {

@@ -27,6 +27,7 @@ mod connections;
 mod demand;
 pub mod feed;
 mod flow;
+mod numbered;
 mod operation;
 mod probing;
 mod receipts;

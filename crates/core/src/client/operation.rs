@@ -10,7 +10,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{Failure, FailureKind, Op, Seen, Stamp, WriteId};
 use smallvec::SmallVec;
 
-use super::agenda::Appointment;
+use super::agenda::Entry;
 use super::backoff::backoff;
 use super::connections::{Connections, Peer};
 use super::flow::{Flow, Place};
@@ -139,7 +139,7 @@ pub struct Operation<T> {
     timeout: Duration,
     /// A slow cluster may put it off too.
     pub is_patient: bool,
-    pub appointment: Option<Appointment>,
+    pub appointment: Option<Entry>,
     pub charge: Charge,
     /// Only a caller's operation on a key has these.
     pub flow: Option<Flow>,

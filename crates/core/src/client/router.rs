@@ -403,12 +403,12 @@ impl<T> Router<T> {
         // An idle client needs no timer. Its connections are checked when it next has work.
         let wake_at = redial_at.min(retry_at).min(self.connections.next_check());
         let turn_at = self.next_turn_at(now);
-        self.agenda.earliest().map_or(turn_at, |(at, _)| at.min(wake_at).min(turn_at))
+        self.agenda.earliest().map_or(turn_at, |at| at.min(wake_at).min(turn_at))
     }
 
     /// Returns an operation whose appointment has come, or else one whose retry has just been paid for.
     fn next_due(&mut self, now: Time) -> Option<Slot> {
-        if let Some((_, slot)) = self.agenda.earliest().filter(|&(at, _)| at <= now) {
+        if let Some(slot) = self.agenda.due(now) {
             return Some(slot);
         }
         self.retries.priority().filter(|&priority| self.pay(now, priority))?;
@@ -800,7 +800,16 @@ impl<T> Router<T> {
     /// Waits for the attempt that was just sent to `peer`.
     fn await_answer(&mut self, now: Time, slot: Slot, peer: Peer) {
         if self.expects_answer(now, slot) {
-            self.schedule(now, slot, self.operations[slot.0].next_review(now), None);
+            let operation = &self.operations[slot.0];
+            let review_at = operation.next_review(now);
+            if review_at == operation.hedge_at()
+                && review_at <= operation.deadline.min(operation.refuse_at(now))
+            {
+                self.cancel_appointment(slot);
+                self.operations[slot.0].appointment = Some(self.agenda.add_routine(slot, review_at));
+            } else {
+                self.schedule(now, slot, review_at, None);
+            }
             if !self.connections.is_open(peer) {
                 self.probe_for(now, slot, peer);
             }
@@ -819,21 +828,20 @@ impl<T> Router<T> {
 
     /// Brings the operation's appointment forward to `at`, which may be the present.
     pub(super) fn wake_by(&mut self, slot: Slot, at: Time) {
-        if self.operations[slot.0].appointment.is_none_or(|appointment| at < appointment.at) {
+        if self.operations[slot.0].appointment.is_none_or(|entry| at < entry.appointment.at) {
             self.set_appointment(slot, Appointment { at, event: None });
         }
     }
 
     fn set_appointment(&mut self, slot: Slot, appointment: Appointment) {
         self.cancel_appointment(slot);
-        self.operations[slot.0].appointment = Some(appointment);
-        self.agenda.add(slot, appointment);
+        self.operations[slot.0].appointment = Some(self.agenda.add(slot, appointment));
     }
 
     fn cancel_appointment(&mut self, slot: Slot) {
-        let Some(appointment) = self.operations[slot.0].appointment.take() else { return };
-        self.agenda.cancel(slot, appointment);
-        if appointment.event == Some(Event::Budget) {
+        let Some(entry) = self.operations[slot.0].appointment.take() else { return };
+        self.agenda.cancel(slot, entry);
+        if entry.appointment.event == Some(Event::Budget) {
             self.retries.remove(slot);
         }
     }

@@ -1,10 +1,10 @@
 //! The client's half of "a retried write applies at most once": the ids of its writes.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rightlink_wire::{SessionId, Stamp, WriteId};
 
+use super::numbered::Numbered;
 use crate::Time;
 
 /// Groups remember ids for ten minutes, which leaves a write nine in which to be retried.
@@ -15,8 +15,7 @@ const SET_BACK_MS: u64 = 30_000;
 
 pub struct Session {
     id: SessionId,
-    next_number: u64,
-    unsettled: BTreeSet<u64>,
+    unsettled: Numbered<()>,
     stamp: Stamp,
     stamp_expires: Time,
 }
@@ -25,8 +24,7 @@ impl Session {
     pub fn new(id: SessionId) -> Session {
         Session {
             id,
-            next_number: 1,
-            unsettled: BTreeSet::new(),
+            unsettled: Numbered::starting_at(1),
             stamp: Stamp::default(),
             stamp_expires: Time::ZERO,
         }
@@ -63,18 +61,16 @@ impl Session {
     /// first attempt would take a newly stamped one for another write.
     pub fn identify(&mut self, now: Time, id: &mut Option<WriteId>) {
         if id.is_none() && self.has_stamp(now) {
-            let number = self.next_number;
-            self.next_number += 1;
-            self.unsettled.insert(number);
+            let number = self.unsettled.push(());
             *id = Some(WriteId { session: self.id, number, stamp: self.stamp, settled_below: 0 });
         }
         if let Some(id) = id {
-            id.settled_below = *self.unsettled.first().expect("this write is unsettled");
+            id.settled_below = self.unsettled.first().expect("this write is unsettled").0;
         }
     }
 
     /// The write will not be sent again, whatever became of it.
     pub fn settle(&mut self, id: WriteId) {
-        self.unsettled.remove(&id.number);
+        self.unsettled.take(id.number);
     }
 }

@@ -1,10 +1,11 @@
 //! The operations of one queue, in the order of their arrival.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use crate::Time;
+use crate::client::numbered::Numbered;
 
 /// Callers on several threads bring their deadlines slightly out of order. An operation may expire this much too late.
 const DISORDER: Duration = Duration::from_millis(1);
@@ -17,25 +18,16 @@ pub struct Waiting<W> {
 
 /// A double-ended queue, from whose middle an operation can expire.
 pub struct Line<W> {
-    /// An operation that has expired leaves a gap, but never at either end.
-    waiting: VecDeque<Option<Waiting<W>>>,
-    /// How many entries have left by the front. With its index, that gives each entry a number that stays the same.
-    left: usize,
+    waiting: Numbered<Waiting<W>>,
     len: usize,
     latest_deadline: Time,
     /// The deadlines and numbers of those that expire sooner than one ahead of them. They may have left since.
-    hasty: BinaryHeap<Reverse<(Time, usize)>>,
+    hasty: BinaryHeap<Reverse<(Time, u64)>>,
 }
 
 impl<W> Default for Line<W> {
     fn default() -> Line<W> {
-        Line {
-            waiting: VecDeque::new(),
-            left: 0,
-            len: 0,
-            latest_deadline: Time::ZERO,
-            hasty: BinaryHeap::new(),
-        }
+        Line { waiting: Numbered::default(), len: 0, latest_deadline: Time::ZERO, hasty: BinaryHeap::new() }
     }
 }
 
@@ -45,39 +37,39 @@ impl<W> Line<W> {
     }
 
     pub fn oldest(&self) -> Option<&Waiting<W>> {
-        self.waiting.front()?.as_ref()
+        Some(self.waiting.first()?.1)
     }
 
     pub fn newest(&self) -> Option<&Waiting<W>> {
-        self.waiting.back()?.as_ref()
+        Some(self.waiting.last()?.1)
     }
 
     pub fn push(&mut self, waiting: Waiting<W>) {
-        if waiting.deadline + DISORDER < self.latest_deadline {
-            self.hasty.push(Reverse((waiting.deadline, self.left + self.waiting.len())));
+        let (deadline, number) = (waiting.deadline, self.waiting.push(waiting));
+        if deadline + DISORDER < self.latest_deadline {
+            self.hasty.push(Reverse((deadline, number)));
         }
-        self.latest_deadline = self.latest_deadline.max(waiting.deadline);
-        self.waiting.push_back(Some(waiting));
+        self.latest_deadline = self.latest_deadline.max(deadline);
         self.len += 1;
     }
 
     pub fn take_oldest(&mut self) -> Option<Waiting<W>> {
-        self.take(0)
+        self.take_if(self.waiting.first()?.0, |_| true)
     }
 
     pub fn take_newest(&mut self) -> Option<Waiting<W>> {
-        self.take(self.waiting.len().checked_sub(1)?)
+        self.take_if(self.waiting.last()?.0, |_| true)
     }
 
     /// Takes an operation whose deadline is no later than `now`, if there is one.
     pub fn take_expired(&mut self, now: Time) -> Option<Waiting<W>> {
         while let Some(&Reverse((_, number))) = self.hasty.peek().filter(|first| first.0.0 <= now) {
             self.hasty.pop();
-            if let Some(index) = number.checked_sub(self.left).filter(|&index| self.has_expired(now, index)) {
-                return self.take(index);
+            if let expired @ Some(_) = self.take_if(number, |waiting| waiting.deadline <= now) {
+                return expired;
             }
         }
-        if self.has_expired(now, 0) { self.take(0) } else { None }
+        self.take_if(self.waiting.first()?.0, |waiting| waiting.deadline <= now)
     }
 
     /// Returns a time before which nothing expires.
@@ -86,20 +78,10 @@ impl<W> Line<W> {
         self.oldest().map_or(Time::NEVER, |oldest| oldest.deadline.min(hasty))
     }
 
-    fn has_expired(&self, now: Time, index: usize) -> bool {
-        matches!(self.waiting.get(index), Some(Some(waiting)) if waiting.deadline <= now)
-    }
-
-    fn take(&mut self, index: usize) -> Option<Waiting<W>> {
-        let taken = self.waiting.get_mut(index)?.take()?;
+    fn take_if(&mut self, number: u64, test: impl FnOnce(&Waiting<W>) -> bool) -> Option<Waiting<W>> {
+        let taken = test(self.waiting.get(number)?).then(|| self.waiting.take(number))?;
         self.len -= 1;
-        while self.waiting.back().is_some_and(Option::is_none) {
-            self.waiting.pop_back();
-        }
-        while self.waiting.front().is_some_and(Option::is_none) {
-            self.waiting.pop_front();
-            self.left += 1;
-        }
-        Some(taken)
+        self.waiting.trim();
+        taken
     }
 }
