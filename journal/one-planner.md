@@ -100,6 +100,51 @@ With that term alone, and groups at their full cost, three machines came to rest
 
 **The price.** Larger groups fill their disks faster. With eight hours' retention 0.54 edges move each second, where today's moved 0.40, and the fullest disk is the same. With a week's it is 0.04 and 1.09.
 
+## The second version on real nodes
+
+One virtual machine of 32 cores that ran nothing else, with `tools/measure-surge`, release builds in turn and a fresh cluster for each run. Both builds are from before [the windows](windows.md), and the planner's has [the excuse for busy machines](one-judge.md).
+Both runs of each are shown, and no answer was wrong. The host kept our processors waiting for 9 and 0.5 s in today's rounds, and for 18 and 24 s in the planner's.
+Nodes are slowed twenty times by [a patch](patches/slowed-nodes.patch), with their queues and batch rates to match, and have their files in memory.
+
+| Load | Figure | Today | Planner |
+|---|---|---|---|
+| 24 slowed nodes, from 3,600 a second to 36,000 after 36 s | Failed | 0, 0 | 0, 0 |
+| | Slowest answer after the step, ms | 1,273, 852 | 469, 723 |
+| | Handoffs in its first 3 s | 204, 141 | 9, 1 |
+| | Handoffs in the next 17 s | 159, 149 | 10, 2 |
+| 300 nodes on 22 cores, 500,000 a second, 14 pipelined clients | p99 of the first 10 s, ms | 25, 101 | 19, **307** |
+| | p99 of the next 10 s | 22, 27 | 15, 16 |
+| | Handoffs in those | 173, 220 | 9, 8 |
+| | Groups with over 1% of the load | 16, 15 | 9, 11 |
+| 6 nodes on 8 cores, 1,000,000 a second at once, for 10 s | Thousands failed | 1,456, 829 | **286, 408** |
+| | Thousands served a second, from the fourth second | 921, 1,012 | 1,068, 1,044 |
+| 24 nodes on 8 cores, 60,000 a second from 2,000 scanners | p99, ms | 5.9, 5.2 | 5.4, 7.3 |
+| | CPU for an operation, µs | 88, 92 | 79, 85 |
+| | Handoffs, with the preload's | 162, 171 | 265, 217 |
+| 300 nodes on 28 cores, 3,000 a second, one run | Longest stall while 150 join, and while 30 are drained, ms | | 141; 33 |
+
+The bold 307 came with eight elections in the first three seconds, whose cause we did not find. On six nodes the load is within a tenth of the peak. Most edges begin in one group, which serves about half of the load in the first second, and the backlog from that was not worked off in time.
+
+| Without tests | Lines | Constants | Durations among them |
+|---|---|---|---|
+| `cluster/load` and `replica/balance`, before; after | 2,726; 2,667 | 94; 112 | 10; 12 |
+| `cluster/health`, with the failure detector, the overlay and the cache of leaders | 1,261; 1,276 | 53; 52 | 37; 34 |
+
+So there is one mechanism where there were eight, but it is no smaller, and it has more constants.
+
+## The busiest depot
+
+Its reads already went to its followers once its leader was short of time ([follower-reads](follower-reads.md)). The planner now counts those reads as the group's demand, and a follower's work as 0.3 of its leader's, so other edges leave all three machines.
+For 300 machines the plan leaves under 7,200 requests a second beside the depot, at 500,000 and at 2,500,000 in all. In `surges.rs` a depot steps to 1.2 times what one leader can serve, and no request fails. Stripes were not built.
+
+## What is left
+
+- **A flood on a young cluster.** The first plan needs three windows of writes to know the edges, and the keys follow half a second later.
+- An idle machine is taken to be sound until three others have proved slow, so a saturated leader's edges may try a few equally slow machines in turn.
+- An edge cannot move for 2.5 s after any has arrived in its group.
+- Every idle group offers a cold run in each window while some machine is nearly empty, and most of those offers are declined.
+- [Bug 70](bug-70-repair-doubles-up-in-a-zone.md) concerns the roster's seats, and is untouched.
+
 ## Replaced tests
 
 | Test | Change |

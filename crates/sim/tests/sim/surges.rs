@@ -1,13 +1,15 @@
 //! The planner meets a sudden load, leaves busy leads alone, and is not missed while it is down.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_protocol::admin::Chore;
+use rightlink_protocol::admin::{AdminRequest, Chore};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
 use rightlink_sim::world::{Costs, Crash, Fault, Setup, World};
+use rightlink_tree::Fences;
 
 const SECOND: Duration = Duration::from_secs(1);
 const BATCH_RATE: u32 = 1000;
@@ -86,4 +88,43 @@ fn reads_that_followers_serve_count_as_the_groups_demand() -> Result<(), Violati
     let demand: u64 = status.replicas.iter().map(|replica| replica.load).sum();
     assert!((1800..2200).contains(&demand), "{demand}");
     Ok(())
+}
+
+/// A leader serves about 5,500 requests a second, and the busiest depot comes to have 6,600.
+#[test]
+fn a_depot_that_outgrows_its_leader_is_served_by_three_replicas_with_no_other_work() -> Result<(), Violation>
+{
+    let mut world = cluster(12, Some(Costs::on_cores(12)))?;
+    let mut load = Load::of_depots(&mut world, 8, 3);
+    load.offer(&mut world, 3000, 8 * SECOND)?;
+    let step = load.offer(&mut world, 12_000, 4 * SECOND)?;
+    let served = |world: &World| -> Vec<_> {
+        let counters = world.machines().into_iter().map(|id| world.machine(id).unwrap().status().counters);
+        counters.map(|counters| (counters.writes, counters.reads)).collect()
+    };
+    let before = served(&world);
+    let after = load.offer(&mut world, 12_000, SECOND)?;
+    assert!(step.failed + after.failed == 0 && after.p99 < SECOND / 4, "{step:?}, then {after:?}");
+
+    let growth = served(&world).into_iter().zip(before).map(|(now, then)| (now.0 - then.0, now.1 - then.1));
+    let growth: BTreeMap<_, _> = world.machines().into_iter().zip(growth).collect();
+    let (&leader, _) = growth.iter().max_by_key(|(_, (writes, _))| writes).unwrap();
+    let group = world.roster().groups.values().find(|it| it.members.len() == 3 && it.members[0] == leader);
+    for follower in &group.unwrap().members[1..] {
+        assert!(matches!(growth[follower], (0, 500..)), "{growth:?}");
+    }
+    world.check_history()
+}
+
+/// The writes at those edges used to pass for the bulk load's, for as long as they went on.
+#[test]
+fn edges_in_the_range_of_a_bulk_load_are_placed_once_it_is_over() -> Result<(), Violation> {
+    let mut world = cluster(12, None)?;
+    let mut load = Load::of_depots(&mut world, 4, 20);
+    world.run_for(2 * SECOND)?;
+    world.ask(world.machines()[0], &AdminRequest::Scatter(Fences::new(&[0, 0, 0, 0], Some(&[0, 0, 1]))))?;
+    assert!(world.coverage().reached.contains_key(&Moment::Scattered));
+    load.offer(&mut world, 2 * BATCH_RATE, 2 * SECOND)?;
+    assert!(offers(&world).is_some(), "no edge was found");
+    world.check_history()
 }
