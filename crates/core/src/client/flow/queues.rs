@@ -173,7 +173,7 @@ impl<W> Queues<W> {
         });
         self.oldest = self.queues.values().map(Queue::oldest).min().unwrap_or(Time::NEVER);
         if self.is_idle() {
-            self.forecast = Forecast::default();
+            (self.forecast, self.shedding.baseline) = (Forecast::default(), None);
         }
     }
 
@@ -252,5 +252,24 @@ impl Shedding {
 
     fn refuses<W>(&self, waiting: &Waiting<W>) -> bool {
         waiting.arrived + STALE <= self.round
+    }
+}
+
+#[test]
+fn an_overload_that_follows_an_idle_moment_is_measured_afresh() {
+    let mut queues = Queues::<()>::default();
+    let mut now = Time::ZERO;
+    for served_by_each_step in [100, 1] {
+        queues.shedding.until = Time::NEVER;
+        queues.push(None, now, now + CALM, ());
+        for _ in 0..10 * served_by_each_step {
+            now = now + Duration::from_millis(500) / served_by_each_step;
+            queues.handle_asked(None);
+            queues.handle_served(now, None);
+        }
+        let baseline = queues.shedding.baseline.expect("the load is steady");
+        assert!(baseline.served <= queues.forecast.counts.served);
+        queues.queues.clear();
+        queues.take_turns(now, |_| unreachable!(), |()| 1, |_, _, _, ()| {});
     }
 }

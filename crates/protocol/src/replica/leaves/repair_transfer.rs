@@ -77,8 +77,9 @@ impl Fetch {
 
     /// Pulls the next window, if the disk keeps up. A request that gets no answer at all is not repeated, so that the next may go to another peer.
     pub fn poll(&mut self, core: &Core, env: &mut Env) {
+        // The timeout runs on meanwhile, as the peer's does. Otherwise a long wait would be followed by one for a forgotten stream.
         if env.storage.pages.is_store_behind() && self.receiver.stream().is_some() {
-            return self.receiver.hold_back(env.now);
+            return;
         }
         match (!self.is_over).then(|| self.receiver.poll_pull(env.now, &mut env.wake)).flatten() {
             Some(pull) if pull.stream.is_none() => self.is_over = true,
