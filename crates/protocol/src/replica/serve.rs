@@ -58,9 +58,14 @@ pub fn command(query: &Query, format: Format) -> Command<'_> {
 pub fn each_read(reads: Vec<Query>, core: &mut Core, mut read: impl FnMut(Query, &mut Core)) {
     let mut reads = reads.into_iter();
     while reads.len() > 0 {
-        core.state.nodes.prefetch(reads.as_slice().iter().take(VISITS).filter_map(visit));
+        prefetch(reads.as_slice(), core);
         reads.by_ref().take(VISITS).for_each(|query| read(query, core));
     }
+}
+
+/// Fetches the leaves of the first few reads side by side.
+pub fn prefetch<'a>(reads: impl IntoIterator<Item = &'a Query>, core: &mut Core) {
+    core.state.nodes.prefetch(reads.into_iter().take(VISITS).filter_map(visit));
 }
 
 fn visit(query: &Query) -> Option<(&[u8], Visit)> {

@@ -31,8 +31,10 @@ use crate::runtime::mailbox::{EventLoop, Mailbox};
 use crate::runtime::member::{Equipment, Member, Memory};
 use crate::runtime::notice::Notice;
 
-/// Serving so many takes about half a millisecond.
-const REQUESTS_PER_TURN: usize = 256;
+/// Serving the first number takes about half a millisecond. Long turns cost less for each request, so a turn takes more of
+/// a queue that is several turns long anyway, up to the second number.
+const REQUESTS_PER_TURN: (usize, usize) = (256, 2048);
+const TURNS_A_BACKLOG: usize = 4;
 /// A turn that takes this long is logged, at the level `debug`.
 const LONG_TURN: Duration = Duration::from_millis(3);
 /// How long a planned stop waits for other machines to take over its groups.
@@ -210,7 +212,8 @@ impl Driver {
             laps[0] = Instant::now();
             member.receive_from_peers(now);
             laps[1] = Instant::now();
-            let taken = waiting.min(REQUESTS_PER_TURN);
+            let taken =
+                (waiting / TURNS_A_BACKLOG).clamp(REQUESTS_PER_TURN.0, REQUESTS_PER_TURN.1).min(waiting);
             member.handle_requests(now, &mut self.requests, taken, &mut self.host.clients);
             laps[2] = Instant::now();
             self.due = member.act(now, &mut self.host.clients)?;
@@ -224,7 +227,7 @@ impl Driver {
             && !self.host.events.was_full()
             && !self.host.clients.is_busy()
         {
-            member.rest();
+            member.rest(self.host.clients.is_lent());
         }
         Ok(())
     }

@@ -401,8 +401,8 @@ impl Member {
         self.machine.handle_saturation(share);
     }
 
-    pub fn rest(&mut self) {
-        self.ration.rest(Instant::now());
+    pub fn rest(&mut self, has_io_threads: bool) {
+        self.ration.rest(Instant::now(), has_io_threads);
     }
 
     pub fn prepare_to_stop(&mut self, now: Instant) {

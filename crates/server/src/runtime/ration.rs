@@ -1,8 +1,11 @@
-//! Fewer turns, for one of hundreds of machines on a box that has run out of cores.
+//! Fewer turns, for a machine on a box that has run out of cores.
 //!
-//! Each of them has too few requests to batch any, so the box spends its time on waking threads: some 100 µs each
+//! Each of hundreds of machines has too few requests to batch any, so the box spends its time on waking threads: some 100 µs each
 //! in a virtual machine. Once a machine finds that it waits for a core longer than it runs, it rations its turns.
 //! Requests then wait for a beat instead of in the kernel's queue, and share their messages and syncs.
+//!
+//! A few busy machines can run out of cores too, when their I/O threads serve a crowd. A short beat then saves a third
+//! of their processor time, for a millisecond of latency.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -14,6 +17,8 @@ use rightlink_protocol::roster::Roster;
 const UNCROWDED: usize = 4;
 /// For each machine to a core beyond those: 9 ms for 1,000 on 32 cores.
 const BEAT_A_MACHINE: Duration = Duration::from_micros(350);
+/// The least for a machine whose sockets are with I/O threads.
+const BUSY_BEAT: Duration = Duration::from_micros(600);
 const LONGEST_BEAT: Duration = Duration::from_millis(20);
 /// Rationing removes its own cause, so it must outlast it.
 const LASTS: Duration = Duration::from_secs(20);
@@ -39,12 +44,13 @@ impl Ration {
     }
 
     /// Call after each turn. A nap is one more wake-up, so a machine whose turns are far apart takes none.
-    pub fn rest(&mut self, now: Instant) {
+    pub fn rest(&mut self, now: Instant, has_io_threads: bool) {
         if now < self.until {
-            let gap = now.saturating_duration_since(self.turn_began).min(2 * self.beat);
+            let beat = if has_io_threads { self.beat.max(BUSY_BEAT) } else { self.beat };
+            let gap = now.saturating_duration_since(self.turn_began).min(2 * beat);
             self.usual_gap = (9 * self.usual_gap + gap) / 10;
-            if 5 * self.usual_gap < 3 * self.beat {
-                thread::sleep(self.beat.saturating_sub(gap));
+            if 5 * self.usual_gap < 3 * beat || (has_io_threads && beat == BUSY_BEAT) {
+                thread::sleep(beat.saturating_sub(gap));
             }
             self.turn_began = Instant::now();
         }

@@ -14,8 +14,8 @@ use crate::env::Env;
 use crate::message::query::{Answer, Ask, Origin, Query};
 use crate::{MachineId, PartyId};
 
-/// Takes about half a millisecond to build, and is far below what a link to a peer may have unsent.
-const BYTES_A_POLL: usize = 512 << 10;
+/// Takes a millisecond or two to build, and is far below what a link to a peer may have unsent.
+const BYTES_A_POLL: usize = 2 << 20;
 const BYTES_A_TURN: usize = 256 << 10;
 /// A scan may look at hundreds of leaves and find nothing.
 const LEAST_SCAN_BYTES: usize = 1024;
@@ -115,6 +115,16 @@ impl ReadBacklog {
             refuse(query, env)
         }
         None
+    }
+
+    /// Whether a read that is admitted now will probably be served at once.
+    pub fn has_room(&self, env: &Env) -> bool {
+        self.turns.is_empty() && !self.budget.is_spent(env)
+    }
+
+    /// Returns the reads that [`ReadBacklog::next`] will probably hand out next.
+    pub fn upcoming(&self) -> impl Iterator<Item = &Query> {
+        self.turns.front().into_iter().flat_map(|id| &self.queues[id])
     }
 
     /// Notes the answer to the read that was handed out last.

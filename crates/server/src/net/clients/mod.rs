@@ -91,6 +91,11 @@ impl Clients {
         self.inline.wait(driver, due)
     }
 
+    /// Whether I/O threads serve the sockets at present.
+    pub fn is_lent(&self) -> bool {
+        self.lent_to > 0
+    }
+
     /// Whether more requests can be taken without waiting for any event.
     pub fn is_busy(&self) -> bool {
         self.inline.is_busy() || self.shared.requests.backlog() > 0
