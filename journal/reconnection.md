@@ -1,7 +1,7 @@
 # When thousands of TLS clients dial at once
 
 When 9,000 TLS scanners at 100,000/s reconnected once to three nodes on 8 cores, about 30,000 requests failed, and each scanner dialled about 12 times.
-The target is no failure, two dials, and normal service within 2 s. **That load has not been measured since these changes.** At a third of the size, on a busy machine, they help and do not always suffice.
+The target is no failure, two dials, and normal service within 2 s. At that load [none failed](short-turns.md#the-first-sitting), in two runs. At a third of the size, on a busy machine, they help and do not always suffice.
 
 ## Causes
 
