@@ -132,6 +132,23 @@ The bold 307 came with eight elections in the first three seconds, whose cause w
 
 So there is one mechanism where there were eight, but it is no smaller, and it has more constants.
 
+## With the windows
+
+A client now holds back what a leader cannot take, so a leader with a backlog reports its capacity and not its demand. A queue that stays above half of its target for a window counts as a backlog.
+
+The step was run once more, with an unoptimised build on a crowded computer: 24 nodes slowed twelve times, from 2,400 a second to 24,000. Nothing failed, no edge moved, the slowest answer took 105 ms, and two interior nodes moved in 20 s.
+Six such nodes that were offered 30,000 at once, which is about their peak, failed 57,000 requests in their first ten seconds. The leader of the three busiest depots reported no more than the others, and was relieved in several steps.
+
+So we tried multiplying the rates of a leader that has a backlog. In the simulator, a flood hit a new cluster. Each cell has two seeds, with the slowest answer in seconds and the handoffs from the fourth second to the twelfth.
+
+| Machines, rate | As it is | Times 1.5 | Times 2.5 | No higher threshold in an overload |
+|---|---|---|---|---|
+| 6, 13,000 | 2.8, 2.7; 23, 32 | 2.7, 2.7; 13, 29 | 2.7, 2.7; 43, 42 | 2.8, 2.7; 23, 32 |
+| 6, 16,000 | 3.7, 3.4; 57, 63 | 3.6, 3.3; 82, 79 | 3.4, 3.3; 98, 80 | 3.7, 3.3; 57, 43 |
+| 18, 20,000 | 3.4, 3.7; 84, 106 | 3.6, 3.6; 100, 53 | 3.4, 4.2; 97, 103 | 3.4, 3.7; 84, 106 |
+
+Only one run failed requests, 38 of them, at 2.5 times on 18 machines. None of the changes is a clear gain, and none is kept. The slowest answers are probably for keys from before the first cut, which no later plan can move.
+
 ## The busiest depot
 
 Its reads already went to its followers once its leader was short of time ([follower-reads](follower-reads.md)). The planner now counts those reads as the group's demand, and a follower's work as 0.3 of its leader's, so other edges leave all three machines.
@@ -140,6 +157,8 @@ For 300 machines the plan leaves under 7,200 requests a second beside the depot,
 ## What is left
 
 - **A flood on a young cluster.** The first plan needs three windows of writes to know the edges, and the keys follow half a second later.
+- A leader's true demand could be told from how fast its requests' remaining time shrinks, since that shows their wait in the client. We did not try it.
+- When a load stops, groups report that at different times, and one plan of 48 moves was made for nothing.
 - An idle machine is taken to be sound until three others have proved slow, so a saturated leader's edges may try a few equally slow machines in turn.
 - An edge cannot move for 2.5 s after any has arrived in its group.
 - Every idle group offers a cold run in each window while some machine is nearly empty, and most of those offers are declined.

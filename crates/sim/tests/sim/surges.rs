@@ -128,3 +128,16 @@ fn edges_in_the_range_of_a_bulk_load_are_placed_once_it_is_over() -> Result<(), 
     assert!(offers(&world).is_some(), "no edge was found");
     world.check_history()
 }
+
+/// The load is three quarters of what the machines can serve, and one group has every key when it begins.
+#[test]
+fn a_flood_on_six_new_machines_fails_nothing() -> Result<(), Violation> {
+    let mut world =
+        cluster(6, Some(Costs { queue_limit: 4096, requests_per_turn: 128, ..Costs::on_cores(6) }))?;
+    let mut load = Load::of_depots(&mut world, 4, 100);
+    load.offer(&mut world, 100, 3 * SECOND)?;
+    let flood = load.offer(&mut world, 12_000, 7 * SECOND)?;
+    let after = load.offer(&mut world, 12_000, SECOND)?;
+    assert!(flood.failed + after.failed == 0 && after.p99 < SECOND / 4, "{flood:?}, then {after:?}");
+    world.check_history()
+}
