@@ -12,6 +12,8 @@ that the work began from.
 | [sessions-by-way](sessions-by-way.md) | One session for all depots, doubting a revoked proxy, and one logged write |
 | [revisions](revisions.md) | A counter for each group that keeps up with the time of day, and conditions that the leader judges |
 | [change-feed](change-feed.md) | A scan that filters by revision, with all state in the reader's cursor |
+| [counts-and-exports](counts-and-exports.md) | One read for counts and for cuts, and CSV that is exact |
+| [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |
 | [streams](streams.md) | One way to send snapshots, handoffs and repairs in pieces |
 | [consensus](consensus.md) | The `raft` crate, with our own timers, reads and snapshots |
 

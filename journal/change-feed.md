@@ -23,9 +23,24 @@ A leaf whose newest revision is older is skipped unread. A leaf with a newer rem
 - **A cursor maps ranges to the least revision not yet seen.** Zero therefore means everything, including the records of format 7, which have revision zero.
 - **A request carries up to 33 pieces of the cursor,** and its page makes them one. With one revision for each request, the pieces that a long first read leaves under load would never join again.
 - **The reader judges the epoch.** Each page names its cluster and its number of recoveries, and a page of another epoch is not used. A group with a lower number is only held back.
-- **The reader polls,** by spans with one request each. A span is cut at its first change. The part after that is asked about in 10 ms, the part before it doubles its pause up to a second, and neighbours with the same pause join.
-  Long polls would save empty requests, but leaders would have to keep waiting readers through splits, handoffs and elections, and clients take a late answer for a sick machine. They were not built.
+- **Each piece of a cursor holds the receipt of its last page,** so a group that was rolled back refuses the reader. A request also names the cursor's cluster. Otherwise a cursor from before a restore would raise a false alarm of a rollback in the new cluster.
+- **A leader keeps its last 16 MiB of changes while somebody follows,** listed by depot. A reader that keeps up then costs no walk over the leaves and no read of a cold one, and is told of a delete by its one key. A handoff or a range delete sends it back to the leaves once.
+- **The reader polls,** by spans with one request each. [Pacing](#pacing) says when.
+- **A gRPC response has a cursor of more than 1 KiB only after as many bytes of rows,** or twice a second. The command saves its cursor on another thread, and not at all while it prints nothing.
 - **Python's stream has no deadline,** unlike its scans. A new stream begins at the left again, so with one it might never reach the last keys. Keepalive pings find a frozen machine.
+
+## Pacing
+
+At 500,000 operations a second even the quietest of 200 depots has a change every 7 ms. So the number of requests depends on how long a reader lets changes gather, and not on how it waits.
+
+| | Verdict |
+|---|---|
+| Cut a span at its first change, ask about the rest in 10 ms, and double the pause of a span with none | The first design. One late upload made all keys after it as often asked about as the edge |
+| Long polls | Not built. They would save nothing under load. They would give a quiet depot 3 ms in place of up to 100, but every timer in clients, proxies and searches would have to know that such a request is not late |
+| **A pause of 1.5 s over the square root of the span's changes a second** | It gives the least mean delay for a number of requests. It is 10 ms at the busiest depot, about 100 ms at the quietest, and a second for old keys |
+
+The span of a reader's last change is asked about at least every 100 ms. We first thought that a new span need only inherit its pace, since an edge moves a second before the keys arrive. One run of three still had a gap of 500 ms.
+We did not trace it, but a test shows such a gap if the edge enters keys that have long been empty. So the next span of the same depot is now asked about as soon as the one before it.
 
 ## How it is checked
 
@@ -38,34 +53,32 @@ In the simulator, a reader follows every key through faults, accepted losses and
 |---|---|---|
 | `FeedIgnoresDeletes` | `feed-across-moves` | 0 |
 | `FeedSkipsNextRevision` | `feed-across-moves` | 0 |
-| `FeedIgnoresSteps` | `feed-under-load` | 0 |
+| `FeedIgnoresSteps` | `feed-stops-halfway` | below 60 |
+| `FeedTailOutlastsHandoff` | `feed-meets-a-handoff` | below 60 |
 | `FeedIgnoresLoss` | `feed-after-a-loss` | not tried |
 
-Two earlier scripts missed `FeedIgnoresSteps`. Pieces from different groups are asked for separately, and a script's background load pauses while the reader runs. It takes writes that land between the pages of one pass.
+Three earlier scripts missed `FeedIgnoresSteps`, or caught it only while writes happened to land between the pages of one pass. This one kills the reader after a page.
+
+After a page, a reader's copy of the covered keys must be what a scan would have found meanwhile. So the history checker takes the copy for that scan, and needs nothing new. It leaves out records that may have expired.
+The simulator does that for one page in seven, and torture for one in sixteen and at the end, with retention on. Torture's follower presents no receipts, and bugs were planted only in the simulator and in the checker's own tests.
+The audit's story `feeds` kills `changes --follow` again and again, at a machine and through a proxy, and tries its judge on forged lines. Each passed its first run.
+
+A machine with a replica of a dead group named only one leaf in its refusal, so a first read was refused for each leaf in turn, which took six minutes for 1,000. It now names the run that its copies know.
+
+### Replaced tests
+
+- `an_edge_is_asked_about_often_and_old_keys_once_a_second` tested the first pacing. Three tests of the new one replace it.
+- `feed-under-load` still runs, but no longer guards `FeedIgnoresSteps`.
+- The seeds that must catch a planted bug now accept any violation of the history, where they looked for the words "a feed", since the history checker may speak first.
+- The command's test restarts its node before it expects a whole leaf to be replaced.
 
 ## What it costs
 
-This is one run of a release build on three nodes, on a machine with 32 cores and a load average of about 180. It had a million records, and the load was the standard workload at 20,000 operations a second.
-
-| | Result |
-|---|---|
-| First read of everything, `changes --json` against `scan --json` | 14.2 s against 12.8 |
-| The same in Python | 2.7 s against 1.9 |
-| A second read, with no changes | 24 ms by the command, 8 ms in Python |
-| From a put's acknowledgment to its line in `--follow`, for 994 puts at an edge | 6.5 ms at the median, and **253 ms at p99, where the goal is 50** |
-| The same for 20 late uploads | 213 ms at the median, and 827 ms at most |
-| The nodes' processor time for six seconds of load, without and with a follower of each of 200 depots | 6.7 and 6.9 s, and in a second pair **5.1 and 6.9 s** |
-| The cursor of all keys | 866 bytes after the first read, and 46 KB while following |
-
-The inserts of the load had a p99 of 97 ms themselves. The edge had a single writer, so each stall of that writer also lengthened the reader's pause. We did not establish how much of the 253 ms that explains.
-The two pairs give 3% and 34% for 200 readers, so the goal of under 10% for a thousand is not shown, and may well be missed. Long polls are the thing to try for both.
-
-A follower of all keys was killed after the load, and resumed from its file. Its copy of 1,104,124 records was exact.
+FIGURES
 
 ## What is left
 
-- It was not measured at 500,000 operations a second, with a thousand readers, or with thousands of extents. An idle follower costs one request a second for each extent, and each poll looks at every leaf of its span.
-- Torture, the audit and `docs/promises.md` do not know the feed. The simulator's reader does not meet retention.
-- Every gRPC response has the whole cursor, which grows with the number of extents. A gRPC stream presents no receipts of its caller, and stays with its machine even if that is cut off from the others.
-- A cursor holds no receipts. So a new reader with an old cursor does not notice that both copies of a write were rolled back.
+- A follower costs one request a second for each extent of its range, and its cursor has a piece for each. A month has thousands for each depot. One request for all of a group's extents would bound that. Nothing was measured at that size.
+- A reader that is more than 16 MiB of its group's writes behind walks the leaves of its range.
+- A gRPC stream presents its cursor's receipts and none of its caller's, and stays with its machine even if that is cut off from the others.
 - A refusal that names no range holds back its whole span, which in a first read is all the keys that are left.

@@ -1,0 +1,61 @@
+# Lookup by parcel
+
+## The problem
+
+"Where is parcel X?" meant reading everything, which would take seven hours. The answer must have all that was acknowledged before it was asked, and take under 10 ms. A dead index must not stop a scanner.
+
+## The options
+
+Only the last was built.
+
+| | Verdict |
+|---|---|
+| Write the entry before the record | Two commits for each insert, and one dead group would fail inserts at every depot |
+| A few indexers that follow the [change feed](change-feed.md) as clients | They must be placed, elected and given certificates. To know that it is complete, a lookup must wait for a pass that began after it, which is hundreds of milliseconds even in an idle cluster |
+| The same, and a lookup reads the feed from their cursors | One request for each extent, of which a month has millions |
+| **Each leader indexes its own group, and a lookup asks every group for the rest** | One request for each group, and no waiting. It is part of the state machine, so the simulator tests it |
+
+| Key of an entry | Verdict |
+|---|---|
+| An epoch, then the parcel | Expiry could drop whole leaves, and writes would stay in the newest epoch. But a lookup needs a probe for each epoch, the epoch's length would depend on the retention, and depots without one need a class of their own |
+| **The parcel, then the time and the depot** | One probe. Expiry reads the index eight times in a retention. Entries land all over the index unless parcel ids rise with time |
+
+## The design
+
+- **What is indexed is replicated state.** A group's ledger has a revision below which its records have their entries, and *debts*: ranges that may lack them from some earlier revision. The first build is one debt of all keys.
+- **New records come from the leader's memory,** which it keeps for feeds anyway, every 200 ms. A new leader has none, and turns the gap into a debt. Debts are read from the leaves, and their progress is logged.
+- **A handoff says from which revision its leaves may lack entries,** and the receiver owes those. Lowering the receiver's own revision would have been simpler, but during a build every move would then restart a whole group.
+- **A lookup is done by the machine that is asked.** Each group gives the parcel's scans above its logged revision, and a checksum of the keys that it serves. If those checksums add up to the whole key space, no leaf was missed between two groups.
+  The entries are read after that, and then each record. A group with a debt makes the answer partial, and the client asks again.
+- **The range is the end of the key space,** so hiding it only shortens a request. Each group hides and empties it by its own log. A leader starts only if its part of the range is empty, and no write to it is pending.
+- **A feed is told once to empty the range, and to ask for all of it later.** The group before it cannot speak for its revisions, and users may write there again once the index is off.
+- **Entries take no revision and no write id.** They are only ever put, so they may be repeated.
+
+A bulk write of many rows was added while this was being built, and the leader's memory did not describe it. The index would have missed every imported record. Any command that this memory does not know now makes a debt.
+
+## How it is checked
+
+The history checker takes a lookup for a lookup by key of each scan that it found, and of each other scan of that parcel if it claims to be whole.
+The simulator's runs turn the index on and off among faults, moves, accepted losses and the upgrade, while a follower of all keys must see no entry. Seeds 0 to 399 passed.
+`rightlink-torture --parcel-index` passed one run of 30 s, and the audit's story `parcels` one run, with 1,672 whole answers and one that was not. The audit's judge is tried on a forged answer. No bug was planted in torture.
+
+| Planted bug | Its script |
+|---|---|
+| `LookupIgnoresBacklog`, `IndexForgetsAtElection` | `index-across-moves` |
+| `IndexForgetsOnMove` | `index-debt-moves-with-its-leaf` |
+
+Each is also caught by one of the first 60 seeds. Our first two scripts missed the last, because the giver's leader goes on sending the entries of leaves that have left. It has to die too.
+
+## What it costs
+
+FIGURES
+
+## What is left
+
+- **It was not measured with 100 million records, nor on more than six machines.**
+- Entries do not count as load. The index begins in one group, and spreads only as full machines give ranges to empty ones. So one group takes all entries at first, and a cluster of 300 machines would outrun it. Its range should be scattered when it is turned on.
+- A query of 256 entries visits their groups one after the other, and carries the rest along. With hundreds of groups the sender should cut it by the copies.
+- A lookup asks every group, which is 600 messages at 300 machines. While any group with keys is down, every answer is partial.
+- A deleted scan's entry stays until retention reaches it or the index is turned off. If a retention is lifted while a record has outlived it by an eighth, as in a long outage, that record has no entry.
+- Giving up an unreadable leaf of the index loses its entries, and lookups do not notice. The guide says to turn it off and on.
+- If a group that holds entries is lost for good before it has logged that the index is off, the salvaged entries become ordinary records.
