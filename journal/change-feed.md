@@ -74,7 +74,18 @@ A machine with a replica of a dead group named only one leaf in its refusal, so 
 
 ## What it costs
 
-FIGURES
+`tools/measure-feed` ran three nodes on 8 cores of a quiet machine with 32, at 500,000 pipelined operations a second, three times for each build. Every reader is a `changes --follow --json` of one depot, with its cursor in memory.
+A delay runs from the exit of a `put` to its line. This was before the next span was hastened, and before lines were written in one pass.
+
+| | The first pacing, and no changes in memory | With both |
+|---|---|---|
+| The nodes' cores with no reader | 6.16, 5.59, 5.66 | 5.78, 5.71, 5.69 |
+| One reader: p99 at the busiest edge, ms | 396, 242, 19 | 471, 60, 29 |
+| One reader: the slowest late upload, ms | 940, 862, 839 | 139, 222, 395 |
+| 1,000 readers: the nodes' cores | 6.45, 6.46, 6.39 | 6.09, 6.11, 6.11 |
+| 1,000 readers: the workload's p99, ms | 37, 23, 32 | 1,843, 26, 17 |
+
+**The last two rows prove nothing,** since the readers did not keep up on their 16 cores, and the timed one never saw its scans.
 
 ## What is left
 

@@ -35,7 +35,11 @@ A test of the CSV found that our last time of a scan was a second beyond what th
 
 ## What it costs
 
-FIGURES
+One run of `tools/measure-queries` on three nodes, on a machine with 32 cores and a load average of 160, with 3 million records in memory whose values are not text:
+
+| `count` | `--by hour` | `scan --csv` | The same, a range at a time | `scan --json` | Python's count | Python's export of 154,000 |
+|---|---|---|---|---|---|---|
+| 0.12 s | 0.13 s | 1.0 s | 1.7 s | 6.2 s | 0.06 s | 0.19 s |
 
 ## What is left
 

@@ -48,7 +48,14 @@ Each is also caught by one of the first 60 seeds. Our first two scripts missed t
 
 ## What it costs
 
-FIGURES
+One run of `tools/measure-queries` on three nodes, on a machine with 32 cores and a load average of 160, with 3 million records:
+
+| | |
+|---|---|
+| The first build | 19.7 s, and 33 s of processor time, which is 11 µs a record over all three replicas |
+| Disk | 49 bytes a record on each replica, beside 138 for the record |
+| `where` when idle, median and p99 | 1.2 and 10.3 ms from Python; 13.6 and 25.3 ms as a command |
+| The standard workload at 50,000 a second, off and on | 19.7 and 31.1 µs an operation. Its p99 was 93 and 168 ms, and that of `where` 130 ms |
 
 ## What is left
 
@@ -57,5 +64,5 @@ FIGURES
 - A query of 256 entries visits their groups one after the other, and carries the rest along. With hundreds of groups the sender should cut it by the copies.
 - A lookup asks every group, which is 600 messages at 300 machines. While any group with keys is down, every answer is partial.
 - A deleted scan's entry stays until retention reaches it or the index is turned off. If a retention is lifted while a record has outlived it by an eighth, as in a long outage, that record has no entry.
-- Giving up an unreadable leaf of the index loses its entries, and lookups do not notice. The guide says to turn it off and on.
+- If an operator gives up a damaged leaf of the index, every answer is partial until it is turned off and on. Only the group that gave it up remembers that.
 - If a group that holds entries is lost for good before it has logged that the index is off, the salvaged entries become ordinary records.

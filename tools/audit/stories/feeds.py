@@ -5,7 +5,7 @@ import json
 import random
 import subprocess
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from time import time
 from typing import Any
 
@@ -59,6 +59,16 @@ def faults_of(lines: list[Line], stored: dict[str, str]) -> Iterator[tuple[str, 
     yield from (("a value is old", k) for k in copy.keys() & stored.keys() if copy[k] != stored[k])
 
 
+def jolt_after_each(r: Rig, steps: Iterable[Callable[[], object]]) -> None:
+    for step in steps:
+        step()
+        r.settle()
+        ends = time() + 12
+        while time() < ends:
+            jolt(r, kinds=SINGLE)
+            r.settle()
+
+
 def judge(r: Rig, readers: list[Reader]) -> None:
     def scan() -> dict[str, str]:
         lines = map(json.loads, r.run("scan", "--hex", "--json", quiet=True).stdout.splitlines())
@@ -86,13 +96,7 @@ def feeds(r: Rig) -> None:
     threads = [threading.Thread(target=reader.follow, args=[done], daemon=True) for reader in followers]
     for thread in threads:
         thread.start()
-    for step in (r.fill, lambda: power_cut(r), lambda: join(r, 6), lambda: r.fill(parcel="more")):
-        step()
-        r.settle()
-        ends = time() + 12
-        while time() < ends:
-            jolt(r, kinds=SINGLE)
-            r.settle()
+    jolt_after_each(r, (r.fill, lambda: power_cut(r), lambda: join(r, 6), lambda: r.fill(parcel="more")))
     r.unload(load)
     r.need(all(thread.is_alive() for thread in threads), "a reader failed")
     done.set()
@@ -155,13 +159,7 @@ def parcels(r: Rig) -> None:
     threads = [threading.Thread(target=track, args=[name], daemon=True) for name in "ABCD"]
     for thread in threads:
         thread.start()
-    for step in (lambda: power_cut(r), lambda: join(r, 6), lambda: r.fill(parcel="more")):
-        step()
-        r.settle()
-        ends = time() + 12
-        while time() < ends:
-            jolt(r, kinds=SINGLE)
-            r.settle()
+    jolt_after_each(r, (lambda: power_cut(r), lambda: join(r, 6), lambda: r.fill(parcel="more")))
     r.need(all(thread.is_alive() for thread in threads), "a client failed")
     done.set()
     for thread in threads:

@@ -180,7 +180,9 @@ impl Lookup {
         self.awaited -= 1;
         let backlog =
             if let Outcome::Admin(answer) = &outcome { codec::decode::<Backlog>(answer).ok() } else { None };
-        let Some(Backlog { build, coverage, keys, owes_since, records_left, is_blocked }) = backlog else {
+        let Some(Backlog { build, coverage, keys, owes_since, records_left, is_blocked, has_lost_entries }) =
+            backlog
+        else {
             self.silence = Some(reason_of(&outcome));
             return;
         };
@@ -191,6 +193,11 @@ impl Lookup {
                 Gap { reason: reason.into(), is_blocked, ..Gap::default() };
         } else if coverage != 0 && build != self.build {
             self.note_gap("the index is being turned on or off".into(), Revision::NONE);
+        } else if has_lost_entries {
+            self.note_gap(
+                "a damaged leaf of the index was given up, so turn the index off and on".into(),
+                Revision::NONE,
+            );
         } else if let Some(since) = owes_since.filter(|_| coverage != 0) {
             let reason =
                 if since == Revision::NONE { "the index is being built" } else { "the index is behind" };

@@ -30,6 +30,7 @@ pub struct Backlog {
     /// See [`Gap::records_left`](rightlink_wire::Gap::records_left).
     pub records_left: u64,
     pub is_blocked: bool,
+    pub has_lost_entries: bool,
 }
 
 impl IndexAsk {

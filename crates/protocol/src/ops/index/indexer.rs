@@ -176,6 +176,7 @@ impl Indexer {
             owes_since: (indexed.build.is_on() && is_behind).then(|| indexed.least_owed(&Fences::all())),
             records_left: leaves.filter_map(|node| node.leaf()).map(|leaf| leaf.size().records as u64).sum(),
             is_blocked: self.is_blocked,
+            has_lost_entries: indexed.has_lost_entries,
         };
         Outcome::Admin(codec::encode(&backlog).into())
     }

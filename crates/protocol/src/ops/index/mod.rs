@@ -111,6 +111,12 @@ fn drop_entries(within: &Fences, at: Index, nodes: &mut Nodes) {
     }
 }
 
+/// Must be called when an operator gives up what damaged leaves held of these keys.
+pub fn note_giving_up(keys: &Fences, state: &mut GroupState) {
+    let indexed = &mut state.ledger.ext.indexed;
+    indexed.has_lost_entries |= indexed.build.is_on() && keys.overlaps(&entry::range());
+}
+
 /// Must be called just before the group opens a handoff of these keys.
 pub fn note_letting_go(keys: &Fences, state: &mut GroupState) {
     let (is_first, indexed) = (state.ledger.handoffs.outgoing().is_empty(), &mut state.ledger.ext.indexed);
@@ -153,5 +159,38 @@ pub fn take_over(
         && !planted!(IndexForgetsOnMove)
     {
         indexed.owe(run.fences.clone(), since);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::index::Backlog;
+    use crate::ops::records::tail::Tail;
+    use crate::ops::{self, Command};
+    use crate::roster::{FIRST_GROUP, Settings};
+    use crate::{Format, Limits};
+
+    #[test]
+    fn a_group_that_has_given_up_entries_says_so_until_the_next_build() {
+        let mut state = GroupState::empty(FIRST_GROUP, &Settings::default());
+        state.found(None);
+        let mut has_lost_entries_after = |command| {
+            ops::apply(command, Index(5), &mut state, &Limits::default());
+            let Outcome::Admin(answer) = Indexer::default().backlog(b"P", &Tail::default(), &state) else {
+                panic!()
+            };
+            codec::decode::<Backlog>(&answer).unwrap().has_lost_entries
+        };
+        let switch =
+            |switches| Command::Index(IndexCommand::Switch(IndexBuild { switches, ..Default::default() }));
+        let commands = [
+            Command::Activate(Format::V8),
+            switch(1),
+            Command::EmptyLeaving(Fences::new(b"a", Some(b"b"))),
+            Command::EmptyLeaving(Fences::new(b"a", None)),
+            switch(3),
+        ];
+        assert_eq!(commands.map(&mut has_lost_entries_after), [false, false, false, true, false]);
     }
 }
