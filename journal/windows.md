@@ -134,3 +134,7 @@ A second version added the wait in the socket, and deferred stale work while a c
 | Looking one second ahead for growth | At twice the capacity, the p99 was 1,986 ms | One timeout ahead (under 250 ms) |
 | Keeping a window's worth of operations while shedding | With a hidden queue, refusals took 2.6 s | Keeping one |
 | Noting the queue's length as operations arrived | The length that renews the shedding grew by a quarter each second | Noting it after the refusals |
+
+## A panic that torture found
+
+The total forecast began afresh when the queues emptied, and the baseline of the shedding did not. The next overload then subtracted a larger count from a smaller one. Both are now forgotten together (`an_overload_that_follows_an_idle_moment_is_measured_afresh`).
