@@ -1,9 +1,11 @@
 //! Records leave, by command and by retention, and the tree shrinks behind them.
 
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use rightlink_client::ScanKey;
+use rightlink_local::Signal;
+use rightlink_wire::Op;
 
 use crate::support::*;
 
@@ -151,4 +153,32 @@ async fn expired_records_are_refused_for_exactly_as_long_as_the_retention_is_set
     let restored = cluster.run(&format!("restore {backup}")).fails(0, "Left out 2 records").stdout;
     assert!(restored.starts_with("Restored 2 records") && !restored.contains("already had"), "{restored}");
     assert_eq!(count(), 2);
+}
+
+/// Records expire early by as much as the cluster's clock has gained, if the wall clocks are ahead.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_clusters_clock_gains_nothing_when_machines_are_paused() {
+    let cluster = Cluster::up(3, "");
+    let load = Load::start(&cluster, 32, 8).await;
+    load.advance(500).await;
+    let reading = || {
+        // A failure has no stamp, and the machine that fails may be the furthest ahead.
+        let ask = |address: &String| {
+            let mut connection = RawConnection::open(address);
+            (0..100).find_map(|_| connection.insist(&Op::Get { key: key(1) }).stamp).unwrap()
+        };
+        cluster.local.addresses().iter().map(ask).max().unwrap().0
+    };
+    let began = Instant::now();
+    let first = reading();
+    for node in (0..3).cycle().take(150) {
+        assert!(cluster.local.signal(node, Signal::Pause));
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        assert!(cluster.local.signal(node, Signal::Resume));
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    // The span encloses both readings, so a slow computer only makes it longer. Readings are in whole milliseconds.
+    let (advance, span) = (reading() - first, began.elapsed().as_millis() as u64);
+    assert!(advance <= span + 2, "the clock advanced by {advance} ms in {span} ms");
+    load.finish().await;
 }

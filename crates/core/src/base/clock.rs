@@ -1,5 +1,7 @@
 //! The cluster's own clock, which stamps writes.
 
+use std::time::Duration;
+
 use rightlink_wire::Stamp;
 
 use crate::Time;
@@ -9,13 +11,15 @@ use crate::Time;
 pub struct Clock {
     reading: Stamp,
     read_at: Time,
+    /// When the latest envelope was read. That can be long after the `now` of its turn, if the process was paused between them.
+    arrived_at: Time,
     /// It stood still while the machine was down, so it is behind until it hears from another.
     is_set: bool,
 }
 
 impl Clock {
     pub fn new(now: Time, reading: Stamp) -> Clock {
-        Clock { reading, read_at: now, is_set: false }
+        Clock { reading, read_at: now, arrived_at: now, is_set: false }
     }
 
     pub fn read(&self, now: Time) -> Stamp {
@@ -27,10 +31,32 @@ impl Clock {
         self.is_set.then(|| self.read(now))
     }
 
+    pub fn note_arrival(&mut self, at: Time) {
+        self.arrived_at = at;
+    }
+
+    /// The clock shows at least `reading` from `now` on, but runs on from it only once it has arrived. Otherwise it would
+    /// gain the time between the two, and every machine would follow it.
     pub fn hear(&mut self, now: Time, reading: Stamp) {
         self.is_set = true;
-        if reading > self.read(now) {
-            (self.reading, self.read_at) = (reading, now);
+        let arrived_at = self.arrived_at.max(now);
+        if reading > self.read(arrived_at) {
+            (self.reading, self.read_at) = (reading, arrived_at);
+        } else if reading > self.read(now) {
+            let reached_at = self.read_at + Duration::from_millis(reading.0 - self.reading.0);
+            (self.reading, self.read_at) = (reading, reached_at);
         }
+    }
+}
+
+#[test]
+fn a_reading_from_after_the_turn_began_is_shown_at_once_and_gains_no_time() {
+    let at = |millis: u64| Time::from_micros(millis * 1000);
+    // A turn begins at 100 ms, and reads an envelope two seconds later. Its sender is a little behind, or ahead.
+    for (heard, second_later) in [(2_090, 3_100), (2_150, 3_150)] {
+        let mut clock = Clock::new(at(0), Stamp(0));
+        clock.note_arrival(at(2_100));
+        clock.hear(at(100), Stamp(heard));
+        assert_eq!((clock.read(at(100)), clock.read(at(3_100))), (Stamp(heard), Stamp(second_later)));
     }
 }

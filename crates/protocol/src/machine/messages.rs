@@ -23,6 +23,11 @@ use crate::storage::LogSeq;
 use crate::{MachineId, Moment, Start, Time};
 
 impl Machine {
+    /// Says when the next envelope was read, if that may be later than the `now` that comes with it.
+    pub fn note_arrival(&mut self, at: Time) {
+        self.env.clock.note_arrival(at);
+    }
+
     pub fn handle_envelope(&mut self, now: Time, envelope: Envelope) {
         self.env.set_time(now);
         if self.stands_aside() || self.is_leaving() {

@@ -315,6 +315,7 @@ impl Member {
             PeerEvent::Frame(peer, frame) => match codec::decode::<Envelope>(&frame) {
                 Ok(envelope) if envelope.from == peer => {
                     self.lonely_at = None;
+                    self.machine.note_arrival(Time::ZERO + self.epoch.elapsed());
                     self.machine.handle_envelope(time, envelope);
                 }
                 Ok(envelope) => {
