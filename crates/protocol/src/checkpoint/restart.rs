@@ -125,7 +125,8 @@ impl Recovery {
         let mut claims: BTreeMap<PageId, Page> =
             stored.into_iter().map(|id| (id, self.pages.adopt(id))).collect();
         let mut load = |node: Node<LeafRow>, pages: &mut Pages| {
-            node.map_leaf(|row| {
+            node.map_leaf(|mut row| {
+                row.restore_filter(pages);
                 Leaf::from_row(row, |id| claims.entry(id).or_insert_with(|| pages.adopt(id)).clone())
             })
         };

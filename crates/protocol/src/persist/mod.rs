@@ -10,6 +10,7 @@ mod wal_space;
 
 pub use self::identity::Lineage;
 pub use self::leaves::cache::Cache;
+pub use self::leaves::filter::KeyFilter;
 pub use self::leaves::pages::{Page, Pages, Unread};
 pub use self::wal::{Log, LogRecord, SWAMPED};
 pub use self::wal_space::Purpose;

@@ -124,7 +124,7 @@ fn leaves_are_sealed_only_after_the_upgrade_and_then_need_little_memory_even_aft
 }
 
 #[test]
-fn a_late_write_to_each_leaf_adds_no_node_and_one_page_to_a_lookup() -> Result {
+fn a_late_write_to_each_leaf_adds_no_node_and_no_page_to_the_lookup_of_another_key() -> Result {
     let mut stage = Stage::filled(Format::NEWEST)?;
     let before = stage.metadata_bytes();
     for late in (1..2 * RECORDS).step_by(16) {
@@ -133,11 +133,21 @@ fn a_late_write_to_each_leaf_adds_no_node_and_one_page_to_a_lookup() -> Result {
     }
     stage.world.run_for(60 * SECOND)?;
     assert!(stage.metadata_bytes() < 2 * before, "{} after {before}", stage.metadata_bytes());
+    stage
+        .world
+        .machines()
+        .into_iter()
+        .try_for_each(|id| stage.world.inject(Fault::Crash(id, Crash::Kill)))?;
+    stage.world.heal();
+    stage.world.run_for(10 * SECOND)?;
+    let mut extra_pages = 0;
     for number in (0..2 * RECORDS).step_by(97) {
         let read = stage.pages_read();
         assert_eq!(stage.holds(number)?, number % 2 == 0 || number % 16 == 1);
         assert!(stage.pages_read() <= read + 2);
+        extra_pages += u64::from(stage.pages_read() > read + 1 && number % 16 != 1);
     }
+    assert!(extra_pages <= 2, "{extra_pages} of 42 lookups read late records in vain");
     stage.finish(RECORDS + RECORDS / 8)
 }
 

@@ -38,13 +38,13 @@ impl<'a> Reader<'a> {
     }
 
     pub fn get(&mut self, key: &[u8]) -> Result<Outcome, Miss> {
-        let (.., records) = self.part(Point::At(key), 0)?;
+        let records = self.records_for(key)?;
         Ok(Outcome::Value(records.get(key).and_then(|record| record.value).map(Bytes::copy_from_slice)))
     }
 
     /// Reads a record with its revision.
     pub fn lookup(&mut self, key: &[u8]) -> Result<Outcome, Miss> {
-        let Some(record) = self.part(Point::At(key), 0)?.2.get(key) else { return Ok(Outcome::Value(None)) };
+        let Some(record) = self.records_for(key)?.get(key) else { return Ok(Outcome::Value(None)) };
         let value = Bytes::copy_from_slice(record.value.expect("an image holds no deletions"));
         Ok(Outcome::Found { value, revision: record.public_revision() })
     }
@@ -74,6 +74,15 @@ impl<'a> Reader<'a> {
             }
         }
         Ok(page_of(page.rows.finish(), cursor, scan))
+    }
+
+    /// See [`Nodes::fetch_key`].
+    #[inline]
+    fn records_for(&mut self, key: &[u8]) -> Result<&Arc<Records>, Miss> {
+        match self.nodes.fetch_key(key, self.pages, self.cache) {
+            Some((node, records)) if !node.leaving => records.map_err(Miss::Unread),
+            _ => Err(Miss::Elsewhere),
+        }
     }
 
     /// Returns the leaf at `point`, with its fences. In a segment, that is one of its leaves. See [`Nodes::fetch_part`].

@@ -1,5 +1,6 @@
 //! Leaves on their way between memory and the disk.
 
 pub(crate) mod cache;
+pub(crate) mod filter;
 pub(crate) mod pages;
 mod parts;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, LeafLimits, Point, Records};
 
+use super::filter::KeyFilter;
 use super::parts::Parts;
 use crate::Time;
 use crate::base::planted::planted;
@@ -105,6 +106,9 @@ pub struct Pages {
     /// A page has one read at a time, so the parts that one poll wants of it are asked for together.
     wanted_parts: BTreeMap<PageId, BTreeSet<PartRequest>>,
     arrived_parts: Parts<Time>,
+    /// The keys of segments' late pages, and the memory that those filters take.
+    filters: BTreeMap<PageId, KeyFilter>,
+    filter_bytes: usize,
     /// The parts of damaged pages that have failed since the whole page last did. The others may be sound.
     damaged_parts: BTreeMap<PageId, Vec<Fences>>,
     damaged: BTreeSet<PageId>,
@@ -124,7 +128,7 @@ impl Pages {
     pub fn metadata_bytes_beyond(&self, leaves: usize) -> usize {
         // Each claim holds the list to which it will be released.
         let claimed = Arc::strong_count(&self.released) - 1;
-        claimed.saturating_sub(leaves) * FURTHER_PAGE_BYTES
+        claimed.saturating_sub(leaves) * FURTHER_PAGE_BYTES + self.filter_bytes
     }
 
     pub fn save(&mut self, records: Arc<Records>) -> Page {
@@ -145,6 +149,16 @@ impl Pages {
         let page = self.save(records);
         self.unsubmitted_segments.push(page.id());
         page
+    }
+
+    /// Keeps a filter of the page's keys until the page is freed.
+    pub fn set_filter(&mut self, id: PageId, filter: KeyFilter) {
+        self.filter_bytes += filter.memory();
+        self.filter_bytes -= self.filters.insert(id, filter).map_or(0, |old| old.memory());
+    }
+
+    pub fn filter(&self, id: PageId) -> Option<&KeyFilter> {
+        self.filters.get(&id)
     }
 
     /// Returns the part of a page that covers `point`, or asks for it and for what lies `ahead`.
@@ -453,6 +467,12 @@ impl Pages {
                     || self.wanted_parts.contains_key(id)
             };
             write.free = released.extract_if(.., |id| !is_in_use(id)).collect();
+            self.filter_bytes -= write
+                .free
+                .iter()
+                .filter_map(|id| self.filters.remove(id))
+                .map(|old| old.memory())
+                .sum::<usize>();
             let stuck = released.iter().filter(|id| self.stuck.contains_key(id));
             write.free.iter().chain(stuck).for_each(|id| _ = self.damaged.remove(id));
         }

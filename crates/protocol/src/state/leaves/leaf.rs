@@ -15,7 +15,8 @@ use smallvec::SmallVec;
 
 use crate::Index;
 use crate::admin::recovery::{Delta, SoundPart};
-use crate::persist::{Page, Pages, Unread};
+use crate::base::extension::extension;
+use crate::persist::{KeyFilter, Page, Pages, Unread};
 use crate::storage::PageId;
 use crate::storage::segment::Share;
 
@@ -71,10 +72,29 @@ pub struct Size {
 
 /// A leaf as a checkpoint names it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct LeafRow {
     layers: Vec<Layer<PageId>>,
     size: Size,
     merged_at: Index,
+    #[serde(skip)]
+    ext: LeafRowExt,
+}
+
+extension! {
+    pub struct LeafRowExt for LeafRow {
+        /// The keys of a segment's last page, if that has its late records.
+        1 => late_keys: KeyFilter,
+    }
+}
+
+impl LeafRow {
+    /// Gives `pages` the filter that was saved with the row.
+    pub fn restore_filter(&mut self, pages: &mut Pages) {
+        if let Some(last) = self.layers.last().filter(|_| self.ext != LeafRowExt::default()) {
+            pages.set_filter(last.page, std::mem::take(&mut self.ext.late_keys));
+        }
+    }
 }
 
 impl<P> Layer<P> {
@@ -421,10 +441,14 @@ impl Leaf {
         if let Some(records) = unsaved.filter(|records| !records.is_empty()) {
             let is_all_upper = self.layers.len() == 1 && self.image.is_some() && !self.is_clipped();
             (self.changes, self.is_upper) = (is_all_upper.then(|| records.clone()), is_all_upper);
-            self.layers.push(Layer { page: pages.save(records), clip: None, as_of: changed_at });
+            let (filter, page) = (self.is_segment.then(|| KeyFilter::of(&records)), pages.save(records));
+            filter.into_iter().for_each(|filter| pages.set_filter(page.id(), filter));
+            self.layers.push(Layer { page, clip: None, as_of: changed_at });
         }
         let layers = self.layers.iter().map(|layer| layer.map_page(Page::id));
-        LeafRow { layers: layers.collect(), size: self.size(), merged_at: self.merged_at }
+        let late_keys = self.pages().last().filter(|_| self.is_segment).and_then(|page| pages.filter(page));
+        let ext = LeafRowExt { late_keys: late_keys.cloned().unwrap_or_default() };
+        LeafRow { layers: layers.collect(), size: self.size(), merged_at: self.merged_at, ext }
     }
 
     /// Replaces the pages that were made up to the entry `as_of` with `sound`, which has another replica's records for all

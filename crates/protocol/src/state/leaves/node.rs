@@ -184,6 +184,8 @@ impl Node {
     pub fn save_leaf(&mut self, pages: &mut Pages) -> LeafRow {
         let (changed_at, sealed) = (self.changed_at, self.ext.sealed);
         if self.is_segment() {
+            // A staged segment has not been told so by its group's nodes.
+            self.leaf_mut().set_segment(true);
             self.leaf_mut().lay_out(sealed, changed_at, pages);
         }
         self.leaf_mut().save(changed_at, pages)

@@ -379,6 +379,24 @@ impl Nodes {
         Some((node, fetched.map(|()| (node.fences(), image.expect("just fetched")))))
     }
 
+    /// Does as [`Nodes::fetch`] for the sake of one key. What the records hold for any other key is undefined.
+    #[inline]
+    pub fn fetch_key(
+        &mut self,
+        key: &[u8],
+        pages: &mut Pages,
+        cache: &mut Cache,
+    ) -> Option<(&Node, Result<&Arc<Records>, Unread>)> {
+        let node = &mut covering_slot(&mut self.levels, Level::LEAF, Point::At(key))?.node;
+        if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_segment()) {
+            let read = leaf.read_key(key, pages, cache).map(|records| self.opened.records = records);
+            return Some((node, read.map(|()| &self.opened.records)));
+        }
+        let fetched = self.index.fetch(self.group, node, pages, cache);
+        let image = node.leaf().and_then(Leaf::image);
+        Some((node, fetched.map(|()| image.expect("just fetched"))))
+    }
+
     /// Writes the segment at `point` again, or only its late records if that will do. What it reads does not enter the cache.
     pub fn tidy_segment(&mut self, point: Point<'_>, pages: &mut Pages) -> Result<(), Unread> {
         let Some(slot) = covering_slot(&mut self.levels, Level::LEAF, point) else { return Ok(()) };

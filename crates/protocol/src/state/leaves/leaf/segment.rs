@@ -149,6 +149,27 @@ impl Leaf {
         Ok(PagePart { fences, records: Arc::new(records) })
     }
 
+    /// Returns records that hold what this segment does for `key`, and anything for other keys. It reads a late page only if
+    /// that may have the key.
+    pub(crate) fn read_key(
+        &self,
+        key: &[u8],
+        pages: &mut Pages,
+        cache: &mut Cache,
+    ) -> Result<Arc<Records>, Unread> {
+        let may_hold = |layer: &&Layer<Page>| {
+            layer.covers(Point::At(key)) && pages.filter(layer.page.id()).is_none_or(|keys| keys.passes(key))
+        };
+        let layers: SmallVec<[_; 2]> = self.layers.iter().filter(may_hold).collect();
+        let parts = parts_at(layers.into_iter(), Point::At(key), Share::default(), pages, cache)?;
+        let mut stack = parts.iter().map(|(_, part)| &part.records).chain(self.patch());
+        let newest = stack.rfind(|records| records.get(key).is_some());
+        Ok(newest
+            .filter(|records| records.get(key).is_some_and(|record| record.value.is_some()))
+            .cloned()
+            .unwrap_or_default())
+    }
+
     /// Returns the first of these keys of a segment that have the same pages, and in each of those that is damaged the same leaf.
     /// So the damage to one leaf does not cost its neighbours.
     pub fn first_alike(&self, keys: &Fences, pages: &mut Pages) -> Result<Fences, Unread> {
