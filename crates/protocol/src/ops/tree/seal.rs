@@ -139,11 +139,14 @@ impl Sealer {
             !proposals.has_applied(*probe)
                 || node.is_some_and(|node| node.awaits_layout() && !node.is_unreadable(&env.storage.pages))
         });
-        let most = if is_hurried(nodes, env) { HURRIED_SEALS_AT_ONCE } else { SEALS_AT_ONCE };
+        let is_hurried = is_hurried(nodes, env);
+        let most = if is_hurried { HURRIED_SEALS_AT_ONCE } else { SEALS_AT_ONCE };
         for _ in (self.pending.len()..most).take(most / SEALS_AT_ONCE) {
             let Some((low, command)) = self.next_command(nodes, env) else { break };
             proposals.push(&command);
             self.pending.push((low, proposals.probe()));
+            // Requests wait while a replica writes a segment, so with time to spare there is one a tick.
+            self.looks *= usize::from(is_hurried);
         }
     }
 

@@ -74,8 +74,11 @@ impl LeafCompactor {
             let is_large = nodes.covering(Level::LEAF, Point::At(&low)).is_some_and(Node::awaits_layout);
             let weight = if is_large { TIDIES_A_SEGMENT } else { 1 };
             work += weight;
-            if let Err(unread @ Unread::Reading(_)) = tidy(Point::At(&low), nodes, env) {
-                self.reading.push((low, weight, unread));
+            match tidy(Point::At(&low), nodes, env) {
+                Err(unread @ Unread::Reading(_)) => self.reading.push((low, weight, unread)),
+                // That took milliseconds, so requests come before the next.
+                Ok(()) if is_large => return env.wake_at(env.now),
+                _ => {}
             }
         }
     }
