@@ -33,6 +33,36 @@ cost twice that. Smaller segments would take too much memory: 500 GB are 250,000
 A late write changes a whole segment, so a replica that had been away for seconds would have copied most of its group, and the feed would have read 2 MiB for each late record. Both now take only the late page. For the feed that needs the
 late page to hold every record newer than the seal on every replica. So a replica that lays a segment out writes those records in both pages.
 
+## Figures
+
+`tools/measure-size` with `--cache-mb 256` on one node, under 10,000 operations a second of the standard workload. Each is a single run, and no answer was wrong.
+
+| | 18.9 million records with `--leaf-records 2`, on a crowded box | 70 million ordinary records, 8.8 GB, with the file cache dropped every second, on a quiet box |
+|---|---|---|
+| Leaves made, and as `check` counts them afterwards | 18 million, and 9.5 million | 311,000 |
+| The load | 378 s | 173 s |
+| Metadata; peak memory, MiB | 22; 403 | 7; 488 |
+| From `kill -9` to the first answer; memory then, MiB | 1.1 s; 116 | 0.2 s; 73 |
+| Longest turn in ms: the load; steady; restart; `check`; a range delete | **223**; 18; **74**; **53**; 13 | 23; 7; 10; 12; 7 |
+| `check` | 4.1 s | 5.6 s |
+| A cold lookup: bytes asked of the system; read from the device | not measured | 14.3 KB; 18.1 KB, both with the scrub's share |
+
+Tiny leaves flatter the design: those 18 million became about 45,000 nodes, and 500 GB would be 250,000. By arithmetic these take 176 MB. **Nobody has run that many.**
+
+**The hot path.** Three nodes on 8 cores that they shared with the generator, with files in memory, 25 million records, a cache of 1,024 MiB, and 200,000 operations a second. Six runs each, beside a build that seals nothing:
+
+| | CPU an operation, µs | p99, ms | Peak, MiB |
+|---|---|---|---|
+| Never sealed | 22.6 to 23.7 | 9 to 12 | 1,242 |
+| Sealed, up to eight in a poll | 23.2 to 23.5, and 26.2 in the first | **19 to 30, and 151 in the first** | **1,343** |
+
+Three nodes that take all of that load get 600 late records a second each, where one of 300 would get 15. A group that is not short of memory now seals one segment a tick, and a replica writes one in a poll.
+
+**A lookup in two reads.** Most old segments have late records, which made a third read. A Bloom filter of 12 bits a key now spares that for all but the late keys themselves and about one in 300 others. It takes about 130 bytes a segment. Scans and conditional writes still read the late page.
+
+**The soak.** `tools/soak --minutes 21 --leaf-records 4 --rate 15000 --cache-mb 32 --kill-every 90`, which is 20 turnovers with late uploads and 14 kills. From the second minute on, samples a minute apart showed 98 to 136 MB of memory, 138 to 184 MB of disk and at most 234 open files.
+No answer was wrong and the tree was sound. But **the generator shed 23% of its requests**, so the live data varied by half. The box had a load of 100 to 190 on 32 cores, which we take to be the cause and did not prove. It should be repeated on a quiet one.
+
 ## What went wrong
 
 All on one node with `--leaf-records 2`, where a bulk load makes a leaf of each record, and `--cache-mb 256`. Single runs on a crowded box.
