@@ -37,9 +37,13 @@ Of two prunes, the one that goes further keeps only parts that the other keeps t
 ## What we got wrong
 
 - With every machine refusing, the first pass took up to six minutes, since a dead range is refused a leaf at a time. A pass now ends once nothing but refusals has come for a while.
+- **Bug 180.** We held that a conditional create keeps two writers to one history. But pruning frees a link's name. A follower was paused, another command added a link, and a prune merged that. The follower then
+  made the same link again, which nobody reads, and went on from it. The backup had one record of two, and `--verify` called it sound. A directory's lock prevents this, but a bucket has none.
+  A writer now reads `latest` after it has made a link, and stops if that is as far. Listing the files would be exact, but costs dozens of requests for each day of links, every five seconds.
 
 ## What is left
 
+- The check of bug 180 misses a second writer if one of the two stops between writing a link and writing `latest`, until the prune has ended. To notice that too, each link would have to name the one before.
 - Records that retention removes are never pruned, since the feed does not report expiry. Pruning could drop them by the retention's setting, but would then trust the clock of its computer with the only copy.
 - A pruning or a merging restore that is killed leaves its temporary directory.
 - Amazon's S3 and HTTPS were never tried. CI uses SeaweedFS over HTTP.

@@ -69,8 +69,7 @@ impl Chain {
         let manifest = archive.finished()?;
         let names: BTreeSet<Name> = archive.names()?.iter().filter_map(|name| name.parse().ok()).collect();
         let listed = names.iter().filter(|name| !matches!(name, Name::Part { .. })).map(|name| name.link());
-        let noted = archive.read_note::<(u64, Point)>(LATEST)?.map_or(0, |(number, _)| number);
-        let (keys, last) = (manifest.keys(), listed.fold(noted, u64::max));
+        let (keys, last) = (manifest.keys(), listed.fold(Chain::noted_last(archive)?, u64::max));
         let mut chain = Chain { archive: archive.clone(), keys, base: Link::of(manifest), last };
         if let Some(&base) = names.iter().rfind(|name| matches!(name, Name::Base(_))) {
             chain.base = chain.read(base)?;
@@ -117,7 +116,10 @@ impl Chain {
 
     pub fn append(&mut self, link: &Link) -> Result {
         assert_eq!(link.number, self.last + 1, "links are numbered without gaps");
-        if !self.archive.write_note(&Name::Link(link.number).to_string(), link, Clash::Fail)? {
+        // The name is also free if another writer's link has been pruned. Nobody would read this one then.
+        if !self.archive.write_note(&Name::Link(link.number).to_string(), link, Clash::Fail)?
+            || Chain::noted_last(&self.archive)? >= link.number
+        {
             return Err(self.archive.has_other_writer());
         }
         self.last = link.number;
@@ -148,10 +150,42 @@ impl Chain {
         crew.work_offline(&useless, |name| self.archive.remove(name)).map(drop)
     }
 
+    fn noted_last(archive: &Archive) -> Result<u64> {
+        Ok(archive.read_note::<(u64, Point)>(LATEST)?.map_or(0, |(number, _)| number))
+    }
+
     fn read(&self, name: Name) -> Result<Link> {
         let flawed = |flaw| self.archive.flawed(&name.to_string(), &flaw);
         let link: Link = self.archive.read_note(&name.to_string())?.ok_or_else(|| flawed(Flaw::Missing))?;
         let is_ours = link.origin == self.base.origin && link.number == name.link();
         is_ours.then_some(link).ok_or_else(|| flawed(Flaw::Swapped))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+    use rightlink_protocol::ClusterId;
+
+    use super::*;
+    use crate::target::Target;
+
+    /// Neither writer takes the directory's lock, as none can in a bucket.
+    #[test]
+    fn a_writer_that_has_fallen_behind_another_is_refused_although_the_links_between_were_pruned() {
+        let flags = Target::augment_args(clap::Command::new("")).get_matches_from([""]);
+        let (target, dir) = (Target::from_arg_matches(&flags).unwrap(), tempfile::tempdir().unwrap());
+        let archive = Archive::open(dir.path()).unwrap();
+        let origin = Origin { cluster: ClusterId(1), began: SystemTime::UNIX_EPOCH, retention: None };
+        archive.write_manifest(&Manifest { origin, parts: Some(Vec::new()), start: None }).unwrap();
+        let [mut stalled, mut other] = [(); 2].map(|()| Chain::open(&archive).unwrap());
+        let first = Link { number: 1, ..other.base.clone() };
+        other.append(&first).unwrap();
+        other.rebase(&first).unwrap();
+        Chain::open(&archive).unwrap().remove_superseded(&Crew::new(&target, 1)).unwrap();
+
+        let refusal = stalled.append(&Link { cursor: vec![7], ..first }).unwrap_err();
+        assert!(refusal.message.contains("another backup is writing"), "{}", refusal.message);
+        assert!(Chain::open(&archive).unwrap().last_link().unwrap().cursor.is_empty());
     }
 }
