@@ -206,8 +206,11 @@ impl Replicas {
         // A later start may be on a copy of the disk, and a lone founder has no other voter to keep the two from both
         // leading. A group that is being added can be given up instead, and another made.
         let is_optional = env.roster.groups.get(&group).is_some_and(|entry| entry.stage == Stage::Unborn);
+        // The founders stay listed until the first move ends. During that move, an earlier start may have dropped this replica.
+        let is_moving = env.roster.groups.get(&group).is_some_and(|entry| entry.reseating.is_some());
+        let may_resume = !is_optional && (!is_moving || is_roster_group(group));
         if founded_as
-            .is_some_and(|start| start == env.start || (!is_optional && self.checkpoints.has_run_as(start)))
+            .is_some_and(|start| start == env.start || (may_resume && self.checkpoints.has_run_as(start)))
             && has_first_state
             && !self.dropped.contains(&group)
         {

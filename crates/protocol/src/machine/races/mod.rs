@@ -11,6 +11,7 @@ mod disk;
 mod farewell;
 mod fills;
 mod forks;
+mod founders;
 mod incarnations;
 mod late_commands;
 mod memory;
