@@ -899,3 +899,35 @@ The client rightly said *refused*, since it had sent nothing. We did not find wh
 With another timing, seed 92302 took the watermarks of three machines of six, which shared no group at the time, and crashed the whole cluster so often that none was enrolled again. The restart check then never passed.
 That is the second refusal of the fault model, but the seeds' verdict accepted it only for lists of two and of four. It now accepts it for any list of which injuries have taken half, and still checks the history.
 That is weaker in one way: an enrolment that is merely slow could end in such a refusal unnoticed. A cluster that keeps its quorum must still enrol every machine before it counts as settled.
+
+A reader then narrowed it. A stop is excused only if some running machine has also failed to pass its restart check, which is the refusal that the fault model names. That holds for lists of two and four as well, so the verdict is stricter than it was at `621e0d2b`.
+In 45 stops that the wider excuse had covered, most in clusters founded on two machines, the narrower one held too. A simulated operator who forks there would be stricter still, and was not written.
+
+## The changes since `621e0d2b`
+
+A second reader compared every changed or removed test and judge with its old form. Unless a row says otherwise, they were read and not run.
+
+| Test or judge | Verdict |
+|---|---|
+| The seeds' excuse for lost electors | It was weaker, and is now stricter, as said above |
+| The simulated operator's `vouch` during an upgrade | Weaker. Half of the machines being bare is now enough, but the word is still given only where `status` asks for it |
+| The simulated disk's watermark | Kinder than the product. It lags only in the clusters that stage reboots, so other power cuts keep a watermark that a real one may not |
+| The simulated disk's digests | A crash left them queued, and none was served after it. Mended |
+| The seeds' copy of the feed | Stricter. Its pages go into the history, and a count is compared too. It excuses only keys that retention may have removed |
+| `a_feed_with_a_planted_bug_is_caught_by_some_seed`, and the script for `FeedIgnoresSteps` | As strict. Any broken history now counts, but those bugs touch only the feed |
+| `an_edge_is_asked_about_often_and_old_keys_once_a_second`, which no entry listed | As strict. Three tests replace it, and bound the longest pause where it counted requests |
+| `the_command_prints_late_uploads_and_deletes…`, which no entry listed | As strict. A restart makes it meet the same answer as before |
+| The client's tests of [overload](windows.md#replaced-tests) | Six are weaker, as that table says, and cannot be restored while nothing is shed before a deadline is missed. Two more things are looser: an unsent call may end as *no answer*, and the scanner may serve 499 calls and not 500 |
+| `a_lasting_excess_is_refused_long_before_its_deadline`, which no entry listed | Removed with the lane. The scanner's test has the same load, and demands about the same from 5.5 s on and not from 3 s. Weaker |
+| The tests of the pacer and of the queue's report | As strict, for the new rules |
+| `edges_move_on_…`, `edges_gather_on_few_hosts_…`, `disks_stay_even_…` | Weaker, as [the planner's entry](one-planner.md#replaced-tests) says. The first now judges its forwards by as few as 8 handoffs |
+| `machines_that_inherit_a_dead_leaders_groups_…` | About as strict. Both limits lie two thirds of the way from even to doing nothing |
+| `no_search_restarts_from_the_root…`, `dispersed_edges_stay_…`, `nothing_is_copied_when_every_disk_is_full` | As strict |
+| The test of bug 73 | It demands more of each run, but of 8 seeds. A fault that showed in one seed of five would pass one time in six |
+| The other tests that were expected to fail (56, 66, 85, 89, 106, and the tenfold step) | They now assert the same promises. That of 85 was split in two, since the server now has a part in it |
+| The two tests in `races/forks.rs` | Slightly weaker. They no longer notice a live group that is wrongly listed as unsalvaged |
+| The probe that overfills a leaf, and the test of a full memory | As strict. Each keeps its demand, and a new test covers sealing |
+| The tests of a failed import's late puts | Stricter. They cover a batch too |
+| The helper `verify` of the tests of damage | Stricter |
+| `a_check_reports_damage_on_any_replica…` | Slightly weaker. Its relay refuses the digests of runs, and no longer the copies that are read when those differ |
+| Python's lost answer, and the refusal of `s3://` | As strict |

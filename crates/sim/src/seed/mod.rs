@@ -156,7 +156,7 @@ fn run_cluster(mut plan: Plan, detail: Detail, rng: &mut Rng) -> Run {
     let verdict = catch_panic(|| match play(&plan, &mut world, rng) {
         Err(stuck)
             if stuck.broken == Broken::Progress
-                && (world.refuses_for_double_injury() || world.has_lost_electorate()) =>
+                && (world.refuses_for_double_injury() || world.refuses_for_lost_electorate()) =>
         {
             world.check_history()
         }

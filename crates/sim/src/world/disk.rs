@@ -536,6 +536,7 @@ impl Disk {
     pub fn crash(&mut self, rng: &mut Rng) -> Result<(), Violation> {
         let (appends, stores) = (std::mem::take(&mut self.appends), std::mem::take(&mut self.stores));
         (self.reads, self.wanted_parts, self.hung_reads, self.syncing, self.storing) = Default::default();
+        (self.digests, self.digesting) = Default::default();
         let landed = (rng.usize(..=appends.len()), rng.usize(..=stores.len()));
         let fits = self.health != DiskHealth::LogFull || frame_bytes(&appends) <= self.log_room_bytes;
         appends

@@ -136,6 +136,11 @@ impl World {
         self.roster().electorate().is_some_and(|electorate| !electorate.has_read_quorum(is_intact))
     }
 
+    /// Whether that has happened, and some machine has restarted since and cannot pass its restart check.
+    pub(crate) fn refuses_for_lost_electorate(&self) -> bool {
+        self.has_lost_electorate() && self.running().any(|(_, machine)| !machine.has_compared_rosters())
+    }
+
     fn is_intact(&self, machine: MachineId, id: ElectorId) -> bool {
         !self.ever_injured.contains(&machine) || self.elector_id(machine) == Some(id)
     }
