@@ -22,3 +22,5 @@ The roster's own group is exempt, since only the first roster of an era can foun
 | Keep the dropped groups on disk | It needs a new row, for a fact that the roster has already |
 
 `races/founders.rs` fails without the change. The seed is listed too, though any change of timing gives it other faults.
+
+When this was first run, the listed seed 76002095 failed on advice, with no wrong answer. Twenty seconds after every group had been proven, all six machines lost power and one stayed down. `status` gave no `vouch` for one group, which then refused.
