@@ -40,6 +40,41 @@ So one expiry lets all of a caller's queues shed that have overflowed, and those
 In the simulator, three machines have one busy group that serves about 3,000 a second (`sim/tests/sim/windows.rs`). Offered ten times that for 6 s, they served 4,283 a second with a p99 of 271 ms, and a second later nothing failed
 and the slowest answer took 16 ms. Kills, freezes and cuts at 70% failed nothing. The slowest answers took 141 to 503 ms, and 559 to 854 through proxies.
 
+### On real nodes
+
+**No run of the final code was on a quiet computer.** The one that was meant to be had 566 and 708 s of processor time withheld in 85 s, and is void: most of its fault runs were overloaded before their faults, and failed requests.
+All had files in memory and no warm-up, and no answer was wrong. Twelve nodes, or three, shared two cores. A fault struck the four busiest nodes that share no group, for 5 s.
+
+| Quiet EPYC | `dd5f42e6`, one run | An early version, without slow start, two runs |
+|---|---|---|
+| Scanners, 46,000/s, killed: failed; stall, ms | 1,118; 3,185 | 0, 0; 534, 1,781 |
+| The same, frozen | 36; 2,709 | 0, 0; 1,315, 351 |
+| Through proxies, 104,000/s: killed; frozen | 0; 143 and 593 | 0; 372, 261 and 302, 355 |
+| Pipelined, 197,000/s, killed | 0; 1,791 | **0, 221,612; 3,368, 4,919** |
+| The same, frozen | 0; 734 | 0, 0; 458, 616 |
+| Ten times the peak, scanners: served; p99, ms; normal after, s | 57,000; 89; 0.2 | 69,000, 84,000; 41, 39; 0.2 |
+| Pipelined, three nodes | 390,000; 287; 0.2 | 415,000, 503,000; 582, 467; 0.7, 0.5 |
+| Pipelined, twelve nodes | 270,000; 627; 1.0 | 354,000, 401,000; **1,524, 2,474; 1.7, over 2** |
+| 1,000,000/s at once on six nodes and eight cores: failed | 1,046,040 | 906,193, 811,076 |
+
+These are single runs of `23a3ddfd`, which has the planner too, built without link-time optimisation, on a computer with a load of about 35 on 32 cores.
+
+| Load | Result |
+|---|---|
+| Killed: scanners at 40,000/s; proxies at 60,000; pipelined at 150,000 | None failed. Stalls of **2,608, 1,645 and 1,006 ms**. The first two had stalls of a second before the fault |
+| Frozen, the same | None failed. Stalls of **1,281**, 669 and 589 ms |
+| Six nodes on nine cores at 500,000/s, the busiest killed | None failed. A stall of 89 ms |
+| 3,000,000/s pipelined on three nodes | 460,000 served, p99 367 ms, normal after 0.5 s |
+| 2,200,000/s pipelined on twelve | 321,000 served, **p99 2,392 ms**, normal after 0.3 s. No answer took over 500 ms after the fourth second |
+
+### What is left
+
+- The twelve nodes serve stale work in the first four seconds of an overload. With slow start for every flow, and before the planner, two runs had a p99 of 446 and 557 ms.
+  We suspect the window for keys without a route, which has since begun at its largest for the sake of clients behind proxies.
+- The faults need five runs each on a quiet computer, after a warm-up. So do twenty kills at 700,000 a second.
+- The generator takes about 6 µs an operation on a busy computer, so 2,500,000 a second needs 15 threads or more. We moved the router's timers and unsettled writes out of search trees, which had 13% of that, and did not measure the gain.
+- Resending the oldest operations first after a failover gained nothing in the simulator, where the longest wait went from 492 to 502 ms. It is in [patches/oldest-first.patch](patches/oldest-first.patch), and might help where machines read their connections in turns.
+
 ## What we got wrong
 
 | What we tried | What happened | What we changed |
