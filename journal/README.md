@@ -217,6 +217,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [120](bug-120-condition-fails-by-an-old-state.md) | A condition could fail by a state that a follower had left behind | fixed |
 | [106](bug-106-unborn-groups-outlast-elections.md) | Groups that were never born can stay for long | fixed |
 | [164](bug-164-dead-former-member-is-awaited.md) | A group stayed on two copies, waiting for a dead former member | fixed |
+| [165](bug-165-a-copy-waits-for-its-own-vote.md) | A copy waited for a leader that could not commit without it | fixed |
 | [170](bug-170-the-clusters-clock-gains.md) | The cluster's clock gained, so records could expire early | fixed |
 | [181](bug-181-a-group-is-founded-twice.md) | A founder that had left its group founded it again, and a fork counted it as intact | fixed |
 | [130](bug-130-old-members-take-over-the-roster.md) | Old members can take over the roster's group | fixed |
