@@ -27,6 +27,22 @@ stored and another begins, which bounds the temporary files at 4 GiB. A later se
 - Each record's write id depends on its place in the stretch, whether or not its batch was taken. Two imports of one input that share their numbers must mean the same write by each.
 - Lines are parsed on up to eight threads. One thread still finds where they end, since a quoted field of CSV may span lines.
 
+## Figures
+
+These are thousands of records a second from `tools/measure-bulk`: 3 million records, three nodes on 8 cores, and every record compared afterwards.
+
+| | Sorted | Shuffled | `restore` |
+|---|---|---|---|
+| `53923e61`, quiet 32-core EPYC, one run | not kept | not kept | 645 |
+| `23a3ddfd`, the same sitting | not kept | not kept | 1,534 and 1,423 |
+| The first build with batches, on a computer with a load of 17 to 42, one run | 556 | 480 | 1,110 |
+| The same build, with a load of 107 and its data in memory | 525 | 580 | 679 |
+
+A filter on the output dropped the quiet runs' figures for `import`, so its goals of 3 and 6 times are **not shown**. That first build also lacks the append without a search, which was 8% of the nodes' samples.
+A sorted import is half as fast as a restore. It reads its input through once before it sends anything, and parsing cost about 2 µs a record for the two passes.
+
+By hand, shuffled inputs with a tenth of their keys repeated were stored exactly: while two nodes were killed in turn, twice over, into nodes of `53923e61`, and with values of 4 and 60 KB. No input was long enough for a second section.
+
 ## Replaced tests
 
 - `a_repeated_key_waits_for_its_earlier_write` tested a mechanism that is gone: no stretch has a key twice. `other_lines_are_sorted_and_wait_for_those_before_and_only_the_last_of_a_key_stays` and the process tests of "the last line wins" cover its purpose.

@@ -39,3 +39,9 @@ A scan of a quiet leaf used to be *lent* to the I/O thread. But the budgets of r
 
 The profile is flat. `memcpy` leads with about a tenth, for a scan's rows (twice), a split's records, and `Request` and `Response`, which are each moved four or five times. Leaves that hold several depots have hints that tie, and
 a search of one visits several records. That is 500 instructions and many cache misses in a young cluster, and ends once each depot has filled a leaf. Each write also looks its leaf up once more than it must, for `obstacle_to_write`.
+
+## The peak did not follow
+
+On a quiet 32-core EPYC, three nodes on 8 cores were offered 1,600,000 operations a second for 6 s, with `tools/measure`. `53923e61` served 861,000 at 5.6 µs, in one run. `23a3ddfd`, which has these changes and many others, served 528,000,
+812,000 and 942,000, at 8.1, 5.8 and 5.3 µs. The goal was 1.6 times, so it is missed, and these changes were never timed alone on real nodes. The worse runs had more hops (1.28, 1.09 and 1.004 a request) and more handoffs (157, 154 and 104, against 95).
+So we suspect placement and routing under overload more than the cost of an operation. That was not tested.

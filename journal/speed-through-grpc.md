@@ -17,3 +17,15 @@ Filling in one message cost 1.0. So batches are built in place, and a record's s
 
 Under `h2load`, about a fifth of the gateway's samples were in `axum`'s five middleware layers, each of which cloned and boxed all beneath it for every call, and more in the allocator on their behalf. The checks are now one function
 (`gateway/src/front.rs`), and the store's calls skip the router. What is left is spread over `h2`, `hyper`, `tonic`, a task for each call, and the client's queue.
+
+## Figures
+
+These are thousands a second, on a quiet 32-core EPYC, with three nodes on 8 cores. `53923e61` ran once, with its own Python package, and `23a3ddfd` three times in the same sitting.
+
+| | `53923e61` | Now | Goal |
+|---|---|---|---|
+| `put_many` of 100,000 records (`tools/measure-python`) | 50 | 78, 85, 81 | 3 times: missed |
+| `get_many` | 34 | 114, 113, 116 | 5 times: missed |
+| `Get` of one key, from `h2load` with 1,800 calls in flight, for 3 s. Its answers were not checked | 183 | 216, 223, 214 | 2 times: missed |
+
+The standard workload was not run over gRPC.
