@@ -324,6 +324,7 @@ impl<T> Router<T> {
         }
         if let Some(route) = &response.route {
             self.learn(route);
+            self.admission.windows.handle_route(now);
         }
         let may_be_cut_off = matches!(&response.outcome, Outcome::Failed(failure) if failure.may_be_cut_off);
         if may_be_cut_off {

@@ -37,6 +37,8 @@ pub struct Windows {
     /// How many of them have no room, unless silence has made some.
     full: usize,
     sweep_at: Time,
+    /// The client has been taught a route, so it is not behind a proxy.
+    knows_routes: bool,
 }
 
 #[derive(Default)]
@@ -97,7 +99,7 @@ impl Windows {
                 places: (window.size_at(now, flow) as usize).saturating_sub(window.in_flight(flow)),
                 needs: window.time_needed(now),
             },
-            None => Room { places: first_size(flow) as usize, needs: Duration::ZERO },
+            None => Room { places: self.new_size(flow) as usize, needs: Duration::ZERO },
         }
     }
 
@@ -137,6 +139,20 @@ impl Windows {
         });
     }
 
+    /// Notes that a route has been learned. Keys without one are forwarded from then on, and begin slowly like any others.
+    pub fn handle_route(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.knows_routes, true) {
+            for flow in self.windows.keys().copied().collect::<Vec<_>>() {
+                self.update(now, flow, |window| window.size = window.size.min(first_size(flow)));
+            }
+        }
+    }
+
+    /// Behind a proxy, requests that get no answer may be for one range among many, and must not hold the others back.
+    fn new_size(&self, flow: Flow) -> f64 {
+        if self.knows_routes { first_size(flow) } else { largest(flow) }
+    }
+
     /// Returns what the flow's leader has lately refused.
     pub fn overload(&self, flow: Flow) -> Overload {
         self.windows.get(&flow).map(|window| window.overload).unwrap_or_default()
@@ -148,13 +164,14 @@ impl Windows {
     }
 
     fn update<R>(&mut self, now: Time, flow: Flow, change: impl FnOnce(&mut Window) -> R) -> R {
+        let size = self.new_size(flow);
         let entry = self.windows.entry(flow);
         let index = entry.index();
-        let window = entry.or_insert_with(|| Window { size: first_size(flow), ..Window::default() });
+        let window = entry.or_insert_with(|| Window { size, ..Window::default() });
         self.full -= usize::from(window.places(flow) == 0);
         let result = change(window);
         self.full += usize::from(window.places(flow) == 0);
-        if window.taken == 0 && window.size == first_size(flow) && window.overload.is_calm(now) {
+        if window.taken == 0 && window.size == size && window.overload.is_calm(now) {
             self.windows.swap_remove_index(index);
         }
         result
@@ -165,9 +182,8 @@ fn largest(flow: Flow) -> f64 {
     flow.lane.max_in_flight.max(1).into()
 }
 
-/// Without a route, requests that get no answer may be for one range among many, and must not hold the others back.
 fn first_size(flow: Flow) -> f64 {
-    let (share, least) = if flow.group.is_some() { FIRST_SIZE } else { (1.0, 0.0) };
+    let (share, least) = FIRST_SIZE;
     (share * largest(flow)).max(least).min(largest(flow))
 }
 
