@@ -8,4 +8,7 @@ But the leader could commit 391 only with that follower, which could take no ent
 A follower now gives its copy up if the leader is unfit and the other replicas that take part are no majority. It then copies afresh from what the leader has.
 Giving up whenever a leader is unfit would be simpler, but every new leader is so for a moment, and a copy may have taken many minutes.
 
-The seed is the only test, and a later change may alter its course again. A script that stages the two indexes is still to be written.
+Giving up after 40 unfit answers, which take 2 s, was built too, and passes the same tests ([the patch](patches/count-unfit-leaders.patch)). It needs a threshold, and waits longer.
+The better cure would tell the leader that the state which the copy saw is committed. That keeps the copy, so a large group would serve much sooner, but it needs a new message and is not built.
+
+Killing the leader during a copy under load is enough, as `a_copy_ends_although_it_has_seen_more_than_the_new_leader_knows_to_be_committed` shows. It fails without either change.

@@ -23,4 +23,4 @@ The roster's own group is exempt, since only the first roster of an era can foun
 
 `races/founders.rs` fails without the change. The seed is listed too, though any change of timing gives it other faults.
 
-When this was first run, the listed seed 76002095 failed on advice, with no wrong answer. Twenty seconds after every group had been proven, all six machines lost power and one stayed down. `status` gave no `vouch` for one group, which then refused.
+When this landed, the listed seed 76002095 failed. That was [bug 165](bug-165-a-copy-waits-for-its-own-vote.md).

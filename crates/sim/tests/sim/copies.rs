@@ -225,6 +225,30 @@ fn one_source_is_enough() -> Result {
     copying.finish()
 }
 
+/// Bug 165. The new leader cannot commit without the receiver, and so cannot reach the state that the copy has seen.
+#[test]
+fn a_copy_ends_although_it_has_seen_more_than_the_new_leader_knows_to_be_committed() -> Result {
+    let mut copying = Copying::begin(7, Format::V8, None)?;
+    copying.run_until(|copying| copying.count(Moment::CopiedFromFollower) > 0)?;
+    let (leader, helper, receiver) = (copying.leader, copying.helper, copying.receiver);
+    let applied = |copying: &Copying, machine| copying.replica(machine).expect("it is up").applied;
+    let client = copying.world.add_client(ClientKind::Smart(vec![leader]));
+    while applied(&copying, leader) <= applied(&copying, helper) {
+        let put = copying.put(0);
+        copying.world.submit(client, put, SECOND);
+        copying.world.run_for(SECOND / 10_000)?;
+    }
+    copying.world.inject(Fault::Cut(vec![Party::Machine(leader)], vec![Party::Machine(helper)]))?;
+    copying.world.run_for(SECOND / 100)?;
+    assert!(applied(&copying, leader) > applied(&copying, helper));
+    assert!(applied(&copying, helper) > applied(&copying, receiver));
+    copying.world.inject(Fault::Crash(leader, Crash::Kill))?;
+    copying.world.run_for(10 * SECOND)?;
+    assert_eq!(applied(&copying, receiver), applied(&copying, helper));
+    copying.write(0..1)?;
+    copying.finish()
+}
+
 /// The simulator fails any run in which such a cluster sends or stores anything new.
 #[test]
 fn a_cluster_of_format_7_copies_with_one_snapshot() -> Result {
