@@ -74,18 +74,21 @@ A machine with a replica of a dead group named only one leaf in its refusal, so 
 
 ## What it costs
 
-`tools/measure-feed` ran three nodes on 8 cores of a quiet machine with 32, at 500,000 pipelined operations a second, three times for each build. Every reader is a `changes --follow --json` of one depot, with its cursor in memory.
-A delay runs from the exit of a `put` to its line. This was before the next span was hastened, and before lines were written in one pass.
+`tools/measure-feed` ran `7de6073a` on three nodes with 8 cores of a quiet machine with 32, at 500,000 pipelined operations a second. Both runs of each case are shown, and each was timed for 7 s.
+Every reader is a `changes --follow --json` of one depot, with its cursor in memory. One reader of the busiest depot is timed, from the exit of a `put` to its line. Nothing checks that the others keep up.
 
-| | The first pacing, and no changes in memory | With both |
-|---|---|---|
-| The nodes' cores with no reader | 6.16, 5.59, 5.66 | 5.78, 5.71, 5.69 |
-| One reader: p99 at the busiest edge, ms | 396, 242, 19 | 471, 60, 29 |
-| One reader: the slowest late upload, ms | 940, 862, 839 | 139, 222, 395 |
-| 1,000 readers: the nodes' cores | 6.45, 6.46, 6.39 | 6.09, 6.11, 6.11 |
-| 1,000 readers: the workload's p99, ms | 37, 23, 32 | 1,843, 26, 17 |
+| | No reader | One | 1,000 |
+|---|---|---|---|
+| The nodes' cores | 5.66, 5.72 | 5.64, 5.68 | 6.17, 6.00 |
+| p99 at the busiest edge, ms (268 to 461 scans a run) | | 15, 15 | 18, 25 |
+| The slowest late upload, ms (29 to 51 a run) | | 336, 415 | 259, 386 |
+| The workload's median, ms | 2.7, 3.6 | 2.8, 3.2 | 5.4, 6.0 |
+| The workload's p99, ms | 9, 860 | 185, 64 | 51, 237 |
 
-**The last two rows prove nothing,** since the readers did not keep up on their 16 cores, and the timed one never saw its scans.
+A thousand readers took 9% and 5% more of the nodes' processors and none of the rate, but **they nearly doubled the workload's median**. Its p99 varies too much to say anything.
+
+Before leaders kept changes in memory, one reader's p99 was 396, 242 and 19 ms. With them, but before the next span was hastened and lines were written in one pass, it was 471, 60 and 29 ms.
+With no reader those two builds took 6.16, 5.59 and 5.66 cores, and 5.78, 5.71 and 5.69.
 
 ## What is left
 

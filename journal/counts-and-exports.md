@@ -35,11 +35,12 @@ A test of the CSV found that our last time of a scan was a second beyond what th
 
 ## What it costs
 
-One run of `tools/measure-queries` on three nodes, on a machine with 32 cores and a load average of 160, with 3 million records in memory whose values are not text:
+One run of `tools/measure-queries` of `7de6073a`, on three nodes with 8 cores of a quiet machine with 32. The values are not text. Times are in seconds.
 
-| `count` | `--by hour` | `scan --csv` | The same, a range at a time | `scan --json` | Python's count | Python's export of 154,000 |
-|---|---|---|---|---|---|---|
-| 0.12 s | 0.13 s | 1.0 s | 1.7 s | 6.2 s | 0.06 s | 0.19 s |
+| Records | `count` | `--by hour` | `scan --csv` | The same, a range at a time | `scan --json` | `changes --json` | Python's count | Python's export of a twentieth |
+|---|---|---|---|---|---|---|---|---|
+| 100,000 | 0.010 | 0.009 | 0.055 | 0.087 | 0.19 | 0.26 | 0.004 | 0.026 |
+| 10 million | 0.28 | 0.26 | 4.1 | 9.6 | 17.8 | 25.4 | 0.24 | 0.72 |
 
 ## What is left
 

@@ -48,14 +48,19 @@ Each is also caught by one of the first 60 seeds. Our first two scripts missed t
 
 ## What it costs
 
-One run of `tools/measure-queries` on three nodes, on a machine with 32 cores and a load average of 160, with 3 million records:
+One run of `tools/measure-queries` of `7de6073a`, on three nodes with 8 cores of a quiet machine with 32. Pairs of times are a median and a p99.
 
-| | |
-|---|---|
-| The first build | 19.7 s, and 33 s of processor time, which is 11 µs a record over all three replicas |
-| Disk | 49 bytes a record on each replica, beside 138 for the record |
-| `where` when idle, median and p99 | 1.2 and 10.3 ms from Python; 13.6 and 25.3 ms as a command |
-| The standard workload at 50,000 a second, off and on | 19.7 and 31.1 µs an operation. Its p99 was 93 and 168 ms, and that of `where` 130 ms |
+| | 100,000 records | 10 million |
+|---|---|---|
+| The first build, and its processor time over all three replicas | 0.9 s, 1 s | 49 s, 201 s |
+| Disk over all three replicas, before and after | 279 and 280 MB | 4,475 and 5,979 MB, or 50 bytes a record on each |
+| `where` when idle, from Python | 1.2 and 1.7 ms | 2.3 and 4.1 ms |
+| The same as a command | 6.3 and 8.8 ms | 7.7 and 11.0 ms |
+| `where` beside the standard workload at 50,000 a second | 2.1 and 6.4 ms | 3.7 and 25.5 ms |
+| That workload's processor time for an operation, off and on | 70.9 and 70.5 µs | 83.8 and 99.5 µs |
+| Its p99, off and on | 2.7 and 4.9 ms | 7.6 and 14.3 ms |
+
+On an overloaded machine with 3 million records, the same workload took 19.7 µs an operation with the index off and 31.1 µs with it on. It was not run at 500,000 a second with the index on.
 
 ## What is left
 
