@@ -66,6 +66,27 @@ The same settings fell from 731 to 534 as the cluster aged and its cache filled,
 **The stalls of a second or two are backlogs, not pauses.** In the pipelined runs above with a p99 of seconds, no turn took over 102 ms and no sync over 103, and requests waited under 180 ms in a node's queue.
 The rest of the wait was in the clients, because the protocol threads served less than was offered. We infer the same of the older runs at 700,000, which was about their limit.
 
+## The second sitting
+
+`7de6073a`, which has the growing turns and the pause when cores are short, in turn with `53923e61`. Each run had a fresh cluster, its own build's generator, a million records and 6 s of load. No answer was wrong.
+**The host withheld 36 to 100 s of processor time in the rounds marked \***, and about one in the others. The differences are those of all the changes between the two builds. The 0.6 ms between turns was not measured by itself.
+
+| Load | Figure | `53923e61` | `7de6073a` |
+|---|---|---|---|
+| 1,800,000/s pipelined | thousands served | 608\*, 664\*, 944 | 454\*, 966, 872 |
+| 600,000/s pipelined | lookups' median | 6.8\*, 9.1\*, 3.8 | 4.6\*, 2.6, 2.5 |
+| | p99 | 1,139\*, 1,229\*, 20 | 71\*, 117, 114 |
+| 170,000/s with TLS | failed | 278,247\*, 4,313\*, 18,539 | 106\*, 0, 0 |
+| | p99 | 5,014\*, 2,720\*, 5,014 | 3,736\*, 1,860, 938 |
+| 100,000/s from scanners | medians; p99 | | 1.9 and 2.9; 12\* |
+| 900,000/s pipelined | thousands served | | 483\* |
+| 6 nodes on 12 cores, 700,000/s, the busiest killed | failed; longest stall | | none; 517 |
+| 500,000/s with TLS, 8 proxies on 13 cores | thousands served; proxies' µs | | 329; 33 |
+
+So the peak is level with the old build's again, and no higher. **In the undisturbed rounds the p99 at 600,000 is worse than it was,** with stalls of 452 and 696 ms against 56. We did not keep the timelines, and do not know whether those fell in the first second, while edges are placed.
+The old build's runs at 600,000 had a p99 above a second only while the host withheld time, which is a second cause of such stalls.
+More cores did not help the proxies, so the 14 reckoned above is too few. They have no rest when cores are short, and used to nap while they served their own sockets. Try that first.
+
 ## Idle nodes: a failure
 
 An idle node wakes 40 times a second, and three in four of those follow a heartbeat or gossip. [This patch](patches/idle-polls.patch), for `c118a7c9`, skips the poll after them.
