@@ -46,6 +46,7 @@ Of two prunes, the one that goes further keeps only parts that the other keeps t
 - The check of bug 180 misses a second writer if one of the two stops between writing a link and writing `latest`, until the prune has ended. To notice that too, each link would have to name the one before.
 - Records that retention removes are never pruned, since the feed does not report expiry. Pruning could drop them by the retention's setting, but would then trust the clock of its computer with the only copy.
 - A pruning or a merging restore that is killed leaves its temporary directory.
+- The figures have not been taken. `tools/measure-backup` has run only with a debug build, 170,000 records and 6,000 inserts a second, where the backup was at most 5.1 s behind and restored exactly.
 - Amazon's S3 and HTTPS were never tried. CI uses SeaweedFS over HTTP.
 
 ## Replaced tests
