@@ -39,11 +39,12 @@ Of two prunes, the one that goes further keeps only parts that the other keeps t
 - With every machine refusing, the first pass took up to six minutes, since a dead range is refused a leaf at a time. A pass now ends once nothing but refusals has come for a while.
 - **Bug 180.** We held that a conditional create keeps two writers to one history. But pruning frees a link's name. A follower was paused, another command added a link, and a prune merged that. The follower then
   made the same link again, which nobody reads, and went on from it. The backup had one record of two, and `--verify` called it sound. A directory's lock prevents this, but a bucket has none.
-  A writer now reads `latest` after it has made a link, and stops if that is as far. Listing the files would be exact, but costs dozens of requests for each day of links, every five seconds.
+  Listing the files after each link would be exact, but costs dozens of requests for each day of links, every five seconds. So the first mend read `latest`, and missed a writer that had stopped between its link and `latest`.
+  Links that name the one before would let a reader notice, but the follower would go on writing a backup that cannot be restored. Now a prune first puts an empty file with its link's number into the folder `pruned`, and
+  a writer lists that folder after each link. A name is freed only after that file exists, and the furthest such file is never removed, so the check is exact, for one request.
 
 ## What is left
 
-- The check of bug 180 misses a second writer if one of the two stops between writing a link and writing `latest`, until the prune has ended. To notice that too, each link would have to name the one before.
 - Records that retention removes are never pruned, since the feed does not report expiry. Pruning could drop them by the retention's setting, but would then trust the clock of its computer with the only copy.
 - A pruning or a merging restore that is killed leaves its temporary directory.
 - The figures have not been taken. `tools/measure-backup` has run only with a debug build, 170,000 records and 6,000 inserts a second, where the backup was at most 5.1 s behind and restored exactly.

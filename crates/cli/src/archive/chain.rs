@@ -3,13 +3,14 @@
 //! A link is committed by creating its file, which fails if that exists. So two writers cannot make two histories.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::time::SystemTime;
 
 use rightlink_tree::Fences;
 use serde::{Deserialize, Serialize};
 
 use super::file::Flaw;
-use super::names::{self, LATEST, Name};
+use super::names::{self, LATEST, Name, PRUNED};
 use super::store::Clash;
 use super::{Archive, Listed, Manifest, Origin};
 use crate::crew::Crew;
@@ -116,14 +117,22 @@ impl Chain {
 
     pub fn append(&mut self, link: &Link) -> Result {
         assert_eq!(link.number, self.last + 1, "links are numbered without gaps");
-        // The name is also free if another writer's link has been pruned. Nobody would read this one then.
         if !self.archive.write_note(&Name::Link(link.number).to_string(), link, Clash::Fail)?
-            || Chain::noted_last(&self.archive)? >= link.number
+            || self.was_passed_over(link)?
         {
             return Err(self.archive.has_other_writer());
         }
         self.last = link.number;
         self.archive.write_note(LATEST, &(link.number, link.point), Clash::Replace).map(drop)
+    }
+
+    /// Returns whether this link's name was free only because another writer's link has been pruned. Nobody would read it then.
+    fn was_passed_over(&self, link: &Link) -> Result<bool> {
+        if self.prunings()?.iter().all(|name| name.link() < link.number) {
+            return Ok(false);
+        }
+        let base = Chain::open(&self.archive)?.base;
+        Ok((base.number, &base.cursor) != (link.number, &link.cursor))
     }
 
     /// Makes `base` stand for all links up to its number.
@@ -147,7 +156,28 @@ impl Chain {
                 .is_some_and(|name| name.link() <= self.base.number)
         };
         let useless: Vec<_> = self.archive.names()?.into_iter().filter(is_useless).collect();
+        if self.base.number > 0 {
+            self.announce_pruning()?;
+        }
         crew.work_offline(&useless, |name| self.archive.remove(name)).map(drop)
+    }
+
+    /// Tells writers up to which link names may be free again. The folder is theirs to list, so it keeps only the furthest.
+    fn announce_pruning(&self) -> Result {
+        let (folder, name) = (self.archive.inner(PRUNED), Name::Base(self.base.number));
+        folder.make()?;
+        folder.commit(&name.to_string(), Vec::new(), Clash::Replace)?;
+        let mut earlier = self.prunings()?.into_iter().filter(|other| *other < name);
+        earlier.try_for_each(|other| folder.remove(&other.to_string()))
+    }
+
+    fn prunings(&self) -> Result<Vec<Name>> {
+        let folder = self.archive.inner(PRUNED);
+        match folder.store.names() {
+            Ok(names) => Ok(names.iter().filter_map(|name| name.parse().ok()).collect()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            Err(error) => Err(folder.unusable("list", &error)),
+        }
     }
 
     fn noted_last(archive: &Archive) -> Result<u64> {
@@ -170,22 +200,47 @@ mod tests {
     use super::*;
     use crate::target::Target;
 
-    /// Neither writer takes the directory's lock, as none can in a bucket.
-    #[test]
-    fn a_writer_that_has_fallen_behind_another_is_refused_although_the_links_between_were_pruned() {
-        let flags = Target::augment_args(clap::Command::new("")).get_matches_from([""]);
-        let (target, dir) = (Target::from_arg_matches(&flags).unwrap(), tempfile::tempdir().unwrap());
+    /// Two writers of a new backup, and a first link for it. Neither takes the directory's lock, as none can in a bucket.
+    fn two_writers(dir: &tempfile::TempDir) -> ([Chain; 2], Link) {
         let archive = Archive::open(dir.path()).unwrap();
         let origin = Origin { cluster: ClusterId(1), began: SystemTime::UNIX_EPOCH, retention: None };
         archive.write_manifest(&Manifest { origin, parts: Some(Vec::new()), start: None }).unwrap();
-        let [mut stalled, mut other] = [(); 2].map(|()| Chain::open(&archive).unwrap());
-        let first = Link { number: 1, ..other.base.clone() };
-        other.append(&first).unwrap();
-        other.rebase(&first).unwrap();
-        Chain::open(&archive).unwrap().remove_superseded(&Crew::new(&target, 1)).unwrap();
+        let writers = [(); 2].map(|()| Chain::open(&archive).unwrap());
+        let first = Link { number: 1, ..writers[0].base.clone() };
+        (writers, first)
+    }
 
-        let refusal = stalled.append(&Link { cursor: vec![7], ..first }).unwrap_err();
-        assert!(refusal.message.contains("another backup is writing"), "{}", refusal.message);
-        assert!(Chain::open(&archive).unwrap().last_link().unwrap().cursor.is_empty());
+    fn prune_to(chain: &Chain, link: &Link) {
+        let flags = Target::augment_args(clap::Command::new("")).get_matches_from([""]);
+        let target = Target::from_arg_matches(&flags).unwrap();
+        chain.rebase(link).unwrap();
+        Chain::open(&chain.archive).unwrap().remove_superseded(&Crew::new(&target, 1)).unwrap();
+    }
+
+    #[test]
+    fn a_writer_that_has_fallen_behind_another_is_refused_although_the_links_between_were_pruned() {
+        for other_died_before_it_wrote_latest in [false, true] {
+            let dir = tempfile::tempdir().unwrap();
+            let ([mut stalled, mut other], first) = two_writers(&dir);
+            other.append(&first).unwrap();
+            if other_died_before_it_wrote_latest {
+                other.archive.remove(LATEST).unwrap();
+            }
+            prune_to(&other, &first);
+
+            let refusal = stalled.append(&Link { cursor: vec![7], ..first }).unwrap_err();
+            assert!(refusal.message.contains("another backup is writing"), "{}", refusal.message);
+            assert!(Chain::open(&other.archive).unwrap().last_link().unwrap().cursor.is_empty());
+        }
+    }
+
+    #[test]
+    fn a_writer_goes_on_if_its_own_link_is_pruned_at_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let ([mut writer, pruner], first) = two_writers(&dir);
+        prune_to(&pruner, &first);
+        writer.append(&first).unwrap();
+        writer.append(&Link { number: 2, cursor: vec![7], ..first }).unwrap();
+        assert_eq!(Chain::open(&writer.archive).unwrap().last_link().unwrap().cursor, [7]);
     }
 }

@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 pub const MANIFEST: &str = "manifest";
 pub const LATEST: &str = "latest";
+pub const PRUNED: &str = "pruned";
 pub const SHARES: &str = "shares";
 /// The ending of a file that is still being written.
 pub const PARTIAL: &str = ".partial";

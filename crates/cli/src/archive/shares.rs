@@ -63,7 +63,7 @@ impl Archive {
     pub fn join(&self, share: Share, cluster: ClusterId, cuts: &BTreeSet<Key>) -> Result<(Archive, Fences)> {
         let refuse =
             |problem: String| Err(Exit::BadInput.because(format!("{problem}. Nothing was changed.")));
-        self.store.make().map_err(|error| self.unusable("make", &error))?;
+        self.make()?;
         // Another computer may divide the keys at any moment, so what else is here is looked at first.
         let occupant = self.occupant()?;
         let division = match self.read_note::<Division>(SHARES)? {
@@ -95,7 +95,7 @@ impl Archive {
     }
 
     fn share(&self, number: usize) -> Archive {
-        Archive { store: self.store.inner(&format!("share-{number}")), cipher: self.cipher.clone() }
+        self.inner(&format!("share-{number}"))
     }
 }
 
