@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Installs what ./demo, ./test and CI need, or names the command that does. They source this file.
 
-export PATH="${CARGO_HOME:-$HOME/.cargo}/bin:$PATH:/usr/sbin:/sbin"
+export PATH="${CARGO_HOME:-$HOME/.cargo}/bin:/usr/local/go/bin:$PATH:/usr/sbin:/sbin"
 
 stop() {
     printf '%s\n' "$@" >&2
@@ -31,18 +31,16 @@ need() {
     [ ${#missing[@]} = 0 ] || install_packages "${missing[@]}"
 }
 
-# Succeeds if the compiler is at least as new as the given version.
-has_rust() {
-    local found
-    found=$(rustc --version 2>/dev/null | cut -d' ' -f2)
-    [ -n "$found" ] && printf '%s\n' "$1" "$found" | sort --version-sort --check=quiet
+# Succeeds if the version FOUND, which may be empty, is at least OLDEST.
+is_at_least() {
+    [ -n "$1" ] && printf '%s\n' "$2" "$1" | sort --version-sort --check=quiet
 }
 
 # Makes sure of a Rust that is new enough, and of the components that are named. The default toolchain stays as it is.
 need_rust() {
     local oldest component
     oldest=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
-    if ! has_rust "$oldest"; then
+    if ! is_at_least "$(rustc --version 2>/dev/null | cut -d' ' -f2)" "$oldest"; then
         command -v rustup >/dev/null ||
             stop "Rust $oldest or later is missing. Run this, and then try again:" "" \
                 "    curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y"
@@ -52,6 +50,20 @@ need_rust() {
     for component in "$@"; do
         cargo "${component#rust}" --version >/dev/null 2>&1 || rustup component add "$component"
     done
+}
+
+# Makes sure of a Python that can make virtual environments.
+need_python() {
+    python3 -c 'import ensurepip' 2>/dev/null || install_packages python3 python3-venv
+}
+
+# Makes sure of a Go that is new enough, which Debian's and Ubuntu's seldom are.
+need_go() {
+    local oldest
+    oldest=$(sed -n 's/^go //p' clients/go/go.mod)
+    is_at_least "$(go -C clients/go env GOVERSION 2>/dev/null)" "go$oldest" ||
+        stop "Go $oldest or later is missing. Run this, and then try again:" "" \
+            "    sudo rm -rf /usr/local/go && curl -fL https://go.dev/dl/go$oldest.linux-$(dpkg --print-architecture).tar.gz | sudo tar -xz -C /usr/local"
 }
 
 # What every build needs, as arguments for `need`.
