@@ -198,7 +198,16 @@ async fn a_json_log_tells_of_elections_in_fields() {
     until("an election is logged", || whole_lines().lines().any(is_election)).await;
 }
 
-/// With the shipped configuration and rules. Only the addresses and the intervals are changed.
+/// Returns the dashboard's queries, with its variables filled in as Grafana would.
+fn dashboard_queries() -> Vec<String> {
+    let dashboard: Value = fs::read_to_string(format!("{SHIPPED}/grafana.json")).unwrap().parse().unwrap();
+    let panels = dashboard["panels"].as_array().filter(|panels| !panels.is_empty()).unwrap();
+    let targets = panels.iter().flat_map(|panel| panel["targets"].as_array().unwrap());
+    let filled_in = |query: &str| query.replace("$job", "rightlink").replace("$__rate_interval", "1m");
+    targets.map(|target| filled_in(target["expr"].as_str().unwrap())).collect()
+}
+
+/// With the shipped configuration, rules and dashboard. Only the addresses and the intervals are changed.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs prometheus and promtool"]
 async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
@@ -242,6 +251,10 @@ async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
         !query("rightlink:request_duration_seconds:p99{kind='write'} > 0").is_empty()
     })
     .await;
+    for expression in dashboard_queries() {
+        let has_a_number = || query(&expression).iter().any(|series| series["value"][1] != "NaN");
+        until(&format!("the dashboard has a number for {expression}"), has_a_number).await;
+    }
     load.finish().await;
     assert_eq!(firing("(MachineDown|RangeRefused|GroupSilent)"), Vec::<Value>::new());
 
