@@ -8,13 +8,14 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest, Counters, MachineStatu
 use rightlink_protocol::roster::{Roster, is_roster_group};
 use rightlink_protocol::{ClockReading, ClusterId, Condition, MachineId, TimeOfDay};
 use rightlink_tree::GroupId;
-use rightlink_wire::Address;
+use rightlink_wire::{Address, node_address};
 
 use crate::anomaly::{Anomaly, Suspicion};
 use crate::fleet::{Fleet, NoRoster, for_each};
 use crate::group::Group;
 use crate::indirect::IndirectView;
 use crate::lag::{self, Lag};
+use crate::words::distinct;
 
 /// In a cluster that holds elections all the time, some census must be the last.
 const MOST_LOOKS_FOR_ELECTIONS: u32 = 5;
@@ -189,7 +190,7 @@ impl Census {
         let newest = census.up().max_by_key(|status| status.roster_edition);
         if let Some(status) = newest.filter(|status| status.roster_edition > census.roster.edition)
             && let Ok(AdminReply::Roster(roster)) =
-                fleet.probe(&census.address(status.machine), AdminRequest::Roster).await
+                fleet.probe(&census.shard_address(status.machine), AdminRequest::Roster).await
         {
             return Ok(Census::by(fleet, *roster, &is_skipped).await);
         }
@@ -269,8 +270,18 @@ impl Census {
         readings.get(readings.len().saturating_sub(1) / 2).copied()
     }
 
-    /// A machine that is newer than this roster goes by its number.
+    /// Returns the address of the machine's node, by which operators know it.
     pub fn address(&self, machine: MachineId) -> Address {
+        node_address(&self.shard_address(machine)).into()
+    }
+
+    /// Returns the addresses of these machines' nodes, each once.
+    pub fn addresses(&self, machines: impl IntoIterator<Item = MachineId>) -> Vec<Address> {
+        distinct(machines.into_iter().map(|machine| self.address(machine)))
+    }
+
+    /// Returns where to ask this very machine. One that is newer than this roster goes by its number.
+    pub fn shard_address(&self, machine: MachineId) -> Address {
         let address = self.roster.address_of(machine).or(self.roster.keepers().get(&machine));
         address.cloned().unwrap_or_else(|| machine.to_string().into())
     }

@@ -1,6 +1,7 @@
 //! Numbers and lists as a person would write them.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::fmt::Display;
 
 /// "1 leaf", "12,000 leaves".
@@ -27,6 +28,12 @@ pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
         Some((last, rest)) if !rest.is_empty() => format!("{} and {last}", rest.join(", ")),
         _ => items.concat(),
     }
+}
+
+/// Leaves out the repeats, as when all the shards of a node have the same thing to say.
+pub fn distinct<T: Ord + Clone>(items: impl IntoIterator<Item = T>) -> Vec<T> {
+    let mut seen = BTreeSet::new();
+    items.into_iter().filter(|item| seen.insert(item.clone())).collect()
 }
 
 /// Returns a user's text in a form that can neither begin a line nor command a terminal.

@@ -23,7 +23,7 @@ pub async fn cuts(fleet: &Fleet, census: &Census) -> BTreeSet<Key> {
 async fn cuts_of(mut group: Group<'_>, fleet: &Fleet, census: &Census) -> Vec<Key> {
     group.replicas.sort_by_key(|(_, replica)| Reverse(replica.applied));
     for (machine, _) in group.replicas {
-        if let Some(cuts) = read_cuts(&mut fleet.connect(&census.address(machine)), group.id).await {
+        if let Some(cuts) = read_cuts(&mut fleet.connect(&census.shard_address(machine)), group.id).await {
             return cuts;
         }
     }
@@ -55,7 +55,7 @@ pub async fn served_keys(fleet: &Fleet, census: &Census) -> RangeSet {
 
 async fn extents_of(group: Group<'_>, fleet: &Fleet, census: &Census) -> Vec<Fences> {
     let Some(leader) = group.leader() else { return Vec::new() };
-    let mut connection = fleet.connect(&census.address(leader));
+    let mut connection = fleet.connect(&census.shard_address(leader));
     let (mut all, mut rest) = (Vec::new(), Some(Key::first()));
     while let Some(from) = rest
         && let Ok(AdminReply::Extents { extents, next }) =

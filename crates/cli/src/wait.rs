@@ -65,8 +65,10 @@ pub async fn let_good_news_spread() {
 }
 
 fn is_serving(census: &Census, expected: &[Address]) -> bool {
-    let up: BTreeSet<_> = census.up().map(|status| census.address(status.machine)).collect();
-    expected.iter().all(|address| up.contains(address)) && census.is_serving()
+    let up: BTreeSet<_> = census.up().map(|status| census.shard_address(status.machine)).collect();
+    let shards =
+        expected.iter().flat_map(|node| census.roster.shards_at(node)).map(|(_, entry)| &entry.address);
+    expected.iter().chain(shards).all(|address| up.contains(address)) && census.is_serving()
 }
 
 fn is_caught_up(census: &Census) -> bool {

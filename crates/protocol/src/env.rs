@@ -224,8 +224,8 @@ impl Env {
     pub fn route(&self, fences: Fences, group: GroupId, leader: MachineId) -> Option<Route> {
         let listed = self.roster.members_of(group);
         let members = listed.iter().chain(Some(&leader).filter(|leader| !listed.contains(leader)));
-        let replicas = members.filter_map(|&member| self.roster.address_of(member).cloned()).collect();
-        Some(Route { fences, group, leader: self.roster.address_of(leader)?.clone(), replicas })
+        let replicas = members.filter_map(|&member| self.roster.node_address_of(member)).collect();
+        Some(Route { fences, group, leader: self.roster.node_address_of(leader)?, replicas })
     }
 
     /// Whether receipts are given and checked. A machine of format 7 could not pass them on.

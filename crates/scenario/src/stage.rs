@@ -65,6 +65,7 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
     };
     let (machines, cache_bytes) =
         (line.option_or("machines", 3)?, line.option_or("cache", usual.cache_bytes)?);
+    let shards = line.option_or("shards", 1)?;
     let repair_after =
         Duration::from_secs(line.option_or("repair-s", Settings::default().repair_after.as_secs())?);
     let settings = Settings { leaf_records, fanout, repair_after, ..Settings::default() };
@@ -77,6 +78,7 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         seed,
         format,
         machines,
+        shards,
         trusts_watermarks,
         watermarks_lag,
         recovery_grace,

@@ -103,6 +103,7 @@ mod hunt {
             Bug::RecoveryWithoutQuorum => "rule11-bare-majority-accepts-no-loss",
             Bug::ForkVouchesForLostDisk => "rule11-fork-beside-an-old-disk",
             Bug::ForkMergesHistories => "rule11-fork-takes-in-no-later-history",
+            Bug::SeatsIgnoreNodes => "shards-no-repair-within-a-node",
             Bug::HalfIsReadQuorum => "quorum-half-is-no-majority",
             Bug::MajorityIsWriteQuorum => "quorum-one-rollback-hides-no-change",
             Bug::QuorumOfOldListOnly => "quorum-old-electors-of-a-joint-roster",

@@ -19,6 +19,8 @@ pub enum Broken {
     OneLeaderATerm,
     /// A machine passed its restart check without a recovery, a revocation or an electorate that a write quorum had synced.
     RestartCheck,
+    /// Two replicas of a group are in one node.
+    Placement,
     Tree,
     /// Clients were told things that cannot all be true.
     History,

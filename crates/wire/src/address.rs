@@ -16,6 +16,22 @@ pub fn parse_address(text: &str) -> Result<Address, String> {
     }
 }
 
+/// Returns the address of one of a node's shards. The first has the node's own, and shard K has `HOST:PORT/K`.
+pub fn shard_address(node: &str, shard: usize) -> Address {
+    if shard == 0 { node.into() } else { format!("{node}/{shard}").into() }
+}
+
+/// Undoes [`shard_address`].
+pub fn split_shard(address: &str) -> (&str, usize) {
+    let further = address.rsplit_once('/').and_then(|(node, shard)| Some((node, shard.parse().ok()?)));
+    further.unwrap_or((address, 0))
+}
+
+/// Returns the address of the node that runs the shard at this address.
+pub fn node_address(address: &str) -> &str {
+    split_shard(address).0
+}
+
 /// Says whether the text has the form of an IP address or of a host's name.
 pub fn is_host(text: &str) -> bool {
     if text.contains(':') {

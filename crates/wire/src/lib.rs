@@ -21,7 +21,7 @@ mod summary;
 mod validity;
 mod version;
 
-pub use address::{is_host, parse_address, split_list};
+pub use address::{is_host, node_address, parse_address, shard_address, split_list, split_shard};
 pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
 pub use changes::{ChangePage, Changes, Epoch};
 pub use conditional::{Condition, Conditional};

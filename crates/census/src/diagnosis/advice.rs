@@ -186,9 +186,8 @@ fn accept_loss(lost: &[&Group], census: &Census) -> Option<Advice> {
     }
     let members = lost.iter().flat_map(|group| group.entry.holders().chain(group.voters().iter().copied()));
     let is_absent = |&member: &MachineId| census.machines.contains_key(&member) && !census.is_up(member);
-    let stopped = members.filter(is_absent).collect::<BTreeSet<_>>().into_iter();
-    let waivers =
-        Waivers { stopped: stopped.map(|member| census.address(member)).collect(), ..waivers(census) };
+    let stopped = members.filter(is_absent).collect::<BTreeSet<_>>();
+    let waivers = Waivers { stopped: census.addresses(stopped), ..waivers(census) };
     (!groups.is_empty() && !machines.is_empty()).then(|| Advice::AcceptLoss {
         groups: groups.into_iter().collect(),
         machines,
@@ -202,7 +201,7 @@ fn waivers(census: &Census) -> Waivers {
         let away = recovery.survivors.away(|machine| census.status(machine));
         Waivers {
             stopped: Vec::new(),
-            without: away.into_iter().map(|machine| census.address(machine)).collect(),
+            without: census.addresses(away),
             unreadable: !recovery.unreadable.list.is_empty(),
         }
     })
@@ -278,9 +277,7 @@ fn silent_seeds(census: &Census) -> Option<&'static str> {
 impl Advice {
     /// The advice in words. A command comes last, and runs as it stands.
     pub fn describe(&self, census: &Census) -> String {
-        let arguments = |machines: &[MachineId]| {
-            machines.iter().map(|&machine| census.address(machine)).collect::<Vec<_>>().join(" ")
-        };
+        let arguments = |machines: &[MachineId]| census.addresses(machines.iter().copied()).join(" ");
         match self {
             Advice::Vouch { machines } => format!(
                 "{} these computers only restarted and were neither restored nor cloned, give your word: \

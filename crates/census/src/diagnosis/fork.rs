@@ -22,6 +22,7 @@ pub(super) fn reason(census: &Census, has_loss: bool) -> Option<String> {
 
 /// Gives the steps of a fork of these machines.
 pub(super) fn describe(reason: &str, machines: &[MachineId], waivers: &Waivers, census: &Census) -> String {
+    let nodes = census.addresses(machines.iter().copied());
     let old = census.roster.id_to_leave();
     let away = (!waivers.without.is_empty()).then(|| {
         let names = list(&waivers.without);
@@ -42,9 +43,9 @@ pub(super) fn describe(reason: &str, machines: &[MachineId], waivers: &Waivers, 
         if can_finalize { finalize } else { "" },
         unreadable_leaves(census).unwrap_or_default(),
         away.unwrap_or_default(),
-        addresses(census, machines.iter().copied()),
-        if machines.len() == 1 && census.machines.len() > 1 { alone } else { "" },
-        machines.iter().map(|&machine| census.address(machine)).collect::<Vec<_>>().join(" "),
+        list(&nodes),
+        if nodes.len() == 1 && census.roster.node_count() > 1 { alone } else { "" },
+        nodes.join(" "),
         flags(waivers),
     )
 }

@@ -31,7 +31,7 @@ pub use self::notes::{notes, past_losses};
 pub use self::quorum::held_up_electorate;
 pub use self::remains::unsalvaged;
 pub use self::repairs::{activities, obstacle};
-use crate::words::{count, list};
+use crate::words::{count, distinct, list};
 use crate::{Census, Group, IndirectView, Lag, Presence};
 
 /// In microseconds. Machines answer at different moments, so smaller differences mean nothing.
@@ -73,11 +73,11 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(health::faulty_disks(census));
     problems.extend(expiry::stopped(census));
     problems.extend(wrong_clocks(census));
-    problems
+    distinct(problems)
 }
 
 fn addresses(census: &Census, machines: impl IntoIterator<Item = MachineId>) -> String {
-    list(machines.into_iter().map(|machine| census.address(machine)))
+    list(census.addresses(machines))
 }
 
 fn outage(census: &Census, group: &Group) -> String {

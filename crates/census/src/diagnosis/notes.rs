@@ -9,7 +9,7 @@ use rightlink_protocol::storage::WatermarkPlace;
 
 use super::{addresses, health};
 use crate::Census;
-use crate::words::{count, list};
+use crate::words::{count, distinct, list};
 
 /// Names the machines whose setup protects less than it could, that have had a twin or that are on probation.
 /// A healthy cluster may have such notes.
@@ -30,7 +30,7 @@ pub fn notes(census: &Census) -> Vec<String> {
              system could go unnoticed. Move --watermark-dir to another disk."
         )
     });
-    lacking
+    let notes = lacking
         .into_iter()
         .chain(shared)
         .chain(super::proofs::reboots_to_avoid(census))
@@ -40,8 +40,8 @@ pub fn notes(census: &Census) -> Vec<String> {
         .chain(super::remains::note(census))
         .chain(super::remains::set_aside_note(census))
         .chain(crowded_zones(census))
-        .chain(health::probations(census))
-        .collect()
+        .chain(health::probations(census));
+    distinct(notes)
 }
 
 /// Names every range that may have lost writes in each of these recoveries. The latest is given last, and named first.
@@ -60,7 +60,7 @@ pub fn past_losses(recoveries: &[Ranges]) -> impl Iterator<Item = String> {
 }
 
 fn too_few_machines(census: &Census) -> Option<String> {
-    let machines = census.roster.machines.len();
+    let machines = census.roster.node_count();
     (machines < REPLICAS).then(|| {
         format!(
             "The cluster has only {}. It takes three to survive the loss of any one.",

@@ -1,5 +1,6 @@
 //! What the cluster is doing by itself, and why it is waiting where it is.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use indicatif::HumanBytes;
@@ -15,10 +16,12 @@ use crate::{Census, Group};
 pub fn activities(census: &Census) -> Vec<String> {
     let (groups, tree_groups) = (census.groups(), census.tree_groups());
     let is_absent = |&machine: &MachineId| !census.is_up(machine) || census.has_faulty_disk(machine);
-    let absent = census.roster.machines.keys().copied().filter(is_absent);
+    let (absent, mut named) = (census.roster.machines.keys().copied().filter(is_absent), BTreeSet::new());
+    let of_node =
+        |machine| prospect(census, &tree_groups, machine).filter(|_| named.insert(census.address(machine)));
     let mut lines: Vec<_> = match holding_back(census) {
         Some(reason) => vec![reason],
-        None => absent.filter_map(|machine| prospect(census, &tree_groups, machine)).collect(),
+        None => absent.filter_map(of_node).collect(),
     };
     let draining = census.roster.machines.iter().filter(|(_, entry)| entry.draining).map(|(&id, _)| id);
     let draining = Some(addresses(census, draining)).filter(|names| !names.is_empty());
@@ -51,7 +54,7 @@ fn holding_back(census: &Census) -> Option<String> {
 /// What will become of an absent machine's seats. Once they have been given away, [`copying`] tells the rest.
 fn prospect(census: &Census, groups: &[Group], machine: MachineId) -> Option<String> {
     let (roster, address) = (&census.roster, census.address(machine));
-    if !groups.iter().any(|group| group.entry.holders().any(|holder| holder == machine)) {
+    if !groups.iter().any(|group| group.entry.holders().any(|holder| roster.share_a_node(holder, machine))) {
         return Some(if census.may_need_old_disks() {
             format!(
                 "{address} is in no group now, but its disk may have a copy of records that are not being served. If you \

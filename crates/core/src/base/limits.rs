@@ -80,6 +80,18 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Returns the limits of one of so many shards, which has this `share` of the memory that its buffers would need.
+    pub fn for_shard(self, shards: usize, share: f64) -> Limits {
+        let part = |bytes: usize| (bytes as f64 * share.min(1.0)) as usize;
+        Limits {
+            metadata_bytes: self.metadata_bytes / shards,
+            tail_bytes: part(self.tail_bytes),
+            checkpoint_bytes: part(self.checkpoint_bytes),
+            session_bytes: part(self.session_bytes),
+            ..self
+        }
+    }
+
     /// Returns how much of sessions a group may have, whatever the other groups of its machines have.
     pub fn few_session_bytes(&self) -> usize {
         self.session_bytes / 16

@@ -60,6 +60,7 @@ mod switch {
         ScanSkipsFenceKey,
         ForgetPost,
         GrowsFromOne,
+        SeatsIgnoreNodes,
         DropRestOfFact,
         LastFactWins,
         ApplyRetryAgain,

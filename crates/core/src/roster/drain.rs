@@ -1,10 +1,12 @@
-//! Taking a machine out of the cluster, alive or dead.
+//! Taking a machine out of the cluster, alive or dead. The shards of a node go together.
 //!
 //! A smaller cluster needs fewer groups, so some of the machine's groups retire (see `ops::tree::retire` in the protocol). The
 //! others get a new member in its place. It is removed once no group can be counting on it, and it has left the electorate.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+
+use rightlink_wire::{node_address, split_shard};
 
 use super::{FIRST_GROUP, GROUPS_LED_BY_EACH, REPLICAS, Roster, Stage};
 use crate::MachineId;
@@ -14,33 +16,46 @@ const DEPARTED_KEPT: usize = 8;
 const UNTOLD_KEPT: usize = 256;
 
 pub fn begin(roster: &mut Roster, machine: MachineId) -> Result<(), String> {
-    roster.recoveries.remains.forget_keepers(|keeper, _| keeper == machine);
-    let left =
-        roster.machines.iter().filter(|(other, entry)| **other != machine && entry.is_usable()).count();
-    let Some(entry) = roster.machines.get_mut(&machine).filter(|entry| !entry.draining) else {
+    let kept_at = roster.keepers().get(&machine).cloned();
+    let kept_at = kept_at.as_deref().map(node_address);
+    roster.recoveries.remains.forget_keepers(|keeper, address| {
+        let (node, shard) = split_shard(address);
+        keeper == machine || (shard > 0 && Some(node) == kept_at)
+    });
+    let Some(entry) = roster.machines.get(&machine).filter(|entry| !entry.draining) else {
         return Ok(());
     };
+    let left = roster.nodes().filter(|(_, other)| other.node() != entry.node() && other.is_usable()).count();
     if left < REPLICAS {
         return Err(format!(
             "without {}, only {left} machines could hold the {REPLICAS} copies",
-            entry.address
+            entry.node()
         ));
     }
-    entry.draining = true;
+    mark_node(roster, machine, true);
     Ok(())
 }
 
 /// Moves that have begun run their course. The machine then gets seats back as a new one would.
 pub fn cancel(roster: &mut Roster, machine: MachineId) {
-    roster.machines.entry(machine).and_modify(|entry| entry.draining = false);
+    mark_node(roster, machine, false);
+}
+
+fn mark_node(roster: &mut Roster, machine: MachineId, draining: bool) {
+    for shard in Vec::from_iter(roster.shards_of(machine)) {
+        roster.machines.entry(shard).and_modify(|entry| entry.draining = draining);
+    }
 }
 
 /// Cancels the drains of the machines that answer, if too few others are left to hold the copies. [`begin`] would
 /// have refused them, and a machine that is being drained takes no seat in the successor of a lost group. It is
 /// called at every change while a recovery is open, since machines go missing and return meanwhile.
 pub fn cancel_if_too_few_remain(roster: &mut Roster) {
-    if roster.machines.keys().filter(|&&machine| roster.may_seat(machine)).count() < REPLICAS {
-        roster.machines.values_mut().filter(|entry| !entry.missing).for_each(|entry| entry.draining = false);
+    if roster.nodes().filter(|&(machine, _)| roster.may_seat(machine)).count() < REPLICAS {
+        let answering = roster.nodes().filter(|(_, entry)| entry.draining && !entry.missing);
+        for machine in Vec::from_iter(answering.map(|(machine, _)| machine)) {
+            cancel(roster, machine);
+        }
     }
 }
 
@@ -64,7 +79,7 @@ pub fn retire_surplus(roster: &mut Roster) {
 }
 
 impl Roster {
-    /// Returns the machines that are being drained, and on which no group depends any more.
+    /// Returns the machines that are being drained, and on whose nodes no group depends any more.
     pub fn vacated_machines(&self) -> BTreeSet<MachineId> {
         let mut vacated: BTreeSet<_> =
             self.machines.keys().copied().filter(|&id| self.is_draining(id)).collect();
@@ -73,17 +88,24 @@ impl Roster {
                 .values()
                 .flat_map(|entry| entry.holders())
                 .for_each(|holder| _ = vacated.remove(&holder));
+            vacated = self.whole_nodes_among(&vacated);
         }
         vacated
+    }
+
+    fn whole_nodes_among(&self, machines: &BTreeSet<MachineId>) -> BTreeSet<MachineId> {
+        let is_whole = |&machine: &MachineId| self.shards_of(machine).all(|shard| machines.contains(&shard));
+        machines.iter().copied().filter(is_whole).collect()
     }
 }
 
 pub fn remove_vacant(roster: &mut Roster) {
     let mut vacant = roster.vacated_machines();
     vacant.retain(|&machine| !roster.is_elector(machine));
+    let vacant = roster.whole_nodes_among(&vacant);
     roster.machines.retain(|machine, entry| {
         let is_vacant = vacant.contains(machine);
-        roster.departed.extend(is_vacant.then_some(entry.joined_as));
+        roster.departed.extend((is_vacant && entry.is_first_shard()).then_some(entry.joined_as));
         roster.untold.extend(is_vacant.then(|| (*machine, entry.address.clone())));
         !is_vacant
     });

@@ -4,10 +4,11 @@
 use std::collections::BTreeMap;
 
 use rightlink_tree::GroupId;
+use rightlink_wire::{node_address, split_shard};
 
 use super::{
-    Applicant, GROUPS_LED_BY_EACH, GroupEntry, GroupEntryExt, MachineEntry, REPLICAS, Reseating, Roster,
-    Stage, is_roster_group,
+    Applicant, GROUPS_LED_BY_EACH, GroupEntry, GroupEntryExt, MAX_SHARDS, MachineEntry, REPLICAS, Reseating,
+    Roster, Stage, is_roster_group,
 };
 use crate::base::planted::planted;
 use crate::{MachineId, Start};
@@ -15,12 +16,17 @@ use crate::{MachineId, Start};
 pub fn admit(roster: &mut Roster, applicant: &Applicant) {
     let is_new =
         roster.machine_at(&applicant.address).is_none() && !roster.departed.contains(&applicant.start);
-    if is_new && roster.has_machine_numbers_left() {
+    let has_place = match split_shard(&applicant.address) {
+        (_, 0) => true,
+        (node, ..MAX_SHARDS) => roster.machine_at(node).is_some_and(|first| roster.may_add_shard_to(first)),
+        _ => false,
+    };
+    if is_new && has_place && roster.has_machine_numbers_left() {
         let machine = roster.next_machine;
         roster.next_machine.0 += 1;
         roster.machines.insert(machine, MachineEntry::of(applicant));
-        roster.untold.retain(|_, address| *address != applicant.address);
-        roster.recoveries.remains.forget_keepers(|_, address| *address == applicant.address);
+        roster.untold.retain(|_, address| *node_address(address) != *applicant.address);
+        roster.recoveries.remains.forget_keepers(|_, address| *node_address(address) == *applicant.address);
         found_groups(roster, machine, applicant.start);
     }
 }
@@ -31,7 +37,7 @@ impl Roster {
     ///
     /// This is checked before an admission is proposed. One that is in a log already keeps its effect.
     pub fn check_admission(&self, applicant: &str) -> Result<(), String> {
-        if self.machines.len() != 1 || self.machine_at(applicant).is_some() || planted!(GrowsFromOne) {
+        if self.copies_due() != 1 || self.machine_at(applicant).is_some() || planted!(GrowsFromOne) {
             return Ok(());
         }
         Err(format!(
@@ -50,13 +56,13 @@ impl Roster {
         let led = self
             .tree_groups()
             .filter(|(_, entry)| entry.stage != Stage::Retiring && entry.members[0] == machine);
-        let usable = self.machines.values().filter(|entry| entry.is_usable());
+        let usable = self.nodes().filter(|(_, entry)| entry.is_usable());
         self.machines.get(&machine).is_some_and(MachineEntry::is_usable)
             && self.recovery().is_none()
             && self.has_group_numbers_left()
             && self.lasting_groups() < GROUPS_LED_BY_EACH * self.staying()
             && led.count() < GROUPS_LED_BY_EACH
-            && usable.count() >= REPLICAS.min(self.staying())
+            && usable.count() >= REPLICAS.min(self.staying_nodes())
     }
 }
 

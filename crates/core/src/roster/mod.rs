@@ -9,6 +9,7 @@
 //! | Module | Decides |
 //! |---|---|
 //! | `planner` | which machine holds each replica, and which moves come first |
+//! | `shards` | which machines are one node |
 //! | `repair` | when a missing machine is given up on |
 //! | `growth` | the groups of a new machine, and which member of each group should lead |
 //! | `drain` | when a machine is removed, and which groups retire with it |
@@ -34,6 +35,7 @@ mod parcel_index;
 mod planner;
 mod repair;
 pub(crate) mod retention;
+mod shards;
 pub mod surplus;
 #[cfg(test)]
 mod tests;
@@ -61,6 +63,7 @@ pub use self::identity::loss::{Lineage, Loss, Recovery, RecoveryNumber, RunId};
 use self::identity::origin::Origin;
 pub use self::parcel_index::IndexBuild;
 pub use self::repair::Outage;
+pub use self::shards::MAX_SHARDS;
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
 use crate::base::identity::receipt::CommitReceipt;
@@ -330,7 +333,7 @@ impl Roster {
 
     /// How many copies every record should have. Machines that are down count, since they are expected back or replaced.
     pub fn copies_due(&self) -> usize {
-        REPLICAS.min(self.machines.len())
+        self.nodes().take(REPLICAS).count()
     }
 
     /// Whether the group may be given nodes. One that is short of members may not, because the giver drops its own
@@ -386,5 +389,9 @@ impl Roster {
     /// The size of the cluster once every drain has finished.
     fn staying(&self) -> usize {
         self.machines.values().filter(|entry| !entry.draining).count()
+    }
+
+    fn staying_nodes(&self) -> usize {
+        self.nodes().filter(|(_, entry)| !entry.draining).count()
     }
 }

@@ -42,13 +42,14 @@ impl Roster {
     /// Machines whose data has been copied again no longer count.
     pub fn outage(&self) -> Option<Outage> {
         let holders = self.tree_groups().flat_map(|(_, entry)| entry.holders());
-        let missing: BTreeSet<_> = holders.filter(|&machine| self.is_missing(machine)).collect();
-        let zones: BTreeSet<_> = missing.iter().map(|machine| &self.machines[machine].zone).collect();
+        let missing = holders.filter_map(|machine| self.machines.get(&machine).filter(|entry| entry.missing));
+        let (missing, zones): (BTreeSet<_>, BTreeSet<_>) =
+            missing.map(|entry| (entry.node(), &entry.zone)).unzip();
         let zone = zones.into_iter().filter(|zone| !zone.is_empty()).find(|&zone| {
-            let within = || self.machines.iter().filter(|(_, entry)| entry.zone == *zone);
-            within().all(|(machine, _)| missing.contains(machine)) && within().count() > 1
+            let within = || self.nodes().filter(|(_, entry)| entry.zone == *zone);
+            within().all(|(_, entry)| missing.contains(entry.node())) && within().count() > 1
         });
-        let tolerated = self.machines.len().div_ceil(10).min(MOST_TOLERATED);
+        let tolerated = self.node_count().div_ceil(10).min(MOST_TOLERATED);
         (missing.len() > tolerated || zone.is_some()).then(|| Outage {
             machines: missing.len(),
             zone: zone.cloned(),
@@ -68,10 +69,13 @@ impl Roster {
         present as isize - (entry.members.len() / 2 + 1) as isize
     }
 
-    /// Whether some machine that is not a member of `group` has room for a copy of it.
+    /// Whether some node that has no member of `group` has room for a copy of it.
     pub fn has_room_outside(&self, group: GroupId) -> bool {
         let members = self.members_of(group);
-        let mut others = self.machines.iter().filter(|(machine, _)| !members.contains(machine));
+        let mut others = self
+            .machines
+            .iter()
+            .filter(|&(&machine, _)| !members.iter().any(|&member| self.share_a_node(member, machine)));
         others.any(|(_, entry)| entry.room.takes_replicas() && !entry.missing && !entry.draining)
     }
 

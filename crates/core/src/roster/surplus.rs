@@ -15,10 +15,10 @@ use crate::MachineId;
 /// The rule is not the planner's, since every build that shares a format must plan alike from the same log.
 pub fn risks_taking_every_group(roster: &Roster, me: MachineId) -> bool {
     let Some(own) = roster.machines.get(&me).filter(|entry| entry.is_usable()) else { return false };
-    let usable = || roster.machines.iter().filter(|(_, entry)| entry.is_usable());
+    let usable = || roster.nodes().filter(|(_, entry)| entry.is_usable());
     let mut zones = BTreeSet::new();
-    for (id, entry) in usable() {
-        zones.insert((&entry.zone, entry.zone.is_empty().then_some(id)));
+    for (_, entry) in usable() {
+        zones.insert(entry.failure_domain());
         if zones.len() > REPLICAS + 1 {
             return false;
         }
@@ -26,14 +26,18 @@ pub fn risks_taking_every_group(roster: &Roster, me: MachineId) -> bool {
     if zones.len() == usable().count() {
         return false;
     }
-    let mates =
-        || usable().filter(|&(&id, entry)| id != me && !own.zone.is_empty() && entry.zone == own.zone);
+    let mates = || {
+        usable()
+            .filter(|(_, entry)| entry.node() != own.node() && !own.zone.is_empty() && entry.zone == own.zone)
+    };
     let groups = || roster.groups.iter().filter(|&(&group, _)| !is_roster_group(group));
-    let has_half =
-        |id| 2 * groups().filter(|(_, entry)| entry.members.contains(&id)).count() >= groups().count();
+    let has_half = |id| {
+        let members = groups().flat_map(|(_, entry)| &entry.members);
+        2 * members.filter(|&&member| roster.share_a_node(member, id)).count() >= groups().count()
+    };
     // A mate that is in half of the groups has done its part. One that is in fewer never declines by this rule.
     mates().next().is_none()
         || (mates().all(|(_, entry)| entry.room != Room::Enough)
             && has_half(me)
-            && mates().all(|(&id, entry)| !entry.room.takes_replicas() || !has_half(id)))
+            && mates().all(|(id, entry)| !entry.room.takes_replicas() || !has_half(id)))
 }

@@ -15,6 +15,7 @@ mod parcels;
 mod races;
 mod replicas;
 mod requests;
+mod shards;
 mod summaries;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ use self::inspection::Inspections;
 use self::overload::intake::Intake;
 use self::parcels::ParcelLookups;
 use self::replicas::Replicas;
+use self::shards::Shards;
 use self::summaries::Summaries;
 use self::tickets::Tickets;
 use crate::RequestQueue;
@@ -79,7 +81,7 @@ pub struct Config {
     pub start: Start,
     /// The roster with which the machine was admitted. A newer one on its disk takes its place.
     pub roster: Roster,
-    /// The memory for leaves.
+    /// The memory for leaves. Like the limits, it is for all the shards of the machine's node together.
     pub cache_bytes: usize,
     pub limits: Limits,
 }
@@ -105,6 +107,7 @@ pub struct Machine {
     /// Exists while this machine leads the roster's group.
     planner: Option<Planner>,
     upkeep: RosterSync,
+    shards: Shards,
     rivals: Rivals,
     leaving: Leaving,
     inspections: Inspections,
@@ -193,6 +196,7 @@ impl Machine {
             env.clock.hear(now, clock);
         }
         Machine {
+            shards: Shards::new(&mut env),
             replicas: Replicas::new(replicas, Checkpoints::new(now, lineage, dropped), &mut env),
             intake: Intake::default(),
             searches: Searches::new(&mut env.rng),
@@ -428,6 +432,7 @@ impl Machine {
         env.peers.forget_unlisted(env.now, &env.roster);
         self.replicas.tick(env);
         self.upkeep.tick(&self.replicas, env);
+        self.shards.tick(env);
         if self.replicas.get(env.roster.home()).is_some_and(|home| home.leads()) {
             self.planner.get_or_insert_with(|| Planner::new(env)).tick(env);
         } else {
@@ -458,7 +463,7 @@ impl Machine {
             self.adopt_roster(roster);
         }
         self.env.identity.may_lack_edition =
-            self.env.roster.machines.len() == 2 && !self.replicas.has_applied_every_edition(&self.env);
+            self.env.roster.copies_due() == 2 && !self.replicas.has_applied_every_edition(&self.env);
         for (owner, ask, seen) in self.parcels.take_wanted() {
             self.search_presenting(owner, ask, seen, Deadline::NONE);
         }

@@ -179,7 +179,7 @@ fn response(id: u64, outcome: Outcome, found: Option<(Box<Found>, MachineId)>, e
 /// A route for no keys, which only tells a client of `machines` that it can ask about `group`.
 pub(super) fn introduction(group: GroupId, machines: &[MachineId], env: &Env) -> Option<Route> {
     let replicas: Vec<_> =
-        machines.iter().filter_map(|&machine| env.roster.address_of(machine).cloned()).collect();
+        machines.iter().filter_map(|&machine| env.roster.node_address_of(machine)).collect();
     Some(Route { fences: Fences::new(&[], Some(&[])), group, leader: replicas.first()?.clone(), replicas })
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::{GroupId, Level};
-use rightlink_wire::Address;
+use rightlink_wire::{Address, node_address};
 
 use super::link::{Attempt, Link};
 use super::{Options, Progress, Waivers};
@@ -74,9 +74,9 @@ pub async fn make(link: &Link, named: BTreeSet<GroupId>, options: &Options) -> A
                 }
                 let away = view.holders_away(named);
                 for &id in &away {
-                    if let Entry::Vacant(unwarned) = warned_at.entry(id) {
+                    if let Entry::Vacant(unwarned) = warned_at.entry(view.name(id)) {
                         unwarned.insert(link.now());
-                        let machine = view.address(id);
+                        let machine = view.name(id);
                         let warning = if view.answering.contains_key(&id) {
                             Progress::Forgetful { machine, grace }
                         } else {
@@ -85,7 +85,7 @@ pub async fn make(link: &Link, named: BTreeSet<GroupId>, options: &Options) -> A
                         link.tell(warning).await;
                     }
                 }
-                if away.iter().all(|machine| link.now() - warned_at[machine] >= grace) {
+                if away.iter().all(|&machine| link.now() - warned_at[&view.name(machine)] >= grace) {
                     // The first try may have met an election, or a machine that had yet to look for the leader again.
                     view.check_out_of_use(link, named).await?;
                     view.check_stopped(named, waivers)?;
@@ -152,6 +152,21 @@ impl View {
         self.roster.address_of(machine).cloned().unwrap_or_else(|| machine.to_string().into())
     }
 
+    /// Returns the address by which the operator knows the machine, which is its node's.
+    pub fn name(&self, machine: MachineId) -> Address {
+        node_address(&self.address(machine)).into()
+    }
+
+    /// Names the nodes of these machines, each once.
+    pub fn names(&self, machines: impl IntoIterator<Item = MachineId>) -> Vec<Address> {
+        let mut seen = BTreeSet::new();
+        machines
+            .into_iter()
+            .map(|machine| self.name(machine))
+            .filter(|name| seen.insert(name.clone()))
+            .collect()
+    }
+
     pub fn addresses(&self) -> Vec<Address> {
         self.answering.keys().map(|&machine| self.address(machine)).collect()
     }
@@ -165,10 +180,11 @@ impl View {
         self.answering.values().filter(|status| status.disk_full).map(|status| status.machine)
     }
 
-    /// The machine that is to found new groups: one that stays, with as much free space as any.
+    /// The machine that is to found new groups: a first shard that stays, with as much free space as any.
     pub fn founder(&self) -> (MachineId, Start) {
         let fitness = |status: &&MachineStatus| {
-            (!self.roster.is_draining(status.machine), !status.disk_full, status.free_bytes)
+            let stays = !self.roster.is_draining(status.machine);
+            (self.roster.is_first_shard(status.machine), stays, !status.disk_full, status.free_bytes)
         };
         let founder = self.answering.values().max_by_key(fitness).expect("some machine answered");
         (founder.machine, founder.start)
@@ -274,10 +290,7 @@ impl View {
         let members =
             listed.flat_map(|(&group, entry)| entry.holders().chain(self.voters(group).iter().copied()));
         let members: BTreeSet<_> = members.collect();
-        self.absent()
-            .filter(|machine| members.contains(machine))
-            .map(|machine| self.address(machine))
-            .collect()
+        self.names(self.absent().filter(|machine| members.contains(machine)))
     }
 
     /// Fails unless the operator has named every absent member as stopped. A quorum holds back only members that restart.
@@ -298,7 +311,7 @@ impl View {
     /// gone for good if the recovery goes on without it. That must not follow from one lost answer.
     async fn check_answering(&self, link: &Link, named: &[Address]) -> Attempt<()> {
         let mut silent =
-            self.absent().map(|machine| self.address(machine)).find(|address| named.contains(address));
+            self.absent().map(|machine| self.name(machine)).find(|address| named.contains(address));
         // An address that the roster does not list may be another name for a survivor, so it must answer too.
         for address in named.iter().filter(|address| self.roster.machine_at(address).is_none()) {
             if link.ask(vec![(address.clone(), AdminRequest::Roster)]).await[0].is_err() {
@@ -336,7 +349,7 @@ impl View {
     /// Fails unless every one of these survivors answers and holds what it did, or is waived.
     pub fn check_still_held(&self, survivors: &Survivors, waivers: &Waivers) -> Attempt<()> {
         let mut away = survivors.away(|machine| self.answering.get(&machine)).into_iter();
-        let Some(machine) = away.find(|&machine| !waivers.without.contains(&self.address(machine))) else {
+        let Some(machine) = away.find(|&machine| !waivers.without.contains(&self.name(machine))) else {
             return Ok(());
         };
         let trouble = if self.answering.contains_key(&machine) {
@@ -344,7 +357,7 @@ impl View {
         } else {
             "does not answer"
         };
-        let address = self.address(machine);
+        let address = self.name(machine);
         Err(format!(
             "{address} had records of the lost groups, and {trouble}. Only if that disk will never return, add \
              --without {address}"
@@ -408,7 +421,7 @@ impl View {
 
     pub fn describe(&self, id: GroupId) -> LostGroup {
         let holders = self.replicas(id).filter(|(_, replica)| replica.may_hold_nodes());
-        let survivors = holders.map(|(machine, replica)| (self.address(machine), replica.records)).collect();
+        let survivors = holders.map(|(machine, replica)| (self.name(machine), replica.records)).collect();
         LostGroup { id, survivors }
     }
 }

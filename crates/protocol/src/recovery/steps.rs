@@ -118,7 +118,7 @@ impl Run {
     async fn await_successor(&self, successor: GroupId) -> Attempt<Roster> {
         let is_ready = |roster: &Roster| {
             roster.groups.get(&successor).is_some_and(|entry| {
-                let is_replicated = entry.members.len() >= roster.machines.len().min(2);
+                let is_replicated = entry.members.len() >= roster.copies_due().min(2);
                 entry.stage == Stage::Open && entry.reseating.is_none() && is_replicated
             })
         };

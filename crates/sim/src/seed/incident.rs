@@ -54,7 +54,12 @@ pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Resul
 
     let incident = pick(&INCIDENTS, rng);
     world.remark(format_args!("an incident: {incident:?}"));
-    let (beyond_repair, repairs) = strike(incident, world, workload, rng)?;
+    let (mut beyond_repair, repairs) = strike(incident, world, workload, rng)?;
+    // No shard is gone for good without the rest of its node.
+    for sibling in Vec::from_iter(beyond_repair.iter().flat_map(|&dead| world.shards_of(dead).split_off(1))) {
+        world.inject(Fault::Crash(sibling, Crash::Vanish))?;
+        beyond_repair.insert(sibling);
+    }
     workload.run_for(millis(&[0, 100, 600], rng), world)?;
     let mut operator = Operator::new(world, workload, rng.fork());
     (operator.beyond_repair, operator.repairs) = (beyond_repair, repairs);

@@ -142,17 +142,19 @@ impl Disaster<'_> {
         for victim in victims {
             // An empty disk gets the roster from another machine. With none left, there is no cluster to recover. A drained
             // machine may run on for the sake of a replica, but it is no member.
-            let is_no_help =
-                |&other: &MachineId| other == victim || self.world.roster().has_removed_machine(other);
+            let shards = self.world.shards_of(victim);
+            let is_no_help = |&other: &MachineId| {
+                shards.contains(&other) || self.world.roster().has_removed_machine(other)
+            };
             if self.living().contains(&victim) && self.living().iter().all(is_no_help) {
                 continue;
             }
-            self.world.inject(Fault::Crash(victim, pick(&CRASHES, self.rng)))?;
+            self.world.inject(Fault::CrashNode(victim, pick(&CRASHES, self.rng)))?;
             if self.rng.f64() < share_wiped {
                 self.world.inject(Fault::Injure(victim, Injury::Wipe))?;
                 self.has_wiped = true;
             } else if !self.dead.contains(&victim) {
-                self.dead.push(victim);
+                self.dead.extend(shards);
             }
         }
         if self.rng.u8(..4) == 0 {

@@ -17,6 +17,7 @@ mod plot;
 mod probe;
 mod rarity;
 mod reboots;
+mod shards;
 mod sizes;
 mod tracker;
 mod turnover;
@@ -84,6 +85,7 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
         loss::draw_in_format_7,
         electorate::draw,
         conditions::draw,
+        shards::draw,
     ];
     let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));
     let (coverage, simulated, trace) = Default::default();
@@ -119,6 +121,12 @@ pub fn run_conditional(seed: u64, detail: Detail) -> Run {
     let mut seeds = Rng::with_seed(seed);
     let drawn = std::iter::repeat_with(|| seeds.u64(..)).find_map(conditions::draw);
     let (plan, mut rng) = drawn.expect("some seed has one");
+    run_cluster(plan, detail, &mut rng)
+}
+
+/// Runs one cluster whose nodes have several shards.
+pub fn run_sharded(seed: u64, detail: Detail) -> Run {
+    let (plan, mut rng) = shards::draw_always(seed);
     run_cluster(plan, detail, &mut rng)
 }
 
@@ -218,7 +226,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
                 upgrade.finish(world).and_then(|()| demand_progress(world, &mut workload, rng))
             }
             // An epilogue may expire records, of which a feed says nothing.
-            (Theme::Faults, ..) if world.machines().len() >= 3 && !plan.has_mirror => {
+            (Theme::Faults, ..) if world.node_count() >= 3 && !plan.has_mirror => {
                 epilogue(plan, world, &mut workload, rng)
             }
             _ => Ok(()),

@@ -124,7 +124,10 @@ impl Nemesis {
         } else {
             // Two empty starts must harm nothing if the two share all their groups, so that neither takes part.
             let is_fixed = !self.plan.upkeep && !self.plan.mischief.contains(Mischief::Join);
-            let may_pair = is_fixed && world.machines().len() == 3 && self.injured.is_empty();
+            let may_pair = is_fixed
+                && world.machines().len() == 3
+                && self.plan.setup.shards == 1
+                && self.injured.is_empty();
             let other = Some(self.victim(world)).filter(|&other| may_pair && other != victim);
             MixUp::missing_mount(other.into_iter().chain([victim]).collect(), world.now(), &mut self.rng)
         };
@@ -167,6 +170,7 @@ impl Nemesis {
     fn strike(&mut self, mischief: Mischief, world: &mut World) -> Result<(), Violation> {
         let (victim, crash) = (self.victim(world), pick(&CRASHES, &mut self.rng));
         match mischief {
+            Mischief::Crash if self.plan.setup.shards > 1 => world.inject(Fault::CrashNode(victim, crash))?,
             Mischief::Crash => world.inject(Fault::Crash(victim, crash))?,
             Mischief::CrashAll if self.rng.u8(..3) == 0 => {
                 world
@@ -204,7 +208,7 @@ impl Nemesis {
                 ))?;
             }
             Mischief::Join
-                if world.machines().len() < MAX_MACHINES.min(self.plan.setup.machines as usize + 3) =>
+                if world.node_count() < MAX_MACHINES.min(self.plan.setup.machines as usize + 3) =>
             {
                 world.inject(Fault::Join)?;
             }

@@ -247,7 +247,8 @@ impl<'a> Operator<'a> {
                 self.await_run()?;
             }
             Advice::Fork { machines, waivers, .. } => {
-                let spares = REPLICAS.saturating_sub(machines.len()) as u32;
+                let spares =
+                    REPLICAS.saturating_sub(machines.len().div_ceil(self.world.setup().shards)) as u32;
                 self.world.begin_fork(&machines, spares, waivers)?;
                 self.await_run()?;
             }

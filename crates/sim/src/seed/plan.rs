@@ -146,6 +146,8 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
         recovery_grace: Duration::ZERO,
         seed: rng.u64(..),
         machines,
+        shards: 1,
+        shards_join: false,
         zones: pick(&[0, 0, 2, 3, 4], rng),
         format: Format::NEWEST,
         settings,

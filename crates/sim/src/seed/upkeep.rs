@@ -43,7 +43,7 @@ impl Upkeep {
             match self.rng.u8(..8) {
                 0..4 => world.tell(via, &AdminRequest::Drain(subject)),
                 4 => world.tell(via, &AdminRequest::CancelDrain(subject)),
-                _ if world.machines().len() < MAX_MACHINES => world.inject(Fault::Join)?,
+                _ if world.node_count() < MAX_MACHINES => world.inject(Fault::Join)?,
                 _ => {}
             }
         }
@@ -55,7 +55,7 @@ impl Upkeep {
         workload.drain(world)?;
         world.run_for(LAST_WORD)?;
         world.await_drains()?;
-        if world.machines().len() > REPLICAS && self.rng.bool() {
+        if world.node_count() > REPLICAS && self.rng.bool() {
             let victim = pick(&world.machines(), &mut self.rng);
             world.inject(Fault::Crash(victim, pick(&[Crash::Kill, Crash::PowerCut], &mut self.rng)))?;
             demand_replacement(victim, world, workload)?;

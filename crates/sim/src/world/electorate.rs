@@ -67,7 +67,7 @@ impl World {
         match *fault {
             Fault::Injure(machine, Injury::RestoreWithWatermark | Injury::SwapWatermark)
             | Fault::Twin(machine, _) => _ = self.epochs.rolled_back.insert(machine),
-            Fault::Crash(..) => self.look_at_pledges(),
+            Fault::Crash(..) | Fault::CrashNode(..) => self.look_at_pledges(),
             _ => {}
         }
     }
@@ -122,7 +122,7 @@ impl World {
     /// Whether the machine's present computer counts in every list of electors, or has no need or no way to.
     pub fn is_enrolled(&self, id: MachineId) -> bool {
         let roster = self.roster();
-        let is_due = roster.machines.get(&id).is_some_and(|entry| !entry.draining);
+        let is_due = roster.machines.get(&id).is_some_and(|entry| entry.is_first_shard() && !entry.draining);
         let counts_in =
             |list: &Electors| list.get(&id).map_or(!is_due, |&listed| Some(listed) == self.elector_id(id));
         roster.electorate().is_none_or(|electorate| electorate.lists().all(counts_in))

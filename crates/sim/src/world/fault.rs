@@ -15,6 +15,8 @@ use crate::Violation;
 #[derive(Clone, Debug)]
 pub enum Fault {
     Crash(MachineId, Crash),
+    /// Crashes all the shards of this machine's node at once.
+    CrashNode(MachineId, Crash),
     Restart(MachineId),
     Pause(MachineId),
     /// A pause in which the clock stands still, as in a virtual machine, so that it cannot tell it happened.
@@ -133,6 +135,9 @@ impl World {
         }
         match fault {
             Fault::Crash(machine, crash) => return self.crash(machine, crash),
+            Fault::CrashNode(machine, crash) => {
+                return self.shards_of(machine).into_iter().try_for_each(|shard| self.crash(shard, crash));
+            }
             Fault::Restart(machine) => self.restart(machine),
             Fault::Pause(machine) => self.pause(machine, None),
             Fault::Suspend(machine) => self.pause(machine, Some(self.now)),

@@ -99,6 +99,8 @@ pub enum Input {
     LinkClosed(MachineId, Option<Start>),
     Dial(ConnectionNo),
     Request(ConnectionNo, Request),
+    /// A request that another shard of the node has read.
+    Dispatched(ConnectionNo, Request),
     FromOperator(Request),
     Disk(DiskEvent),
 }
@@ -201,7 +203,7 @@ impl World {
         let error = 1.0 + (self.setup.clock_error - 1.0) * self.rng.f64();
         let clock = Clock { began: self.now, rate: if self.rng.bool() { error } else { 1.0 / error } };
         let (cache_bytes, limits) = (self.setup.cache_bytes, self.setup.limits);
-        let trusts_watermark = self.setup.trusts_watermarks;
+        let (trusts_watermark, shards) = (self.setup.trusts_watermarks, self.setup.shards);
         let host = self.host(me);
         if host.marked_cluster != host.cluster() {
             (host.marked_cluster, host.disk.mark, host.disk.watermark) = (host.cluster(), None, None);
@@ -215,6 +217,7 @@ impl World {
             marks.all(|mark| mark.pledge == Default::default()) && application.is_none();
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         machine.handle_format(host.disk.image.format);
+        machine.want_shards(Some(shards));
         machine.declare_applications(application.as_slice());
         // A simulated machine leaves for good in the step in which it is removed.
         machine.allow_farewell();
@@ -277,6 +280,8 @@ impl World {
     }
 
     fn pass_to_machine(&mut self, id: MachineId, input: Input) -> bool {
+        let holder =
+            if let Input::Request(_, request) = &input { self.shard_for(id, request.group) } else { None };
         let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()).expect("it is running");
         let (machine, now) = (&mut process.machine, process.clock.read(self.now));
         match input {
@@ -296,7 +301,14 @@ impl World {
             }
             Input::Request(connection, request) if self.clients.is_open_to(connection, process.start) => {
                 trace!(self, Everything, "{id} from {connection:?}: {request:?}");
+                if let Some(holder) = holder.filter(|&holder| holder != id) {
+                    self.agenda.add(self.now, Event::Input(holder, Input::Dispatched(connection, request)));
+                    return false;
+                }
                 process.take_request(self.now, connection.into(), request);
+            }
+            Input::Dispatched(connection, request) => {
+                process.take_request(self.now, connection.into(), request)
             }
             Input::Request(connection, _) => {
                 self.hang_up(connection);
@@ -317,7 +329,7 @@ impl World {
             _ if !self.hosts[&id].refuses => {}
             Input::Envelope(from, ..) => self.close_link(id, None, from),
             Input::Dial(connection) | Input::Request(connection, _) => self.hang_up(connection),
-            Input::LinkClosed(..) | Input::FromOperator(_) | Input::Disk(_) => {}
+            Input::LinkClosed(..) | Input::Dispatched(..) | Input::FromOperator(_) | Input::Disk(_) => {}
         }
     }
 
@@ -455,6 +467,7 @@ impl World {
             self.host(id).has_left = true;
             self.inject(Fault::Crash(id, Crash::Kill))?;
         }
+        self.start_new_shards(id);
         self.enter_next_cluster(id)?;
         self.obey_eviction(id)?;
         ambush.map_or(Ok(()), |ambush| self.spring(ambush, id))

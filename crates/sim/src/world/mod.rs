@@ -26,6 +26,7 @@ mod processor;
 mod receipts;
 mod recovery;
 mod settle;
+mod shards;
 mod status;
 mod stop;
 mod trace;
@@ -69,6 +70,9 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 pub struct Setup {
     pub seed: u64,
     pub machines: u32,
+    /// Each of them is a node that wants so many shards. All are founders unless `shards_join`, or the format is 7.
+    pub shards: usize,
+    pub shards_join: bool,
     /// Machines are dealt out to so many zones. With none, each stands alone.
     pub zones: u32,
     /// The format in which the cluster is founded.
@@ -98,6 +102,8 @@ impl Default for Setup {
         Setup {
             seed: 0,
             machines: 3,
+            shards: 1,
+            shards_join: false,
             zones: 0,
             format: Format::NEWEST,
             settings: Settings::default(),
@@ -168,7 +174,10 @@ impl World {
             coverage: Coverage::default(),
             setup,
         };
-        let founders: Vec<Applicant> = (1..=world.setup.machines).map(|n| world.applicant(n)).collect();
+        let Setup { machines, shards, shards_join, format, .. } = world.setup;
+        let shards = if shards_join || format == Format::V7 { 1 } else { shards };
+        let founders =
+            Applicant::with_shards(&Vec::from_iter((1..=machines).map(|n| (world.applicant(n), shards))));
         let roster =
             Roster::found_in(world.setup.format, ClusterId(1), world.setup.settings.clone(), &founders);
         for founder in founders {
@@ -275,6 +284,7 @@ impl World {
             Event::Check => {
                 self.agenda.add(self.now + CHECK_EVERY, Event::Check);
                 self.check_tree()?;
+                self.check_spread()?;
             }
         }
         Ok(())

@@ -77,6 +77,12 @@ fn conditions_are_judged_rightly_through_faults_moves_losses_and_the_upgrade() {
     assert_runs_pass("CONDITION_SEEDS", seed::run_conditional);
 }
 
+/// The same with `SHARD_SEEDS`.
+#[test]
+fn nodes_of_several_shards_keep_every_promise_through_faults_drains_losses_and_the_upgrade() {
+    assert_runs_pass("SHARD_SEEDS", seed::run_sharded);
+}
+
 /// The same with `FEED_SEEDS`.
 #[test]
 fn a_feed_gives_an_exact_copy_through_faults_moves_losses_and_the_upgrade() {

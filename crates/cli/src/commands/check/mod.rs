@@ -87,7 +87,7 @@ async fn check(fleet: &Fleet, began: Instant, settle: Duration) -> Result<Verdic
 async fn hold_sealing(fleet: &Fleet, reader: &Reader<'_>) {
     let census = &reader.roll().census;
     if census.roster.format() >= Format::V8 {
-        let machines: Vec<_> = census.up().map(|status| census.address(status.machine)).collect();
+        let machines: Vec<_> = census.up().map(|status| census.shard_address(status.machine)).collect();
         fleet.probe_all(&machines, &AdminRequest::Hold(Chore::Sealing, LEASE)).await;
     }
 }

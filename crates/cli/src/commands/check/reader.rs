@@ -176,7 +176,7 @@ impl<'a> Reader<'a> {
         read: impl Fn(AdminReply) -> Option<T>,
     ) -> Result<T> {
         let _call = self.calls.acquire().await;
-        let (address, mut attempts) = (self.roll().census.address(machine), 1);
+        let (address, mut attempts) = (self.roll().census.shard_address(machine), 1);
         let idle = self.idle.borrow_mut().get_mut(&machine).and_then(Vec::pop);
         let mut connection = idle.unwrap_or_else(|| self.fleet.connect(&address));
         let reply = loop {
@@ -233,8 +233,9 @@ impl<'a> Reader<'a> {
     /// that has left its group since is no longer missed.
     pub fn omissions(&self) -> [BTreeSet<(Address, GroupId)>; 2] {
         let roll = self.roll();
-        let (due, name) =
-            (&self.due & &roll.members(), |&(machine, group): &Seat| (roll.census.address(machine), group));
+        let (due, name) = (&self.due & &roll.members(), |&(machine, group): &Seat| {
+            (roll.census.shard_address(machine), group)
+        });
         [&self.unread, &self.behind].map(|seats| seats.borrow().intersection(&due).map(name).collect())
     }
 }

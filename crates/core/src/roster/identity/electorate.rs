@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::era::EDITIONS_PER_ERA;
 use crate::base::planted::planted;
-use crate::roster::{Roster, RunId};
+use crate::roster::{MachineEntry, Roster, RunId};
 use crate::{MachineId, Start};
 
 const MACHINES_NAMED: usize = 4;
@@ -268,9 +268,10 @@ impl Roster {
         self.electorate().is_some_and(|electorate| electorate.lists().any(|list| list.contains_key(&machine)))
     }
 
-    /// Makes these the electors from this edition on, without a joint change. Only the first electorate of a cluster may be
-    /// set like that.
-    pub fn appoint_electors(&mut self, electors: Electors) {
+    /// Makes the first shards among these the electors from this edition on, without a joint change. Only the first
+    /// electorate of a cluster may be set like that.
+    pub fn appoint_electors(&mut self, mut electors: Electors) {
+        electors.retain(|&machine, _| self.is_first_shard(machine));
         assert!(!electors.is_empty(), "an electorate has electors");
         self.ext.electorate = Some(Electorate {
             electors,
@@ -325,7 +326,9 @@ impl Roster {
         let Some(electorate) = &mut self.ext.electorate else { return };
         match change {
             ElectorateChange::Enrol { machine, id, replaces } => {
-                if self.machines.contains_key(&machine) && electorate.enrolled(machine) == replaces {
+                if self.machines.get(&machine).is_some_and(MachineEntry::is_first_shard)
+                    && electorate.enrolled(machine) == replaces
+                {
                     electorate.candidates.insert(machine, id);
                 }
             }

@@ -90,16 +90,18 @@ impl Roster {
 
     /// Returns the machines of the old cluster that an unfinished fork still lists.
     fn left_behind(&self) -> Vec<MachineId> {
-        let listed = self.machines.keys().copied().filter(|_| self.is_unfinished_fork());
-        listed.filter(|&machine| self.is_missing(machine) && !self.is_elector(machine)).collect()
+        let listed = self.nodes().filter(|_| self.is_unfinished_fork());
+        let absent = listed.filter(|&(machine, entry)| entry.missing && !self.is_elector(machine));
+        absent.flat_map(|(machine, _)| self.shards_of(machine)).collect()
     }
 }
 
 /// Makes a cluster of one, if one machine is forking alone. It then needs no second disk to serve, and admits nobody.
 pub(super) fn shrink_if_alone(roster: &mut Roster) {
     let absent = roster.left_behind();
+    let present = roster.nodes().filter(|(machine, _)| !absent.contains(machine)).count();
     let mut holders = roster.groups.values().flat_map(|entry| entry.holders());
-    if roster.machines.len() == absent.len() + 1 && !holders.any(|holder| absent.contains(&holder)) {
+    if present == 1 && !holders.any(|holder| absent.contains(&holder)) {
         roster.machines.retain(|machine, _| !absent.contains(machine));
     }
 }

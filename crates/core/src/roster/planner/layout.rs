@@ -6,6 +6,7 @@ use rightlink_tree::GroupId;
 
 use super::shares::Zone;
 use super::{Move, shares};
+use crate::base::planted::planted;
 use crate::roster::{REPLICAS, ROSTER_REPLICAS, Room, Roster, Stage, is_roster_group};
 use crate::{Format, MachineId};
 
@@ -31,8 +32,11 @@ pub struct Layout<'a> {
 }
 
 struct Machine {
-    /// An index into the limits. A machine that names no zone is a zone of its own.
+    /// An index into the limits. A node that names no zone is a zone of its own.
     zone: usize,
+    /// The same number for all the shards of a node.
+    node: MachineId,
+    is_first_shard: bool,
     is_usable: bool,
     room: Room,
     groups: Vec<GroupId>,
@@ -56,15 +60,26 @@ impl Machine {
 impl<'a> Layout<'a> {
     pub fn of(roster: &'a Roster) -> Layout<'a> {
         let (mut numbers, mut zones, mut machines) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        let mut nodes = BTreeMap::new();
         for (&id, entry) in &roster.machines {
-            let zone =
-                *numbers.entry((&entry.zone, entry.zone.is_empty().then_some(id))).or_insert(zones.len());
+            let zone = *numbers.entry(entry.failure_domain()).or_insert(zones.len());
             zones.resize(numbers.len(), Zone::default());
             let is_usable = roster.may_seat(id);
             zones[zone].staying += usize::from(!entry.draining);
             zones[zone].usable += usize::from(is_usable);
-            machines
-                .insert(id, Machine { zone, is_usable, room: entry.room, groups: Vec::new(), arrivals: 0 });
+            let (node, is_first_shard) = (*nodes.entry(entry.node()).or_insert(id), entry.is_first_shard());
+            machines.insert(
+                id,
+                Machine {
+                    zone,
+                    node,
+                    is_first_shard,
+                    is_usable,
+                    room: entry.room,
+                    groups: Vec::new(),
+                    arrivals: 0,
+                },
+            );
         }
         for (group, entry) in roster.tree_groups() {
             for member in &entry.members {
@@ -127,6 +142,18 @@ impl<'a> Layout<'a> {
         self.machines[&machine].has_room()
     }
 
+    /// Whether `machine` may have a seat in `group`. Its node must have no other, not even one that is being given up,
+    /// since both would vote for a while.
+    pub fn may_join(&self, machine: MachineId, group: GroupId) -> bool {
+        let Machine { node, is_first_shard, .. } = self.machines[&machine];
+        let members = self.members(group);
+        let mut holders = self.roster.groups[&group].holders().chain(members.iter().copied());
+        let is_sibling = |holder| holder != machine && self.machines[&holder].node == node;
+        !members.contains(&machine)
+            && (is_first_shard || !is_roster_group(group))
+            && (!holders.any(is_sibling) || planted!(SeatsIgnoreNodes))
+    }
+
     pub fn share_a_zone(&self, one: MachineId, other: MachineId) -> bool {
         self.machines[&one].zone == self.machines[&other].zone
     }
@@ -153,7 +180,7 @@ impl<'a> Layout<'a> {
     /// machine ceases to count once all its other seats have been given away.
     pub fn roster_size(&self) -> usize {
         let mut zones = BTreeMap::<usize, usize>::new();
-        for (&id, machine) in &self.machines {
+        for (&id, machine) in self.machines.iter().filter(|(_, machine)| machine.is_first_shard) {
             let is_replaced = self.roster.is_missing(id) && machine.groups.is_empty();
             if !is_replaced && !self.roster.is_draining(id) {
                 *zones.entry(machine.zone).or_default() += 1;
@@ -161,7 +188,11 @@ impl<'a> Layout<'a> {
         }
         let most_in_a_zone = if zones.len() < REPLICAS { usize::MAX } else { ROSTER_REPLICAS / 2 };
         let candidates: usize = zones.into_values().map(|machines| machines.min(most_in_a_zone)).sum();
-        if candidates >= ROSTER_REPLICAS { ROSTER_REPLICAS } else { self.roster.staying().min(REPLICAS) }
+        if candidates >= ROSTER_REPLICAS {
+            ROSTER_REPLICAS
+        } else {
+            self.roster.staying_nodes().min(REPLICAS)
+        }
     }
 
     /// The machine to take the seat of `old`, or a new seat.
@@ -180,7 +211,7 @@ impl<'a> Layout<'a> {
         let mates: Vec<_> = members.iter().copied().filter(|&member| Some(member) != old).collect();
         let needs_room = entry.stage != Stage::Unborn && !is_roster_group(group);
         let usable =
-            || self.machines.iter().filter(|(id, machine)| machine.is_usable && !members.contains(id));
+            || self.machines.iter().filter(|&(&id, machine)| machine.is_usable && self.may_join(id, group));
         let candidates = usable().filter(|(_, machine)| machine.has_room() || !needs_room);
         let lacks_a_copy = old.is_none_or(|old| self.roster.is_missing(old));
         let spreads = lacks_a_copy && needs_room && self.roster.format() >= Format::V8;

@@ -173,7 +173,7 @@ fn best_improvement(layout: &Layout<'_>, roster: &Roster) -> Option<Move> {
             let zones_gained = layout.zone_mates(old, members).checked_sub(zone_mates_then)?;
             let narrows_a_gap = !is_roster_group(group) && layout.seats(old) > layout.seats(new) + 1;
             let fits = layout.excess_with(new, group) == 0 || layout.may_exceed_limit(new);
-            ((narrows_a_gap || zones_gained > 0) && fits && !members.contains(&new)).then(|| {
+            ((narrows_a_gap || zones_gained > 0) && fits && layout.may_join(new, group)).then(|| {
                 let strangers = |machine| layout.strangers(machine, mates(), group) as isize;
                 (
                     Reverse(zones_gained),

@@ -6,18 +6,24 @@
 use std::collections::BTreeMap;
 
 use crate::MachineId;
-use crate::roster::{GROUPS_LED_BY_EACH, MachineEntry, REPLICAS, ROSTER_REPLICAS};
+use crate::roster::{GROUPS_LED_BY_EACH, MAX_SHARDS, MachineEntry, REPLICAS, ROSTER_REPLICAS};
 
 /// The members of the roster group, and then of each other group, for a new cluster.
 pub fn first_groups(machines: &BTreeMap<MachineId, MachineEntry>) -> Vec<Vec<MachineId>> {
-    let order = interleave_zones(machines);
+    let mut groups = vec![roster_members(&interleave_zones(machines, 0), machines)];
+    groups.extend((0..MAX_SHARDS).flat_map(|shard| tree_groups(&interleave_zones(machines, shard))));
+    groups
+}
+
+/// The groups of some machines that are all in different nodes. If those are too few, the planner adds the other members.
+fn tree_groups(order: &[MachineId]) -> Vec<Vec<MachineId>> {
     let mut circles: Vec<Vec<MachineId>> = order.chunks(REPLICAS).map(<[_]>::to_vec).collect();
     if circles.len() > 1
         && let Some(left_over) = circles.pop_if(|last| last.len() < REPLICAS)
     {
         circles.last_mut().expect("there was more than one").extend(left_over);
     }
-    let mut groups = vec![roster_members(&order, machines)];
+    let mut groups = Vec::new();
     for circle in circles {
         for (first, turn) in
             (0..circle.len()).flat_map(|first| (0..GROUPS_LED_BY_EACH).map(move |turn| (first, turn)))
@@ -46,11 +52,12 @@ fn roster_members(order: &[MachineId], machines: &BTreeMap<MachineId, MachineEnt
     members
 }
 
-/// The machines, dealt out one from each zone in turn.
-fn interleave_zones(machines: &BTreeMap<MachineId, MachineEntry>) -> Vec<MachineId> {
+/// The shards that have this number in their nodes, dealt out one from each zone in turn.
+fn interleave_zones(machines: &BTreeMap<MachineId, MachineEntry>, shard: usize) -> Vec<MachineId> {
     let mut seen: BTreeMap<&str, usize> = BTreeMap::new();
     let mut dealt: Vec<_> = machines
         .iter()
+        .filter(|(_, entry)| entry.shard() == shard)
         .map(|(&machine, entry)| {
             let rank = seen.entry(&entry.zone).or_default();
             *rank += 1;

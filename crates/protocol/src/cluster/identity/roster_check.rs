@@ -98,7 +98,7 @@ impl RosterCheck {
     /// added has no keys yet, and a cluster that has one machine in format 8 has never had another.
     pub fn may_have_missed_growth(&self, group: GroupId, roster: &Roster) -> bool {
         self.has_silent_seed
-            && (roster.machines.len() > 1 || roster.format() == Format::V7)
+            && (roster.copies_due() > 1 || roster.format() == Format::V7)
             && roster.groups.get(&group).is_some_and(|entry| entry.stage != Stage::Unborn)
     }
 
@@ -152,7 +152,8 @@ impl RosterCheck {
     fn ask(env: &mut Env) {
         let Some(electorate) = env.roster.electorate() else { return UnanimousCheck::ask(env) };
         let electors = Vec::from_iter(electorate.machines());
-        if electors.len() <= env.limits.electors_polled_by_each && electors.contains(&env.me) {
+        let is_elector = || env.roster.first_shard_of(env.me).is_some_and(|first| electors.contains(&first));
+        if electors.len() <= env.limits.electors_polled_by_each && is_elector() {
             return env.send(env.me, QuorumMessage::Ask(env.start).into());
         }
         for collector in Collectors::choose(electors, env) {

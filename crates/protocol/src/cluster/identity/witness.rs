@@ -26,7 +26,8 @@ const LOG_EVERY: Duration = Duration::from_millis(800);
 /// Returns the outside witnesses of a group. They are chosen by rendezvous hashing, so a roster from an old image names
 /// nearly the same ones.
 pub fn witnesses_of(group: GroupId, roster: &Roster) -> Vec<MachineId> {
-    let members = roster.members_of(group);
+    let members: Vec<_> =
+        roster.members_of(group).iter().filter_map(|&member| roster.first_shard_of(member)).collect();
     let electors = roster.electorate().into_iter().flat_map(|electorate| electorate.machines());
     let mut outside: Vec<_> = electors.filter(|machine| !members.contains(machine)).collect();
     if outside.len() > WITNESSES {

@@ -41,8 +41,9 @@ pub struct Cache {
     /// Each with whether it was read since the cache last looked.
     parts: Parts<bool>,
     bytes: usize,
-    /// As the operator set it.
-    size: usize,
+    /// As the operator set it, for all the node's shards together.
+    node_size: usize,
+    shards: usize,
     limit: usize,
     is_squeezed: bool,
     admitted_since_trim: usize,
@@ -55,7 +56,8 @@ impl Cache {
             queue: VecDeque::new(),
             parts: Parts::default(),
             bytes: 0,
-            size,
+            node_size: size,
+            shards: 1,
             limit: size,
             is_squeezed: false,
             admitted_since_trim: 0,
@@ -67,11 +69,27 @@ impl Cache {
         self.bytes
     }
 
-    /// `in_use` is all the memory of the process, this cache's included.
+    /// Makes this the cache of one of so many shards, and returns that shard's part of the `node`'s limits.
+    pub fn divide(&mut self, shards: usize, node: Limits) -> Limits {
+        self.shards = shards;
+        self.limit = self.limit.min(self.size());
+        let most = self.overhead() + self.size() - self.size() / LEAST_SHARE;
+        node.for_shard(shards, most as f64 / OVERHEAD_BYTES as f64)
+    }
+
+    fn size(&self) -> usize {
+        self.node_size / self.shards
+    }
+
+    fn overhead(&self) -> usize {
+        OVERHEAD_BYTES / self.shards
+    }
+
+    /// `in_use` is this shard's part of the memory of the process, its cache included.
     pub fn handle_memory(&mut self, in_use: usize) {
-        let (others, least) = (in_use.saturating_sub(self.bytes), self.size / LEAST_SHARE);
-        self.limit = self.size.saturating_sub(others.saturating_sub(OVERHEAD_BYTES)).max(least);
-        self.is_squeezed = others + least + RESERVE_BYTES >= self.size + OVERHEAD_BYTES;
+        let (others, least) = (in_use.saturating_sub(self.bytes), self.size() / LEAST_SHARE);
+        self.limit = self.size().saturating_sub(others.saturating_sub(self.overhead())).max(least);
+        self.is_squeezed = others + least + RESERVE_BYTES / self.shards >= self.size() + self.overhead();
     }
 
     /// Whether other uses of memory are within `RESERVE_BYTES` of all that the cache can leave them.
@@ -81,7 +99,11 @@ impl Cache {
 
     /// The memory that writes may fill while they wait for the disk, if the cache gives way to them.
     pub fn room(&self) -> usize {
-        if self.is_squeezed() { 0 } else { (self.size + OVERHEAD_BYTES).saturating_sub(self.metadata_bytes) }
+        if self.is_squeezed() {
+            0
+        } else {
+            (self.size() + self.overhead()).saturating_sub(self.metadata_bytes)
+        }
     }
 
     /// Takes the memory that the machine's nodes need whether they are cached or not.
@@ -90,7 +112,7 @@ impl Cache {
     }
 
     pub fn metadata(&self, limits: &Limits) -> MetadataUse {
-        let limit = self.size - self.size / LEAST_SHARE + limits.metadata_bytes;
+        let limit = self.size() - self.size() / LEAST_SHARE + limits.metadata_bytes;
         MetadataUse { bytes: self.metadata_bytes as u64, limit_bytes: limit as u64 }
     }
 

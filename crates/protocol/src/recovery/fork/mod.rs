@@ -64,7 +64,8 @@ async fn carry_out(link: &Link, claim: &Roster, options: Options) -> Attempt<()>
 
 /// Has every machine enter the new cluster, and waits until each has started in it.
 async fn enter(link: &Link, claim: &Roster) -> Attempt<()> {
-    let (mut outside, deadline) = (present(claim), link.now() + PATIENCE);
+    let shards = claim.machines.values().filter(|entry| !entry.missing).map(|entry| entry.address.clone());
+    let (mut outside, deadline) = (Vec::from_iter(shards), link.now() + PATIENCE);
     loop {
         let request = ForkRequest::Enter(Box::new(claim.clone()));
         let replies = link.ask(outside.iter().map(|to| (to.clone(), request.clone().into())).collect()).await;
@@ -127,5 +128,5 @@ async fn await_view<T>(
 }
 
 fn present(roster: &Roster) -> Vec<Address> {
-    roster.machines.values().filter(|entry| !entry.missing).map(|entry| entry.address.clone()).collect()
+    roster.nodes().filter(|(_, entry)| !entry.missing).map(|(_, entry)| entry.address.clone()).collect()
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rightlink_wire::Address;
+use rightlink_wire::{Address, node_address};
 
 use crate::admin::AdminReply;
 use crate::base::planted::planted;
@@ -52,7 +52,7 @@ impl Survey {
                     if link.now() - began < options.grace && survey.view.absent().next().is_some() =>
                 {
                     if !std::mem::replace(&mut has_warned, true) {
-                        let machines = survey.view.absent().map(|id| survey.view.address(id)).collect();
+                        let machines = survey.view.names(survey.view.absent());
                         link.tell(Progress::Awaiting { machines, grace: options.grace }).await;
                     }
                     link.wait().await;
@@ -114,6 +114,7 @@ impl Survey {
         });
         let base = others.pop().ok_or("none of the named machines has any data")?;
         let (mut members, mut spares) = (BTreeMap::new(), Vec::new());
+        let answered: BTreeSet<_> = found.keys().cloned().collect();
         for (address, Candidate { applicant, may_leave, member, edition }) in found {
             if may_leave != Some(old) {
                 return Err(format!(
@@ -137,11 +138,16 @@ impl Survey {
                     "{address} is no longer a member. Stop it, and leave it out of the command"
                 ));
             }
+            // A node enters the new cluster with all its shards, or not at all.
+            let node = node_address(&address);
+            if own.shards_at(node).any(|(_, shard)| !answered.contains(&shard.address)) {
+                return Err(format!("only some of the shards of {node} answer"));
+            }
             members.insert(machine, applicant);
         }
         let view = View::among(base, |machine| members.contains_key(&machine), link).await;
         if let Some(silent) = view.absent().find(|machine| members.contains_key(machine)) {
-            return Err(format!("{} does not answer", view.address(silent)));
+            return Err(format!("{} does not answer", view.name(silent)));
         }
         view.groups_without_intact_majority()
             .into_iter()
@@ -158,7 +164,7 @@ impl Survey {
         let roster = &self.view.roster;
         let mut lost = self.view.groups_without_intact_majority();
         lost.extend(roster.recovery().into_iter().flat_map(|recovery| &recovery.lost));
-        let missing = claim.machines.values().filter(|entry| entry.missing);
+        let missing = claim.nodes().map(|(_, entry)| entry).filter(|entry| entry.missing);
         ForkPlan {
             old: roster.id_to_leave(),
             present: super::present(claim),
