@@ -77,7 +77,7 @@ that the work began from.
 | [following-the-bottleneck](following-the-bottleneck.md) | Step by step, with the ideas that failed |
 | [one-box](one-box.md), [eager-updates](eager-updates.md) | What broke on 1,000 machines, and splits that wait for every copy |
 | [many-light-nodes](many-light-nodes.md) | Every run of 60, 90 and 1,000 nodes after edges were gathered, and what got slower |
-| [sixty-machines](sixty-machines.md), [three-hundred-nodes](three-hundred-nodes.md) | The large runs on separate machines, and where their time went |
+| [sixty-machines](sixty-machines.md), [three-hundred-nodes](three-hundred-nodes.md), [peak-on-separate-machines](peak-on-separate-machines.md) | The large runs on separate machines, and where their time went |
 | [disaster](disaster.md) | One survey for a thousand machines, and refusals by those that are cut off |
 | [failover](failover.md), [unkind-traffic](unkind-traffic.md) | What a failure costs, and traffic that is less kind than the standard |
 | [probing](probing.md) | Why overload no longer feeds itself through retries and elections |

@@ -1,5 +1,6 @@
 """Clusters of real processes, for the tools that measure and test Rightlink."""
 
-from .local import RELEASE_PROGRAM, SEEDS, LocalCluster, pinned
+from .local import RELEASE_PROGRAM, SEEDS, LocalCluster, forget_marks, output_of, pinned
+from .usage import Usage
 
-__all__ = ["RELEASE_PROGRAM", "SEEDS", "LocalCluster", "pinned"]
+__all__ = ["RELEASE_PROGRAM", "SEEDS", "LocalCluster", "Usage", "forget_marks", "output_of", "pinned"]

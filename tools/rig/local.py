@@ -11,6 +11,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+from .usage import name_and_seconds
+
 RELEASE_PROGRAM = Path(__file__).resolve().parents[2] / "target/release/rightlink"
 # A command is given at most so many addresses, and finds the other machines by itself.
 SEEDS = 5
@@ -29,6 +31,12 @@ def output_of(command: list[str], allowed: Container[int] = (0,), **how: Any) ->
     if done.returncode not in allowed:
         raise RuntimeError(f"`{' '.join(command)[:300]}` exited with {done.returncode}: {done.stderr[-2000:]}")
     return str(done.stdout)
+
+
+def forget_marks(cluster_id: str | None) -> None:
+    """Deletes the marks that a cluster's nodes keep in this computer's memory, as a reboot would."""
+    for mark in Path("/dev/shm").glob(f"rightlink-*/{cluster_id}-*.mark"):
+        mark.unlink(missing_ok=True)
 
 
 class LocalCluster:
@@ -66,8 +74,7 @@ class LocalCluster:
         self.kill(range(len(self.addresses)))
         self.local("down", allowed=range(5))
         shutil.rmtree(self.dir, ignore_errors=True)
-        for mark in Path("/dev/shm").glob(f"rightlink-*/{self.id}-*.mark"):
-            mark.unlink()
+        forget_marks(self.id)
 
     def local(self, *words: object, **how: Any) -> None:
         """Runs a subcommand of `rightlink local` on the nodes' cores."""
@@ -97,8 +104,7 @@ class LocalCluster:
 
     def cpu_seconds(self) -> float:
         """Returns the processor time that the nodes have used between them."""
-        fields = [Path(f"/proc/{self.pid(node)}/stat").read_text().split() for node in range(len(self.addresses))]
-        return sum(int(each[13]) + int(each[14]) for each in fields) / os.sysconf("SC_CLK_TCK")
+        return sum(name_and_seconds(Path(f"/proc/{self.pid(node)}"))[1] for node in range(len(self.addresses)))
 
     def kill(self, nodes: Iterable[int]) -> None:
         for node in nodes:

@@ -1,0 +1,9 @@
+# The peak, and failures, on separate machines
+
+## The questions
+
+One box has no limit on a machine's network, shares its cores and its disk among all nodes, and cannot cut a host's power. So it has left these open.
+
+1. What do three small hosts serve, with equal depots and with a single one? The busiest depot needs 425,000 a second at the seasonal peak. What does a bare echo reach on them? This needs three hosts and four generators.
+2. Is the peak of 30 machines ten times that of three? It [was](sixty-machines.md) 40% of that. Do they serve 2,500,000 a second of the standard workload with no refusal? This needs 30 hosts, and generators to match.
+3. Does a host's loss of power, or a zone that is cut off, fail a request on 300 nodes with 4 billion records ([bug 73](bug-73-large-clusters.md))? The 30 hosts rehearse it.
