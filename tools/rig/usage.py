@@ -15,7 +15,8 @@ LEAST_CORES = 0.02
 def name_and_seconds(task: Path) -> tuple[str, float]:
     """Returns the name and the processor time of a process or a thread, given its directory under /proc."""
     name, fields = (task / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
-    return name, sum(map(int, fields.split()[11:13])) / TICKS_PER_SECOND
+    # The kernel's workers are numbered after a slash.
+    return name.split("/")[0], sum(map(int, fields.split()[11:13])) / TICKS_PER_SECOND
 
 
 class Usage:
