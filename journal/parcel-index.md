@@ -29,6 +29,8 @@ Only the last was built.
   The entries are read after that, and then each record. A group with a debt makes the answer partial, and the client asks again.
 - **The range is the end of the key space,** so hiding it only shortens a request. Each group hides and empties it by its own log. A leader starts only if its part of the range is empty, and no write to it is pending.
 - **A feed is told once to empty the range, and to ask for all of it later.** The group before it cannot speak for its revisions, and users may write there again once the index is off.
+- **Each entry counts as a write in its group's demand,** so the planner spreads the index as it spreads users' keys. At first they did not count, and one group would have taken the entries of the whole cluster. Scattering the range when
+  the index is turned on would need a guess at how parcel ids are distributed. In the simulator, 4,000 inserts a second and their entries end up on six leaders of twelve machines, with at most 1,800 on one.
 - **Entries take no revision and no write id.** They are only ever put, so they may be repeated.
 
 A bulk write of many rows was added while this was being built, and the leader's memory did not describe it. The index would have missed every imported record. Any command that this memory does not know now makes a debt.
@@ -65,7 +67,6 @@ On an overloaded machine with 3 million records, the same workload took 19.7 µs
 ## What is left
 
 - **It was not measured with 100 million records, nor on more than six machines.**
-- Entries do not count as load. The index begins in one group, and spreads only as full machines give ranges to empty ones. So one group takes all entries at first, and a cluster of 300 machines would outrun it. Its range should be scattered when it is turned on.
 - A query of 256 entries visits their groups one after the other, and carries the rest along. With hundreds of groups the sender should cut it by the copies.
 - A lookup asks every group, which is 600 messages at 300 machines. While any group with keys is down, every answer is partial.
 - A deleted scan's entry stays until retention reaches it or the index is turned off. If a retention is lifted while a record has outlived it by an eighth, as in a long outage, that record has no entry.

@@ -24,6 +24,7 @@ mod old_copies;
 mod old_rosters;
 mod overload;
 mod packets;
+mod parcel_index;
 mod proxies;
 mod read_errors;
 mod receipts;
