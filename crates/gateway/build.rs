@@ -12,6 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     tonic_prost_build::configure()
         .build_client(false)
         .bytes(".")
+        .codec_path("crate::grpc::codec::Thrifty")
         .compile_fds(compiler.file_descriptor_set())?;
     Ok(())
 }

@@ -63,10 +63,11 @@ pub async fn serve(
         request.extensions_mut().insert(identity.clone());
         request.extensions_mut().insert(Arc::new(visitor));
         let entrance = entrance.clone();
-        async move {
+        // HTTP/2 would copy so large a future several times before it runs.
+        Box::pin(async move {
             let (front, party) = &*entrance;
             Ok(bill.pass_to(front.answer(party, request).await))
-        }
+        })
     });
     let converse = async {
         let socket = TcpStream::from_std(socket)?;

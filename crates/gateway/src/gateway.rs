@@ -8,13 +8,15 @@ use std::sync::{Arc, Mutex};
 use rightlink_access::Credentials;
 use rightlink_client::{Binding, Client, Host};
 use rightlink_server::{InProcess, Naming, ProxyMonitor, WebCaller};
-use tokio::runtime::{Builder, Runtime};
 
 use crate::browsers::Hosts;
 use crate::front::Front;
-use crate::lanes::Lanes;
 use crate::member::Inquiry;
+use crate::worker::Worker;
 use crate::{connection, grpc, http};
+
+/// Each has a connection of its own to every leader that it asks.
+const MOST_THREADS: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -37,9 +39,8 @@ pub struct Gateway {
 }
 
 struct Running {
-    runtime: Runtime,
+    workers: Vec<Worker>,
     front: Arc<Front>,
-    lanes: Lanes,
 }
 
 /// What both halves of the router work with.
@@ -80,9 +81,10 @@ impl Gateway {
             let cluster = Binding::following(caller.cluster.clone()).inside(Arc::new(own));
             *running = Running::start(&self.options, cluster, caller.naming.clone()).inspect_err(warn).ok();
         }
-        if let Some(Running { runtime, front, lanes }) = &mut *running {
-            let lane = lanes.of(caller.share.party());
-            runtime.spawn(connection::serve(caller, self.options.tls.clone(), lane, front.clone()));
+        if let Some(Running { workers, front }) = &mut *running {
+            let worker = workers.iter_mut().min_by_key(|worker| worker.tasks()).expect("there is a thread");
+            let lane = worker.lanes.of(caller.share.party());
+            worker.runtime.spawn(connection::serve(caller, self.options.tls.clone(), lane, front.clone()));
         }
     }
 }
@@ -91,19 +93,13 @@ impl Running {
     fn start(options: &Options, cluster: Binding, naming: Arc<Naming>) -> Result<Running, Box<dyn Error>> {
         let Options { address, hosts, threads, requires_cluster_id, tls, proxy } = options.clone();
         let hosts = if tls.is_some() { Hosts::Certified } else { Hosts::Listed(hosts.into()) };
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(threads)
-            .thread_name("gateway")
-            .enable_all()
-            .build()?;
-        // Given one address, a client dials nobody until its first call. So this does not wait on the door.
-        let client = runtime.block_on(Client::connect(
-            &[&address],
-            rightlink_client::Options { tls, cluster: cluster.clone(), ..Default::default() },
-        ))?;
-        let store = Store { client, address, inquiry: Default::default(), proxy };
+        let options = rightlink_client::Options { tls, cluster: cluster.clone(), ..Default::default() };
+        let workers = (0..threads.min(MOST_THREADS)).map(|_| Worker::start(&address, options.clone()));
+        let workers = workers.collect::<Result<Vec<_>, _>>()?;
+        let Worker { runtime, client, .. } = &workers[0];
+        let store = Store { client: client.clone(), address, inquiry: Default::default(), proxy };
         let router = runtime.block_on(async { grpc::routes(&store).merge(http::routes(&store)) });
         let front = Arc::new(Front { hosts, cluster, naming, requires_cluster_id, router });
-        Ok(Running { runtime, front, lanes: Lanes::new(store.client) })
+        Ok(Running { workers, front })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use rightlink_client::Client;
 use rightlink_server::Party;
 
-/// Too few for one party alone to make a machine refuse work as overloaded.
+/// On each thread. The client's window for a leader shrinks below this while requests queue there.
 const IN_FLIGHT_PER_PARTY: usize = 2048;
 
 pub struct Lanes {

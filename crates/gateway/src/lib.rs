@@ -22,6 +22,7 @@ mod refusal;
 mod socket;
 mod tab;
 mod visitor;
+mod worker;
 
 pub use gateway::{Gateway, Options};
 pub use grpc::proto;

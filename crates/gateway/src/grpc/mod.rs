@@ -6,6 +6,7 @@
 mod batch;
 mod caller;
 mod changes;
+mod codec;
 mod failure;
 mod health;
 mod intake;
