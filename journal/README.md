@@ -30,6 +30,7 @@ that the work began from.
 | [cost-of-an-operation](cost-of-an-operation.md) | Counting instructions, and what frames, sessions and searches cost |
 | [bulk-loading](bulk-loading.md) | Sorting an import, and batches for vacant ranges |
 | [speed-through-grpc](speed-through-grpc.md) | Larger batches from Python, and a gateway without layers |
+| [gateway-threads](gateway-threads.md) | A gRPC connection stays on one thread, which has its own client |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
 | [short-turns](short-turns.md), [more-cores](more-cores.md) | Naps, long turns and pinning, and a design for several protocol threads in one node |
 | [reconnection](reconnection.md) | Why thousands of TLS clients that dialled at once dialled again and again |
