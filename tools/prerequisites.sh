@@ -36,19 +36,23 @@ is_at_least() {
     [ -n "$1" ] && printf '%s\n' "$2" "$1" | sort --version-sort --check=quiet
 }
 
+# Has rustup install what its first argument names, or says how to get rustup.
+with_rustup() {
+    command -v rustup >/dev/null ||
+        stop "$1 is missing. Run this, and then try again:" "" "    curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y"
+    rustup "${@:2}"
+}
+
 # Makes sure of a Rust that is new enough, and of the components that are named. The default toolchain stays as it is.
 need_rust() {
     local oldest component
     oldest=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
     if ! is_at_least "$(rustc --version 2>/dev/null | cut -d' ' -f2)" "$oldest"; then
-        command -v rustup >/dev/null ||
-            stop "Rust $oldest or later is missing. Run this, and then try again:" "" \
-                "    curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y"
-        rustup toolchain install "$oldest" --profile minimal
+        with_rustup "Rust $oldest or later" toolchain install "$oldest" --profile minimal
         export RUSTUP_TOOLCHAIN=$oldest
     fi
     for component in "$@"; do
-        cargo "${component#rust}" --version >/dev/null 2>&1 || rustup component add "$component"
+        cargo "${component#rust}" --version >/dev/null 2>&1 || with_rustup "$component" component add "$component"
     done
 }
 

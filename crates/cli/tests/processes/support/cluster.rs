@@ -1,9 +1,10 @@
 //! A local cluster that lasts as long as one test.
 
+use std::cell::RefCell;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::sync::{Condvar, Mutex, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, PoisonError, Weak};
 
 use bytes::Bytes;
 use rightlink_client::{Binding, Client, ClusterId, Credentials, Options};
@@ -26,7 +27,7 @@ pub struct Cluster {
     dir: TempDir,
     /// Keeps other tests off the ports.
     _ports: Box<dyn Send + Sync>,
-    _turn: Turn,
+    _turn: Arc<Turn>,
 }
 
 impl Cluster {
@@ -49,7 +50,7 @@ impl Cluster {
     }
 
     /// Takes charge of a cluster for which `local up` has printed `export`.
-    fn running(export: &str, dir: TempDir, ports: Box<dyn Send + Sync>, turn: Turn) -> Cluster {
+    fn running(export: &str, dir: TempDir, ports: Box<dyn Send + Sync>, turn: Arc<Turn>) -> Cluster {
         let local = LocalCluster::open(dir.path(), Path::new(BINARY)).unwrap();
         let id = Some(export.split(['=', '@']).nth(1).unwrap().parse().unwrap());
         Cluster { local, id, dir, _ports: ports, _turn: turn }
@@ -264,12 +265,22 @@ struct Turn;
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ENDED: Condvar = Condvar::new();
 
+thread_local! {
+    static OWN_TURN: RefCell<Weak<Turn>> = const { RefCell::new(Weak::new()) };
+}
+
 impl Turn {
-    fn take() -> Turn {
+    /// All the clusters of one test share a turn. Otherwise its second could wait for its first to end.
+    fn take() -> Arc<Turn> {
+        if let Some(turn) = OWN_TURN.with_borrow(Weak::upgrade) {
+            return turn;
+        }
         let room =
             std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_PER_CLUSTER));
         *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= room).unwrap() += 1;
-        Turn
+        let turn = Arc::new(Turn);
+        OWN_TURN.set(Arc::downgrade(&turn));
+        turn
     }
 }
 
