@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from rightlink import Client, Incomplete, Key, Refused
+from rightlink import AsyncClient, Client, Incomplete, Key, Refused
 
 PROGRAM = Path(__file__).parents[3] / "target/debug/rightlink"
 # Long enough for a busy machine with two cores. Only a hang can miss it.
@@ -87,7 +87,7 @@ class Cluster:
     def client(self) -> Client:
         return Client(self.addresses, timeout=PATIENCE_S, tls=self.tls, cluster_id=self.id)
 
-    def serving(self, client: Client) -> int:
+    def serving(self, client: Client | AsyncClient) -> int:
         """The machine that the client is keeping to."""
         machines = client._machines
         return self.addresses.index(machines._all[machines._current].address)

@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 from cluster import Cluster
+from sessions import identify
 
 from rightlink import Client, Expired, Incomplete, Invalid, Key
 from rightlink._session import Session
@@ -100,8 +101,8 @@ def test_threads_share_a_client(client: Client) -> None:
 
 def test_a_forked_child_does_not_repeat_its_parents_ids(monkeypatch: pytest.MonkeyPatch) -> None:
     session, parents, childs = Session(), WriteId(), WriteId()
-    session.identify([parents], 1, lambda: monkeypatch.setattr(os, "getpid", lambda: 0))
-    session.identify([childs], 1, lambda: None)
+    identify(session, parents, lambda: monkeypatch.setattr(os, "getpid", lambda: 0))
+    identify(session, childs, lambda: None)
     assert childs.session != parents.session
 
 
@@ -111,7 +112,7 @@ def test_no_thread_of_a_forked_child_repeats_its_parents_ids(monkeypatch: pytest
     draw = secrets.randbelow
 
     def write(id: WriteId) -> None:
-        session.identify([id], 1, lambda: None)
+        identify(session, id, lambda: None)
 
     def draw_after_a_second_write(bound: int) -> int:
         monkeypatch.setattr(secrets, "randbelow", draw)

@@ -13,11 +13,14 @@ from typing import Any
 
 import pytest
 from cluster import PATIENCE_S, Cluster, until
+from sessions import identify
 from taps import Taps
 
-from rightlink import Client, Invalid, Key, OutcomeUnknown, Refused, _scan
+from rightlink import Client, Invalid, Key, OutcomeUnknown, Refused, _blocking_io, _pages, _scan
 from rightlink import store_pb2 as pb
 from rightlink._session import Session
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
 
 class Interruption(BaseException):
@@ -49,6 +52,7 @@ def test_a_scan_is_complete_only_when_its_pages_say_so(client: Client, fault: st
     assert [key for key, _ in rows] == list(records)
 
 
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 def test_a_scan_keeps_its_place_wherever_it_is_interrupted(client: Client) -> None:
     """Python runs a signal's handler as a function begins. Each such moment of a scan is tried in turn."""
     records = records_of(2)
@@ -57,7 +61,7 @@ def test_a_scan_keeps_its_place_wherever_it_is_interrupted(client: Client) -> No
 
     def interrupt(frame: FrameType, *_: Any) -> None:
         nonlocal calls
-        if frame.f_back and frame.f_back.f_code.co_filename == _scan.__file__:
+        if frame.f_back and frame.f_back.f_code.co_filename in (_scan.__file__, _pages.__file__, _blocking_io.__file__):
             calls += 1
             if calls == moment:
                 raise Interruption
@@ -214,5 +218,5 @@ def test_an_interrupted_write_does_not_settle_that_of_another_thread() -> None:
             numbers.next += 1
 
     numbers.lock = ContendedLock()  # type: ignore[assignment]
-    assert sum(1 for _ in interruptions_of(lambda: session.identify([pb.WriteId()], 1, list), fewest_moments=5))
+    assert sum(1 for _ in interruptions_of(lambda: identify(session, pb.WriteId(), list), fewest_moments=5))
     assert others and numbers.unsettled == set(others)

@@ -9,7 +9,7 @@
             print(key.time, key.parcel, value)
 """
 
-from ._client import Client, Entry
+from ._client import AsyncClient, Client
 from ._errors import (
     ConditionFailed,
     Denied,
@@ -25,10 +25,12 @@ from ._errors import (
 from ._feed import Feed, KeyRange, Update
 from ._key import Key
 from ._parcels import Whereabouts
+from ._records import Entry
 from ._scan import Scan
 from ._selection import Selection
 
 __all__ = [
+    "AsyncClient",
     "Client",
     "ConditionFailed",
     "Denied",

@@ -1,22 +1,18 @@
 """Carrying out lookups, puts and deletes. One alone is a batch of one."""
 
 import time
-from collections.abc import Callable, Iterable, Sequence
-from functools import partial
-from itertools import chain
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from . import store_pb2 as pb
 from ._errors import Error
 from ._machines import Machine, Machines, Trouble
 from ._receipts import Receipts
-from ._setbacks import CALL_ERRORS, Setbacks, TooLarge, failure_of
-from ._shield import all_shielded
+from ._setbacks import CallFailed, Setbacks, TooLarge
 
-# A machine works on so many of one caller's operations at once.
-MAX_OPERATIONS = 2000
-MAX_BYTES = 1 << 20
-# Each call of a batch has a thread of its own here, and another in the machine.
-OPERATIONS_A_CALL = 500
+# A batch is one call. A machine works on 2,000 of one caller's operations at once, which is a full pipeline.
+MAX_OPERATIONS = 500
+MAX_BYTES = 1 << 19
+PIPELINE_DEPTH = 4
 
 Outcome = pb.OperationResult | Error
 
@@ -42,7 +38,7 @@ def required(data: bytes | None) -> bytes:
     return data
 
 
-def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) -> list[Outcome]:
+async def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) -> list[Outcome]:
     """Writes must have their ids, since those that fail are sent again, to other machines."""
     outcomes: list[Outcome] = [pb.OperationResult()] * len(batch)
     pending = list(range(len(batch)))
@@ -52,13 +48,15 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
         return troubled.setdefault(place, Setbacks(writes=not batch[place].HasField("get")))
 
     trouble, owner = Trouble(), b""
-    for retries, (machine, patience) in enumerate(machines.attempts(deadline, trouble)):
+
+    async def attempt(machine: Machine, patience: float, is_retry: bool) -> bool:
+        nonlocal pending, owner
         # Under a certificate with other write ids, a write that has been applied would be applied again.
-        if retries and machine.owner_of_ids != owner and any(troubled[place].in_doubt for place in pending):
-            break
+        if is_retry and machine.owner_of_ids != owner and any(troubled[place].in_doubt for place in pending):
+            return True
         owner = machine.owner_of_ids
-        results = ask_with_receipts(machine, [batch[place] for place in pending], machines.receipts, patience)
-        if retries and not any(result.HasField("failure") for result in results):
+        results = await ask_with_receipts(machine, [batch[place] for place in pending], machines.receipts, patience)
+        if is_retry and not any(result.HasField("failure") for result in results):
             machines.budget.refund()
         asked, pending = pending, []
         for place, result in zip(asked, results, strict=True):
@@ -70,33 +68,34 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
                 outcomes[place] = setbacks.error(trouble.text)
             else:
                 pending.append(place)
-        if not pending:
-            break
+        return not pending
+
+    await machines.retry(attempt, deadline, trouble)
     for place in pending:
         outcomes[place] = setbacks_of(place).error(trouble.text)
     return outcomes
 
 
-def shrink_if_too_large(
-    send: Callable[[list[pb.Operation]], list[Outcome]], batch: list[pb.Operation], modest: int
+async def shrink_if_too_large(
+    send: Callable[[list[pb.Operation]], Awaitable[list[Outcome]]], batch: list[pb.Operation], modest: int
 ) -> list[Outcome]:
     """Sends the batch. What a machine refuses for the batch's size is sent again, at most `modest` operations at a time."""
-    outcomes = send(batch)
+    outcomes = await send(batch)
     if len(batch) > modest:
         refused = [place for place, outcome in enumerate(outcomes) if type(outcome) is TooLarge]
         for start in range(0, len(refused), modest):
             places = refused[start : start + modest]
-            for place, outcome in zip(places, send([batch[place] for place in places])):
+            for place, outcome in zip(places, await send([batch[place] for place in places])):
                 outcomes[place] = outcome
     return outcomes
 
 
-def ask_with_receipts(
+async def ask_with_receipts(
     machine: Machine, operations: list[pb.Operation], receipts: Receipts, patience: float
 ) -> list[pb.OperationResult]:
     """Keeps the receipts of the answers, and repeats the lookups whose groups must first be shown an earlier one."""
     deadline, shared = time.monotonic() + patience, receipts.to_present()
-    results = ask(machine, operations, shared, patience)
+    results = await ask(machine, operations, shared, patience)
     repeats: dict[int, pb.Operation] = {}
     # The operations of a batch get few different receipts.
     kept = {b""}
@@ -111,20 +110,15 @@ def ask_with_receipts(
             receipts.keep(receipt, presented)
             kept.add(receipt)
     if repeats:
-        repeated = ask_with_receipts(machine, list(repeats.values()), receipts, deadline - time.monotonic())
+        repeated = await ask_with_receipts(machine, list(repeats.values()), receipts, deadline - time.monotonic())
         for place, result in zip(repeats, repeated, strict=True):
             results[place] = result
     return results
 
 
-def ask(machine: Machine, operations: list[pb.Operation], receipts: bytes, patience: float) -> list[pb.OperationResult]:
-    """Sends the operations in as many calls as they need, all at once."""
-
-    def call(part: list[pb.Operation]) -> Sequence[pb.OperationResult]:
-        try:
-            return machine.batch(pb.BatchRequest(operations=part, receipts=receipts), patience).results
-        except CALL_ERRORS as error:
-            return [pb.OperationResult(failure=failure_of(error, machine.address))] * len(part)
-
-    parts = [operations[start : start + OPERATIONS_A_CALL] for start in range(0, len(operations), OPERATIONS_A_CALL)]
-    return list(chain.from_iterable(all_shielded([partial(call, part) for part in parts])))
+async def ask(machine: Machine, operations: list[pb.Operation], receipts: bytes, patience: float) -> list[pb.OperationResult]:
+    try:
+        response = await machine.call(machine.batch, pb.BatchRequest(operations=operations, receipts=receipts), patience)
+        return list(response.results)
+    except CallFailed as failed:
+        return [pb.OperationResult(failure=failed.failure)] * len(operations)

@@ -2,17 +2,13 @@
 
 from __future__ import annotations
 
-import queue
 import re
 import threading
 import time
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
-from typing import Any
-
-import grpc
+from collections.abc import Sequence
 
 from ._errors import Invalid
+from ._io import Queue
 
 HEADER = "rightlink-cluster-id"
 # Says that the id is one that a machine gave, so that the call counts as naming no cluster.
@@ -20,11 +16,6 @@ ADOPTED = ("rightlink-cluster-adopted", "true")
 HOST = r"([\w.-]+|\[[\w:.%-]+\]):[0-9]+"
 # How long a silent machine is waited for, once the silent ones can no longer outnumber those that have answered.
 SHORT_WAIT_S = 0.1
-
-
-def cluster_of(call: grpc.Call) -> str | None:
-    """The cluster that a machine named in its answer, unless it is in none."""
-    return next((str(value) for key, value in call.initial_metadata() or () if key == HEADER), None)
 
 
 def parse_address(address: str | Sequence[str], cluster_id: str | None) -> tuple[str | None, list[str]]:
@@ -64,21 +55,19 @@ class Binding:
             self.cluster_id = self.cluster_id or cluster_id
         return self.cluster_id == cluster_id
 
-    def compare(self, calls: Mapping[str, Any]) -> None:
-        """Binds to the cluster that these calls, by address, name. Raises `Invalid` if they name more than one."""
-        ended: queue.SimpleQueue[str] = queue.SimpleQueue()
-        for address, call in calls.items():
-            call.add_done_callback(lambda _, address=address: ended.put(address))
+    async def compare(self, answers: Queue[tuple[str, str | None]], asked: int) -> None:
+        """Binds to the cluster that so many machines name, each with its address. Raises `Invalid` if they name several."""
         named: dict[str, str] = {}
         agreeing, deadline = 0, None
-        with suppress(queue.Empty):
-            for silent in reversed(range(len(calls))):
-                address = ended.get(timeout=deadline and max(0, deadline - time.monotonic()))
-                if cluster_id := cluster_of(calls[address]):
-                    named.setdefault(cluster_id, address)
-                    agreeing += 1
-                if agreeing > silent:
-                    deadline = deadline or time.monotonic() + SHORT_WAIT_S
+        for silent in reversed(range(asked)):
+            if (answer := await answers.take(deadline and max(0, deadline - time.monotonic()))) is None:
+                break
+            address, cluster_id = answer
+            if cluster_id:
+                named.setdefault(cluster_id, address)
+                agreeing += 1
+            if agreeing > silent:
+                deadline = deadline or time.monotonic() + SHORT_WAIT_S
         if len(named) > 1:
             machines = " and ".join(f"{address} ({cluster_id})" for cluster_id, address in named.items())
             raise Invalid(

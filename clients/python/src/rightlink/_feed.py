@@ -2,18 +2,15 @@
 
 from __future__ import annotations
 
-import time
-from collections.abc import Iterator
-from contextlib import suppress
 from typing import NamedTuple
 
 from . import store_pb2 as pb
+from ._blocking_io import run
+from ._handle import Handle
+from ._io import Stream
 from ._key import Key
 from ._machines import Machine, Machines
-from ._setbacks import CALL_ERRORS
-from ._shield import ShieldedStream
-
-Stream = Iterator[pb.ChangesResponse]
+from ._pages import Paged
 
 
 class KeyRange(NamedTuple):
@@ -37,40 +34,51 @@ class Update(NamedTuple):
     held_back: dict[KeyRange, str]
 
 
-class Feed(Iterator[Update]):
+def changes(
+    client: Handle, start: bytes = b"", end: bytes | None = None, *, cursor: bytes | None = None, follow: bool = False
+) -> Feed:
+    """Returns the latest state of every key in the range that was written or deleted after `cursor`.
+
+    Without a cursor, every record comes. With `follow` the feed never ends, and some updates are empty.
+    """
+    request = pb.ChangesRequest(start=start, end=end, cursor=cursor, follow=follow)
+    return Feed(client._machines, request, client._timeout)
+
+
+class Feed(Paged[Update]):
     """Updates of one range. After an error it has skipped nothing, and iterating again tries from the same place."""
 
     def __init__(self, machines: Machines, request: pb.ChangesRequest, timeout: float) -> None:
         self._machines, self._request, self._timeout = machines, request, timeout
         self._latest = pb.ChangesResponse(cursor=request.cursor)
+        self._unreturned: Update | None = None
         # Dropping a stream cancels it, so a feed needs no closing.
-        self._stream: Stream | None = None
+        self._stream: Stream[pb.ChangesResponse] | None = None
 
     def __next__(self) -> Update:
-        if self._latest.is_last:
+        if self._needs_page():
+            run(self._fetch_page())
+        if self._unreturned is None:
             raise StopIteration
-        # A stream that is interrupted may lose a response, so it is kept only once its response has been taken.
-        stream, self._stream = self._stream, None
-        response, stream = self._next_response(stream)
-        # A large cursor does not come with every response.
-        response.cursor = response.cursor or self._latest.cursor
-        update = update_of(response)
-        self._latest, self._stream = response, stream
+        update, self._unreturned = self._unreturned, None
         return update
 
-    def _next_response(self, stream: Stream | None) -> tuple[pb.ChangesResponse, Stream]:
-        if stream is not None:
-            with suppress(*CALL_ERRORS, StopIteration):
-                return next(stream), stream
+    def _needs_page(self) -> bool:
+        return self._unreturned is None and not self._latest.is_last
+
+    async def _fetch_page(self) -> None:
+        # A stream that is interrupted may lose a response, so it is kept only once its response has been taken.
+        stream, self._stream = self._stream, None
+        response, stream = await self._machines.read_on(stream, self._begin, self._timeout)
+        # A large cursor does not come with every response.
+        response.cursor = response.cursor or self._latest.cursor
+        self._unreturned, self._latest, self._stream = update_of(response), response, stream
+
+    def _begin(self, machine: Machine) -> Stream[pb.ChangesResponse]:
         self._request.cursor = self._latest.cursor
-
-        def begin(machine: Machine, _patience: float) -> tuple[pb.ChangesResponse, Stream]:
-            # A new stream begins at the left again, so with a deadline it might never reach the last keys.
-            # The channel's pings find a machine that has frozen.
-            stream = machine.changes(self._request, None)
-            return next(stream), ShieldedStream(stream)
-
-        return self._machines.read(begin, time.monotonic() + self._timeout)
+        # A new stream begins at the left again, so with a deadline it might never reach the last keys.
+        # The channel's pings find a machine that has frozen.
+        return machine.stream(machine.changes, self._request, None)
 
 
 def update_of(response: pb.ChangesResponse) -> Update:

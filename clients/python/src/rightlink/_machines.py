@@ -3,9 +3,8 @@
 from __future__ import annotations
 
 import random
-import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -15,13 +14,12 @@ import grpc
 from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 
 from . import store_pb2 as pb
-from ._binding import Binding, cluster_of
+from ._binding import HEADER, Binding
 from ._budget import RetryBudget
 from ._certificate import owner_of_ids
-from ._fork import is_spoilt
+from ._io import Io, Queue, Stream
 from ._receipts import Receipts
-from ._setbacks import CALL_ERRORS, Setbacks, failure_of
-from ._shield import shielded
+from ._setbacks import CallFailed, Setbacks
 
 T = TypeVar("T")
 
@@ -68,29 +66,26 @@ class Trouble:
             self.text, self._was_said = text, was_said
 
 
+# Begins a call of the store's, given its request and how many seconds it may take.
+Method = Callable[[Any, float | None], Any]
+
+
 class Machine:
-    def __init__(self, address: str, credentials: list[bytes], binding: Binding) -> None:
-        self.address, self.credentials = address, credentials
+    def __init__(self, address: str, credentials: list[bytes], binding: Binding, io: Io) -> None:
+        self.address, self.credentials, self._io = address, credentials, io
         self.owner_of_ids = owner_of_ids(credentials[-1]) if credentials else b""
         self.is_trusted = False
         # A channel dials only when it is first used.
         if credentials:
-            self.channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(*credentials), CHANNEL_OPTIONS)
+            self.channel = io.channels.secure_channel(address, grpc.ssl_channel_credentials(*credentials), CHANNEL_OPTIONS)
         else:
-            self.channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
+            self.channel = io.channels.insecure_channel(address, CHANNEL_OPTIONS)
         unary, stream = self.channel.unary_unary, self.channel.unary_stream
 
-        def method(kind: Any, name: str, request: Any, response: Any) -> Callable[[Any, float | None], Any]:
+        def method(kind: Any, name: str, request: Any, response: Any) -> Method:
             call = kind(f"/rightlink.store.v1.Store/{name}", request.SerializeToString, response.FromString)
-            return lambda message, patience: call(message, patience, binding.metadata)
+            return lambda message, patience: call(message, timeout=patience, metadata=binding.metadata)
 
-        self.batch: Callable[[pb.BatchRequest, float], pb.BatchResponse]
-        self.stamp: Callable[[pb.GetStampRequest, float], pb.GetStampResponse]
-        self.scan: Callable[[pb.ScanRequest, float], Iterator[pb.ScanResponse]]
-        self.changes: Callable[[pb.ChangesRequest, None], Iterator[pb.ChangesResponse]]
-        self.count: Callable[[pb.CountRequest, None], Iterator[pb.CountResponse]]
-        self.export: Callable[[pb.ExportRequest, None], Iterator[pb.ExportResponse]]
-        self.where: Callable[[pb.WhereRequest, float], pb.WhereResponse]
         self.batch = method(unary, "Batch", pb.BatchRequest, pb.BatchResponse)
         self.stamp = method(unary, "GetStamp", pb.GetStampRequest, pb.GetStampResponse)
         self.scan = method(stream, "Scan", pb.ScanRequest, pb.ScanResponse)
@@ -102,22 +97,33 @@ class Machine:
             "/grpc.health.v1.Health/Check", HealthCheckRequest.SerializeToString, HealthCheckResponse.FromString
         )
 
+    async def call(self, method: Method, request: Any, patience: float) -> Any:
+        return await self._io.call(self.address, partial(method, request, patience))
+
+    def stream(self, method: Method, request: Any, patience: float | None) -> Stream[Any]:
+        return self._io.stream(self.address, partial(method, request, patience))
+
+    async def check_health(self, patience: float) -> tuple[bool, str | None]:
+        """Returns whether the machine is serving, and its cluster, unless it is in none."""
+        health, headers = await self._io.call_with_headers(self.address, self.health, HealthCheckRequest(), patience)
+        return health.status == HealthCheckResponse.SERVING, headers.get(HEADER)
+
 
 class Machines:
-    def __init__(self, addresses: Sequence[str], tls: Path | None, binding: Binding) -> None:
-        self._tls, self.binding, credentials = tls, binding, read_credentials(tls)
-        self._all = shielded(lambda: [Machine(address, credentials, binding) for address in addresses])
+    def __init__(self, addresses: Sequence[str], tls: Path | None, binding: Binding, io: Io) -> None:
+        self._tls, self.binding, self.io, credentials = tls, binding, io, read_credentials(tls)
+        self._all = io.shielded(lambda: [Machine(address, credentials, binding, io) for address in addresses])
         # So that clients which were given the same list spread over it, and so do those of a machine that dies.
         random.shuffle(self._all)
         self._current = 0
-        self.budget = RetryBudget()
+        self.budget = RetryBudget(io)
         self.receipts = Receipts()
         self._is_closed = False
 
-    def attempts(self, deadline: float, trouble: Trouble) -> Iterator[tuple[Machine, float]]:
-        """Whom to ask, and how long to wait. To take the next pair is to say that this machine failed.
+    async def retry(self, attempt: Callable[[Machine, float, bool], Awaitable[bool]], deadline: float, trouble: Trouble) -> None:
+        """Calls `attempt` with whom to ask, how long to wait and whether it is a retry, until it returns true or time is up.
 
-        Each pair but the first is paid for from the retry budget. The caller refunds that if the retry succeeds.
+        Each retry is paid for from the retry budget. The attempt refunds that if it succeeds.
         """
         self.budget.earn()
         is_retry = False
@@ -127,40 +133,63 @@ class Machines:
                 trouble.note("the client is closed.", was_said=True)
                 return
             if self.binding.cluster_id is None and len(self._all) > 1:
-                shielded(lambda: self._compare_clusters(min(probe_patience, (deadline - now) / 2)))
+                await self._compare_clusters(min(probe_patience, (deadline - now) / 2))
             place = self._current
             machine = self._renewed(place)
-            if machine.is_trusted or self._probe(machine, min(probe_patience, deadline - time.monotonic()), trouble):
-                if is_retry and not self.budget.spend(deadline):
+            if machine.is_trusted or await self._probe(machine, min(probe_patience, deadline - time.monotonic()), trouble):
+                if is_retry and not await self.budget.spend(deadline):
+                    return
+                if await attempt(machine, min(patience, deadline - time.monotonic()), is_retry):
                     return
                 is_retry = True
-                yield machine, min(patience, deadline - time.monotonic())
-            # Another thread may have moved on already.
+            # Another call may have moved on already.
             machine.is_trusted = False
             if self._current == place:
                 self._current = (place + 1) % len(self._all)
             # Perhaps the network is slow, and not the machines.
             if time.monotonic() - now >= probe_patience:
                 patience, probe_patience = patience * 1.5, probe_patience * 1.5
-            time.sleep(max(0, min(random.uniform(pause / 2, pause), deadline - time.monotonic())))
+            await self.io.sleep(max(0, min(random.uniform(pause / 2, pause), deadline - time.monotonic())))
             pause = min(2 * pause, LONGEST_PAUSE_S)
 
-    def read(self, call: Callable[[Machine, float], T], deadline: float) -> T:
+    async def read(self, call: Callable[[Machine, float], Awaitable[T]], deadline: float) -> T:
         """Makes a call that changes nothing, as often as it takes."""
         setbacks, trouble = Setbacks(writes=False), Trouble()
-        for retries, (machine, patience) in enumerate(self.attempts(deadline, trouble)):
+        answers: list[T] = []
+
+        async def attempt(machine: Machine, patience: float, is_retry: bool) -> bool:
             try:
-                answer = shielded(partial(call, machine, patience))
-            except CALL_ERRORS as error:
-                # The error of a stream is the stream itself, so to read it is to call gRPC.
-                setbacks.note(shielded(partial(failure_of, error, machine.address)))
-                if setbacks.is_hopeless:
-                    break
-            else:
-                if retries:
-                    self.budget.refund()
-                return answer
-        raise setbacks.error(trouble.text)
+                answers.append(await call(machine, patience))
+            except CallFailed as failed:
+                setbacks.note(failed.failure)
+                return setbacks.is_hopeless
+            if is_retry:
+                self.budget.refund()
+            return True
+
+        await self.retry(attempt, deadline, trouble)
+        if not answers:
+            raise setbacks.error(trouble.text)
+        return answers.pop()
+
+    async def read_on(
+        self, stream: Stream[T] | None, begin: Callable[[Machine], Stream[T]], timeout: float
+    ) -> tuple[T, Stream[T]]:
+        """Returns a stream's next response, or failing that the first of a new stream, together with the stream that gave it."""
+        if stream is not None:
+            with suppress(CallFailed):
+                if (response := await stream.read()) is not None:
+                    return response, stream
+
+        async def call(machine: Machine, _patience: float) -> tuple[T, Stream[T]]:
+            if (response := await (stream := begin(machine)).read()) is None:
+                raise CallFailed(pb.Failure(message=f"{machine.address} ended a stream before its first response."))
+            return response, stream
+
+        return await self.read(call, time.monotonic() + timeout)
+
+    def _dial(self, address: str, credentials: list[bytes]) -> Machine:
+        return self.io.shielded(partial(Machine, address, credentials, self.binding, self.io))
 
     def _renewed(self, place: int) -> Machine:
         """A connection ends when its certificate expires. By then there should be a new one in its files."""
@@ -168,28 +197,36 @@ class Machines:
         if not machine.is_trusted:
             with suppress(OSError):  # They are being replaced just now.
                 if (credentials := read_credentials(self._tls)) != machine.credentials:
-                    machine = self._all[place] = shielded(partial(Machine, machine.address, credentials, self.binding))
+                    machine = self._all[place] = self._dial(machine.address, credentials)
         return machine
 
-    def _compare_clusters(self, patience: float) -> None:
+    async def _compare_clusters(self, patience: float) -> None:
         """If the addresses spanned two clusters, it would be luck which one the client kept to."""
+        answers: Queue[tuple[str, str | None]] = self.io.queue()
+
+        async def ask(machine: Machine) -> None:
+            theirs = None
+            try:
+                with suppress(CallFailed):
+                    _, theirs = await machine.check_health(patience)
+            finally:
+                answers.put_nowait((machine.address, theirs))
+
         # Channels of their own, so that no connection is left open to the machines that the client does not use.
-        machines = [Machine(machine.address, machine.credentials, self.binding) for machine in self._all]
+        machines = [self._dial(machine.address, machine.credentials) for machine in self._all]
         try:
-            self.binding.compare({m.address: m.health.future(HealthCheckRequest(), patience) for m in machines})
+            for machine in machines:
+                self.io.spawn(ask(machine))
+            await self.binding.compare(answers, len(machines))
         finally:
             for machine in machines:
-                machine.channel.close()
+                await self.io.close(machine.channel)
 
-    def _probe(self, machine: Machine, patience: float, trouble: Trouble) -> bool:
+    async def _probe(self, machine: Machine, patience: float, trouble: Trouble) -> bool:
         """gRPC does not say whether a failed call was ever sent, so a write to a dead machine would be left in doubt."""
-
-        def ask() -> str | None:
-            health, call = machine.health.with_call(HealthCheckRequest(), patience)
-            return cluster_of(call) if health.status == HealthCheckResponse.SERVING else None
-
         try:
-            if (theirs := shielded(ask)) is None:
+            is_serving, theirs = await machine.check_health(patience)
+            if not is_serving or theirs is None:
                 trouble.note(f"{machine.address} is not serving.", was_said=True)
             # So the client is bound before its first real call, and every one of those names the cluster.
             elif self.binding.accepts(theirs):
@@ -197,15 +234,11 @@ class Machines:
                 return True
             else:
                 trouble.note(f"{machine.address} is in cluster {theirs}, not {self.binding.cluster_id}.", was_said=True)
-        except CALL_ERRORS as error:
-            failure = failure_of(error, machine.address)
-            trouble.note(failure.message, was_said=failure.refused)
+        except CallFailed as failed:
+            trouble.note(failed.failure.message, was_said=failed.failure.refused)
         return False
 
-    def close(self) -> None:
+    async def close(self) -> None:
         self._is_closed = True
-        # A channel would wait for its other threads, which will not run again. The process's end closes the sockets.
-        if sys.is_finalizing() or is_spoilt():
-            return
         for machine in self._all:
-            shielded(machine.channel.close)
+            await self.io.close(machine.channel)

@@ -7,9 +7,11 @@ from datetime import datetime
 from typing import NamedTuple
 
 from . import store_pb2 as pb
+from ._batch import required
 from ._errors import Invalid, Refused
+from ._handle import Handle
 from ._key import EPOCH, MICROSECOND, Key
-from ._machines import Machine, Machines
+from ._machines import Machine
 
 
 class Whereabouts(NamedTuple):
@@ -22,21 +24,28 @@ class Whereabouts(NamedTuple):
     complete_until: datetime | None
 
 
-def find(machines: Machines, parcel: bytes, timeout: float) -> Whereabouts:
+async def where(client: Handle, parcel: str | bytes) -> Whereabouts:
+    """Returns the parcel's scans at all depots. The cluster's parcel index must be on.
+
+    It waits up to the timeout for an answer that lacks nothing, and then returns what it has, with a `gap`.
+    """
+    machines, timeout = client._machines, client._timeout
     scans: list[tuple[Key, bytes]] = []
     gaps: list[pb.Gap] = []
-    request, deadline = pb.WhereRequest(parcel=parcel), time.monotonic() + timeout
+    request = pb.WhereRequest(parcel=parcel.encode() if isinstance(parcel, str) else required(parcel))
+    deadline = time.monotonic() + timeout
 
-    def call(machine: Machine, patience: float) -> pb.WhereResponse:
+    async def call(machine: Machine, patience: float) -> pb.WhereResponse:
         request.receipts = machines.receipts.to_present()
-        return machine.where(request, patience)
+        page: pb.WhereResponse = await machine.call(machine.where, request, patience)
+        return page
 
     while True:
         # A machine waits for a whole answer only as long as one call's patience.
-        page = machines.read(call, time.monotonic() + timeout)
+        page = await machines.read(call, time.monotonic() + timeout)
         while page.HasField("gap") and time.monotonic() < deadline:
             try:
-                page = machines.read(call, deadline)
+                page = await machines.read(call, deadline)
             except Invalid:
                 raise
             except Refused:

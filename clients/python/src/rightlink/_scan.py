@@ -3,17 +3,16 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Iterator, Sequence
 from contextlib import suppress
 
-import grpc
-
 from . import store_pb2 as pb
-from ._key import Key
+from ._handle import Handle
+from ._io import Stream
 from ._machines import Machine, Machines
-from ._shield import ShieldedStream
+from ._pages import Rows
+from ._setbacks import CallFailed
 
-Stream = Iterator[pb.ScanResponse]
+Pages = Stream[pb.ScanResponse]
 
 FIRST_STREAM_BYTES = 16 * 1024
 MIN_STREAM_BYTES = 4096
@@ -41,61 +40,61 @@ class Portion:
         self._size = max(MIN_STREAM_BYTES, int(self._received * min(growth, MAX_GROWTH)))
 
 
-class Scan(Iterator[tuple[Key, bytes]]):
-    """Keys and their values. After an error it has skipped nothing, and iterating again tries from the same place.
+def scan(
+    client: Handle, start: bytes = b"", end: bytes | None = None, *, reverse: bool = False, limit: int | None = None
+) -> Scan:
+    """The keys from `start` up to but not including `end`, in order, with their values.
 
-    That holds for an exception from a signal handler too, which can strike between any two calls. So the scan's place
-    is one value, which a single assignment replaces.
+    Each comes at most once, and none is missed that was acknowledged before the scan began. It is no snapshot.
     """
+    request = pb.ScanRequest(start=start, end=end, reverse=reverse, limit=limit)
+    return Scan(client._machines, None if limit == 0 else request, client._timeout)
+
+
+class Scan(Rows[pb.ScanRequest]):
+    """Keys and their values. After an error it has skipped nothing, and iterating again tries from the same place."""
 
     def __init__(self, machines: Machines, request: pb.ScanRequest | None, timeout: float) -> None:
         self._machines, self._timeout = machines, timeout
-        # The rows of the latest page, how many of them have been returned, and the request for what follows them.
-        self._place: tuple[Sequence[pb.Row], int, pb.ScanRequest | None] = ((), 0, request)
+        self._place = ((), 0, request)
         # Dropping a stream cancels it, so a scan that is left half read needs no closing.
-        self._stream: Stream | None = None
+        self._stream: Pages | None = None
         self._portion = Portion(timeout)
 
-    def __next__(self) -> tuple[Key, bytes]:
-        while True:
-            rows, returned, rest = self._place
-            if returned < len(rows):
-                record = Key.of(rows[returned].key), rows[returned].value
-                self._place = (rows, returned + 1, rest)
-                return record
-            if rest is None:
-                raise StopIteration
-            # A stream that is interrupted may lose a page, so it is kept only once its page has been taken.
-            stream, self._stream = self._stream, None
-            page, stream = self._next_page(stream, rest)
-            self._portion.note(page)
-            self._place = (page.rows, 0, after(page, rest))
-            self._stream = stream
+    async def _fetch_page(self) -> None:
+        _, _, rest = self._place
+        assert rest is not None
+        # A stream that is interrupted may lose a page, so it is kept only once its page has been taken.
+        stream, self._stream = self._stream, None
+        page, stream = await self._next_page(stream, rest)
+        self._portion.note(page)
+        self._place = (page.rows, 0, after(page, rest))
+        self._stream = stream
 
-    def _next_page(self, stream: Stream | None, rest: pb.ScanRequest) -> tuple[pb.ScanResponse, Stream]:
+    async def _next_page(self, stream: Pages | None, rest: pb.ScanRequest) -> tuple[pb.ScanResponse, Pages]:
         # Every stream has a deadline, or a frozen machine would hold us for ever. So a long scan takes several,
         # and that one broke after some pages is no failure yet. Nor is its end taken for the end of the range.
         receipts = self._machines.receipts
         if stream is not None:
-            with suppress(grpc.RpcError, StopIteration):
+            with suppress(CallFailed):
                 # A page whose group has yet to accept an earlier receipt is read again, by a new stream.
-                if not receipts.owed((page := next(stream)).receipt, b""):
+                if (page := await stream.read()) is not None and not receipts.owed(page.receipt, b""):
                     receipts.keep(page.receipt, b"")
                     return page, stream
 
-        def begin(machine: Machine, patience: float) -> tuple[pb.ScanResponse, Stream]:
+        async def begin(machine: Machine, patience: float) -> tuple[pb.ScanResponse, Pages]:
             deadline, rest.receipts = time.monotonic() + patience, receipts.to_present()
             while True:
                 rest.max_bytes = self._portion.begin()
-                stream = machine.scan(rest, deadline - time.monotonic())
+                stream = machine.stream(machine.scan, rest, deadline - time.monotonic())
                 # A machine may answer a scan of an empty range with no page at all.
-                page = next(stream, pb.ScanResponse())
+                page = await stream.read() or pb.ScanResponse()
                 if not (owed := receipts.owed(page.receipt, rest.receipts)):
                     receipts.keep(page.receipt, rest.receipts)
-                    return page, ShieldedStream(stream)
+                    return page, stream
                 rest.receipts = owed
 
-        return self._machines.read(begin, time.monotonic() + self._timeout)
+        return await self._machines.read(begin, time.monotonic() + self._timeout)
 
 
 def after(page: pb.ScanResponse, request: pb.ScanRequest) -> pb.ScanRequest | None:

@@ -1,21 +1,21 @@
-"""Counts and exports, which outlast the machine that they began on."""
+"""Counts and exports, which outlast the machine that they began on.
+
+One response may take many pages of reading, so their streams have no deadline. Pings find a machine that has frozen.
+"""
 
 from __future__ import annotations
 
-import time
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
-from datetime import date
-from typing import NamedTuple, TypeVar
+from collections import Counter
+from collections.abc import Iterable
+from datetime import date, datetime
+from typing import NamedTuple
 
 from . import store_pb2 as pb
-from ._key import bound_micros_of
+from ._handle import Handle
+from ._io import Stream
+from ._key import EPOCH, MICROSECOND, bound_micros_of
 from ._machines import Machine, Machines
-from ._setbacks import CALL_ERRORS
-from ._shield import ShieldedStream
-
-Response = TypeVar("Response", pb.CountResponse, pb.ExportResponse)
-Call = Callable[[Machine, pb.Selection, bytes], Iterator[Response]]
+from ._pages import Rows
 
 
 class Selection(NamedTuple):
@@ -32,25 +32,74 @@ class Selection(NamedTuple):
     until: date | int | None = None
 
 
-def responses(machines: Machines, selection: Selection, call: Call[Response], timeout: float) -> Iterator[Response]:
-    """Yields each response once, from as many streams as it takes."""
+def message_of(selection: Selection | None) -> pb.Selection | None:
+    """Returns the selection as the machines take it, or `None` if it has no depots."""
+    selection = selection or Selection()
     depots = None if selection.depots is None else ",".join(str(int(depot)) for depot in selection.depots)
     if depots == "":
-        return
+        return None
     since, until = (None if when is None else bound_micros_of(when) for when in (selection.since, selection.until))
-    rest = pb.Selection(start=selection.start, end=selection.end, depots=depots, since=since, until=until)
+    return pb.Selection(start=selection.start, end=selection.end, depots=depots, since=since, until=until)
 
-    def begin(machine: Machine, _patience: float) -> tuple[Response, Iterator[Response]]:
-        # One response may take many pages of reading, so the stream has no deadline. Pings find a machine that has frozen.
-        stream = call(machine, rest, machines.receipts.to_present())
-        return next(stream), ShieldedStream(stream)
 
-    while True:
-        response, stream = machines.read(begin, time.monotonic() + timeout)
-        with suppress(*CALL_ERRORS, StopIteration):
-            while response.HasField("cursor"):
-                rest.start = response.cursor
-                yield response
-                response = next(stream)
-            yield response
-            return
+def export(client: Handle, selection: Selection | None = None) -> Export:
+    """Returns the selected keys in order, with their values, as `scan` does. Several ranges are read at once."""
+    return Export(client._machines, message_of(selection), client._timeout)
+
+
+class Export(Rows[pb.Selection]):
+    def __init__(self, machines: Machines, selection: pb.Selection | None, timeout: float) -> None:
+        self._machines, self._timeout = machines, timeout
+        self._place = ((), 0, selection)
+        self._stream: Stream[pb.ExportResponse] | None = None
+
+    async def _fetch_page(self) -> None:
+        stream, self._stream = self._stream, None
+        page, stream = await self._machines.read_on(stream, self._begin, self._timeout)
+        _, _, asked = self._place
+        assert asked is not None
+        rest = pb.Selection()
+        rest.CopyFrom(asked)
+        rest.start = page.cursor
+        self._place, self._stream = (page.rows, 0, rest if page.HasField("cursor") else None), stream
+
+    def _begin(self, machine: Machine) -> Stream[pb.ExportResponse]:
+        _, _, rest = self._place
+        return machine.stream(machine.export, pb.ExportRequest(selection=rest, receipts=self._machines.receipts.to_present()), None)
+
+
+async def count(client: Handle, selection: Selection | None = None) -> int:
+    """Returns how many records an export would find. The machines count them, and send no rows."""
+    return sum(count.records for count in await _counts(client, selection, pb.CountRequest.TOTAL))
+
+
+async def count_by_depot(client: Handle, selection: Selection | None = None) -> dict[int | None, int]:
+    """Counts each depot that has records. Keys that are no parcel scan's are counted under `None`."""
+    counts: Counter[int | None] = Counter()
+    for count in await _counts(client, selection, pb.CountRequest.DEPOT):
+        counts[count.depot if count.HasField("depot") else None] += count.records
+    return dict(counts)
+
+
+async def count_by_hour(client: Handle, selection: Selection | None = None) -> dict[tuple[int, datetime] | None, int]:
+    """Counts each depot in each hour, which is named by its beginning, by the times in the keys."""
+    counts: Counter[tuple[int, datetime] | None] = Counter()
+    for count in await _counts(client, selection, pb.CountRequest.HOUR):
+        counts[(count.depot, EPOCH + count.hour * MICROSECOND) if count.HasField("depot") else None] += count.records
+    return dict(counts)
+
+
+async def _counts(client: Handle, selection: Selection | None, by: pb.CountRequest.By) -> list[pb.Count]:
+    machines, rest, stream = client._machines, message_of(selection), None
+    counts: list[pb.Count] = []
+
+    def begin(machine: Machine) -> Stream[pb.CountResponse]:
+        return machine.stream(machine.count, pb.CountRequest(selection=rest, by=by, receipts=machines.receipts.to_present()), None)
+
+    while rest is not None:
+        response, stream = await machines.read_on(stream, begin, client._timeout)
+        counts += response.counts
+        if not response.HasField("cursor"):
+            break
+        rest.start = response.cursor
+    return counts

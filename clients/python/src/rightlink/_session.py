@@ -3,7 +3,7 @@
 import secrets
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from ._process import this_process
@@ -30,11 +30,11 @@ class Session:
         self._numbers = Numbers()
         self._stamp = (0, float("-inf"))
 
-    def stamp(self, fetch: Callable[[], int]) -> int:
+    async def stamp(self, fetch: Callable[[], Awaitable[int]]) -> int:
         """No lock is held while fetching: one write's range may be down, and another's not."""
         stamp, expires = self._stamp
         if time.monotonic() >= expires:
-            stamp = fetch()
+            stamp = await fetch()
             self._stamp = (stamp, time.monotonic() + STAMP_LIFE_S)
         return stamp
 
@@ -42,7 +42,7 @@ class Session:
         """A power cut can set the cluster's clock back, and a recovery sets it ahead. Either makes the stamp useless."""
         self._stamp = (0, float("-inf"))
 
-    def identify(self, ids: Sequence[WriteId], stamp: int, send: Callable[[], T]) -> T:
+    async def identify(self, ids: Sequence[WriteId], stamp: int, send: Callable[[], Awaitable[T]]) -> T:
         """Fills in the ids of some writes and calls `send`, which may send them any number of times.
 
         They are then settled, wherever a signal's handler raises. A number that stayed unsettled would keep every later
@@ -63,7 +63,7 @@ class Session:
                 settled_below = min(numbers.unsettled.copy())
             for number, id in enumerate(ids, first):
                 id.session, id.number, id.stamp, id.settled_below = numbers.id, number, stamp, settled_below
-            return send()
+            return await send()
         finally:
             # Without the lock, since a wait for it could be interrupted too.
             numbers.unsettled.discard(first)

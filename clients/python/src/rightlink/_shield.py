@@ -9,47 +9,41 @@ from __future__ import annotations
 
 import _thread
 import sys
-from collections.abc import Callable, Iterator, Sequence
-from functools import partial
+from collections.abc import Callable
 from queue import SimpleQueue
 from typing import TypeVar
 
-from ._fork import between_forks, is_spoilt, require_unspoilt
+from ._fork import between_forks, require_unspoilt
 from ._process import this_process
 
 T = TypeVar("T")
+# What some work returned, or what it raised.
+Ending = tuple[T] | BaseException
 Jobs = SimpleQueue[Callable[[], None]]
 
 # The queue of each idle thread, by process, since a forked child has none of its parent's threads.
 _idle: dict[tuple[int, int], list[Jobs]] = {}
-# Streams that a forked child may not even cancel.
-_abandoned: list[object] = []
 
 
 def shielded(work: Callable[[], T]) -> T:
     """Does `work` on another thread and waits for it. If the wait is interrupted, the work still runs to its end."""
-    return all_shielded([work])[0]
-
-
-def all_shielded(works: Sequence[Callable[[], T]]) -> list[T]:
-    """Does the same for several pieces of work at once, and returns their results in order."""
     require_unspoilt()
+    ended: SimpleQueue[Ending[T]] = SimpleQueue()
+    start(lambda: ended.put(ending_of(work)))
+    return unwrap(ended.get())
 
-    def run(work: Callable[[], T], ended: SimpleQueue[tuple[T] | BaseException]) -> None:
-        try:
-            ended.put((between_forks(work),))
-        except BaseException as error:
-            ended.put(error)
 
-    endings: list[SimpleQueue[tuple[T] | BaseException]] = [SimpleQueue() for _ in works]
-    for work, ended in zip(works, endings):
-        start(partial(run, work, ended))
-    results = []
-    for outcome in [ended.get() for ended in endings]:
-        if isinstance(outcome, BaseException):
-            raise outcome
-        results.append(outcome[0])
-    return results
+def ending_of(work: Callable[[], T]) -> Ending[T]:
+    try:
+        return (between_forks(work),)
+    except BaseException as error:
+        return error
+
+
+def unwrap(ending: Ending[T]) -> T:
+    if isinstance(ending, BaseException):
+        raise ending
+    return ending[0]
 
 
 def start(work: Callable[[], None]) -> None:
@@ -72,19 +66,3 @@ def serve(jobs: Jobs, idle: list[Jobs]) -> None:
     while True:
         jobs.get()()
         idle.append(jobs)
-
-
-class ShieldedStream(Iterator[T]):
-    """A gRPC stream that is read on other threads. It is dropped on one too, since that runs gRPC's code to cancel it."""
-
-    def __init__(self, stream: Iterator[T]) -> None:
-        self._held = [stream]
-
-    def __next__(self) -> T:
-        return shielded(lambda: next(self._held[0]))
-
-    def __del__(self) -> None:
-        if is_spoilt():
-            _abandoned.append(self._held)
-        else:
-            start(partial(between_forks, self._held.clear))

@@ -1,0 +1,158 @@
+"""The client for asyncio. It shares its rules with the blocking one, so these test its own way of calling and waiting."""
+
+import asyncio
+import os
+import signal
+from contextlib import suppress
+from typing import Any
+
+import pytest
+from cluster import PATIENCE_S, Cluster, insist, until
+from taps import Taps
+
+from rightlink import AsyncClient, Client, ConditionFailed, Denied, Incomplete, Invalid, Key, OutcomeUnknown, Refused, Selection
+from rightlink import store_pb2 as pb
+
+
+def client_of(cluster: Cluster) -> AsyncClient:
+    return AsyncClient(cluster.addresses, timeout=PATIENCE_S)
+
+
+def test_both_clients_have_the_same_calls() -> None:
+    blocking, awaited = ({name for name in dir(kind) if not name.startswith("_")} for kind in (Client, AsyncClient))
+    assert blocking == awaited
+
+
+def test_a_client_needs_a_running_loop(shared: Cluster) -> None:
+    with pytest.raises(RuntimeError, match="inside the event loop"):
+        client_of(shared)
+
+
+def test_the_calls_give_the_answers_and_errors_of_the_blocking_client(shared: Cluster, client: Client) -> None:
+    records = {Key(1, time, "P"): os.urandom(200) for time in range(3000)}
+    key, depot = Key(2, 1, "P"), Selection(depots=[1])
+
+    async def main() -> None:
+        async with client_of(shared) as own:
+            await own.put_many(records)
+            assert await own.get_many([key, *records]) == [None, *records.values()]
+            assert await asyncio.gather(*map(own.get, list(records)[:300])) == list(records.values())[:300]
+            assert [row async for row in own.scan(Key(1), Key(2))] == list(records.items())
+            assert [row async for row in own.export(depot)] == list(records.items())
+            assert {row[0]: row[1] async for update in own.changes(Key(1), Key(2)) for row in update.records} == records
+            assert await own.count(depot) == len(records)
+            assert await own.count_by_hour(depot) == client.count_by_hour(depot)
+
+            revision = await own.put(key, b"claimed", if_absent=True)
+            assert await own.lookup(key) == client.lookup(key) == (b"claimed", revision)
+            with pytest.raises(ConditionFailed):
+                await own.put(key, b"again", if_absent=True)
+            await own.delete(key, if_revision=revision)
+            with pytest.raises(Invalid, match="index"):
+                await own.where("P")
+            with pytest.raises(Invalid):
+                await anext(own.scan(bytes(5000)))
+            with pytest.raises(Incomplete) as raised:
+                await own.put_many({**records, key: bytes(70_000)})
+            assert list(raised.value.failures) == [key] and await own.get(key) is None
+
+    asyncio.run(main())
+
+
+def test_a_certificate_is_presented_and_its_role_holds() -> None:
+    async def main(cluster: Cluster) -> None:
+        tls = cluster.issue("gate", "scanner:17")
+        async with AsyncClient(cluster.addresses, timeout=PATIENCE_S, tls=tls, cluster_id=cluster.id) as own:
+            await own.put(Key(17, 1, "P"), b"")
+            with pytest.raises(Denied):
+                await own.put(Key(18, 1, "P"), b"")
+
+    with Cluster(1) as cluster:
+        cluster.secure()
+        asyncio.run(main(cluster))
+
+
+def test_a_write_that_loses_its_machine_takes_effect_once(cluster: Cluster) -> None:
+    key, first = Key(1, 1, "P"), b"the first value"
+    taps, other = Taps(cluster.addresses, bait=first), cluster.client()
+
+    async def main() -> None:
+        async with AsyncClient(taps.addresses, timeout=PATIENCE_S) as own:
+            put = asyncio.create_task(own.put(key, first))
+            await asyncio.to_thread(until, "the first put is applied", lambda: other.get(key) == first)
+            other.put(key, b"the second value")
+            assert taps.caught is not None and not put.done()
+            cluster.kill(taps.caught)
+            taps.release()
+            await put
+
+    asyncio.run(main())
+    assert len(taps.sightings) > 1 and other.get(key) == b"the second value"
+
+
+def test_a_scan_keeps_its_place_through_cancellations_and_a_frozen_machine(cluster: Cluster) -> None:
+    records = {Key(1, time, "P"): os.urandom(65_536) for time in range(200)}
+    insist(cluster.client(), records)
+
+    async def main() -> None:
+        async with client_of(cluster) as own:
+            scan, cancelled = own.scan(), 0
+            rows = [await anext(scan)]
+            cluster.signal(victim := cluster.serving(own), signal.SIGSTOP)
+            with suppress(StopAsyncIteration):
+                while True:
+                    step = asyncio.ensure_future(anext(scan))
+                    for _ in range(len(rows) % 8):
+                        await asyncio.sleep(0)
+                    cancelled += step.cancel()
+                    with suppress(asyncio.CancelledError):
+                        rows.append(await step)
+                    rows.append(await anext(scan))
+            assert rows == list(records.items()) and cancelled and cluster.serving(own) != victim
+
+    asyncio.run(main())
+
+
+def test_the_next_write_shuts_out_those_that_were_cancelled(shared: Cluster) -> None:
+    records = {Key(3, time, "P"): b"cancelled" for time in range(3000)}
+    sent: list[pb.BatchRequest] = []
+
+    async def main() -> None:
+        def note(request: pb.BatchRequest, patience: float | None, batch: Any) -> Any:
+            sent.append(request)
+            if len(sent) == 3:
+                many.cancel()
+            return batch(request, patience)
+
+        async with client_of(shared) as own:
+            for machine in own._machines._all:
+                machine.batch = lambda request, patience, batch=machine.batch: note(request, patience, batch)  # type: ignore[misc]
+            many = asyncio.create_task(own.put_many(records))
+            with pytest.raises(asyncio.CancelledError):
+                await many
+            await own.put(key := Key(3, 0, "P"), b"next")
+            assert (id := sent[-1].operations[0].put.id).settled_below == id.number > 500
+            assert await own.get(key) == b"next"
+
+    asyncio.run(main())
+
+
+def test_closing_ends_other_tasks_calls_with_errors_and_cancels_none(shared: Cluster, client: Client) -> None:
+    key, value = Key(4, 1, "P"), b"its answer is held back"
+
+    async def follow(own: AsyncClient) -> None:
+        async for _ in own.changes(Key(4), Key(5), follow=True):
+            pass
+
+    async def main() -> None:
+        async with AsyncClient(Taps(shared.addresses, bait=value).addresses, timeout=PATIENCE_S) as own:
+            feed, put = asyncio.create_task(follow(own)), asyncio.create_task(own.put(key, value))
+            await asyncio.to_thread(until, "the put is applied", lambda: client.get(key) == value)
+        with pytest.raises(OutcomeUnknown):
+            await put
+        with pytest.raises(Refused):
+            await feed
+        with pytest.raises(Refused, match="the client is closed"):
+            await own.put(key, b"too late")
+
+    asyncio.run(main())
