@@ -11,4 +11,4 @@ def identify(session: Session, id: WriteId, meanwhile: Callable[[], object]) -> 
     async def send() -> None:
         meanwhile()
 
-    run(session.identify([id], 1, send))
+    run(session.identify([id], 1, 1, send))

@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import pytest
@@ -12,6 +13,7 @@ from taps import Taps
 
 from rightlink import AsyncClient, Client, ConditionFailed, Denied, Incomplete, Invalid, Key, OutcomeUnknown, Refused, Selection
 from rightlink import store_pb2 as pb
+from rightlink._async_io import CALLS_AT_ONCE
 
 
 def client_of(cluster: Cluster) -> AsyncClient:
@@ -126,7 +128,7 @@ def test_the_next_write_shuts_out_those_that_were_cancelled(shared: Cluster) -> 
 
         async with client_of(shared) as own:
             for machine in own._machines._all:
-                machine.batch = lambda request, patience, batch=machine.batch: note(request, patience, batch)  # type: ignore[misc]
+                machine.batch = partial(note, batch=machine.batch)
             many = asyncio.create_task(own.put_many(records))
             with pytest.raises(asyncio.CancelledError):
                 await many
@@ -135,6 +137,38 @@ def test_the_next_write_shuts_out_those_that_were_cancelled(shared: Cluster) -> 
             assert await own.get(key) == b"next"
 
     asyncio.run(main())
+
+
+def test_calls_wait_for_room_on_the_connection_and_cancelled_ones_give_theirs_back(shared: Cluster) -> None:
+    under_way = most = 0
+
+    async def count(request: pb.BatchRequest, patience: float | None, batch: Any) -> Any:
+        nonlocal under_way, most
+        under_way += 1
+        most = max(most, under_way)
+        try:
+            return await batch(request, patience)
+        finally:
+            under_way -= 1
+
+    async def main() -> None:
+        nonlocal most
+        async with client_of(shared) as own:
+            for machine in own._machines._all:
+                machine.batch = partial(count, batch=machine.batch)
+            await own.get(b"absent")
+            for steps in range(6):
+                tasks = [asyncio.create_task(own.get(b"absent")) for _ in range(CALLS_AT_ONCE + 10)]
+                for _ in range(steps):
+                    await asyncio.sleep(0)
+                for task in tasks:
+                    task.cancel()
+                await asyncio.wait(tasks)
+            most = 0
+            assert not any(await asyncio.gather(*(own.get(b"absent") for _ in range(3 * CALLS_AT_ONCE))))
+
+    asyncio.run(main())
+    assert most == CALLS_AT_ONCE
 
 
 def test_closing_ends_other_tasks_calls_with_errors_and_cancels_none(shared: Cluster, client: Client) -> None:

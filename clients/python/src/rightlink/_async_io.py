@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any, TypeVar
@@ -15,6 +16,9 @@ from ._io import Io, Job
 from ._setbacks import CallFailed, failure_of
 
 T = TypeVar("T")
+
+# One connection carries so many. More would wait inside gRPC, where a write that times out is left in doubt.
+CALLS_AT_ONCE = 200
 
 
 async def response_of(address: str, begin: Callable[[], Any]) -> Any:
@@ -77,6 +81,7 @@ class AsyncIo(Io):
             self._loop = asyncio.get_running_loop()
         except RuntimeError:
             raise RuntimeError("make an AsyncClient inside the event loop that will use it, such as in `async def main`") from None
+        self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
         # The loop keeps only weak references to its tasks.
         self._spawned: set[asyncio.Task[None]] = set()
 
@@ -105,6 +110,16 @@ class AsyncIo(Io):
 
     def queue(self) -> AsyncQueue:
         return AsyncQueue()
+
+    async def in_turn(self, job: Callable[[], Job[None]], deadline: float) -> None:
+        turn = asyncio.create_task(self._turns.acquire())
+        try:
+            await asyncio.wait([turn], timeout=deadline - time.monotonic())
+            if turn.done():
+                await job()
+        finally:
+            if not turn.cancel() and not turn.cancelled():
+                self._turns.release()
 
     def spawn(self, job: Job[None]) -> None:
         self._spawned.add(task := self._loop.create_task(job))

@@ -1,7 +1,13 @@
-"""Carrying out lookups, puts and deletes. One alone is a batch of one."""
+"""Carrying out lookups, puts and deletes. One alone is a batch of one.
+
+A batch is built in place and sent as it is. Every look at one of its operations makes a Python object, which costs more
+than to send it, so the usual path makes few passes over a batch.
+"""
 
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from operator import attrgetter
+from typing import NamedTuple
 
 from . import store_pb2 as pb
 from ._errors import Error
@@ -9,26 +15,57 @@ from ._machines import Machine, Machines, Trouble
 from ._receipts import Receipts
 from ._setbacks import CallFailed, Setbacks, TooLarge
 
-# A batch is one call. A machine works on 2,000 of one caller's operations at once, which is a full pipeline.
-MAX_OPERATIONS = 500
-MAX_BYTES = 1 << 19
+# A machine works on 2,000 of one caller's operations at once. A full pipeline has as many again waiting there.
+MAX_OPERATIONS = 1000
+MAX_BYTES = 1 << 18
 PIPELINE_DEPTH = 4
 
-Outcome = pb.OperationResult | Error
+# The operations of one batch are all of one kind.
+Batch = pb.BatchRequest
 
 
-def puts_of(records: Iterable[tuple[bytes, bytes]]) -> list[pb.BatchRequest]:
-    """Makes batches of puts. Each is built in place, which is several times as fast as an object for each put."""
+class Outcomes(NamedTuple):
+    """What became of a batch's operations, by their places. Where there is an error, the result means nothing."""
+
+    results: list[pb.OperationResult]
+    errors: dict[int, Error]
+
+    def all_results(self) -> list[pb.OperationResult]:
+        """Returns the results, or raises the first error."""
+        if self.errors:
+            raise self.errors[min(self.errors)]
+        return self.results
+
+    def places_of(self, kind: type[Error]) -> list[int]:
+        return sorted(place for place, error in self.errors.items() if isinstance(error, kind))
+
+    def replace(self, places: list[int], later: "Outcomes") -> None:
+        """Takes the outcomes of the operations at these places from a batch in which they were sent again."""
+        for place, result in zip(places, later.results, strict=True):
+            self.results[place] = result
+            del self.errors[place]
+        self.errors.update((places[place], error) for place, error in later.errors.items())
+
+
+def puts_of(records: Iterable[tuple[bytes, bytes]]) -> list[Batch]:
     batches, room, count = [], 0, 0
     for key, value in records:
-        size = len(required(key)) + len(required(value))
-        if size >= room or count == MAX_OPERATIONS:
-            batches.append(pb.BatchRequest())
+        size = len(key or required(key)) + len(value or required(value))
+        if room <= 0 or count == MAX_OPERATIONS:
+            batches.append(Batch())
             add, room, count = batches[-1].operations.add, MAX_BYTES, 0
         put = add().put
         put.key, put.value = key, value
         room, count = room - size, count + 1
     return batches
+
+
+def lookups_of(keys: Iterable[bytes]) -> Batch:
+    batch = Batch()
+    add = batch.operations.add
+    for key in keys:
+        add().get.key = key or required(key)
+    return batch
 
 
 def required(data: bytes | None) -> bytes:
@@ -38,14 +75,21 @@ def required(data: bytes | None) -> bytes:
     return data
 
 
-async def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) -> list[Outcome]:
+def part_of(batch: Batch, places: Sequence[int]) -> Batch:
+    """Returns the operations at these places, which must be in order."""
+    if len(places) == len(batch.operations):
+        return batch
+    return Batch(operations=[batch.operations[place] for place in places])
+
+
+async def perform(machines: Machines, batch: Batch, deadline: float) -> Outcomes:
     """Writes must have their ids, since those that fail are sent again, to other machines."""
-    outcomes: list[Outcome] = [pb.OperationResult()] * len(batch)
-    pending = list(range(len(batch)))
+    outcomes = Outcomes([pb.OperationResult()] * len(batch.operations), {})
+    pending = list(range(len(batch.operations)))
     troubled: dict[int, Setbacks] = {}
 
     def setbacks_of(place: int) -> Setbacks:
-        return troubled.setdefault(place, Setbacks(writes=not batch[place].HasField("get")))
+        return troubled.setdefault(place, Setbacks(writes=not batch.operations[place].HasField("get")))
 
     trouble, owner = Trouble(), b""
 
@@ -55,70 +99,60 @@ async def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: f
         if is_retry and machine.owner_of_ids != owner and any(troubled[place].in_doubt for place in pending):
             return True
         owner = machine.owner_of_ids
-        results = await ask_with_receipts(machine, [batch[place] for place in pending], machines.receipts, patience)
+        results = await ask_with_receipts(machine, part_of(batch, pending), machines.receipts, patience)
         if is_retry and not any(result.HasField("failure") for result in results):
             machines.budget.refund()
         asked, pending = pending, []
         for place, result in zip(asked, results, strict=True):
             if not result.HasField("failure"):
-                outcomes[place] = result
+                outcomes.results[place] = result
                 continue
             (setbacks := setbacks_of(place)).note(result.failure)
             if setbacks.is_hopeless:
-                outcomes[place] = setbacks.error(trouble.text)
+                outcomes.errors[place] = setbacks.error(trouble.text)
             else:
                 pending.append(place)
         return not pending
 
     await machines.retry(attempt, deadline, trouble)
     for place in pending:
-        outcomes[place] = setbacks_of(place).error(trouble.text)
+        outcomes.errors[place] = setbacks_of(place).error(trouble.text)
     return outcomes
 
 
-async def shrink_if_too_large(
-    send: Callable[[list[pb.Operation]], Awaitable[list[Outcome]]], batch: list[pb.Operation], modest: int
-) -> list[Outcome]:
+async def shrink_if_too_large(send: Callable[[Batch], Awaitable[Outcomes]], batch: Batch, modest: int) -> Outcomes:
     """Sends the batch. What a machine refuses for the batch's size is sent again, at most `modest` operations at a time."""
     outcomes = await send(batch)
-    if len(batch) > modest:
-        refused = [place for place, outcome in enumerate(outcomes) if type(outcome) is TooLarge]
+    if len(batch.operations) > modest:
+        refused = outcomes.places_of(TooLarge)
         for start in range(0, len(refused), modest):
             places = refused[start : start + modest]
-            for place, outcome in zip(places, await send([batch[place] for place in places])):
-                outcomes[place] = outcome
+            outcomes.replace(places, await send(part_of(batch, places)))
     return outcomes
 
 
-async def ask_with_receipts(
-    machine: Machine, operations: list[pb.Operation], receipts: Receipts, patience: float
-) -> list[pb.OperationResult]:
+async def ask_with_receipts(machine: Machine, batch: Batch, receipts: Receipts, patience: float) -> list[pb.OperationResult]:
     """Keeps the receipts of the answers, and repeats the lookups whose groups must first be shown an earlier one."""
-    deadline, shared = time.monotonic() + patience, receipts.to_present()
-    results = await ask(machine, operations, shared, patience)
+    deadline, batch.receipts = time.monotonic() + patience, receipts.to_present()
+    try:
+        results = list((await machine.call(machine.batch, batch, patience)).results)
+    except CallFailed as failed:
+        return [pb.OperationResult(failure=failed.failure)] * len(batch.operations)
     repeats: dict[int, pb.Operation] = {}
     # The operations of a batch get few different receipts.
     kept = {b""}
-    for place, result in enumerate(results):
-        if (receipt := result.receipt) in kept:
+    for place, receipt in enumerate(map(attrgetter("receipt"), results)):
+        if receipt in kept:
             continue
-        operation = operations[place]
-        presented = operation.get.receipts or shared
+        operation = batch.operations[place]
+        presented = operation.get.receipts or batch.receipts
         if operation.HasField("get") and (owed := receipts.owed(receipt, presented)):
             repeats[place] = pb.Operation(get=pb.GetRequest(key=operation.get.key, receipts=owed))
         else:
             receipts.keep(receipt, presented)
             kept.add(receipt)
     if repeats:
-        repeated = await ask_with_receipts(machine, list(repeats.values()), receipts, deadline - time.monotonic())
+        repeated = await ask_with_receipts(machine, Batch(operations=repeats.values()), receipts, deadline - time.monotonic())
         for place, result in zip(repeats, repeated, strict=True):
             results[place] = result
     return results
-
-
-async def ask(machine: Machine, operations: list[pb.Operation], receipts: bytes, patience: float) -> list[pb.OperationResult]:
-    try:
-        response = await machine.call(machine.batch, pb.BatchRequest(operations=operations, receipts=receipts), patience)
-        return list(response.results)
-    except CallFailed as failed:
-        return [pb.OperationResult(failure=failed.failure)] * len(operations)

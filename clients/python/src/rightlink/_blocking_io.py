@@ -147,6 +147,10 @@ class BlockingIo(Io):
     def queue(self) -> BlockingQueue:
         return BlockingQueue()
 
+    async def in_turn(self, job: Callable[[], Job[None]], deadline: float) -> None:
+        # The number of the program's threads is limit enough.
+        await job()
+
     def spawn(self, job: Job[None]) -> None:
         start(partial(run, job))
 

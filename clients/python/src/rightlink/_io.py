@@ -52,6 +52,9 @@ class Io(Protocol):
 
     def queue(self) -> Queue[Any]: ...
 
+    async def in_turn(self, job: Callable[[], Job[None]], deadline: float) -> None:
+        """Runs a job once there is room for one more call, or not at all if the deadline comes first."""
+
     def spawn(self, job: Job[None]) -> None:
         """Runs a job in the background. It outlasts an interruption of the caller, so it must not write."""
 

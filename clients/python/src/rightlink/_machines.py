@@ -109,6 +109,9 @@ class Machine:
         return health.status == HealthCheckResponse.SERVING, headers.get(HEADER)
 
 
+Attempt = Callable[[Machine, float, bool], Awaitable[bool]]
+
+
 class Machines:
     def __init__(self, addresses: Sequence[str], tls: Path | None, binding: Binding, io: Io) -> None:
         self._tls, self.binding, self.io, credentials = tls, binding, io, read_credentials(tls)
@@ -120,11 +123,14 @@ class Machines:
         self.receipts = Receipts()
         self._is_closed = False
 
-    async def retry(self, attempt: Callable[[Machine, float, bool], Awaitable[bool]], deadline: float, trouble: Trouble) -> None:
+    async def retry(self, attempt: Attempt, deadline: float, trouble: Trouble) -> None:
         """Calls `attempt` with whom to ask, how long to wait and whether it is a retry, until it returns true or time is up.
 
         Each retry is paid for from the retry budget. The attempt refunds that if it succeeds.
         """
+        await self.io.in_turn(partial(self._retry, attempt, deadline, trouble), deadline)
+
+    async def _retry(self, attempt: Attempt, deadline: float, trouble: Trouble) -> None:
         self.budget.earn()
         is_retry = False
         pause, patience, probe_patience = FIRST_PAUSE_S, FIRST_PATIENCE_S, PROBE_PATIENCE_S

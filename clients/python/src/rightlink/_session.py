@@ -3,7 +3,7 @@
 import secrets
 import threading
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 from ._process import this_process
@@ -42,8 +42,8 @@ class Session:
         """A power cut can set the cluster's clock back, and a recovery sets it ahead. Either makes the stamp useless."""
         self._stamp = (0, float("-inf"))
 
-    async def identify(self, ids: Sequence[WriteId], stamp: int, send: Callable[[], Awaitable[T]]) -> T:
-        """Fills in the ids of some writes and calls `send`, which may send them any number of times.
+    async def identify(self, ids: Iterable[WriteId], count: int, stamp: int, send: Callable[[], Awaitable[T]]) -> T:
+        """Fills in the ids of `count` writes and calls `send`, which may send them any number of times.
 
         They are then settled, wherever a signal's handler raises. A number that stayed unsettled would keep every later
         write from shutting out the earlier ones. A context manager would not do: it can be interrupted as it exits.
@@ -57,11 +57,11 @@ class Session:
         try:
             with numbers.lock:
                 # The numbers are taken before `first` names them, or an interruption could settle another thread's.
-                numbers.next += len(ids)
-                first = numbers.next - len(ids)
+                numbers.next += count
+                first = numbers.next - count
                 numbers.unsettled.add(first)
                 settled_below = min(numbers.unsettled.copy())
-            for number, id in enumerate(ids, first):
+            for number, id in zip(range(first, first + count), ids, strict=True):
                 id.session, id.number, id.stamp, id.settled_below = numbers.id, number, stamp, settled_below
             return await send()
         finally:
