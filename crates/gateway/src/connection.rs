@@ -62,9 +62,10 @@ pub async fn serve(
         };
         request.extensions_mut().insert(identity.clone());
         request.extensions_mut().insert(Arc::new(visitor));
-        let entrance = entrance.clone();
+        let (entrance, unstarted) = (entrance.clone(), charged.count_unstarted());
         // HTTP/2 would copy so large a future several times before it runs.
         Box::pin(async move {
+            drop(unstarted);
             let (front, party) = &*entrance;
             Ok(bill.pass_to(front.answer(party, request).await))
         })

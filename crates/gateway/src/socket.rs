@@ -35,6 +35,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
                 cx.waker().wake_by_ref();
                 return Poll::Pending;
             }
+            // A runtime with one thread would run this task again long before those that it has just spawned.
+            ready!(self.tab.poll_started(cx));
             (self.read_this_turn, self.requests_at_pause) = (0, None);
         }
         let room = buf.remaining().min(BYTES_PER_TURN - self.read_this_turn);

@@ -5,11 +5,13 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
 
 use axum::body::Body;
 use axum::extract::Request;
 use axum::response::Response;
 use bytes::Bytes;
+use futures_util::task::AtomicWaker;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use rightlink_server::{Charge, Share};
@@ -38,8 +40,14 @@ pub struct Tab {
     share: Share,
     tables: Mutex<Tables>,
     requests: AtomicUsize,
+    /// How many of the requests' tasks have yet to run.
+    unstarted: AtomicUsize,
+    reader: AtomicWaker,
     pub overdrawn: Notify,
 }
+
+/// Counts a request as not started, until it is dropped.
+pub struct Unstarted(Arc<Tab>);
 
 /// HTTP/2 keeps a connection's streams and queued frames in tables that grow and never shrink. So the most that they have
 /// held counts for as long as the connection lasts.
@@ -74,6 +82,8 @@ impl Tab {
             share,
             tables: Mutex::new(tables),
             requests: AtomicUsize::new(0),
+            unstarted: AtomicUsize::new(0),
+            reader: AtomicWaker::new(),
             overdrawn: Notify::new(),
         })
     }
@@ -81,6 +91,17 @@ impl Tab {
     /// Returns how many requests have been taken up so far.
     pub fn requests(&self) -> usize {
         self.requests.load(Relaxed)
+    }
+
+    pub fn count_unstarted(self: &Arc<Tab>) -> Unstarted {
+        self.unstarted.fetch_add(1, Relaxed);
+        Unstarted(self.clone())
+    }
+
+    /// Waits until no more requests have yet to start than may be open. Only cancelled ones can make them more.
+    pub fn poll_started(&self, cx: &mut Context) -> Poll<()> {
+        self.reader.register(cx.waker());
+        if self.unstarted.load(Relaxed) > MAX_STREAMS as usize { Poll::Pending } else { Poll::Ready(()) }
     }
 
     /// Says that the socket has taken everything that could be sent.
@@ -156,6 +177,14 @@ impl Drop for Bill {
             tables.ended += 1;
             tables.frames -= self.frames.load(Relaxed);
         });
+    }
+}
+
+impl Drop for Unstarted {
+    fn drop(&mut self) {
+        if self.0.unstarted.fetch_sub(1, Relaxed) == MAX_STREAMS as usize + 1 {
+            self.0.reader.wake();
+        }
     }
 }
 
