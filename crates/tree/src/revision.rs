@@ -1,7 +1,7 @@
 //! The revisions of records, and what a leaf knows of them without being read.
 
 use std::fmt;
-use std::num::{NonZeroU64, ParseIntError};
+use std::num::NonZeroU64;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -28,10 +28,11 @@ impl fmt::Display for Revision {
 }
 
 impl FromStr for Revision {
-    type Err = ParseIntError;
+    type Err = &'static str;
 
-    fn from_str(text: &str) -> Result<Revision, ParseIntError> {
-        text.parse().map(|number: NonZeroU64| Revision(number.get()))
+    fn from_str(text: &str) -> Result<Revision, &'static str> {
+        let revision = text.parse().map(|number: NonZeroU64| Revision(number.get()));
+        revision.map_err(|_| "a revision is a whole number above zero, as a lookup returns it")
     }
 }
 

@@ -52,6 +52,12 @@ pub async fn run(
         |exit: Exit, error| exit.because(format!("cannot keep the cursor in {}: {error}", path.display()));
     let cursor = match std::fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
+        Ok(cursor) if cursor.is_empty() => {
+            return Err(Exit::BadInput.because(format!(
+                "{} is empty, so it holds no cursor. To begin with every record, name a file that does not exist yet.",
+                path.display()
+            )));
+        }
         read => Some(read.map_err(|error| file_error(Exit::BadInput, error))?),
     };
     let until = if follow { Until::Dropped } else { Until::CaughtUp };

@@ -36,6 +36,8 @@ fn the_command_prints_late_uploads_and_deletes_and_refuses_a_cursor_that_does_no
 
     cluster.run(&command.replace("--to 18", "--to 19")).fails(2, "another range");
     Cluster::up(1, "").run(&command).fails(2, "the cursor is stale");
+    std::fs::write(&cursor, "").unwrap();
+    cluster.run(&command).fails(2, "name a file that does not exist yet");
     std::fs::write(&cursor, "notes").unwrap();
     cluster.run(&command).fails(2, "damaged");
     assert_eq!(std::fs::read(&cursor).unwrap(), b"notes");
