@@ -42,3 +42,200 @@ We missed our two main targets for throughput. They assumed that a bare TCP echo
 A new cluster has every key in one group. If 9,000 clients bring it 250,000 a second from its first instant, they wait up to 0.75 s at first. One idle
 client's lookup takes 0.4 ms, and its insert 1.1 ms. Every run, and the commit that it measured, is in
 [journal/results.md](results.md) and [journal/failover.md](failover.md).
+
+## A thousand machines on one box
+
+Each is a process, started by `rightlink local up --nodes 1000 --leaf-records 8 --cache-mb 8`, with no tuning of the kernel. **Every figure in this part is
+measured**, in one run unless it is a range, and none is extrapolated. There were three boxes, all virtual and with one disk:
+
+- *Quiet*: 32 cores that ran nothing else. Its host still withheld up to a sixth of their time in runs that used the disk.
+- *Shared*: 16 cores of a busy machine. Its latencies vary severalfold from run to run.
+- *Crowded*: 32 cores, of which others took an unsteady share, often a third. The nodes' files were in memory.
+
+An empty node takes 4 MiB of disk, nearly all of it [held in reserve](../docs/design/storage.md#a-full-disk), so a thousand need 4 GiB before their first record.
+
+The first table is of the final version, `5e4f83f`, but for its row on storms. The code changed between the other runs. [The journal](one-box.md) says how, and what broke on the way.
+
+```sh
+tools/scale --nodes 1000 idle crash fill check load storm deaf peak     # a line of JSON for each step
+rightlink-torture --disaster --nodes 1000 --duration 25s
+```
+
+| Aim | Measured on the quiet box | |
+|---|---|---|
+| Serving within 60 s | 2.6 s with the nodes' files in memory, and 4.6 s on the disk | met |
+| Idle in 4 cores and 20 GB | 3.2 cores and 3.3 GB with an empty tree. Just after the load below, while data was still being spread: 7.4 cores and 8.4 GB | met when empty |
+| Fan-out 512, depth 4 | 1 > 2 > 803 > 314,864 nodes, checked in 4 s | met |
+| 50,000 operations a second with no error | In memory: all of 1.5 million answered, p50 27 ms, p99 50 to 62 ms, 18 cores. The last answers came about a second late, so `bench` reckons 47,000 and 48,000 a second. On the disk: 39,000 and 38,000 a second, with 21 timeouts in the second run | **missed on a disk** |
+| At most 1.1 hops | 1.075 and 1.088 in memory, 1.07 and 1.11 on the disk | met, but for one run on the disk |
+| No restart from the root | None in memory. None and 2 on the overloaded disk | **missed on a disk** |
+| Copies fresh within 5 s of a storm | None stale after 3.3 s | met |
+| A tenth killed and a zone cut off | History and tree check out, and no healthy range was refused once all such groups had leaders | met |
+
+No run gave a wrong answer. The load was two runs of 15 s from 2,000 clients, soon after the preload. Seven requests in a hundred read a key of any age, which a
+young client has no route to, so about 1.07 hops is the least that we could expect.
+
+Hops used to be 1.2 to 1.3, and the disk served 17,000 a second. Most of the hops were the cost of moving edges, which has since been cut ([how](one-box.md#hops)). On the disk, a thousand logs made 35,000
+writes a second to one device, and the nodes took 21 cores.
+
+### What one machine pays
+
+![What one machine pays at 30, 100, 300 and 1,000 machines](../docs/figures/scale.png)
+
+On the shared box ([the lines](../docs/figures/scale.jsonl)). Idle, a machine's messages, memory and CPU do not grow with the cluster, and its connections grow with the
+logarithm. The roster's members are counted, and have four more mates to pulse to.
+
+Reports of missing machines and surveys go along a tree in the overlay, so neither costs any machine more links than it has. With a tenth of 1,000 killed and started again, the most sockets on one machine
+were 51, against 53 when idle and 131 before there was a tree. The most CPU was 1.7% of a core (crowded). Some things still grow in proportion:
+
+- Every machine keeps the whole roster, some 80 kB at 1,000.
+- The root of that tree takes in every group's report during a survey, and the roster's leader every report of a missing machine, though over few links.
+- With TLS or a retention, each machine asks the roster's leader one question when it starts.
+- A machine that everyone calls pays for each caller.
+- Every move is relayed to every machine.
+
+### A split storm
+
+5,000 operations a second on one depot, from 2,000 clients that learn no routes and are dealt out over all the machines. So every request is a search from some
+machine's copies, and two hops is the least: to that machine, and on to the leaf. The edge splits every 4 to 7 ms.
+
+On 300 machines of the quiet box, for 8 s:
+
+| | Handoffs | Hops, mean and p99 | Searches | Crossed leaves inside a group | Forwarding facts followed | Right links followed | Restarts from the root | Stale copies 3 s after |
+|---|---|---|---|---|---|---|---|---|
+| As usual | 133 | 2.04, 3 | 43,866 | 43,638 | 232 | 0 | 0 | 0 |
+| With relays held | 79 | 2.10, 3 | 43,854 | 43,431 | 702 | 0 | 0 | 2 |
+
+A split keeps its parts in one group, so it misleads no search by a hop. Only the edge's moves do. A check takes longer than the copies do, so they are frozen
+for it, and may have been fresh well before. Moves are held from the storm's end, since each is news of its own.
+
+Before copies were [kept as runs](one-step-routing.md), the mean hops were 1.97, 2.01, 2.08 and 2.24 on 30, 100, 300 and 1,000 machines of the shared box, and 2.40 on 1,000 of the quiet one.
+One storm on a far busier box had 84 restarts. We then reported that 27 to 92% of searches had moved right. That was wrong: the counter included crossing leaves inside a group, and
+`moved_right_share` in [the lines](../docs/figures/scale.jsonl) says nothing about right links.
+
+### Against eager updates
+
+A variant in which a split waits for every copy sends 12 to 31 times as many messages for each split. Its throughput is the same at 100 machines, and about
+40% lower at 300 and 1,000. That is less than the orders of magnitude that we expected: see [the journal](eager-updates.md).
+
+### A disaster
+
+Under a recorded load, a tenth of the machines are killed and one of three zones is cut off, at once. While that lasts, a new client reads and writes in every
+group that has data and a majority, and in those that lost theirs. Then all is healed, and the history and the tree are checked. Fan-out is 16 here, for more
+dead parents. `./test` does this with ten nodes for each core, up to 300, in a minute or less.
+
+Clients still reach the zone that is cut off. Once every group with a majority has a leader, the test allows no request for one to be refused, and at most 16 machines to have made a survey.
+
+| Machines (crowded) | Groups that kept a majority | All probes served after | Requests to them that failed: with a timeout of 2 s or more | Of 300 ms | Machines that surveyed | Half of the other requests failed within |
+|---|---|---|---|---|---|---|
+| 200, debug build | 328 of 401 | 1.8 s | 0 of 23,821 | 73 of 420 | 1 | 2 ms |
+| 300 | 481 of 601 | 2.3 s | 1 of 18,868 | 24 of 343 | 1 | 75 ms |
+| 1,000 | 1,632 of 2,001 | 3.2 s | 0 of 26,530 | 25 of 7,667 | 1 | 24 ms |
+| 1,000 again | 1,637 of 2,001 | 2.5 s | 4 of 10,527 | 253 of 3,076 | 1 | 23 ms |
+| 1,000, when each machine made its own survey | 1,637 of 2,001 | 5.0 s, and once 23.5 on the quiet box | 23 of 10,472 | 1,545 of 3,258 | 383 | |
+
+In the first four rows, the five patient requests that failed were refused, and had been sent in the first second. All but two of the hasty ones had been sent in the first two. The lost groups include the fullest, so they had
+more than their share of the load: 20% and 26% of the whole workload failed on 1,000 machines. [The journal](disaster.md) says what was wrong before.
+
+## Sixty machines
+
+This was before edges were gathered. We could get 60 virtual machines at once, and no more. So 45 held Tollgate's
+data for each machine and took the brief's whole rate, and 15 sent it. **Figures in this part are measured**, in one run each, unless they say
+otherwise. No run gave a wrong answer or lost an acknowledged write. [The journal](sixty-machines.md) has the worse runs, and where the time goes.
+
+The 45 had four AMD EPYC cores, 16 GiB of memory and a data disk of 8 GiB, with real syncs, in three zones. The generators had two, four or eight cores. The hosts
+withheld up to a quarter of a machine's time, and in most runs half of one machine's. All traffic went through a tunnel that uses the machine's own cores. A ping took 3 ms
+at the median when idle, and 6 ms under the ten minutes' load, with a p99 of 27. So these latencies say little of real hardware.
+
+| Aim | Measured | |
+|---|---|---|
+| 4 billion records on 300 machines | 562.5 million on 45, in 141 s | a seventh of the size |
+| 500,000 a second from 9,000 clients with their own connections | 345,000. With 70% of the load pipelined, 496,000 | **missed** |
+| p99 within 8 round trips, which is 24 ms idle or 48 loaded | 42 to 95 ms at the best of times, and 338 ms or more over the run | **missed** |
+| Failures stall briefly, are repaired, and spare other ranges | 0.3 to 0.6 s for pipelined clients; three copies in 133 s; the others served | met |
+| Every acknowledged write is there | 88.6 million read back, and the records add up exactly | met |
+| The peak grows at 80% of linear, to 5 million a second | 68% at 9 machines, 40% at 30, and 2.2 million at most | **missed** |
+
+```sh
+# On generator I of N. Any record can be made again from the seed, so any can be verified.
+rightlink bench --shard I/N --seed 6 --preload 562500000 --duration 0s
+rightlink bench --shard I/N --seed 6 --preloaded 562500000 --rate 500000 --clients 9000 \
+    --duration 10m --start-at TIME --read-back 0.2 --save I.json
+rightlink bench --merge *.json --timeline
+```
+
+### Loading
+
+| Machines | Generators | Records | Time | Data on each | The tree | `check` |
+|---|---|---|---|---|---|---|
+| 12 of one core | 2 | 160 million | 232 s | 5,429 to 5,449 MB | 1 > 14 > 4,161 > 742,548, in a second such load | 27 s, 340 MB |
+| 30, of which 8 had two cores | 6 | 375 million | 117 s | 4,332 to 5,667 MB | 1 > 23 > 5,944 > 1,739,446 | 12 s |
+| 45 | 6 | 562.5 million | 141 s | 4,374 to 5,566 MB | 1 > 25 > 7,676 > 2,609,167 | 12 s |
+| The same, after the runs below | | 666 million | | 5,166 to 7,585 MB on 44 | 1 > 36 > 9,525 > 3,197,259 | 35 s |
+
+Each range is given to a group before it is filled, so only 50 to 76 MB had to move ([how](bulk-load.md)).
+The times of `check` are those of `53923e61`, whose tool read every node. [checking.md](../docs/design/checking.md) has the present ones.
+
+*Extrapolated:* at the third row's 89,000 records a second for each machine, 300 would take in 4 billion in two and a half minutes, from 40 generators.
+The tree would have 18.6 million leaves, 55,000 to 100,000 nodes on level 1, and depth 4.
+
+### Scanners with their own connections
+
+**This network cannot carry that load.** Offered 500,000 a second for 50 s, at `fb53e49`, the 45 served 345,000, and 24% of the requests timed out unsent.
+A scanner has 18 ms for each request. A request needs two round trips, to the leader and from there to a follower, and under that load a ping alone took 11 ms.
+A request took 13 to 29 ms at the median, depending on its group.
+
+The busiest depot's 85,000 a second are also about all that one tunnel carries: a bare echo server had a p99 of 84 ms at that rate, and got no further than 93,000.
+Followers take none of a scanner's reads, since a client turns to them only when it has eight requests waiting.
+
+### Ten minutes at 500,000 a second
+
+So **the 9,000 scanners sent 150,000 a second over their own connections, and 14 pipelined clients sent the other 350,000**, in bursts every 10 ms. The machines
+ran `9cccc75`, with a cache of 2 GB and `repair-after 45s`. Medians were 14 to 21 ms throughout, for both kinds of client.
+
+| Seconds | What happened | Served a second | Failed: scanners | Failed: pipelined | Longest pipelined wait that was served, ms |
+|---|---|---|---|---|---|
+| 10 to 50 | | 500,021 | 0 | 0 | 288 |
+| 50 to 130 | The busiest edge keeps coming to the starved machine | 497,079 | 225,588 | 2,527 | 1,795 |
+| 130 to 136 | The power of the second busiest machine (38,000 a second) is cut at 131. It is started at 151 | 500,602 | 0 | 0 | **297** |
+| 136 to 217 | The starved machine again, from 150 | 493,862 | 471,071 | 14,590 | 1,642 |
+| 217 to 224 | Another is destroyed at 218 | 501,961 | 0 | 0 | **444** |
+| 224 to 264 | The starved machine again | 495,129 | 171,575 | 14,552 | 2,308 |
+| 264 to 371 | The lost 5.3 GB are copied. **Three copies at 351**: 133 s, of which 45 were waiting | 500,002 | 4,669 | 0 | 431 |
+| 371 to 377 | The power of another is cut at 372 | 498,906 | 1,197 | 0 | **307** |
+| 377 to 459 | It is started at 393 | 500,029 | 3,755 | 0 | 434 |
+| 459 to 492 | Two machines that share six groups are killed at 460, and started at 490 | 488,924 | 114,647 | 241,876 | **1,806** |
+| 492 to 540 | | 497,715 | 55,325 | 0 | 815 |
+| 540 to 545 | The busiest machine (63,000 a second) and the starved one freeze at 541, and are killed 10 s later | 511,331 | 2,494 | 0 | **643** |
+| 545 to 600 | They are started at 561 | 499,304 | 39,644 | 0 | 726 |
+
+- **A starved machine cost more than all the faults together.** Its host withheld 54% of its time, and balance kept giving it the busiest edge. Its scanners then
+  fell over 5 s behind. In all, 1.2% of the scanners' requests failed and 0.13% of the pipelined ones. The longest that one scanner went with no answer was 9.8 s.
+- Both power cuts were aimed at the busiest machine. They took 13 s to carry out, and by then the edge had moved on. Hence the freeze.
+- **Without a majority**, from 461 to 490, one generator counted by group. In those six, 32,908 of 32,911 requests failed, each within 1.9 s, and the other three were sent in the
+  last second. Elsewhere all 1,417,745 were served.
+- Requests took 1.11 hops from scanners and 1.04 from pipelined clients. Of 300 million, 52 restarted from the root.
+- **Afterwards all 88,573,185 keys with an acknowledged write were read back**, and 112.5 million rows of scans spread over the whole preload, in 60 s. All were right.
+  `check` found the tree sound, with 666,231,386 records. That is exactly the 577,661,461 that it had counted before, the 88,569,811 acknowledged inserts, and
+  114 of the 321 inserts whose outcome was unknown, which were found when looked for.
+
+An earlier run, at `f258573`, had 12 machines of eight cores, less starved, and all of its load came from 28 pipelined clients. Nothing failed until a majority was taken.
+Before that, p99 was 65 ms. A power cut on the busiest machine (80,000 a second) stalled requests for 726 ms, and a destroyed machine's 3.4 GB had three copies after 107 s.
+
+### The peak
+
+Pipelined clients, ten equally busy depots for each machine, 12 s at each rate, sent in bursts every 50 ms. Every machine ran a node and a generator on its four cores, at
+`9cccc75`. The rates were 30,000 a machine apart.
+
+| Machines | Highest rate with no failure | p99 there, ms | Most served | Of linear |
+|---|---|---|---|---|
+| 3, twice | 540,000, the highest tried | 83 and 152 | 540,000 | |
+| 9 | 810,000 | 72 | 1,104,000 | 68% |
+| 30 | 1,800,000 | 194 | 2,182,000 | 40% |
+| 44 | none: 560 failed at 1,320,000 | | 2,197,000 | 28% |
+| 3, with bursts every 200 ms, for 24 s | 450,000 | 166 | 542,000 | |
+| 41, likewise | 2,050,000 | 161 | 2,047,000 | 28% |
+
+The more machines a client speaks to, the smaller its batches, and here a packet is dear. At their peak, three machines each received 7,000 packets a second, and thirty 40,000.
+**Beyond its peak a large cluster serves less**: 44 machines fell to 1.4 million, at 1.7 hops a request. In the earlier run, with generators on machines of their own and each
+node held to one core, 3, 6 and 11 machines served 641,000, 1,245,000 and 1,941,000, which is 97% and 83% of linear. We extrapolated from that to 5 million on 40 machines, and were wrong.
