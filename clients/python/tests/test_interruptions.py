@@ -131,6 +131,9 @@ def interruptions_of(work: Callable[[], object], fewest_moments: int = 20) -> It
 
     def interrupt(frame: FrameType, event: str, _: Any) -> None:
         nonlocal moments_left
+        # Python 3.10 skips a coroutine's `finally` if this hook raises as it resumes, which no signal's handler can cause.
+        if sys.version_info < (3, 11) and event == "call" and frame.f_lasti >= 0:
+            return
         if event in ("call", "c_return"):
             moments_left -= 1
             if moments_left == 0:
