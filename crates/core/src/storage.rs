@@ -9,6 +9,7 @@
 //! start: the start fails, and the next one finds the same data.
 
 pub mod segment;
+mod stack;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +19,8 @@ use bytes::Bytes;
 use rightlink_tree::{GroupId, LeafLimits, Records};
 use serde::{Deserialize, Serialize};
 
-use self::segment::{PartRequest, PartsRead};
+use self::segment::{Layout, LayoutRequest, PartRequest, PartsRead};
+pub use self::stack::{Stack, overlay};
 use crate::Start;
 use crate::admin::ContentsReport;
 use crate::roster::{ElectorId, Epoch, RecoveryNumber};
@@ -173,9 +175,13 @@ pub enum DiskRequest {
     ReadParts(PageId, Vec<PartRequest>),
     /// A read that the system's cache may not serve, so that it shows what a reboot would find.
     Verify(PageId),
-    /// Reads these pages as `Verify` does, and reports only on their contents. It must not hold up other reads. The caller
-    /// has few of these open at once.
-    Digest(DigestId, Vec<PageId>),
+    /// Reads the pages of these nodes as `Verify` does, and reports only on the nodes' contents. It must not hold up other reads.
+    /// The caller has few of these open at once.
+    Digest(DigestId, Vec<Stack<PageId>>),
+    /// Reads and checks a page without decoding it, so that [another disk can store it](StoreWrite::encoded).
+    ReadEncoded(PageId),
+    /// Makes the page of a segment, and neither reads nor writes. It must not hold up anything else.
+    LayOut(PageId, Box<LayoutRequest>),
     /// The other machines hold all that this one did, so the files that were set aside may be given up for room. It has no answer.
     ReleaseSetAside,
 }
@@ -212,6 +218,10 @@ pub struct StoreWrite {
     pub pages: Vec<(PageId, Arc<Records>)>,
     /// Those of the pages that are [segments](segment), with the limits that their leaves must not pass. They need format 8.
     pub segments: BTreeMap<PageId, LeafLimits>,
+    /// More pages, as this disk or another has encoded them. They need format 8.
+    pub encoded: Vec<(PageId, Bytes)>,
+    /// Most of the pages belong to a copy of another replica, and are unlikely to be read soon.
+    pub is_copied: bool,
     /// Pages that will not be read again. Unknown ids are ignored.
     pub free: Vec<PageId>,
     /// Rows to set, or with `None` to remove, in this order.
@@ -237,8 +247,12 @@ pub enum DiskEvent {
     /// Answers a [`DiskRequest::Read`] or [`DiskRequest::Verify`]. `None` if the page is missing, fails its checksum
     /// or cannot be read. That may pass, so it is no reason to discard anything.
     Read(PageId, Option<Records>),
-    /// Answers a [`DiskRequest::Digest`] with [`ContentsReport::of_page`] for each page, or `None` where it could not be read.
-    Digested(DigestId, Vec<Option<ContentsReport>>),
+    /// Answers a [`DiskRequest::Digest`] for each node, or with `None` where a page could not be read.
+    Digested(DigestId, Vec<Option<Digest>>),
+    /// Answers a [`DiskRequest::ReadEncoded`], and fails as a `Read` does.
+    Encoded(PageId, Option<Bytes>),
+    /// Answers a [`DiskRequest::LayOut`] with a page that is yet to be [stored](StoreWrite::encoded).
+    LaidOut(PageId, Bytes, Layout),
     /// Answers a [`DiskRequest::ReadParts`].
     Parts(PageId, PartsRead),
     /// The disk is nearly full, or has room again. While it is full, writes may wait, but they do not fail.
@@ -249,6 +263,32 @@ pub enum DiskEvent {
     LogRoom { after: LogSeq, bytes: u64, store_bytes: u64 },
     /// The log can grow again.
     LogUnlimited,
+}
+
+/// What a leaf or a segment was found to hold.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Digest {
+    pub contents: ContentsReport,
+    pub size: Size,
+}
+
+impl Digest {
+    pub fn of(records: &Records) -> Digest {
+        Digest { contents: ContentsReport::of_leaf(records), size: Size::of(records) }
+    }
+}
+
+/// How many records there are, and what they take when packed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    pub records: usize,
+    pub bytes: usize,
+}
+
+impl Size {
+    pub fn of(records: &Records) -> Size {
+        Size { records: records.len(), bytes: records.bytes() }
+    }
 }
 
 /// What the disk holds when the machine starts. The next batch follows the last of `log`, or else `covered`.

@@ -14,7 +14,7 @@
 //! | `ballast` | Nothing. It is given up when the disk is full |
 //! | `damaged/` | The files that were found to be unusable. They are given up when the disk is full, once the machine has released them |
 //!
-//! One thread writes the log, one writes the store, one the watermark if there is one, and a few read pages.
+//! One thread writes the log, one writes the store, one the watermark if there is one, one lays out segments, and a few read pages.
 //! None wakes without work to do. There is no clean shutdown: every start recovers as if from a crash.
 
 mod ballast;
@@ -37,8 +37,8 @@ pub mod store;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
 use rightlink_protocol::Format;
@@ -55,7 +55,7 @@ pub use crate::identity::watermark::{linked_watermark, watermark_path};
 use crate::note::Note;
 pub use crate::recovery::check_format;
 use crate::scrub::SmallFiles;
-use crate::store::{Job, Readers, Source, Wanted};
+use crate::store::{Job, Layouts, Readers, Source, Wanted};
 
 /// Called with a file's path before each sync of it. An error stands for the failure of that sync.
 pub type SyncHook = Arc<dyn Fn(&Path) -> io::Result<()> + Send + Sync>;
@@ -94,6 +94,8 @@ pub struct Disk {
     log: Sender<Option<LogBatch>>,
     store: Sender<Job>,
     readers: Readers,
+    /// Started for the first segment. `None` if that failed.
+    layouts: OnceLock<Option<Layouts>>,
     /// The stamp and the log's head.
     sealed_notes: Vec<Arc<Note>>,
     writers: Vec<JoinHandle<()>>,
@@ -132,6 +134,7 @@ impl Disk {
         context.set_running(true);
         let mut disk = Disk {
             readers: store.readers(),
+            layouts: OnceLock::new(),
             sealed_notes: store.stamp_notes().into_iter().chain([log.head_note()]).collect(),
             context: context.clone(),
             log: log_queue,
@@ -183,7 +186,15 @@ impl Disk {
         match request {
             DiskRequest::Append(batch) => drop(self.log.send(Some(batch))),
             DiskRequest::Store(write) => drop(self.store.send(Job::Write(write))),
-            DiskRequest::Digest(id, pages) => self.readers.digest(id, pages),
+            DiskRequest::Digest(id, nodes) => self.readers.digest(id, nodes),
+            DiskRequest::LayOut(page, request) => {
+                let start = || Layouts::start(&self.context).map_err(|error| self.context.fail(error)).ok();
+                if let Some(layouts) = self.layouts.get_or_init(start) {
+                    layouts.submit(page, request);
+                }
+            }
+            // A copy reads everything once, which would only empty the system's cache.
+            DiskRequest::ReadEncoded(page) => self.readers.submit(page, Source::Device, Wanted::Encoded),
             DiskRequest::Read(page) => self.readers.submit(page, Source::Cache, Wanted::All),
             DiskRequest::ReadParts(page, parts) => {
                 self.readers.submit(page, Source::Cache, Wanted::Parts(parts))
@@ -200,6 +211,7 @@ impl Drop for Disk {
         let _ = self.log.send(None);
         let _ = self.store.send(Job::Stop);
         self.readers.stop();
+        self.layouts.take().flatten().into_iter().for_each(Layouts::stop);
         for writer in self.writers.drain(..) {
             let _ = writer.join();
         }

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 const LEAST_PIECE_BYTES: u64 = 256 << 10;
-const MOST_PIECE_BYTES: u64 = 8 << 20;
+pub(crate) const MOST_PIECE_BYTES: u64 = 8 << 20;
+/// This is a log of 100 MB a second, which is over twice what the most small writes that a machine can take come to.
+const BULK_PIECE_BYTES: u64 = 2 << 20;
 /// A piece is what the log writes in this time.
 const PIECE_TIME: Duration = Duration::from_millis(20);
 /// The log's rate is measured over at least this time.
@@ -26,6 +28,11 @@ impl Pace {
     /// Returns how many unsynced bytes the store may leave with the device.
     pub fn piece_bytes(&self) -> u64 {
         self.0.load(Ordering::Relaxed)
+    }
+
+    /// Says whether the log is written as fast as only large values or a bulk load can make it.
+    pub fn is_bulk(&self) -> bool {
+        self.piece_bytes() >= BULK_PIECE_BYTES
     }
 }
 

@@ -44,6 +44,8 @@ pub(crate) struct Space {
     end: u64,
     /// Where the last allocation ended.
     cursor: u64,
+    /// An allocation moves on to no hole that is smaller than this.
+    pub least_hole_bytes: u64,
 }
 
 impl Space {
@@ -80,7 +82,8 @@ impl Space {
     pub fn allocate(&mut self, len: u64) -> Extent {
         let fits = |hole: &Extent| hole.whole_sectors().len >= len;
         let current = self.hole_at_cursor().filter(fits).map(|hole| hole.offset);
-        let best = || self.by_len.range((len, 0)..).next().map(|&(_, offset)| offset);
+        let best =
+            || self.by_len.range((len.max(self.least_hole_bytes), 0)..).next().map(|&(_, offset)| offset);
         let from = current.or_else(best).unwrap_or(self.end);
         self.take(from, Extent { offset: from.next_multiple_of(SECTOR), len })
     }

@@ -68,11 +68,6 @@ impl ContentsReport {
         let keys = ends.map(|(first, last)| (first.key.into(), last.key.into()));
         ContentsReport::Leaf { records: records.len() as u64, digest: digest.finish(), keys }
     }
-
-    /// Returns the report of a leaf that has nothing but this page. A page with deletions is not a leaf as it stands.
-    pub fn of_page(records: &Records) -> Option<ContentsReport> {
-        (!records.has_deletions()).then(|| ContentsReport::of_leaf(records))
-    }
 }
 
 /// What a machine has found in a page of one replica's nodes on one level. It grows with runs, and hardly with nodes.

@@ -69,6 +69,7 @@ pub enum Moment {
     SegmentUnsealed,
     /// A copy has fetched only the late changes of a segment.
     SegmentAmended,
+    SegmentCopiedUnparsed,
     AdoptionAgreed,
     LeavesExpired,
     KeysExpired,

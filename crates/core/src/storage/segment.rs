@@ -3,7 +3,43 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rightlink_tree::{Fences, High, Key, LeafLimits, Point, Records};
+use bytes::Bytes;
+use rightlink_tree::{Fences, High, Key, LeafLimits, Point, Records, Revision};
+
+use super::{Size, Stack};
+
+/// What a segment's page is to be made from.
+#[derive(Clone, Debug)]
+pub struct LayoutRequest {
+    pub stack: Stack<Arc<Records>>,
+    pub limits: LeafLimits,
+    /// The records with greater revisions are *late*.
+    pub sealed: Revision,
+}
+
+/// What a machine must know of a segment's new page.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub size: Size,
+    pub late: Arc<Records>,
+}
+
+impl LayoutRequest {
+    /// Returns the page that `encode` makes of the records, and its layout.
+    pub fn carry_out(self, encode: impl FnOnce(&Records, LeafLimits) -> Bytes) -> (Bytes, Layout) {
+        let records = self.stack.combine();
+        drop(self.stack);
+        let layout = Layout { size: Size::of(&records), late: Arc::new(late(&records, self.sealed)) };
+        (encode(&records, self.limits), layout)
+    }
+}
+
+/// Returns those of a segment's records that were written after it was `sealed`.
+pub fn late(records: &Records, sealed: Revision) -> Records {
+    let mut late = Records::default();
+    records.iter().filter(|record| record.revision > sealed).for_each(|record| _ = late.push(record));
+    late
+}
 
 /// Asks for the leaf of a page that covers some point, and for its neighbours in the direction of a scan.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,26 +122,31 @@ impl Directory {
     pub fn fences(&self, leaf: usize) -> Fences {
         Fences { low: self.0[leaf].clone(), high: self.0.get(leaf + 1).cloned().map_or(High::End, High::Key) }
     }
+}
 
-    /// Returns the runs of leaves that the requests ask for, in order and without repeats.
-    pub fn select(&self, requests: &[PartRequest]) -> Vec<Range<usize>> {
-        let run = |request: &PartRequest| {
-            let leaf = self.0.partition_point(|low| request.point().has_reached(low)).saturating_sub(1);
-            let neighbours = (request.ahead.records * self.0.len()).div_ceil(request.ahead.of.max(1));
-            match request.is_leftward {
-                true => leaf.saturating_sub(neighbours)..leaf + 1,
-                false => leaf..self.0.len().min(leaf + 1 + neighbours),
-            }
-        };
-        let mut runs: Vec<_> = requests.iter().map(run).collect();
-        runs.sort_by_key(|run| run.start);
-        runs.dedup_by(|next, run| {
-            let adjoins = next.start <= run.end;
-            run.end = if adjoins { run.end.max(next.end) } else { run.end };
-            adjoins
-        });
-        runs
-    }
+/// Returns the runs that the requests ask for among so many `leaves`, in order and without repeats. `locate` finds the leaf
+/// that covers a point, unless the directory is damaged.
+pub fn select(
+    requests: &[PartRequest],
+    leaves: usize,
+    locate: impl Fn(Point<'_>) -> Option<usize>,
+) -> Option<Vec<Range<usize>>> {
+    let run = |request: &PartRequest| {
+        let leaf = locate(request.point()).filter(|&leaf| leaf < leaves)?;
+        let neighbours = (request.ahead.records * leaves).div_ceil(request.ahead.of.max(1));
+        Some(match request.is_leftward {
+            true => leaf.saturating_sub(neighbours)..leaf + 1,
+            false => leaf..leaves.min(leaf + 1 + neighbours),
+        })
+    };
+    let mut runs: Vec<_> = requests.iter().map(run).collect::<Option<_>>()?;
+    runs.sort_by_key(|run| run.start);
+    runs.dedup_by(|next, run| {
+        let adjoins = next.start <= run.end;
+        run.end = if adjoins { run.end.max(next.end) } else { run.end };
+        adjoins
+    });
+    Some(runs)
 }
 
 /// Returns the positions of each leaf's records. There is always a first leaf, and only that can be empty.
@@ -126,7 +167,10 @@ pub fn leaves(records: &Records, limits: LeafLimits) -> Vec<Range<usize>> {
 pub fn parts(records: &Records, limits: Option<LeafLimits>, requests: &[PartRequest]) -> PartsRead {
     let Some(limits) = limits else { return PartsRead::of(vec![PagePart::whole(Arc::new(records.clone()))]) };
     let directory = Directory::new(records, &leaves(records, limits));
-    let fences = directory.select(requests).into_iter().flatten().map(|leaf| directory.fences(leaf));
+    let locate =
+        |point: Point<'_>| Some(directory.0.partition_point(|low| point.has_reached(low)).saturating_sub(1));
+    let runs = select(requests, directory.0.len(), locate).expect("every point has a leaf");
+    let fences = runs.into_iter().flatten().map(|leaf| directory.fences(leaf));
     PartsRead::of(
         fences.map(|fences| PagePart { records: Arc::new(records.clip(&fences)), fences }).collect(),
     )

@@ -42,7 +42,9 @@ impl Progress {
             DiskEvent::Digested(..) => unreachable!("no digest is asked for"),
             DiskEvent::Stored => self.storing = false,
             DiskEvent::Read(_, records) => self.reads_done += records.map(|_| 1).expect("a stored page"),
-            DiskEvent::Parts(..) => unreachable!("it reads whole pages"),
+            DiskEvent::Parts(..) | DiskEvent::Encoded(..) | DiskEvent::LaidOut(..) => {
+                unreachable!("it has no segments")
+            }
             DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited => {
                 panic!("the disk is full")
             }

@@ -1,9 +1,10 @@
 //! Reading many pages only to report on their contents, as `check` does with every cold leaf.
 
-use std::sync::Mutex;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
-use rightlink_protocol::admin::ContentsReport;
-use rightlink_protocol::storage::PageId;
+use rightlink_protocol::storage::{Digest, PageId, Stack};
+use rightlink_tree::Records;
 
 use super::directory::Directory;
 use super::segment;
@@ -14,21 +15,33 @@ use crate::space::Place;
 const MAX_GAP_BYTES: u64 = 16 << 10;
 const MAX_READ_BYTES: u64 = 1 << 20;
 
-/// Reads the pages from the device, in the order in which they lie there. They are not pinned: the caller holds them, and
-/// one that was written over would fail its checksum.
 pub(super) fn read(
-    ids: &[PageId],
+    nodes: &[Stack<PageId>],
     directory: &Mutex<Directory>,
     file: &DataFile,
-) -> Vec<Option<ContentsReport>> {
-    let find = |(slot, &id)| Some((slot, directory.lock().unwrap().find(id)?.0));
-    let mut places: Vec<(usize, Place)> = ids.iter().enumerate().filter_map(find).collect();
-    places.sort_unstable_by_key(|(_, place)| place.extent.offset);
+) -> Vec<Option<Digest>> {
+    let pages = read_pages(nodes.iter().flat_map(|node| &node.pages).map(|&(id, _)| id), directory, file);
+    let digest =
+        |node: &Stack<PageId>| Some(Digest::of(&node.try_map(|id| pages.get(id).cloned())?.combine()));
+    nodes.iter().map(digest).collect()
+}
 
-    let (mut reports, mut buffer, mut rest) = (vec![None; ids.len()], Vec::new(), &places[..]);
+/// Reads the pages from the device, in the order in which they lie there. They are not pinned: the caller holds them, and
+/// one that was written over would fail its checksum.
+fn read_pages(
+    ids: impl Iterator<Item = PageId>,
+    directory: &Mutex<Directory>,
+    file: &DataFile,
+) -> BTreeMap<PageId, Arc<Records>> {
+    let find = |id| Some((id, directory.lock().unwrap().find(id)?.0));
+    let mut places: Vec<(PageId, Place)> = ids.filter_map(find).collect();
+    places.sort_unstable_by_key(|(_, place)| place.extent.offset);
+    places.dedup();
+
+    let (mut pages, mut buffer, mut rest) = (BTreeMap::new(), Vec::new(), &places[..]);
     while let Some((_, first)) = rest.first() {
         let (start, mut end) = (first.extent.offset, first.extent.offset);
-        let is_near = |(_, place): &&(usize, Place)| {
+        let is_near = |(_, place): &&(PageId, Place)| {
             let joins = place.extent.offset <= end + MAX_GAP_BYTES && end - start < MAX_READ_BYTES;
             if joins {
                 end = end.max(place.extent.offset + place.extent.len);
@@ -41,11 +54,10 @@ pub(super) fn read(
         if !file.read_device(start, &mut buffer).is_ok_and(|is_whole| is_whole) {
             continue;
         }
-        for &(slot, Place { extent, sum }) in together {
+        for &(id, Place { extent, sum }) in together {
             let bytes = &buffer[(extent.offset - start) as usize..][..extent.len as usize];
-            reports[slot] =
-                segment::decode_any(ids[slot], sum, bytes).as_ref().and_then(ContentsReport::of_page);
+            pages.extend(segment::decode_any(id, sum, bytes).map(|records| (id, Arc::new(records))));
         }
     }
-    reports
+    pages
 }

@@ -25,26 +25,36 @@ const BEST_RATIO: usize = 255;
 const COLUMNS: u8 = 4;
 /// No column is longer, since a leaf of a segment has one record or at most 32 KiB.
 const MAX_COLUMN_BYTES: usize = 1 << 20;
+/// Whether LZ4 is worth trying on a large page is judged by a sample of this size, or of so many records if that is more.
+const SAMPLE: (usize, usize) = (2 << 10, 3);
 
 /// Appends to `out`.
 pub fn encode(records: &Records, out: &mut Vec<u8>) {
-    encode_leaf(records, 0..records.len(), out);
-}
-
-/// Does the same for the records at some positions.
-pub fn encode_leaf(records: &Records, positions: Range<usize>, out: &mut Vec<u8>) {
-    let flags = flags_of(records, positions.clone());
-    out.push(flags);
-    let start = out.len();
-    encode_plain(records, positions, flags, out, |value, out| out.extend_from_slice(value));
-    let (plain_len, block) = (out.len() - start, lz4_flex::compress(&out[start..]));
+    let start = out.len() + 1;
+    encode_uncompressed(records, 0..records.len(), out);
+    let plain = &out[start..];
+    let (plain_len, sample_len) = (plain.len(), SAMPLE.0.max(SAMPLE.1 * plain.len() / records.len().max(1)));
+    let shrunk = |bytes: &[u8], least_gain: usize| {
+        Some(lz4_flex::compress(bytes)).filter(|block| block.len() < bytes.len() - least_gain)
+    };
+    if plain_len > 4 * sample_len && shrunk(&plain[plain_len / 2..][..sample_len], sample_len / 16).is_none()
+    {
+        return;
+    }
     // Every cold read pays to undo it, so a small gain is not taken.
-    if block.len() < plain_len - plain_len / 8 {
+    if let Some(block) = shrunk(plain, plain_len / 8) {
         out.truncate(start);
         out[start - 1] |= COMPRESSED;
         put_number(plain_len, out);
         out.extend_from_slice(&block);
     }
+}
+
+/// Appends the records at some positions, as they are.
+pub fn encode_uncompressed(records: &Records, positions: Range<usize>, out: &mut Vec<u8>) {
+    let flags = flags_of(records, positions.clone());
+    out.push(flags);
+    encode_plain(records, positions, flags, out, |value, out| out.extend_from_slice(value));
 }
 
 /// Does the same in less room and more time. The records must be a leaf of a segment.
@@ -70,11 +80,11 @@ fn flags_of(records: &Records, positions: Range<usize>) -> u8 {
 }
 
 pub fn decode(bytes: &[u8]) -> Option<Records> {
-    decode_joined(&[bytes])
+    decode_joined(&[bytes], drop)
 }
 
-/// Decodes pages whose keys ascend from each to the next, as one.
-pub fn decode_joined(pages: &[&[u8]]) -> Option<Records> {
+/// Decodes pages whose keys ascend from each to the next, as one. `note` is given the positions of each one's records.
+pub fn decode_joined(pages: &[&[u8]], mut note: impl FnMut(Range<usize>)) -> Option<Records> {
     let mut decompressor = None;
     let pages: Vec<_> = pages.iter().map(|page| Plain::of(page, &mut decompressor)).collect::<Option<_>>()?;
     // The room to spare is for late records, so that the leaf need not be copied to take its patch.
@@ -83,8 +93,12 @@ pub fn decode_joined(pages: &[&[u8]]) -> Option<Records> {
         .iter()
         .map(|page| page.size.min(8 * page.bytes.len() + page.values.as_ref().map_or(0, Vec::len)))
         .sum();
-    let mut packed = Vec::with_capacity(room + room / 32);
-    pages.iter().try_for_each(|page| page.unpack_into(&mut packed))?;
+    let (mut packed, mut position) = (Vec::with_capacity(room + room / 32), 0);
+    for page in &pages {
+        page.unpack_into(&mut packed)?;
+        note(position..position + page.count);
+        position += page.count;
+    }
     Records::from_packed(packed, expected + expected / 32).ok()
 }
 

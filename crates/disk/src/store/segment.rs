@@ -1,22 +1,29 @@
 //! The bytes of a segment: a page whose leaves can be read one at a time.
 //!
-//! It begins with the byte [`SEGMENT`] and the length of its directory (u32, little-endian). The directory follows, and then the
-//! leaves, each encoded as a [page](super::page) is. The directory has a record for each leaf: its low key, and as the value
-//! its length and its checksum (u32 each, little-endian). The checksum in the index covers all that comes before the leaves.
+//! It begins with the byte [`SEGMENT`], the length of its directory and the number of its leaves. The directory follows, and then
+//! the leaves, each encoded as a [page](super::page) is. Numbers are little-endian u32s.
+//!
+//! The directory has two levels, so that a lookup decodes little of it. Both are pages too. A *block* has a record for each of up to
+//! [`BLOCK_LEAVES`] leaves: its low key, and as the value its length and its checksum. The top has a record for each block: the
+//! same first key, and as the value the offset of its first leaf among the leaves, and the block.
+//!
+//! The checksum in the index covers all that comes before the leaves. Nothing in a segment depends on its id, so another machine
+//! can store it as it is.
 
 use std::ops::Range;
 
 use rightlink_protocol::storage::PageId;
-use rightlink_protocol::storage::segment::{self, Directory};
-use rightlink_tree::{LeafLimits, Record, Records};
+use rightlink_protocol::storage::segment::{self, Directory, PartRequest};
+use rightlink_tree::{Fences, LeafLimits, Point, Record, Records};
 use zstd::bulk::Compressor;
 
 use super::page;
 use crate::seal::checksum;
 
 /// No other page begins with this. Format 7 has no segments.
-const SEGMENT: u8 = 0x80;
-const HEADER_BYTES: usize = 1 + size_of::<u32>();
+const SEGMENT: u8 = 0x81;
+const HEADER_BYTES: usize = 1 + 2 * size_of::<u32>();
+const BLOCK_LEAVES: usize = 16;
 /// A leaf is cut to take about this much of the disk, which is what a lookup reads. It never passes the cluster's limits.
 const STORED_LEAF_BYTES: usize = 8 << 10;
 const MAX_LEAF_BYTES: usize = 32 << 10;
@@ -27,30 +34,45 @@ const WORTHWHILE_RATIO: f64 = 0.7;
 
 /// What the start of a segment says.
 pub struct Head {
-    id: PageId,
-    pub directory: Directory,
-    /// Where each leaf is within the segment, and its checksum.
-    leaves: Vec<(Range<usize>, u32)>,
+    top: Records,
+    leaves: usize,
+    /// Where the leaves begin.
+    len: usize,
+}
+
+/// What the directory says of one leaf.
+pub struct Entry {
+    pub fences: Fences,
+    /// Where it is within the segment.
+    pub extent: Range<usize>,
+    sum: u32,
 }
 
 /// Appends to `out`.
-pub fn encode(id: PageId, records: &Records, limits: LeafLimits, out: &mut Vec<u8>) {
+pub fn encode(records: &Records, limits: LeafLimits, out: &mut Vec<u8>) {
     let (limits, mut compressor) = choose_layout(records, limits);
     let leaves = segment::leaves(records, limits);
-    let (mut entries, mut body) = (Records::default(), Vec::with_capacity(records.bytes()));
-    for (low, leaf) in Directory::new(records, &leaves).0.iter().zip(leaves) {
-        let start = body.len();
-        match &mut compressor {
-            Some(compressor) => page::encode_columns(records, leaf, compressor, &mut body),
-            None => page::encode_leaf(records, leaf, &mut body),
+    let Directory(lows) = Directory::new(records, &leaves);
+    let (mut top, mut body) = (Records::default(), Vec::with_capacity(records.bytes()));
+    for (lows, leaves) in lows.chunks(BLOCK_LEAVES).zip(leaves.chunks(BLOCK_LEAVES)) {
+        let (mut entries, mut block) = (Records::default(), (body.len() as u32).to_le_bytes().to_vec());
+        for (low, leaf) in lows.iter().zip(leaves) {
+            let start = body.len();
+            match &mut compressor {
+                Some(compressor) => page::encode_columns(records, leaf.clone(), compressor, &mut body),
+                None => page::encode_uncompressed(records, leaf.clone(), &mut body),
+            }
+            let entry = [(body.len() - start) as u32, leaf_checksum(&body[start..])].map(u32::to_le_bytes);
+            assert!(entries.push(Record::new(low, Some(entry.as_flattened()))), "low keys ascend");
         }
-        let entry = [(body.len() - start) as u32, leaf_checksum(id, &body[start..])].map(u32::to_le_bytes);
-        assert!(entries.push(Record::new(low, Some(entry.as_flattened()))), "low keys ascend");
+        page::encode_uncompressed(&entries, 0..entries.len(), &mut block);
+        assert!(top.push(Record::new(&lows[0], Some(&block))), "low keys ascend");
     }
     let mut directory = Vec::new();
-    page::encode(&entries, &mut directory);
+    page::encode_uncompressed(&top, 0..top.len(), &mut directory);
+    out.reserve(HEADER_BYTES + directory.len() + body.len());
     out.push(SEGMENT);
-    out.extend_from_slice(&(directory.len() as u32).to_le_bytes());
+    out.extend([directory.len(), leaves.len()].into_iter().flat_map(|number| (number as u32).to_le_bytes()));
     out.extend_from_slice(&directory);
     out.extend_from_slice(&body);
 }
@@ -70,8 +92,19 @@ pub fn choose_layout(records: &Records, limits: LeafLimits) -> (LeafLimits, Opti
 
 /// Returns the length of all that comes before the leaves, if `page` begins as a segment does.
 pub fn head_len(page: &[u8]) -> Option<usize> {
-    let [SEGMENT, length @ ..] = *page.first_chunk::<HEADER_BYTES>()? else { return None };
-    Some(HEADER_BYTES + u32::from_le_bytes(length) as usize)
+    header(page).map(|(head_len, _)| head_len)
+}
+
+/// Returns the same with the number of leaves.
+fn header(page: &[u8]) -> Option<(usize, usize)> {
+    let [SEGMENT, numbers @ ..] = page.first_chunk::<HEADER_BYTES>()? else { return None };
+    let [directory_len, leaves] = two_numbers(numbers)?;
+    Some((HEADER_BYTES + directory_len as usize, leaves as usize))
+}
+
+fn two_numbers(bytes: &[u8]) -> Option<[u32; 2]> {
+    let (&[first, second], []) = bytes.as_chunks() else { return None };
+    Some([first, second].map(u32::from_le_bytes))
 }
 
 /// Returns the checksum that the index keeps for a page or a segment.
@@ -79,51 +112,104 @@ pub fn checksum_of_any(id: PageId, page: &[u8]) -> u64 {
     checksum(id.0, head_len(page).and_then(|len| page.get(..len)).unwrap_or(page))
 }
 
-/// Checks and decodes all of a page or a segment.
+/// Says whether all of a page or a segment passes its checksums.
+pub fn is_sound(id: PageId, sum: u64, page: &[u8]) -> bool {
+    match head_len(page) {
+        None => checksum_of_any(id, page) == sum,
+        Some(_) => checked_leaves(id, sum, page).is_some(),
+    }
+}
+
+/// Checks and decodes all of a page or a segment. A key that lies outside its leaf's fences counts as damage.
 pub fn decode_any(id: PageId, sum: u64, page: &[u8]) -> Option<Records> {
-    let Some(head_len) = head_len(page) else {
-        return (checksum_of_any(id, page) == sum).then(|| page::decode(page))?;
+    match head_len(page) {
+        None => (checksum_of_any(id, page) == sum).then(|| page::decode(page))?,
+        Some(_) => {
+            let (fences, leaves): (Vec<_>, Vec<_>) = checked_leaves(id, sum, page)?.into_iter().unzip();
+            let mut positions = Vec::with_capacity(leaves.len());
+            let records = page::decode_joined(&leaves, |leaf| positions.push(leaf))?;
+            let is_fenced = |(fences, leaf): (Fences, Range<usize>)| {
+                records.positions(&fences.low, fences.high.key().map(|high| &high[..])) == leaf
+            };
+            fences.into_iter().zip(positions).all(is_fenced).then_some(records)
+        }
+    }
+}
+
+/// Returns the fences and the bytes of every leaf of a segment, if they all pass their checksums.
+fn checked_leaves(id: PageId, sum: u64, page: &[u8]) -> Option<Vec<(Fences, &[u8])>> {
+    let head = Head::decode(id, sum, page)?;
+    let checked = |entry: Entry| {
+        let bytes = entry.checked(page.get(entry.extent.start..)?)?;
+        Some((entry.fences, bytes))
     };
-    let (head, leaves) = page.split_at_checked(head_len)?;
-    let head = Head::decode(id, sum, head)?;
-    page::decode_joined(&head.checked_leaves(0..head.leaves.len(), leaves)?)
+    head.entries(0..head.leaves)?.into_iter().map(checked).collect()
 }
 
 impl Head {
-    /// Takes the first [`head_len`] bytes of a segment, and the checksum that the index has for it.
+    /// Takes at least the first [`head_len`] bytes of a segment, and the checksum that the index has for it.
     pub fn decode(id: PageId, sum: u64, bytes: &[u8]) -> Option<Head> {
-        if checksum_of_any(id, bytes) != sum {
-            return None;
+        let (len, leaves) = header(bytes).filter(|_| checksum_of_any(id, bytes) == sum)?;
+        let top = page::decode(bytes.get(HEADER_BYTES..len)?)?;
+        (leaves > 0 && top.len() == leaves.div_ceil(BLOCK_LEAVES)).then_some(Head { top, leaves, len })
+    }
+
+    /// Returns the runs of leaves that the requests ask for, in order and without repeats.
+    pub fn select(&self, requests: &[PartRequest]) -> Option<Vec<Vec<Entry>>> {
+        let locate = |point: Point<'_>| {
+            let block = floor(&self.top, point);
+            Some(block * BLOCK_LEAVES + floor(&self.block(block)?.1, point))
+        };
+        segment::select(requests, self.leaves, locate)?.into_iter().map(|run| self.entries(run)).collect()
+    }
+
+    fn entries(&self, run: Range<usize>) -> Option<Vec<Entry>> {
+        let mut entries = Vec::with_capacity(run.len());
+        for place in run.start / BLOCK_LEAVES..run.end.div_ceil(BLOCK_LEAVES) {
+            let (mut offset, block) = self.block(place)?;
+            let next_block = self.top.slice(place + 1..self.top.len());
+            let mut highs = block.iter().skip(1).chain(next_block).map(|next| next.key);
+            for (leaf, record) in (place * BLOCK_LEAVES..run.end).zip(block.iter()) {
+                let ([len, sum], high) = (two_numbers(record.value?)?, highs.next());
+                let extent = offset..offset + len as usize;
+                offset = extent.end;
+                if leaf >= run.start {
+                    entries.push(Entry { fences: Fences::new(record.key, high), extent, sum });
+                }
+            }
         }
-        let (mut lows, mut leaves, mut offset) = (Vec::new(), Vec::new(), bytes.len());
-        for entry in page::decode(bytes.get(HEADER_BYTES..)?)?.iter() {
-            let (&[length, sum], []) = entry.value?.as_chunks() else { return None };
-            let end = offset + u32::from_le_bytes(length) as usize;
-            lows.push(entry.key.into());
-            leaves.push((offset..end, u32::from_le_bytes(sum)));
-            offset = end;
-        }
-        (!lows.is_empty()).then_some(Head { id, directory: Directory(lows), leaves })
+        (entries.len() == run.len()).then_some(entries)
     }
 
-    /// Returns where a run of leaves is within the segment.
-    pub fn extent(&self, run: &Range<usize>) -> Range<usize> {
-        self.leaves[run.start].0.start..self.leaves[run.end - 1].0.end
-    }
-
-    /// Checks and decodes one leaf.
-    pub fn decode_leaf(&self, leaf: usize, bytes: &[u8]) -> Option<Records> {
-        page::decode_joined(&self.checked_leaves(leaf..leaf + 1, bytes)?)
-    }
-
-    fn checked_leaves<'a>(&self, run: Range<usize>, mut bytes: &'a [u8]) -> Option<Vec<&'a [u8]>> {
-        let leaves = self.leaves[run].iter().map(|(extent, sum)| {
-            bytes.split_off(..extent.len()).filter(|leaf| leaf_checksum(self.id, leaf) == *sum)
-        });
-        leaves.collect()
+    /// Returns where a block's first leaf is within the segment, and the block's records.
+    fn block(&self, place: usize) -> Option<(usize, Records)> {
+        let (offset, block) = self.top.at(place).value?.split_first_chunk()?;
+        Some((self.len + u32::from_le_bytes(*offset) as usize, page::decode(block)?))
     }
 }
 
-fn leaf_checksum(id: PageId, bytes: &[u8]) -> u32 {
-    checksum(id.0, bytes) as u32
+/// Returns the position of the last low key that `point` has reached.
+fn floor(lows: &Records, point: Point<'_>) -> usize {
+    let reached = match point {
+        Point::At(key) => lows.position(key) + usize::from(lows.get(key).is_some()),
+        Point::Below(key) => lows.position(key),
+        Point::End => lows.len(),
+    };
+    reached.saturating_sub(1)
+}
+
+impl Entry {
+    /// Checks and decodes the leaf with which `bytes` begin.
+    pub fn decode(&self, bytes: &[u8]) -> Option<Records> {
+        page::decode(self.checked(bytes)?)
+    }
+
+    fn checked<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        bytes.get(..self.extent.len()).filter(|leaf| leaf_checksum(leaf) == self.sum)
+    }
+}
+
+/// This needs no owner, since the checksum of the directory that holds it has one.
+fn leaf_checksum(bytes: &[u8]) -> u32 {
+    checksum(0, bytes) as u32
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use rightlink_disk::fs::{Call, MemoryFs};
-use rightlink_protocol::admin::ContentsReport;
 use rightlink_protocol::storage::*;
 use rightlink_tree::{Record, Records};
 
@@ -21,21 +20,28 @@ fn store_leaves(open: &Open, count: u64) {
     open.store(StoreWrite { pages, ..StoreWrite::default() });
 }
 
-fn digest(open: &Open, ids: impl Iterator<Item = u64>) -> Vec<Option<ContentsReport>> {
-    open.disk.submit(DiskRequest::Digest(DigestId(7), ids.map(PageId).collect()));
+fn digest(open: &Open, ids: impl Iterator<Item = u64>) -> Vec<Option<Digest>> {
+    let nodes = ids.map(|id| Stack { pages: vec![(PageId(id), None)], patch: None });
+    open.disk.submit(DiskRequest::Digest(DigestId(7), nodes.collect()));
     let DiskEvent::Digested(DigestId(7), reports) = open.event() else { panic!("another event came") };
     reports
 }
 
 #[test]
-fn a_digest_leaves_out_only_the_pages_that_are_damaged_or_missing_or_have_deletions() {
+fn a_digest_leaves_out_only_the_pages_that_are_damaged_or_missing_and_counts_no_deletion() {
     let rig = Rig::new();
     let (open, _) = rig.open();
     store_leaves(&open, 50);
     assert!(page(50).has_deletions());
     open.store(adding(50..51));
     rig.flip("pages", rig.find("pages", &noise(20, 1000)), 0);
-    let expected = (0..52).rev().map(|id| (id < 50 && id != 20).then(|| ContentsReport::of_leaf(&leaf(id))));
+    let mut without_deletions = Records::default();
+    page(50).iter().for_each(|change| without_deletions.apply(change));
+    let expected = (0..52).rev().map(|id| match id {
+        20 | 51 => None,
+        50 => Some(Digest::of(&without_deletions)),
+        _ => Some(Digest::of(&leaf(id))),
+    });
     assert_eq!(digest(&open, (0..52).rev()), expected.collect::<Vec<_>>());
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rightlink_disk::store::segment::choose_layout;
-use rightlink_protocol::storage::segment::{self, PagePart, PartRequest, Share};
-use rightlink_protocol::storage::{DiskEvent, DiskRequest, PageId, StoreWrite};
+use rightlink_protocol::storage::segment::{self, LayoutRequest, PagePart, PartRequest, Share};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, PageId, Size, Stack, StoreWrite};
 use rightlink_tree::{LeafLimits, Point, Record, Records, Revision};
 
 use crate::rig::*;
@@ -109,4 +109,32 @@ fn text_is_compressed_in_large_leaves_and_noise_is_left_in_small_ones() {
         let parts = read_parts(&[PartRequest::new(Point::At(&[]), Share::default())], &open).unwrap();
         assert!(leaf_records.contains(&parts[0].records.len()), "{}", parts[0].records.len());
     }
+}
+
+#[test]
+fn a_segment_that_one_disk_laid_out_is_stored_unparsed_by_another_unless_it_is_damaged() {
+    let (rigs, records) = ([Rig::new(), Rig::new()], Arc::new(records(12_000, false)));
+    let [source, target] = rigs.each_ref().map(|rig| rig.open().0);
+    let stack = Stack { pages: vec![(records.clone(), None)], patch: None };
+    source.disk.submit(DiskRequest::LayOut(
+        ID,
+        Box::new(LayoutRequest { stack, limits: LIMITS, sealed: Revision(11_990) }),
+    ));
+    let DiskEvent::LaidOut(ID, page, layout) = source.event() else { panic!("another event came") };
+    assert_eq!((layout.size, layout.late.len()), (Size::of(&records), 10));
+    source.store(covering(0, StoreWrite { encoded: vec![(ID, page)], ..StoreWrite::default() }));
+
+    let export = || {
+        source.disk.submit(DiskRequest::ReadEncoded(ID));
+        let DiskEvent::Encoded(ID, page) = source.event() else { panic!("another event came") };
+        page
+    };
+    let encoded = [7, 8].map(|id| (PageId(id), export().unwrap())).into();
+    target.store(covering(0, StoreWrite { encoded, is_copied: true, ..StoreWrite::default() }));
+    drop(target);
+    let (target, _) = rigs[1].open();
+    assert!([7, 8].into_iter().all(|id| target.verify(id).is_some_and(|read| read == *records)));
+
+    rigs[0].flip("pages", 500_000, 0);
+    assert_eq!(export(), None);
 }

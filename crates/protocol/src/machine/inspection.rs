@@ -106,8 +106,9 @@ fn report_bytes(node: &Node) -> usize {
 }
 
 pub(super) fn report(node: &Node, group: GroupId, limits: LeafLimits) -> NodeReport {
+    let size = node.leaf().map(Leaf::size).unwrap_or_default();
     NodeReport {
-        ext: NodeReportExt { further_leaves: node.further_leaves(limits) as u64 },
+        ext: NodeReportExt { further_leaves: node.further_leaves(size, limits) as u64 },
         fact: node.header.fact(group),
         right: node.header.right,
         is_root: node.header.is_root,

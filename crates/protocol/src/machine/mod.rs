@@ -251,6 +251,11 @@ impl Machine {
                 env.counters.pages_read += reports.iter().flatten().count() as u64;
                 self.summaries.handle_digested(id, reports, &mut env.storage.pages);
             }
+            DiskEvent::Encoded(id, page) => {
+                env.counters.pages_read += 1;
+                env.counters.pages_damaged += u64::from(env.storage.pages.handle_encoded(now, id, page));
+            }
+            DiskEvent::LaidOut(id, page, layout) => env.storage.pages.handle_laid_out(id, page, layout),
             DiskEvent::Parts(page, parts) => {
                 env.counters.pages_read += 1;
                 env.counters.pages_damaged += u64::from(env.storage.pages.handle_parts(now, page, parts));

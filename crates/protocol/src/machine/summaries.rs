@@ -1,7 +1,7 @@
 //! A machine's part in `rightlink check`: it reads its own nodes from the disk, verifies them, and answers with a summary.
 //!
-//! The work is done in batches, and a poll begins or finishes only one. Most leaves are one page, which the disk digests on
-//! threads of its own. The others, and any that the disk could not digest, are read as an [inspection](super::inspection)
+//! The work is done in batches, and a poll begins or finishes only one. The disk merges and digests the pages of each leaf and
+//! segment on threads of its own. Any that it could not digest are read as an [inspection](super::inspection)
 //! reads them. That is also what finds a damaged or hung page, and has it repaired.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,11 +13,11 @@ use rightlink_wire::{FailureKind, Outcome};
 
 use super::inspection::{BYTES_A_PAGE, MAX_INSPECTIONS, NODES_A_PAGE, is_read, report, verify_pages};
 use super::replicas::Replicas;
-use crate::admin::{AdminReply, ContentsReport, NodeReport};
+use crate::admin::AdminReply;
 use crate::env::Env;
 use crate::persist::Pages;
 use crate::state::{Leaf, Node};
-use crate::storage::{DigestId, DiskRequest};
+use crate::storage::{Digest, DigestId, DiskRequest};
 use crate::{ClientId, Index, Time};
 
 /// How many batches a machine has under way, for all callers together. Each takes one of the disk's threads.
@@ -53,7 +53,7 @@ struct Job {
 #[derive(Default)]
 struct Batch {
     /// Each with its contents, once the disk has digested it.
-    nodes: Vec<(Node, Option<ContentsReport>)>,
+    nodes: Vec<(Node, Option<Digest>)>,
     /// The digest that is awaited, and the places in `nodes` of the leaves that it is for.
     digest: Option<(DigestId, Vec<usize>)>,
     /// The places of the leaves whose pages are being read.
@@ -70,7 +70,7 @@ impl Summaries {
         self.jobs.push_front(Job { asker, group, level, rest: Some(keys), begun: None, batches, summariser });
     }
 
-    pub fn handle_digested(&mut self, id: DigestId, reports: Vec<Option<ContentsReport>>, pages: &mut Pages) {
+    pub fn handle_digested(&mut self, id: DigestId, reports: Vec<Option<Digest>>, pages: &mut Pages) {
         self.digests.remove(&id);
         if let Some(batch) =
             self.batches().find(|batch| batch.digest.as_ref().is_some_and(|(of, _)| *of == id))
@@ -136,21 +136,21 @@ impl Summaries {
 
         // Digests that never end keep their threads, so only a few are left behind.
         let may_digest = self.digests.len() < 2 * MAX_BATCHES;
-        let (mut places, mut ids) = (Vec::new(), Vec::new());
+        let (mut places, mut stacks) = (Vec::new(), Vec::new());
         for (place, (node, _)) in batch.nodes.iter().enumerate() {
-            if let Some(page) = node.leaf().and_then(Leaf::sole_page).filter(|_| may_digest) {
+            if let Some(stack) = node.leaf().and_then(Leaf::stack).filter(|_| may_digest) {
                 places.push(place);
-                ids.push(page);
+                stacks.push(stack);
             } else {
                 verify_pages(node, &mut env.storage.pages);
                 batch.reading.push(place);
             }
         }
-        if !ids.is_empty() {
+        if !stacks.is_empty() {
             self.last_digest.0 += 1;
             self.digests.insert(self.last_digest, env.now + DIGEST_PATIENCE);
             batch.digest = Some((self.last_digest, places));
-            submit(DiskRequest::Digest(self.last_digest, ids));
+            submit(DiskRequest::Digest(self.last_digest, stacks));
         }
         job.batches.push_back(batch);
         self.jobs.push_back(job);
@@ -169,11 +169,12 @@ impl Job {
             if self.summariser.bytes() >= most_bytes {
                 return Some(node.header.fences.low);
             }
-            let report = report(&node, self.group, limits);
-            self.summariser.add(&match digested {
-                Some(contents) => NodeReport { contents, ..report },
-                None => report,
-            });
+            let mut report = report(&node, self.group, limits);
+            if let Some(Digest { contents, size }) = digested {
+                (report.contents, report.ext.further_leaves) =
+                    (contents, node.further_leaves(size, limits) as u64);
+            }
+            self.summariser.add(&report);
         }
         None
     }
@@ -198,7 +199,7 @@ impl Batch {
     }
 
     /// Takes the disk's reports, and begins to read the leaves for which it has none.
-    fn end_digest(&mut self, reports: Vec<Option<ContentsReport>>, pages: &mut Pages) {
+    fn end_digest(&mut self, reports: Vec<Option<Digest>>, pages: &mut Pages) {
         let mut reports = reports.into_iter();
         for place in self.digest.take().into_iter().flat_map(|(_, places)| places) {
             let (node, contents) = &mut self.nodes[place];

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::handoffs::{Handoffs, Outgoing, Tally};
 pub use self::incoming::Incoming;
 pub use self::index::{Debt, DebtId, Indexed};
-pub use self::leaves::leaf::{Leaf, LeafRow, Size};
+pub use self::leaves::leaf::{EncodedSegment, Leaf, LeafRow, PendingLayout};
 pub use self::leaves::node::{
     Body, Duties, Node, NodeImage, Span, everything, read_ahead, read_ahead_by, span_of,
 };
@@ -29,6 +29,7 @@ pub use self::staged::{Phase, Staged, Staging};
 use crate::base::extension::extension;
 use crate::recovery::Reversion;
 use crate::roster::{Draft, FIRST_GROUP, Roster, Settings};
+pub use crate::storage::Size;
 use crate::{Format, Index};
 
 pub struct GroupState {

@@ -1,18 +1,18 @@
 //! A disk that keeps the contract of [`rightlink_protocol::storage`], and takes every liberty that it allows.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_protocol::admin::ContentsReport;
 use rightlink_protocol::roster::Roster;
-use rightlink_protocol::storage::segment::{self, PartRequest, PartsRead};
+use rightlink_protocol::storage::segment::{self, LayoutRequest, PartRequest, PartsRead};
 use rightlink_protocol::storage::{
-    DigestId, DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LONGEST_WATERMARK_LAG, LogBatch,
-    LogSeq, Mark, PageId, Recovered, STORE_RESERVE_BYTES, StoreWrite, WatermarkPlace,
+    Digest, DigestId, DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LONGEST_WATERMARK_LAG,
+    LogBatch, LogSeq, Mark, PageId, Recovered, STORE_RESERVE_BYTES, Stack, StoreWrite, WatermarkPlace,
 };
-use rightlink_protocol::{Format, Start, Time};
+use rightlink_protocol::{Format, Start, Time, codec};
 use rightlink_tree::{LeafLimits, Records};
 
 use super::around;
@@ -150,7 +150,12 @@ impl Image {
         Ok(())
     }
 
-    fn store(&mut self, write: StoreWrite) -> Result<(), Violation> {
+    fn store(&mut self, mut write: StoreWrite) -> Result<(), Violation> {
+        for (id, page) in write.encoded {
+            let (records, bytes, page) = codec::decode(&page).expect("a disk encoded it");
+            write.segments.insert(id, LeafLimits { records, bytes });
+            write.pages.push((id, Arc::new(page)));
+        }
         if self.format < Format::V8 && !write.segments.is_empty() {
             return Err(Broken::Storage.by("a segment was written to a directory of format 7"));
         }
@@ -266,6 +271,7 @@ pub enum Job {
     Read(PageId),
     /// The oldest of the queued batches.
     Digest,
+    Layout,
 }
 
 pub struct Disk {
@@ -290,8 +296,12 @@ pub struct Disk {
     appends: VecDeque<LogBatch>,
     stores: VecDeque<StoreWrite>,
     reads: Vec<PageId>,
-    digests: VecDeque<(DigestId, Vec<PageId>)>,
+    digests: VecDeque<(DigestId, Vec<Stack<PageId>>)>,
     digesting: bool,
+    layouts: VecDeque<(PageId, Box<LayoutRequest>)>,
+    laying_out: bool,
+    /// The pages that are being read as they are encoded.
+    wanted_encoded: BTreeSet<PageId>,
     /// The parts that are wanted of those pages which are not being read whole.
     wanted_parts: BTreeMap<PageId, Vec<PartRequest>>,
     syncing: bool,
@@ -320,6 +330,9 @@ impl Disk {
             reads,
             digests: VecDeque::new(),
             digesting: false,
+            layouts: VecDeque::new(),
+            laying_out: false,
+            wanted_encoded: BTreeSet::new(),
             wanted_parts: BTreeMap::new(),
             syncing,
             storing,
@@ -401,13 +414,22 @@ impl Disk {
                 self.wanted_parts.insert(page, parts);
                 self.submit(DiskRequest::Read(page));
             }
+            DiskRequest::ReadEncoded(page) => {
+                self.wanted_encoded.insert(page);
+                self.submit(DiskRequest::Read(page));
+            }
+            DiskRequest::LayOut(page, request) => self.layouts.push_back((page, request)),
             DiskRequest::Read(_) | DiskRequest::Verify(_) if self.hung_reads >= self.most_hung_reads => {}
             DiskRequest::Read(page) | DiskRequest::Verify(page) if self.image.hung.contains(&page) => {
                 self.hung_reads += 1
             }
             DiskRequest::Read(page) | DiskRequest::Verify(page) => self.reads.push(page),
-            DiskRequest::Digest(_, pages) if pages.iter().any(|page| self.image.hung.contains(page)) => {}
-            DiskRequest::Digest(id, pages) => self.digests.push_back((id, pages)),
+            DiskRequest::Digest(id, nodes) => {
+                if !nodes.iter().flat_map(|node| &node.pages).any(|(page, _)| self.image.hung.contains(page))
+                {
+                    self.digests.push_back((id, nodes));
+                }
+            }
             DiskRequest::ReleaseSetAside => {}
         }
     }
@@ -439,8 +461,10 @@ impl Disk {
             DiskHealth::Exhausted => {
                 let pages = self.stores.front().into_iter().flat_map(|write| &write.pages);
                 let page_bytes: u64 = pages.map(|(_, records)| records.bytes() as u64).sum();
+                let encoded = self.stores.front().into_iter().flat_map(|write| &write.encoded);
+                let encoded_bytes: u64 = encoded.map(|(_, page)| page.len() as u64).sum();
                 let logs = frame_bytes(&self.appends) <= self.exhausted_log_room();
-                (1, logs, page_bytes <= self.exhausted_store_room())
+                (1, logs, page_bytes + encoded_bytes <= self.exhausted_store_room())
             }
         };
         let usual = self.sync_time * factor;
@@ -448,6 +472,8 @@ impl Disk {
             (usual / 2, Job::Read(page))
         } else if !self.digests.is_empty() && !std::mem::replace(&mut self.digesting, true) {
             (usual, Job::Digest)
+        } else if !self.layouts.is_empty() && !std::mem::replace(&mut self.laying_out, true) {
+            (usual * rng.u32(1..4), Job::Layout)
         } else if logs && !self.appends.is_empty() && !std::mem::replace(&mut self.syncing, true) {
             (usual, Job::Sync(self.appends.len()))
         } else if stores && !self.stores.is_empty() && !std::mem::replace(&mut self.storing, true) {
@@ -486,23 +512,34 @@ impl Disk {
             }
             Job::Digest => {
                 self.digesting = false;
-                let (id, pages) = self.digests.pop_front().expect("it was queued");
-                let report = |id| {
+                let (id, nodes) = self.digests.pop_front().expect("it was queued");
+                let read = |id: &PageId| {
                     let page = self
                         .image
                         .pages
                         .get(id)?
                         .clone()
                         .filter(|_| self.health != DiskHealth::FailingReads)?;
-                    ContentsReport::of_page(&page.try_into().expect("it was written whole"))
+                    Some(Arc::new(page.try_into().expect("it was written whole")))
                 };
-                Ok(DiskEvent::Digested(id, pages.iter().map(report).collect()))
+                let digest = |node: &Stack<PageId>| Some(Digest::of(&node.try_map(read)?.combine()));
+                Ok(DiskEvent::Digested(id, nodes.iter().map(digest).collect()))
+            }
+            Job::Layout => {
+                self.laying_out = false;
+                let (id, request) = self.layouts.pop_front().expect("it was queued");
+                let (page, layout) = request.carry_out(encode_segment);
+                Ok(DiskEvent::LaidOut(id, page, layout))
             }
             Job::Read(id) => {
                 let missing = || Broken::Storage.by(format!("{id:?} was read, and is not in the store"));
                 let page = self.image.pages.get(&id).ok_or_else(missing)?.clone();
                 let page = page.filter(|_| self.health != DiskHealth::FailingReads);
                 let page: Option<Records> = page.map(|bytes| bytes.try_into().expect("it was written whole"));
+                if self.wanted_encoded.remove(&id) {
+                    let limits = *self.image.segments.get(&id).ok_or_else(missing)?;
+                    return Ok(DiskEvent::Encoded(id, page.map(|page| encode_segment(&page, limits))));
+                }
                 let Some(requests) = self.wanted_parts.remove(&id) else {
                     return Ok(DiskEvent::Read(id, page));
                 };
@@ -536,7 +573,8 @@ impl Disk {
     pub fn crash(&mut self, rng: &mut Rng) -> Result<(), Violation> {
         let (appends, stores) = (std::mem::take(&mut self.appends), std::mem::take(&mut self.stores));
         (self.reads, self.wanted_parts, self.hung_reads, self.syncing, self.storing) = Default::default();
-        (self.digests, self.digesting) = Default::default();
+        (self.digests, self.digesting, self.layouts, self.laying_out, self.wanted_encoded) =
+            Default::default();
         let landed = (rng.usize(..=appends.len()), rng.usize(..=stores.len()));
         let fits = self.health != DiskHealth::LogFull || frame_bytes(&appends) <= self.log_room_bytes;
         appends
@@ -545,6 +583,10 @@ impl Disk {
             .try_for_each(|batch| self.image.append(batch))?;
         stores.into_iter().take(landed.1).try_for_each(|write| self.image.store(write))
     }
+}
+
+fn encode_segment(records: &Records, limits: LeafLimits) -> Bytes {
+    codec::encode(&(limits.records, limits.bytes, records)).into()
 }
 
 /// Returns the room that these batches take in the log, if they share a sync.

@@ -535,10 +535,17 @@ fn summarise(request: &DiskRequest) -> String {
         DiskRequest::Read(page) => format!("read {page:?}"),
         DiskRequest::ReadParts(page, parts) => format!("read {parts:?} of {page:?}"),
         DiskRequest::Verify(page) => format!("verify {page:?}"),
-        DiskRequest::Digest(_, pages) => format!("digest {pages:?}"),
+        DiskRequest::Digest(_, nodes) => format!("digest {} nodes", nodes.len()),
+        DiskRequest::ReadEncoded(page) => format!("read {page:?} as it is stored"),
+        DiskRequest::LayOut(page, _) => format!("lay out {page:?}"),
         DiskRequest::ReleaseSetAside => "release what was set aside".into(),
         DiskRequest::Store(write) => {
-            let pages: Vec<_> = write.pages.iter().map(|(page, _)| page).collect();
+            let pages: Vec<_> = write
+                .pages
+                .iter()
+                .map(|(page, _)| page)
+                .chain(write.encoded.iter().map(|(page, _)| page))
+                .collect();
             format!(
                 "store {pages:?} and {} rows, free {:?}, cover {:?}",
                 write.rows.len(),

@@ -7,7 +7,7 @@ use rightlink_protocol::admin::Chore;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Format, Limits, MachineId, Moment};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Finalizer, Injury, Setup, World};
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Finalizer, Injury, Setup, World};
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Outcome, Write};
 
@@ -177,6 +177,37 @@ fn a_replica_that_missed_late_writes_copies_only_those() -> Result {
     // Whole segments would have taken several pieces.
     assert!(stage.count(Moment::SegmentAmended) > 0 && stage.count(Moment::ChunkReceived) == 0);
     stage.finish(RECORDS + late.count())
+}
+
+#[test]
+fn an_empty_disk_is_given_segments_as_they_are_stored_with_their_late_writes() -> Result {
+    let mut stage = Stage::filled(Format::NEWEST)?;
+    stage.put((1..2 * RECORDS).step_by(200))?;
+    let wiped = stage.follower();
+    stage.world.inject(Fault::Crash(wiped, Crash::Kill))?;
+    stage.world.inject(Fault::Injure(wiped, Injury::Wipe))?;
+    stage.world.inject(Fault::Restart(wiped))?;
+    stage.world.run_for(10 * SECOND)?;
+    assert!(stage.count(Moment::SegmentCopiedUnparsed) > 0);
+    stage.finish(RECORDS + RECORDS / 100)
+}
+
+#[test]
+fn segments_serve_and_take_writes_while_their_new_pages_wait_for_the_store() -> Result {
+    let mut stage = Stage::filled(Format::V7)?;
+    Finalizer::default().finish(&mut stage.world)?;
+    while stage.count(Moment::SegmentSealed) == 0 {
+        stage.world.run_for(SECOND / 10_000)?;
+    }
+    for id in stage.world.machines() {
+        stage.world.inject(Fault::Disk(id, DiskHealth::StoreHung))?;
+    }
+    stage.world.run_for(SECOND / 2)?;
+    stage.put((1..2 * RECORDS).step_by(40))?;
+    for number in (0..2 * RECORDS).step_by(97) {
+        assert_eq!(stage.holds(number)?, number % 2 == 0 || number % 40 == 1);
+    }
+    stage.finish(RECORDS + RECORDS / 20)
 }
 
 #[test]

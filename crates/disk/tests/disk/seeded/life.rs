@@ -153,7 +153,7 @@ impl Life<'_> {
 
     fn submit_write(&mut self) {
         let World { rng, oracle, last_page, largest_row, .. } = self.world;
-        let mut write = StoreWrite::default();
+        let mut write = StoreWrite { is_copied: last_page.is_multiple_of(3), ..StoreWrite::default() };
         for _ in 0..rng.u8(..6) {
             *last_page += 1;
             write.pages.push((PageId(*last_page), Arc::new(page(*last_page))));
@@ -237,7 +237,9 @@ impl Life<'_> {
                 let expected = segment::parts(&page(id.0), segment_limits(id), &some_parts());
                 self.judge_read(id, parts.damaged.is_empty().then(|| parts == expected))
             }
-            Notice::Disk(Ok(DiskEvent::Digested(..))) => unreachable!("no digest is asked for"),
+            Notice::Disk(Ok(DiskEvent::Digested(..) | DiskEvent::Encoded(..) | DiskEvent::LaidOut(..))) => {
+                unreachable!("none is asked for")
+            }
             Notice::Disk(Ok(DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited)) => {}
         }
         Ok(())

@@ -44,6 +44,13 @@ impl Disk {
                 Some(DiskEvent::Read(page, self.pages.get(&page).cloned()))
             }
             DiskRequest::Digest(id, pages) => Some(DiskEvent::Digested(id, vec![None; pages.len()])),
+            DiskRequest::ReadEncoded(page) => {
+                Some(DiskEvent::Encoded(page, self.pages.get(&page).cloned().map(Into::into)))
+            }
+            DiskRequest::LayOut(id, request) => {
+                let (page, layout) = request.carry_out(|records, _| records.clone().into());
+                Some(DiskEvent::LaidOut(id, page, layout))
+            }
             DiskRequest::ReadParts(page, requests) => {
                 let parts = self.pages.get(&page).map(|records| segment::parts(records, None, &requests));
                 Some(DiskEvent::Parts(page, parts.unwrap_or_else(segment::PartsRead::failed)))
@@ -54,6 +61,7 @@ impl Disk {
             }
             DiskRequest::Store(write) => {
                 self.pages.extend(write.pages.iter().map(|(id, records)| (*id, Records::clone(records))));
+                self.pages.extend(write.encoded.into_iter().map(|(id, page)| (id, page.try_into().unwrap())));
                 self.pages.retain(|id, _| !write.free.contains(id));
                 for (key, row) in write.rows {
                     match row {

@@ -1,6 +1,7 @@
 //! Leaves on their way between memory and the disk.
 
 pub(crate) mod cache;
+mod encoded;
 pub(crate) mod filter;
 pub(crate) mod pages;
 mod parts;

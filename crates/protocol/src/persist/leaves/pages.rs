@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use rightlink_tree::{Fences, Key, LeafLimits, Point, Records};
+use bytes::Bytes;
+use rightlink_tree::{Fences, Key, LeafLimits, Point, Records, Revision};
 
+use super::encoded::EncodedPages;
 use super::filter::KeyFilter;
 use super::parts::Parts;
 use crate::Time;
 use crate::base::planted::planted;
 use crate::roster::Settings;
-use crate::storage::segment::{PagePart, PartRequest, PartsRead, Share};
-use crate::storage::{DiskRequest, PageId, StoreWrite};
+use crate::storage::segment::{Layout, LayoutRequest, PagePart, PartRequest, PartsRead, Share};
+use crate::storage::{DiskRequest, PageId, Stack, StoreWrite};
 
 /// A page that was read for somebody who has not come back for it is dropped after this long.
 const UNCLAIMED: Duration = Duration::from_secs(1);
@@ -76,6 +78,9 @@ pub struct Pages {
     unsubmitted: Vec<PageId>,
     unsubmitted_bytes: usize,
     unsubmitted_segments: Vec<PageId>,
+    encoded: EncodedPages,
+    /// How much of all that is unsubmitted was copied from another replica.
+    copied_bytes: usize,
     /// The limits of the cluster's leaves, unless they are the default ones.
     leaf_limits: Option<LeafLimits>,
     /// For each write that the store has not reported, its pages, and whether it is a checkpoint.
@@ -101,8 +106,9 @@ pub struct Pages {
     /// When the latest read of a canary that has finished began.
     canary_read_at: Time,
     ticked_at: Time,
-    to_read: Vec<DiskRequest>,
+    requests: Vec<DiskRequest>,
     arrived: BTreeMap<PageId, (Arc<Records>, Time)>,
+    arrived_encoded: BTreeMap<PageId, (Bytes, Time)>,
     /// A page has one read at a time, so the parts that one poll wants of it are asked for together.
     wanted_parts: BTreeMap<PageId, BTreeSet<PartRequest>>,
     arrived_parts: Parts<Time>,
@@ -149,6 +155,69 @@ impl Pages {
         let page = self.save(records);
         self.unsubmitted_segments.push(page.id());
         page
+    }
+
+    /// Has the disk make a segment's page from a stack of about so many `bytes`, and store it.
+    pub fn lay_out(&mut self, stack: Stack<Arc<Records>>, bytes: usize, sealed: Revision) -> Page {
+        let page = self.adopt(PageId(self.last_id + 1));
+        self.encoded.expect(page.id(), bytes);
+        let request = LayoutRequest { stack, limits: self.leaf_limits(), sealed };
+        self.requests.push(DiskRequest::LayOut(page.id(), Box::new(request)));
+        page
+    }
+
+    pub fn handle_laid_out(&mut self, id: PageId, page: Bytes, layout: Layout) {
+        self.encoded.add(id, page, Some(layout));
+    }
+
+    /// Takes the outcome of [`Pages::lay_out`], once its page can be read.
+    pub fn take_layout(&mut self, page: &Page) -> Option<Layout> {
+        self.encoded.take_layout(page.id())
+    }
+
+    /// Says whether some segment is being laid out, or is waiting for the store.
+    pub fn has_unstored_segment(&self) -> bool {
+        self.encoded.bytes() > 0
+    }
+
+    /// Saves a page as another replica's disk has encoded it. Reads of it wait until it is stored.
+    pub fn save_encoded(&mut self, encoded: Bytes) -> Page {
+        let page = self.adopt(PageId(self.last_id + 1));
+        self.note_copied(encoded.len());
+        self.encoded.add(page.id(), encoded, None);
+        page
+    }
+
+    /// Notes that so much of what has just been saved is a copy of another replica.
+    pub fn note_copied(&mut self, bytes: usize) {
+        self.copied_bytes += bytes;
+    }
+
+    /// Says whether the disk has the page, so that it can be asked for as it is encoded.
+    pub fn is_stored(&self, id: PageId) -> bool {
+        !self.unstored.contains_key(&id) && !self.encoded.is_unstored(id)
+    }
+
+    /// Begins to read a stored page as it is encoded, unless it is at hand like that.
+    pub fn request_encoded(&mut self, id: PageId) -> Result<(), Unread> {
+        if let Some((_, at)) = self.arrived_encoded.get_mut(&id) {
+            *at = self.ticked_at.max(*at);
+            Ok(())
+        } else if self.is_damaged(id) {
+            Err(Unread::Damaged(id))
+        } else {
+            self.begin_read(id, DiskRequest::ReadEncoded);
+            Err(Unread::Reading(id))
+        }
+    }
+
+    /// Takes a page that [`Pages::request_encoded`] has just found at hand.
+    pub fn take_encoded(&mut self, id: PageId) -> Bytes {
+        self.arrived_encoded.remove(&id).expect("the page is at hand").0
+    }
+
+    fn leaf_limits(&self) -> LeafLimits {
+        self.leaf_limits.unwrap_or_else(|| Settings::default().leaf_limits())
     }
 
     /// Keeps a filter of the page's keys until the page is freed.
@@ -229,9 +298,9 @@ impl Pages {
 
     /// Asks the disk for a page, unless it has been asked already.
     fn begin_read(&mut self, id: PageId, request: impl FnOnce(PageId) -> DiskRequest) {
-        if !self.reading.contains_key(&id) && !self.stuck.contains_key(&id) {
+        if !self.reading.contains_key(&id) && !self.stuck.contains_key(&id) && !self.encoded.is_unstored(id) {
             self.reading.insert(id, self.ticked_at);
-            self.to_read.push(request(id));
+            self.requests.push(request(id));
         }
     }
 
@@ -251,7 +320,7 @@ impl Pages {
     /// Whether there is still no point in asking again.
     pub fn is_still(&self, unread: Unread) -> bool {
         match unread {
-            Unread::Reading(id) => self.reading.contains_key(&id),
+            Unread::Reading(id) => self.reading.contains_key(&id) || self.encoded.is_unstored(id),
             Unread::Damaged(id) => self.damaged.contains(&id),
         }
     }
@@ -291,12 +360,12 @@ impl Pages {
     }
 
     pub fn unstored_bytes(&self) -> usize {
-        self.unstored_bytes
+        self.unstored_bytes + self.encoded.bytes()
     }
 
     /// Whether so much waits for the store that nothing should be fetched for it.
     pub fn is_store_behind(&self) -> bool {
-        self.unstored_bytes > BEHIND_BYTES
+        self.unstored_bytes() > BEHIND_BYTES
     }
 
     /// Says whether some write is waiting for the store to finish another.
@@ -306,7 +375,7 @@ impl Pages {
 
     /// Whether work that can wait should, to leave the store to snapshots and repairs.
     pub fn is_store_busy(&self) -> bool {
-        self.unstored_bytes > BEHIND_BYTES / 2
+        self.unstored_bytes() > BEHIND_BYTES / 2
     }
 
     /// For how long reads have been outstanding with none finished.
@@ -373,6 +442,15 @@ impl Pages {
         false
     }
 
+    /// Does the same for a page that was read as it is encoded.
+    pub fn handle_encoded(&mut self, now: Time, id: PageId, page: Option<Bytes>) -> bool {
+        self.end_read(now, id);
+        let Some(page) = page else { return self.note_damage(id) };
+        self.failed_reads = self.failed_reads.saturating_sub(1);
+        self.arrived_encoded.insert(id, (page, now));
+        false
+    }
+
     /// Does the same for a read of some parts. That those are sound does not show that the page is.
     pub fn handle_parts(&mut self, now: Time, id: PageId, parts: PartsRead) -> bool {
         self.end_read(now, id);
@@ -402,8 +480,11 @@ impl Pages {
     pub fn handle_stored(&mut self) -> bool {
         let (ids, was_checkpoint) = self.submitted.pop_front().expect("a write was submitted");
         self.stored_at = self.ticked_at;
-        for records in ids.iter().filter_map(|id| self.unstored.remove(id)) {
-            self.unstored_bytes -= records.bytes();
+        for id in ids {
+            match self.unstored.remove(&id) {
+                Some(records) => self.unstored_bytes -= records.bytes(),
+                None => self.encoded.handle_stored(id),
+            }
         }
         was_checkpoint
     }
@@ -417,6 +498,7 @@ impl Pages {
             self.stored_at = now;
         }
         self.arrived.retain(|_, (_, at)| now - *at < UNCLAIMED);
+        self.arrived_encoded.retain(|_, (_, at)| now - *at < UNCLAIMED);
         self.damaged_parts.retain(|id, _| self.damaged.contains(id));
         self.arrived_parts.0.retain(|_, (_, at)| now - *at < UNCLAIMED);
         if now >= self.retry_at {
@@ -450,10 +532,13 @@ impl Pages {
 
     /// Adds to `write` the pages that were saved since the last one.
     pub fn submit(&mut self, mut write: StoreWrite) -> DiskRequest {
-        let ids = std::mem::take(&mut self.unsubmitted);
-        self.unsubmitted_bytes = 0;
+        let mut ids = std::mem::take(&mut self.unsubmitted);
+        write.is_copied =
+            2 * std::mem::take(&mut self.copied_bytes) > std::mem::take(&mut self.unsubmitted_bytes);
         write.pages = ids.iter().map(|id| (*id, self.unstored[id].clone())).collect();
-        let limits = self.leaf_limits.unwrap_or_else(|| Settings::default().leaf_limits());
+        write.encoded = self.encoded.take_unsubmitted();
+        ids.extend(write.encoded.iter().map(|&(id, _)| id));
+        let limits = self.leaf_limits();
         write.segments = self.unsubmitted_segments.drain(..).map(|id| (id, limits)).collect();
         // The disk writes whole blocks, and small pages share them only if they come together.
         write.pages.sort_by_key(|(_, records)| records.bytes());
@@ -463,7 +548,7 @@ impl Pages {
             let is_in_use = |id: &PageId| {
                 self.reading.contains_key(id)
                     || self.stuck.contains_key(id)
-                    || self.unstored.contains_key(id)
+                    || !self.is_stored(*id)
                     || self.wanted_parts.contains_key(id)
             };
             write.free = released.extract_if(.., |id| !is_in_use(id)).collect();
@@ -473,6 +558,7 @@ impl Pages {
                 .filter_map(|id| self.filters.remove(id))
                 .map(|old| old.memory())
                 .sum::<usize>();
+            write.free.iter().for_each(|&id| _ = self.encoded.take_layout(id));
             let stuck = released.iter().filter(|id| self.stuck.contains_key(id));
             write.free.iter().chain(stuck).for_each(|id| _ = self.damaged.remove(id));
         }
@@ -484,10 +570,11 @@ impl Pages {
         while let Some((id, parts)) = self.wanted_parts.pop_first() {
             self.begin_read(id, |id| DiskRequest::ReadParts(id, parts.into_iter().collect()));
         }
-        self.to_read.drain(..).for_each(&mut request);
+        self.requests.drain(..).for_each(&mut request);
         // Each write costs several syncs, so behind a slow one they gather. A checkpoint would wait for them all.
         let has_canary = self.canary.as_ref().is_some_and(|canary| self.unstored.contains_key(&canary.id()));
-        if (self.unsubmitted_bytes >= stage_bytes || has_canary) && self.submitted.is_empty() {
+        let is_due = self.unsubmitted_bytes >= stage_bytes || has_canary || self.encoded.has_unsubmitted();
+        if is_due && self.submitted.is_empty() {
             request(self.submit(StoreWrite::default()));
         }
     }

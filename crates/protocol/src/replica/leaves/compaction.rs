@@ -1,20 +1,20 @@
-//! Rewriting leaves that are spread over too many pages, or that share one.
+//! Rewriting leaves that are spread over too many pages, or that share one, and laying out new segments.
 //!
 //! Each replica does this as fast as its disk allows. If writes still come faster, the leader makes those wait that
 //! would add a page to a leaf which has its fill.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use rightlink_tree::{Fences, Key, Level, Point};
+use rightlink_tree::{Fences, Key, Level, Point, Version};
 
 use crate::env::Env;
 use crate::persist::Unread;
-use crate::state::{Leaf, Node, NodeKey, Nodes};
+use crate::state::{Leaf, Node, NodeKey, Nodes, PendingLayout};
 
 /// Clients' reads queue behind the reads of so many leaves. This also bounds the work of one poll.
 const TIDIES_AT_ONCE: usize = 32;
 /// Laying out a segment counts as so many.
-const TIDIES_A_SEGMENT: usize = 4;
+const TIDIES_A_SEGMENT: usize = 8;
 const MAX_UNTIDY: usize = 1 << 16;
 /// Among how many leaves one tick looks for those that are missing from the queue.
 const LOOKS_A_TICK: usize = 4096;
@@ -24,6 +24,8 @@ pub struct LeafCompactor {
     untidy: VecDeque<Key>,
     /// Each with its weight, in tidies.
     reading: Vec<(Key, usize, Unread)>,
+    /// The segments whose pages the disk is making, by their low keys and with their versions.
+    layouts: BTreeMap<Key, (Version, PendingLayout)>,
     /// Some untidy leaves may be missing from the queue, as after a start or once it has been full.
     has_missed_some: bool,
     /// How far the look for those has come, if it is under way.
@@ -35,6 +37,7 @@ impl Default for LeafCompactor {
         LeafCompactor {
             untidy: VecDeque::new(),
             reading: Vec::new(),
+            layouts: BTreeMap::new(),
             has_missed_some: true,
             looking_from: None,
         }
@@ -62,26 +65,69 @@ impl LeafCompactor {
     }
 
     pub fn poll(&mut self, nodes: &mut Nodes, env: &mut Env) {
+        self.finish_layouts(nodes, env);
         nodes.take_new_segments().into_iter().for_each(|low| self.untidy.push_back(low));
         let read = self.reading.extract_if(.., |(.., unread)| !env.storage.pages.is_still(*unread));
         read.for_each(|(low, ..)| self.untidy.push_front(low));
         let mut work: usize = self.reading.iter().map(|(_, weight, _)| weight).sum();
-        while work < TIDIES_AT_ONCE
-            && !env.storage.pages.is_store_busy()
-            && env.storage.log.room.may_rewrite()
-        {
-            let Some(low) = self.untidy.pop_front() else { return };
-            let is_large = nodes.covering(Level::LEAF, Point::At(&low)).is_some_and(Node::awaits_layout);
-            let weight = if is_large { TIDIES_A_SEGMENT } else { 1 };
+        while work < TIDIES_AT_ONCE && !self.untidy.is_empty() && has_room(env) {
+            let low = self.untidy.pop_front().expect("there is one");
+            // The leaf may have become part of a segment since it was queued.
+            let Some(node) = nodes.covering(Level::LEAF, Point::At(&low)) else { continue };
+            let (low, new_segment) =
+                (node.fences().low.clone(), node.leaf().filter(|_| node.awaits_layout()));
+            if self.layouts.contains_key(&low) {
+                continue;
+            }
+            let weight = if new_segment.is_some() { TIDIES_A_SEGMENT } else { 1 };
             work += weight;
-            match tidy(Point::At(&low), nodes, env) {
-                Err(unread @ Unread::Reading(_)) => self.reading.push((low, weight, unread)),
-                // That took milliseconds, so requests come before the next.
-                Ok(()) if is_large => return env.wake_at(env.now),
-                _ => {}
+            let begun = match new_segment.is_some_and(|leaf| leaf.image().is_none()) {
+                true => {
+                    begin_layout(&low, nodes, env).map(|layout| _ = self.layouts.insert(low.clone(), layout))
+                }
+                false => tidy(Point::At(&low), nodes, env),
+            };
+            if let Err(unread @ Unread::Reading(_)) = begun {
+                self.reading.push((low, weight, unread));
             }
         }
     }
+
+    /// Gives segments those of their new pages that are stored.
+    fn finish_layouts(&mut self, nodes: &mut Nodes, env: &mut Env) {
+        let pages = &mut env.storage.pages;
+        let stored = |(low, (_, pending)): (&Key, &(_, PendingLayout))| {
+            pages.take_layout(&pending.page).map(|layout| (low.clone(), layout))
+        };
+        for (low, layout) in self.layouts.iter().filter_map(stored).collect::<Vec<_>>() {
+            let (version, pending) = self.layouts.remove(&low).expect("it was just seen");
+            env.storage.log.room.note_rewrite(layout.size.bytes);
+            if nodes.get(&(Level::LEAF, low.clone())).is_some_and(|node| node.header.version == version) {
+                nodes.rearrange(Point::At(&low), |leaf| leaf.finish_layout(pending, layout, pages));
+            }
+            self.untidy.push_back(low);
+        }
+    }
+}
+
+/// A disk that is down to its reserves lays out one segment at a time, since that frees no page before it is stored.
+fn has_room(env: &Env) -> bool {
+    let (pages, room) = (&env.storage.pages, &env.storage.log.room);
+    !pages.is_store_busy()
+        && room.may_rewrite()
+        && (room.store_bytes().is_none() || !pages.has_unstored_segment())
+}
+
+fn begin_layout(low: &Key, nodes: &mut Nodes, env: &mut Env) -> Result<(Version, PendingLayout), Unread> {
+    let (point, pages) = (Point::At(low), &mut env.storage.pages);
+    let node = nodes.covering(Level::LEAF, point).expect("the segment is here");
+    let (version, sealed, changed_at) = (node.header.version, node.ext.sealed, node.changed_at);
+    node.leaf().map_or(Ok(()), |leaf| leaf.request_pages(pages))?;
+    nodes.rearrange(point, |leaf| drop(leaf.save(changed_at, pages)));
+    Ok((
+        version,
+        leaf_at(point, nodes).expect("the segment is here").begin_layout(sealed, changed_at, pages)?,
+    ))
 }
 
 /// Returns the page for which a write at `point` must wait, since it would give its leaf a page too many. The leaf is

@@ -10,14 +10,14 @@ use crate::replica::Core;
 use crate::state::Node;
 use crate::storage::PageId;
 
-/// At twenty ticks a second, the scrub reads 5 GB in about twenty minutes.
+/// At twenty ticks a second, the scrub reads a month's 83 GB of one group in 18 hours.
 const SCRUBS_A_TICK: usize = 8;
-const SCRUB_BYTES_A_TICK: usize = 256 << 10;
+const SCRUB_BYTES_A_TICK: usize = 64 << 10;
 /// After damage has been found, the rest of it must be found before another replica fails. Then the scrub keeps
 /// pace with the mending, in leaves and in bytes.
 const ALARMED_SCRUBS_A_TICK: usize = 2 * MENDS_A_TICK;
 /// The scrub rests for this many times as long as a pass took.
-const REST_FACTOR: u32 = 10;
+const REST_FACTOR: u32 = 2;
 
 #[derive(Default)]
 pub struct Scrub {

@@ -10,7 +10,7 @@ use crate::env::Env;
 use crate::message::leaves::{Part, Request, SnapshotMessage};
 use crate::message::replica::ReplicaMessage;
 use crate::replica::Core;
-use crate::state::{Node, Sessions, Span, Staged, Staging, everything, span_of};
+use crate::state::{Leaf, Node, Sessions, Span, Staged, Staging, everything, span_of};
 use crate::transfer::{Decoder, Piece, Receiver};
 use crate::{Index, MachineId, Moment};
 
@@ -106,7 +106,11 @@ impl Incoming {
             }
             let staged = &mut core.state.staged;
             let span = match self.items.front() {
-                Some(SnapshotItem::Changed(node) | SnapshotItem::Amended(node, _)) => node.span(),
+                Some(
+                    SnapshotItem::Changed(node)
+                    | SnapshotItem::Amended(node, _)
+                    | SnapshotItem::Encoded(node, _),
+                ) => node.span(),
                 Some(SnapshotItem::Unchanged(level, run)) => span_of(*level, run),
                 Some(_) => {
                     self.take_item(core, env)?;
@@ -123,7 +127,8 @@ impl Incoming {
                     self.header.take().map_or(End::PassOver, |header| End::Complete(header, sessions)),
                 );
             }
-            let is_node = matches!(self.items.front(), Some(SnapshotItem::Changed(_)));
+            let is_node =
+                matches!(self.items.front(), Some(SnapshotItem::Changed(_) | SnapshotItem::Encoded(..)));
             if !(self.work_on_gap_before(&span, staged) || (is_node && staged.displace(&span))) {
                 self.take_item(core, env)?;
                 self.pass_over(span, &mut core.state.staged);
@@ -175,11 +180,13 @@ impl Incoming {
             SnapshotItem::At(_, state) => staged.progress_mut().see(state),
             SnapshotItem::Changed(image) => {
                 let node = Node::spilled(image, &mut env.storage.pages);
-                staged.progress_mut().count(node.bytes());
-                staged.insert(node.key(), Staging::Node(Box::new(node)));
-                if self.descends() {
-                    env.moments |= Moment::CopiedFromFollower;
-                }
+                env.storage.pages.note_copied(node.bytes());
+                self.stage_whole(node, staged, env);
+            }
+            SnapshotItem::Encoded(image, segment) => {
+                let node = image.map_leaf(|late| Leaf::from_encoded(segment, late, &mut env.storage.pages));
+                self.stage_whole(node, staged, env);
+                env.moments |= Moment::SegmentCopiedUnparsed;
             }
             SnapshotItem::Amended(image, size) => {
                 let own = staged.node_at(&image.span(), &core.state.nodes);
@@ -209,6 +216,14 @@ impl Incoming {
             SnapshotItem::Sessions(batch) => self.sessions.extend(batch),
         }
         Continue(())
+    }
+
+    fn stage_whole(&self, node: Node, staged: &mut Staged, env: &mut Env) {
+        staged.progress_mut().count(node.bytes());
+        staged.insert(node.key(), Staging::Node(Box::new(node)));
+        if self.descends() {
+            env.moments |= Moment::CopiedFromFollower;
+        }
     }
 
     /// Breaks unless a source that has applied this can serve the stream.

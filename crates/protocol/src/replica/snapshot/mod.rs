@@ -25,7 +25,7 @@ pub use self::sender::Snapshots;
 use crate::Term;
 use crate::base::identity::history::{History, Prefix};
 use crate::base::raft::{Membership, Position};
-use crate::state::{GroupMeta, NodeImage, Sessions, Size};
+use crate::state::{EncodedSegment, GroupMeta, NodeImage, Sessions, Size};
 
 /// The items of a stream. The group has no node between two that follow each other.
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,6 +43,8 @@ enum SnapshotItem {
     At(Term, Prefix),
     /// A segment that has only been written to since that entry. It comes with its late changes alone, and its whole size.
     Amended(NodeImage, Size),
+    /// A segment that has changed in other ways. It comes with its late changes, and its first page as that is stored.
+    Encoded(NodeImage, EncodedSegment),
 }
 
 /// All of a snapshot that grows neither with the nodes nor with the clients.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
-use rightlink_tree::{Fences, Level};
+use rightlink_tree::{Fences, Level, Records};
 
 use super::{SnapshotHeader, SnapshotItem};
 use crate::base::planted::planted;
@@ -13,7 +13,7 @@ use crate::message::leaves::{Part, Request, SnapshotMessage};
 use crate::message::replica::ReplicaMessage;
 use crate::persist::Unread;
 use crate::replica::Core;
-use crate::state::{Leaf, Node, Nodes, Sessions, Source, Span, View, read_ahead};
+use crate::state::{Leaf, Node, Nodes, Sessions, Source, Span, View};
 use crate::transfer::{Pull, Sender};
 use crate::{Index, MachineId, Moment, Time, transfer};
 
@@ -22,6 +22,8 @@ use crate::{Index, MachineId, Moment, Time, transfer};
 const LONGEST_SAVING: Duration = Duration::from_secs(30);
 /// Bounds the work of one poll, when most nodes are unchanged or tiny.
 const NODES_PER_POLL: usize = 256;
+/// A stream asks the disk for so many nodes before their turn, and for so many bytes of records.
+const READ_AHEAD: (usize, usize) = (64, 4 << 20);
 
 /// The streams that a replica is sending, at most one to each member.
 #[derive(Default)]
@@ -296,11 +298,18 @@ impl Writer {
     }
 
     fn item_for(&self, node: &Node, env: &mut Env) -> Result<SnapshotItem, Unread> {
-        let Some(segment) = self.as_amended(node) else {
-            return node.image(&mut env.storage.pages).map(SnapshotItem::Changed);
-        };
-        let changes = segment.late_changes(true, &mut env.storage.pages, &mut env.storage.cache)?;
-        Ok(SnapshotItem::Amended(node.clone().map_leaf(|_| changes.into()), segment.size()))
+        let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
+        let with_late = |changes: Records| node.clone().map_leaf(|_| changes.into());
+        if let Some(segment) = self.as_amended(node) {
+            Ok(SnapshotItem::Amended(with_late(segment.late_changes(true, pages, cache)?), segment.size()))
+        } else if let Some(segment) = node.leaf()
+            && let Some(first) = segment.encoded_page(pages)
+        {
+            let late = pages.request_encoded(first).and(segment.late_changes(true, pages, cache))?;
+            Ok(SnapshotItem::Encoded(with_late(late), segment.with_encoded(pages.take_encoded(first))))
+        } else {
+            node.image(pages).map(SnapshotItem::Changed)
+        }
     }
 
     fn as_amended<'a>(&self, node: &'a Node) -> Option<&'a Leaf> {
@@ -315,9 +324,20 @@ impl Writer {
 
     fn read_ahead<'a>(&self, coming: impl Iterator<Item = &'a Node>, env: &mut Env) {
         let changed = coming.take(NODES_PER_POLL / 2).filter(|node| node.changed_at > self.since);
-        let (amended, whole): (Vec<_>, Vec<_>) = changed.partition(|node| self.as_amended(node).is_some());
-        read_ahead(whole.into_iter(), &mut env.storage.pages);
-        let late = amended.into_iter().filter_map(Node::leaf).flat_map(|segment| segment.pages().skip(1));
-        _ = env.storage.pages.request(late);
+        let (pages, mut bytes) = (&mut env.storage.pages, 0);
+        for leaf in changed.take(READ_AHEAD.0).filter_map(Node::leaf) {
+            if leaf.is_only_amended_after(self.since) {
+                _ = pages.request(leaf.pages().skip(1));
+                continue;
+            }
+            _ = match leaf.encoded_page(pages) {
+                Some(first) => pages.request_encoded(first).and(pages.request(leaf.pages().skip(1))),
+                None => leaf.request_pages(pages),
+            };
+            bytes += leaf.size().bytes;
+            if bytes >= READ_AHEAD.1 {
+                break;
+            }
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! cold leaf that splits share its pages. So a slow or damaged page never holds up a group's log, and a late
 //! upload costs a small page rather than a rewritten leaf.
 
+mod layout;
 mod segment;
 
 use std::sync::Arc;
@@ -13,12 +14,13 @@ use rightlink_tree::{Fences, Point, Record, Records};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::layout::{EncodedSegment, PendingLayout};
 use crate::Index;
 use crate::admin::recovery::{Delta, SoundPart};
 use crate::base::extension::extension;
 use crate::persist::{KeyFilter, Page, Pages, Unread};
-use crate::storage::PageId;
 use crate::storage::segment::Share;
+use crate::storage::{PageId, Size, Stack};
 
 /// A leaf with more pages than this is read, so that those above the first can be written again as one.
 const MAX_LAYERS: usize = 4;
@@ -61,13 +63,6 @@ struct Layer<P> {
     clip: Option<Box<Fences>>,
     /// The entry that had last changed the leaf when the page was made.
     as_of: Index,
-}
-
-/// Exact while the leaf is in memory. Otherwise each write is taken for a new key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Size {
-    pub records: usize,
-    pub bytes: usize,
 }
 
 /// A leaf as a checkpoint names it.
@@ -115,15 +110,9 @@ impl Layer<Page> {
     }
 }
 
-impl Size {
-    fn of(records: &Records) -> Size {
-        Size { records: records.len(), bytes: records.bytes() }
-    }
-
-    /// Returns the records and the bytes as a leaf keeps them.
-    fn narrowed(self) -> (u32, u32) {
-        [self.records, self.bytes].map(|number| u32::try_from(number).unwrap_or(u32::MAX)).into()
-    }
+/// Returns the records and the bytes as a leaf keeps them.
+fn narrowed(size: Size) -> (u32, u32) {
+    [size.records, size.bytes].map(|number| u32::try_from(number).unwrap_or(u32::MAX)).into()
 }
 
 impl Leaf {
@@ -145,7 +134,7 @@ impl Leaf {
     }
 
     fn stacked(layers: Layers, size: Size) -> Leaf {
-        let (merged_at, (records, bytes)) = (Index::default(), size.narrowed());
+        let (merged_at, (records, bytes)) = (Index::default(), narrowed(size));
         Leaf {
             layers,
             changes: None,
@@ -161,6 +150,7 @@ impl Leaf {
         }
     }
 
+    /// This is exact while the leaf is in memory. Otherwise each write is taken for a new key.
     pub fn size(&self) -> Size {
         Size { records: self.records as usize, bytes: self.bytes as usize }
     }
@@ -194,19 +184,31 @@ impl Leaf {
         self.layers.iter().map(|layer| layer.page.id())
     }
 
-    /// Returns its page, if it has only one and that holds exactly its records.
-    pub fn sole_page(&self) -> Option<PageId> {
-        match &self.layers[..] {
-            [Layer { page, clip: None, .. }] if self.patch().is_none() => Some(page.id()),
-            _ => None,
-        }
+    /// Returns its pages and its patch, unless it is only in memory.
+    pub fn stack(&self) -> Option<Stack<PageId>> {
+        (!self.layers.is_empty()).then(|| self.stack_of(self.pages()))
+    }
+
+    /// `pages` stand for those of the layers.
+    fn stack_of<P>(&self, pages: impl IntoIterator<Item = P>) -> Stack<P> {
+        let clips = self.layers.iter().map(|layer| layer.clip.clone());
+        Stack { pages: pages.into_iter().zip(clips).collect(), patch: self.patch().cloned() }
+    }
+
+    /// Returns the records of its pages, which must be at hand.
+    fn take_pages(&self, pages: &mut Pages) -> Vec<Arc<Records>> {
+        let read = |layer: &Layer<Page>| match layer.clip {
+            Some(_) if layer.page.is_shared() => pages.share(layer.page.id()),
+            _ => pages.take(layer.page.id()),
+        };
+        self.layers.iter().map(read).collect()
     }
 
     pub fn write(&mut self, change: Record<'_>) {
         match &mut self.image {
             Some(image) => {
                 Arc::make_mut(image).apply(change);
-                (self.records, self.bytes) = Size::of(image).narrowed();
+                (self.records, self.bytes) = narrowed(Size::of(image));
             }
             None if change.value.is_some() => {
                 self.records = self.records.saturating_add(1);
@@ -284,16 +286,12 @@ impl Leaf {
     pub fn fetch(&mut self, pages: &mut Pages) -> Result<&Arc<Records>, Unread> {
         self.request_pages(pages)?;
         if self.image.is_none() {
-            let read = |layer: &Layer<Page>| match layer.clip {
-                Some(_) if layer.page.is_shared() => pages.share(layer.page.id()),
-                _ => pages.take(layer.page.id()),
-            };
-            let pages: Vec<_> = self.layers.iter().map(read).collect();
+            let pages = self.take_pages(pages);
             if pages.len() > 1 && !self.is_clipped() {
                 self.gather_upper(&pages[1..]);
             }
             let image = self.combine(pages);
-            (self.records, self.bytes) = Size::of(&image).narrowed();
+            (self.records, self.bytes) = narrowed(Size::of(&image));
             self.image = Some(image);
         } else {
             self.used = true;
@@ -316,15 +314,7 @@ impl Leaf {
     /// Lays the patch over `pages`, which are those of the layers.
     fn combine(&self, pages: Vec<Arc<Records>>) -> Arc<Records> {
         if self.is_segment && !self.is_laid_out() {
-            let all = Fences::all();
-            let saved = pages
-                .iter()
-                .zip(&self.layers)
-                .flat_map(|(page, layer)| page.within(layer.clip.as_deref().unwrap_or(&all)));
-            return Arc::new(segment::overlay(
-                saved.chain(self.patch().into_iter().flat_map(|patch| patch.iter())),
-                false,
-            ));
+            return self.stack_of(pages).combine();
         }
         let clipped = pages.into_iter().zip(&self.layers).map(|(page, layer)| match &layer.clip {
             Some(clip) => Arc::new(page.clip(clip)),

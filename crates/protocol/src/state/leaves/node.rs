@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Index;
 use crate::base::extension::extension;
 use crate::persist::{Pages, Unread};
-use crate::state::{Leaf, LeafRow, NodeKey};
+use crate::state::{Leaf, LeafRow, NodeKey, Size};
 
 /// How many leaves to ask the disk for at once, when many are read in turn.
 const READ_AHEAD: usize = 32;
@@ -191,10 +191,12 @@ impl Node {
         self.leaf_mut().save(changed_at, pages)
     }
 
-    /// Returns how many leaves beyond the first a segment needs for its records. It may have been cut into more.
+    /// Returns how many leaves beyond the first a segment of this `size` needs. It may have been cut into more.
     #[inline]
-    pub fn further_leaves(&self, limits: LeafLimits) -> usize {
-        let Some(size) = self.leaf().filter(|_| self.is_segment()).map(Leaf::size) else { return 0 };
+    pub fn further_leaves(&self, size: Size, limits: LeafLimits) -> usize {
+        if !self.is_segment() {
+            return 0;
+        }
         size.records
             .div_ceil(limits.records)
             .max(size.bytes.div_ceil(limits.bytes).min(size.records))

@@ -338,7 +338,7 @@ impl Nodes {
     pub fn rearrange(&mut self, point: Point<'_>, change: impl FnOnce(&mut Leaf)) {
         if let Some(slot) = covering_slot(&mut self.levels, Level::LEAF, point) {
             self.index.mark_unsaved(slot);
-            change(slot.node.leaf_mut());
+            self.index.track(&mut slot.node, |node| change(node.leaf_mut()));
         }
     }
 
@@ -559,7 +559,7 @@ impl Indexes {
         } && !node.fences().low.is_empty();
         let crowded = node.leaf().is_some_and(Leaf::is_crowded);
         let needs = Needs { overfull, sparse, crowded, has_duties: node.duties.any() };
-        let further_leaves = node.further_leaves(self.leaf_limits);
+        let further_leaves = node.further_leaves(size, self.leaf_limits);
         Entry { size, further_leaves, metadata_bytes: node.metadata_bytes(), needs }
     }
 

@@ -1,18 +1,19 @@
 //! The pages of a [segment](crate::ops::tree::seal).
 //!
 //! A segment that has just been sealed is a stack of its leaves' old pages, each clipped to its leaf. So sealing reads nothing.
-//! The compactor then *lays it out*: one page with a directory has all its records, and the pages above it have at least all
+//! The compactor then [*lays it out*](super::layout): one page with a directory has all its records, and the pages above it have at least all
 //! those that are newer than the seal. Those are its *late* records. A read needs the late pages and one leaf of the first.
 
 use std::sync::Arc;
 
-use rightlink_tree::{Fences, High, Key, Point, Record, Records, Revision};
+use rightlink_tree::{Fences, High, Key, Point, Records, Revision};
 use smallvec::SmallVec;
 
-use super::{Layer, Layers, Leaf, Size};
+use super::{Layer, Layers, Leaf, narrowed};
 use crate::Index;
 use crate::persist::{Cache, Page, Pages, Unread};
-use crate::storage::segment::{PagePart, Share};
+use crate::storage::segment::{self, PagePart, Share};
+use crate::storage::{Size, overlay};
 
 /// Every cold read of a segment reads its late records too. With more of them than this, it is *crowded*.
 const LATE_BYTES: usize = 16 << 10;
@@ -20,17 +21,17 @@ const LATE_BYTES: usize = 16 << 10;
 const COMBINED_BYTES: usize = 64 << 10;
 
 /// One part of each layer's page.
-type Stack<'a> = SmallVec<[(&'a Layer<Page>, PagePart); 2]>;
+type LayerParts<'a> = SmallVec<[(&'a Layer<Page>, PagePart); 2]>;
 
 impl Leaf {
     /// Joins neighbouring leaves, given from left to right with their fences, as the log entry `at`.
     pub fn sealed<'a>(leaves: impl Iterator<Item = (&'a Fences, &'a Leaf)>, at: Index) -> Leaf {
         let (mut layers, mut patch, mut size) = (Layers::new(), Records::default(), Size::default());
         for (fences, leaf) in leaves {
-            // What is in memory need not be read again.
-            let needed = leaf.layers.iter().filter(|_| leaf.image.is_none());
-            layers.extend(needed.filter_map(|layer| layer.clipped_to(fences)));
-            for record in leaf.image.as_ref().or(leaf.patch()).iter().flat_map(|records| records.iter()) {
+            layers.extend(leaf.layers.iter().filter_map(|layer| layer.clipped_to(fences)));
+            // A cached image is dropped. Copying it would keep requests waiting, and the disk's threads can read it again.
+            let unsaved = if leaf.layers.is_empty() { leaf.image.as_ref() } else { leaf.patch() };
+            for record in unsaved.iter().flat_map(|records| records.iter()) {
                 assert!(patch.push(record), "the leaves come from left to right");
             }
             size =
@@ -67,14 +68,17 @@ impl Leaf {
         let mut leaf = Leaf { cached: 0, ..self.clone().uncached() };
         changes.iter().for_each(|change| leaf.write(change));
         if leaf.image.is_none() {
-            (leaf.records, leaf.bytes) = size.narrowed();
+            (leaf.records, leaf.bytes) = narrowed(size);
         }
         leaf
     }
 
     pub(super) fn note_crowding(&mut self) {
-        let most = LATE_BYTES.min(self.size().bytes / 4);
-        self.is_crowded |= self.is_laid_out() && self.patch().is_some_and(|late| late.bytes() > most);
+        self.is_crowded |= self.is_laid_out() && self.patch().is_some_and(|late| self.is_crowded_by(late));
+    }
+
+    pub(super) fn is_crowded_by(&self, late: &Records) -> bool {
+        late.bytes() > LATE_BYTES.min(self.size().bytes / 4)
     }
 
     /// Gives a segment its pages, if it has none and is in memory. No record that it was sealed with is newer than `sealed`.
@@ -85,7 +89,7 @@ impl Leaf {
             return;
         };
         self.layers.push(Layer { page: pages.save_segment(image.clone()), clip: None, as_of: changed_at });
-        let late = overlay(image.iter().filter(|record| record.revision > sealed), false);
+        let late = segment::late(image, sealed);
         (self.changes, self.is_upper) = ((!late.is_empty()).then(|| Arc::new(late)), false);
     }
 
@@ -102,7 +106,7 @@ impl Leaf {
         } else {
             pages.request(self.pages().skip(1))?;
             let upper: Vec<_> = self.pages().skip(1).map(|page| pages.take(page)).collect();
-            let late = overlay(upper.iter().chain(self.patch()).flat_map(|page| page.iter()), true);
+            let late = overlay(upper.iter().chain(self.patch()).map(|page| (&**page, None)), true);
             self.layers.truncate(1);
             (self.changes, self.is_upper) = (Some(Arc::new(late)), false);
         }
@@ -120,7 +124,7 @@ impl Leaf {
         // Only the first page has a directory, so any one part of the others is all of them.
         let parts = parts_at(self.layers[1..].iter(), Point::End, Share::default(), pages, cache)?;
         let stack = parts.iter().map(|(_, part)| &part.records).chain(self.patch());
-        Ok(overlay(stack.flat_map(|page| page.iter()), with_deletions))
+        Ok(overlay(stack.map(|page| (&**page, None)), with_deletions))
     }
 
     /// Returns the records around `point` of a segment with these `fences`, for about one of its leaves. If that has to be
@@ -145,7 +149,7 @@ impl Leaf {
             return Ok(PagePart { fences, records: first.records.clone() });
         }
         stack().for_each(|records| narrow(&mut fences, &surroundings(point, records)));
-        let records = overlay(stack().flat_map(|records| records.within(&fences)), false);
+        let records = overlay(stack().map(|records| (&**records, Some(&fences))), false);
         Ok(PagePart { fences, records: Arc::new(records) })
     }
 
@@ -211,8 +215,8 @@ fn parts_at<'a>(
     ahead: Share,
     pages: &mut Pages,
     cache: &mut Cache,
-) -> Result<Stack<'a>, Unread> {
-    let (mut parts, mut unread) = (Stack::new(), None);
+) -> Result<LayerParts<'a>, Unread> {
+    let (mut parts, mut unread) = (LayerParts::new(), None);
     for layer in layers {
         let page = layer.page.id();
         match cache.part(page, point).map_or_else(|| pages.request_part(page, point, ahead), Ok) {
@@ -245,16 +249,4 @@ fn surroundings(point: Point<'_>, records: &Records) -> Fences {
     let low = position.checked_sub(reach).filter(|&start| start > 0).map_or_else(Key::first, key_at);
     let high = Some(position + reach).filter(|&end| end < records.len()).map(key_at);
     Fences { low, high: high.map_or(High::End, High::Key) }
-}
-
-/// Returns the last of these records for each key. They come as a few ascending runs, which the sort merges.
-pub(super) fn overlay<'a>(records: impl Iterator<Item = Record<'a>>, with_deletions: bool) -> Records {
-    let mut all: Vec<_> = records.collect();
-    all.sort_by_key(|record| record.key);
-    let mut result = Records::with_capacity(all.len(), all.iter().map(Record::packed_len).sum());
-    let newest = all.chunk_by(|one, other| one.key == other.key).map(|versions| versions[versions.len() - 1]);
-    newest
-        .filter(|record| with_deletions || record.value.is_some())
-        .for_each(|record| _ = result.push(record));
-    result
 }
