@@ -28,6 +28,9 @@ pub struct Report {
     pub damaged: BTreeMap<(MachineId, GroupId), u64>,
     /// Most are about to be absorbed. One may stay at the head of each extent.
     pub empty_leaves: u64,
+    /// How many of the leaves are in segments, and in how many. A search for one of those also reads its segment's directory.
+    pub sealed_leaves: u64,
+    pub segments: u64,
     /// The children of the widest interior node.
     pub most_children: u64,
     /// Nodes whose parent is still to be told of them.
@@ -99,6 +102,8 @@ impl Report {
             .into_iter()
             .for_each(|(replica, leaves)| *self.damaged.entry(replica).or_default() += leaves);
         self.empty_leaves += other.empty_leaves;
+        self.sealed_leaves += other.sealed_leaves;
+        self.segments += other.segments;
         self.most_children = self.most_children.max(other.most_children);
         self.most_copies = self.most_copies.max(other.most_copies);
         self.unposted_splits += other.unposted_splits;
@@ -120,6 +125,8 @@ impl Report {
         self.nodes.resize(self.nodes.len().max(level.index() + 1), 0);
         self.nodes[level.index()] += counts.nodes;
         self.empty_leaves += counts.empty_leaves;
+        self.sealed_leaves += counts.sealed_leaves;
+        self.segments += counts.segments;
         self.records += counts.records;
         self.most_children = self.most_children.max(counts.most_children);
     }

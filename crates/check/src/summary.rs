@@ -87,6 +87,8 @@ impl Summariser {
                 empty_leaves: last.counts.empty_leaves + counts.empty_leaves,
                 records: last.counts.records + counts.records,
                 most_children: last.counts.most_children.max(counts.most_children),
+                segments: last.counts.segments + counts.segments,
+                sealed_leaves: last.counts.sealed_leaves + counts.sealed_leaves,
             };
         } else {
             self.bytes += entry_bytes(&fact.fences);
@@ -97,7 +99,8 @@ impl Summariser {
 }
 
 pub(crate) fn counts_of(node: &NodeReport) -> NodeCounts {
-    let one = NodeCounts { nodes: 1 + node.ext.further_leaves, ..NodeCounts::default() };
+    let (nodes, segments) = (1 + node.ext.further_leaves, u64::from(node.ext.further_leaves > 0));
+    let one = NodeCounts { nodes, segments, sealed_leaves: segments * nodes, ..NodeCounts::default() };
     match &node.contents {
         &ContentsReport::Leaf { records, .. } => {
             NodeCounts { records, empty_leaves: u64::from(records == 0), ..one }

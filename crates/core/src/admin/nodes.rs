@@ -108,6 +108,9 @@ pub struct NodeCounts {
     pub records: u64,
     /// The children of the widest node.
     pub most_children: u64,
+    /// The segments that have several leaves, and those leaves. They are among the `nodes`, and the segments are not.
+    pub segments: u64,
+    pub sealed_leaves: u64,
 }
 
 /// One machine's copy of the interior nodes of one level, inside some fences. Their children are given as runs.

@@ -9,10 +9,13 @@
 //! lost or put in the wrong place.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::ops::Range;
 
 use rightlink_tree::{Record, Records, Revision};
 use zstd::bulk::{Compressor, Decompressor};
+
+use super::digits;
 
 /// The flags are followed by the plain length and an LZ4 block.
 const COMPRESSED: u8 = 1;
@@ -23,10 +26,23 @@ const BEST_RATIO: usize = 255;
 /// The flags are followed by two columns: all but the values, and the values. Each is its plain length, the length of a zstd
 /// frame, and that frame.
 const COLUMNS: u8 = 4;
+/// With [`COLUMNS`]: the values' [digits] are in a third column.
+const DIGITS: u8 = 8;
 /// No column is longer, since a leaf of a segment has one record or at most 32 KiB.
 const MAX_COLUMN_BYTES: usize = 1 << 20;
 /// Whether LZ4 is worth trying on a large page is judged by a sample of this size, or of so many records if that is more.
 const SAMPLE: (usize, usize) = (2 << 10, 3);
+
+thread_local! {
+    /// Making one takes as long as using it.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// How the leaves of one segment are compressed.
+pub struct Columns {
+    pub compressor: Compressor<'static>,
+    pub has_digits_apart: bool,
+}
 
 /// Appends to `out`.
 pub fn encode(records: &Records, out: &mut Vec<u8>) {
@@ -58,18 +74,14 @@ pub fn encode_uncompressed(records: &Records, positions: Range<usize>, out: &mut
 }
 
 /// Does the same in less room and more time. The records must be a leaf of a segment.
-pub fn encode_columns(
-    records: &Records,
-    positions: Range<usize>,
-    compressor: &mut Compressor<'_>,
-    out: &mut Vec<u8>,
-) {
+pub fn encode_columns(records: &Records, positions: Range<usize>, how: &mut Columns, out: &mut Vec<u8>) {
     let (flags, mut keys, mut values) = (flags_of(records, positions.clone()), Vec::new(), Vec::new());
     encode_plain(records, positions, flags, &mut keys, |value, _| values.extend_from_slice(value));
-    out.push(flags | COLUMNS);
-    for column in [keys, values] {
+    out.push(flags | COLUMNS | if how.has_digits_apart { DIGITS } else { 0 });
+    let values = if how.has_digits_apart { digits::split(&values).into() } else { vec![values] };
+    for column in [keys].into_iter().chain(values) {
         assert!(column.len() <= MAX_COLUMN_BYTES, "a leaf of a segment is small");
-        let frame = compressor.compress(&column).expect("there is room for any outcome");
+        let frame = how.compressor.compress(&column).expect("there is room for any outcome");
         [column.len(), frame.len()].into_iter().for_each(|len| put_number(len, out));
         out.extend_from_slice(&frame);
     }
@@ -85,8 +97,7 @@ pub fn decode(bytes: &[u8]) -> Option<Records> {
 
 /// Decodes pages whose keys ascend from each to the next, as one. `note` is given the positions of each one's records.
 pub fn decode_joined(pages: &[&[u8]], mut note: impl FnMut(Range<usize>)) -> Option<Records> {
-    let mut decompressor = None;
-    let pages: Vec<_> = pages.iter().map(|page| Plain::of(page, &mut decompressor)).collect::<Option<_>>()?;
+    let pages: Vec<_> = pages.iter().map(|page| Plain::of(page)).collect::<Option<_>>()?;
     // The room to spare is for late records, so that the leaf need not be copied to take its patch.
     let expected: usize = pages.iter().map(|page| page.count.min(page.bytes.len())).sum();
     let room: usize = pages
@@ -140,7 +151,7 @@ struct Plain<'a> {
 }
 
 impl Plain<'_> {
-    fn of<'a>(mut page: &'a [u8], decompressor: &mut Option<Decompressor<'_>>) -> Option<Plain<'a>> {
+    fn of(mut page: &[u8]) -> Option<Plain<'_>> {
         let (flags, mut values) = (*page.split_off_first()?, None);
         let bytes = match flags & !HAS_REVISIONS {
             0 => Cow::Borrowed(page),
@@ -148,17 +159,15 @@ impl Plain<'_> {
                 let plain_len = take_number(&mut page).filter(|&len| len <= page.len() * BEST_RATIO)?;
                 Cow::Owned(lz4_flex::decompress(page, plain_len).ok()?)
             }
-            COLUMNS => {
+            layout if layout & !DIGITS == COLUMNS => {
                 let mut column = || {
                     let plain_len = take_number(&mut page).filter(|&len| len <= MAX_COLUMN_BYTES)?;
                     let frame_len = take_number(&mut page)?;
-                    decompressor
-                        .get_or_insert_default()
-                        .decompress(page.split_off(..frame_len)?, plain_len)
-                        .ok()
+                    let frame = page.split_off(..frame_len)?;
+                    DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, plain_len)).ok()
                 };
-                let keys = column()?;
-                values = Some(column()?);
+                let (keys, rest) = (column()?, column()?);
+                values = Some(if layout & DIGITS == 0 { rest } else { digits::join(&rest, &column()?)? });
                 Cow::Owned(keys)
             }
             _ => return None,

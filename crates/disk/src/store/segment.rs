@@ -17,7 +17,7 @@ use rightlink_protocol::storage::segment::{self, Directory, PartRequest};
 use rightlink_tree::{Fences, LeafLimits, Point, Record, Records};
 use zstd::bulk::Compressor;
 
-use super::page;
+use super::page::{self, Columns};
 use crate::seal::checksum;
 
 /// No other page begins with this. Format 7 has no segments.
@@ -50,7 +50,7 @@ pub struct Entry {
 
 /// Appends to `out`.
 pub fn encode(records: &Records, limits: LeafLimits, out: &mut Vec<u8>) {
-    let (limits, mut compressor) = choose_layout(records, limits);
+    let (limits, mut columns) = choose_layout(records, limits);
     let leaves = segment::leaves(records, limits);
     let Directory(lows) = Directory::new(records, &leaves);
     let (mut top, mut body) = (Records::default(), Vec::with_capacity(records.bytes()));
@@ -58,8 +58,8 @@ pub fn encode(records: &Records, limits: LeafLimits, out: &mut Vec<u8>) {
         let (mut entries, mut block) = (Records::default(), (body.len() as u32).to_le_bytes().to_vec());
         for (low, leaf) in lows.iter().zip(leaves) {
             let start = body.len();
-            match &mut compressor {
-                Some(compressor) => page::encode_columns(records, leaf.clone(), compressor, &mut body),
+            match &mut columns {
+                Some(columns) => page::encode_columns(records, leaf.clone(), columns, &mut body),
                 None => page::encode_uncompressed(records, leaf.clone(), &mut body),
             }
             let entry = [(body.len() - start) as u32, leaf_checksum(&body[start..])].map(u32::to_le_bytes);
@@ -77,17 +77,22 @@ pub fn encode(records: &Records, limits: LeafLimits, out: &mut Vec<u8>) {
     out.extend_from_slice(&body);
 }
 
-/// Compresses a sample of the records. Returns the limits of their leaves, and the compressor if it is worth using.
-pub fn choose_layout(records: &Records, limits: LeafLimits) -> (LeafLimits, Option<Compressor<'static>>) {
+/// Compresses a sample of the records in both ways. Returns the limits of their leaves, and the better way if it is worth using.
+pub fn choose_layout(records: &Records, limits: LeafLimits) -> (LeafLimits, Option<Columns>) {
     let limits = LeafLimits { bytes: limits.bytes.min(MAX_LEAF_BYTES), ..limits };
     let leaves = segment::leaves(records, limits);
-    let (sample, mut stored) = (leaves[(leaves.len() - 1) / 2].clone(), Vec::new());
-    let mut compressor = Compressor::new(ZSTD_LEVEL).expect("the level is valid");
-    page::encode_columns(records, sample.clone(), &mut compressor, &mut stored);
+    let sample = &leaves[(leaves.len() - 1) / 2];
+    let try_out = |has_digits_apart| {
+        let compressor = Compressor::new(ZSTD_LEVEL).expect("the level is valid");
+        let (mut columns, mut stored) = (Columns { compressor, has_digits_apart }, Vec::new());
+        page::encode_columns(records, sample.clone(), &mut columns, &mut stored);
+        (stored.len(), columns)
+    };
+    let (stored, columns) = std::cmp::min_by_key(try_out(false), try_out(true), |(stored, _)| *stored);
     let ratio =
-        stored.len() as f64 / records.slice(sample).map(|record| record.packed_len()).sum::<usize>() as f64;
+        stored as f64 / records.slice(sample.clone()).map(|record| record.packed_len()).sum::<usize>() as f64;
     let bytes = limits.bytes.min((STORED_LEAF_BYTES as f64 / ratio.min(1.0)) as usize);
-    (LeafLimits { bytes, ..limits }, (ratio <= WORTHWHILE_RATIO).then_some(compressor))
+    (LeafLimits { bytes, ..limits }, (ratio <= WORTHWHILE_RATIO).then_some(columns))
 }
 
 /// Returns the length of all that comes before the leaves, if `page` begins as a segment does.

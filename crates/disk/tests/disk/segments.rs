@@ -138,3 +138,17 @@ fn a_segment_that_one_disk_laid_out_is_stored_unparsed_by_another_unless_it_is_d
     rigs[0].flip("pages", 500_000, 0);
     assert_eq!(export(), None);
 }
+
+#[test]
+fn text_with_many_numbers_has_its_digits_kept_apart_and_reads_back_the_same() {
+    let (rig, mut records, mut rng) = (Rig::in_memory(), Records::default(), fastrand::Rng::with_seed(1));
+    for nth in 0..2000u64 {
+        let [lane, grams, zip] = [40, 30_000, 100_000].map(|below| rng.u32(..below));
+        let value = format!("sorted to lane={lane}, weighing {grams} grams, for postal code {zip:05}");
+        records.push(Record::new(&nth.to_be_bytes(), Some(value.as_bytes())));
+    }
+    assert!(choose_layout(&records, LIMITS).1.is_some_and(|columns| columns.has_digits_apart));
+    let (open, _) = rig.open();
+    store(&records, Some(LIMITS), &open);
+    assert!(open.verify(ID.0).is_some_and(|read| read == records));
+}

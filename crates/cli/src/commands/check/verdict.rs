@@ -51,6 +51,8 @@ impl Verdict {
             "stale_copies": report.stale_copies(),
             "most_copies": report.most_copies,
             "empty_leaves": report.empty_leaves,
+            "sealed_leaves": report.sealed_leaves,
+            "segments": report.segments,
             "nodes_by_level": report.nodes,
             "most_children": report.most_children,
             "replicas_unread": self.unread.len(),
@@ -66,10 +68,18 @@ impl Verdict {
     pub fn to_text(&self) -> String {
         let report = &self.report;
         let levels: Vec<_> = report.nodes.iter().rev().map(|&nodes| HumanCount(nodes).to_string()).collect();
+        let sealed = match report.segments {
+            0 => String::new(),
+            segments => format!(
+                ", and {} one level deeper, under the directories of {}",
+                HumanCount(report.sealed_leaves),
+                count(segments, "segment")
+            ),
+        };
         let rows = [
             ("depth", format!("{} (nodes from the root down: {})", report.depth(), levels.join(" > "))),
             ("fan-out", format!("{} (the widest node has {})", self.fanout, report.most_children)),
-            ("leaves", format!("{} ({} empty)", HumanCount(report.leaves()), report.empty_leaves)),
+            ("leaves", format!("{} ({} empty{sealed})", HumanCount(report.leaves()), report.empty_leaves)),
             ("records", HumanCount(report.records).to_string()),
             ("unposted splits", report.unposted_splits.to_string()),
             ("stale copies", report.stale_copies().to_string()),
