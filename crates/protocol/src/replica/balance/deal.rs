@@ -7,7 +7,6 @@
 use rightlink_tree::{Fences, GroupId, Level, Point};
 
 use crate::Moment;
-use crate::admin::Chore;
 use crate::env::Env;
 use crate::message::leaves::Run;
 use crate::ops::tree::handoff::Giver;
@@ -42,7 +41,7 @@ impl Dealer {
 /// `None` if it is too early to say.
 fn deal(nodes: &Nodes, env: &Env) -> Option<Vec<(Run, GroupId)>> {
     let has_every_key = nodes.extent(Level::LEAF, Point::End) == Some(Fences::all());
-    if !has_every_key || env.is_held(Chore::Moves) || env.is_held(Chore::Balance) {
+    if !has_every_key || super::is_held(env) {
         return Some(Vec::new());
     }
     let others = env.roster.groups.keys().copied().filter(|&group| group != nodes.group());

@@ -40,7 +40,7 @@ use crate::message::load::{Demand, Load, MoveProposal, Order, Orders, Reason, Sp
 use crate::ops::tree::handoff::Giver;
 use crate::ops::{Command, Proposals};
 use crate::roster::is_roster_group;
-use crate::state::Nodes;
+use crate::state::{GroupState, Nodes};
 use crate::{Format, MachineId, Time};
 
 /// After so many windows a new leader's samples show which leaves are not cold.
@@ -85,7 +85,7 @@ pub struct Balancer {
     changed_at: Time,
     /// The last demand told the planner of something, so the next must be sent even if it is empty.
     is_known_to_planner: bool,
-    /// The orders to carry out at the next tick.
+    /// The orders to carry out at the next poll.
     orders: Option<Orders>,
     /// Orders that rest on a report from before this time take no account of the last ones.
     ordered_at: Stamp,
@@ -142,8 +142,23 @@ impl Balancer {
         self.bulk_ranges.add(keys, now);
     }
 
-    pub fn poll(&mut self, nodes: &Nodes, giver: &mut Giver, env: &mut Env) {
-        self.dealer.poll(self.heat.requests(), nodes, giver, env);
+    /// Carries out new orders, and makes the offers that are ready.
+    pub fn poll(
+        &mut self,
+        state: &mut GroupState,
+        giver: &mut Giver,
+        proposals: &mut Proposals,
+        env: &mut Env,
+    ) {
+        self.dealer.poll(self.heat.requests(), &state.nodes, giver, env);
+        if let Some(orders) = self.orders.take().filter(|_| !is_held(env) && !env.storage.log.room.is_low())
+            && let Some(own) = env.load.loads.get(state.group())
+        {
+            let mut offers = Offers { state, env, own, made: Vec::new() };
+            self.obey(orders, &mut offers);
+            self.begin(offers, proposals);
+        }
+        self.make_offers(giver, &mut state.nodes, env);
     }
 
     pub fn handle_orders(&mut self, orders: Orders) {
@@ -188,25 +203,11 @@ impl Balancer {
         true
     }
 
-    /// Carries out orders, reports the group's load once in each window, and makes the offers that are ready. `is_open` says
+    /// Reports the group's load once in each window, and gives away what the planner leaves to it. `is_open` says
     /// that the group could take nodes itself.
-    pub fn tick(
-        &mut self,
-        is_open: bool,
-        giver: &mut Giver,
-        proposals: &mut Proposals,
-        core: &mut Core,
-        env: &mut Env,
-    ) {
+    pub fn tick(&mut self, is_open: bool, proposals: &mut Proposals, core: &mut Core, env: &mut Env) {
         self.settle_offers(&core.state.nodes, env);
-        let is_held = env.is_held(Chore::Moves) || env.is_held(Chore::Balance);
-        if let Some(orders) = self.orders.take().filter(|_| !is_held)
-            && let Some(own) = env.load.loads.get(core.state.group())
-        {
-            let mut offers = Offers { state: &core.state, env, own, made: Vec::new() };
-            self.obey(orders, &mut offers);
-            self.begin(offers, proposals);
-        }
+        let is_held = is_held(env);
         let elapsed = env.now - self.window_began;
         if elapsed >= env.limits.balance_window && !is_roster_group(core.state.group()) {
             let rate = self.end_window(elapsed, core, env);
@@ -224,7 +225,6 @@ impl Balancer {
                 self.begin(offers, proposals);
             }
         }
-        self.make_offers(giver, &mut core.state.nodes, env);
     }
 
     fn obey(&mut self, Orders { is_urgent, orders, .. }: Orders, offers: &mut Offers<'_>) {
@@ -422,6 +422,10 @@ impl Balancer {
         env.send_to_leader(home, Message::Demand(Box::new(demand)));
         env.doubt_if_silent(home, PLANNER_SILENCE * env.limits.balance_window);
     }
+}
+
+fn is_held(env: &Env) -> bool {
+    env.is_held(Chore::Moves) || env.is_held(Chore::Balance)
 }
 
 fn fullness(env: &Env) -> Fullness {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rightlink_tree::{Fences, GroupId, Point};
 use rightlink_wire::{FailureKind, Outcome};
 
-use super::offer::Offer;
+use super::offer::{InTransit, Offer};
 use super::payload::{PayloadCursor, PayloadItem};
 use super::send;
 use crate::admin::{AdminReply, Move};
@@ -112,8 +112,15 @@ impl Giver {
     }
 
     pub fn poll(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
-        self.offers.retain_mut(|offer| offer.poll(&state.nodes, proposals, env));
-        let open = state.ledger.handoffs.outgoing();
+        let (nodes, open) = (&state.nodes, state.ledger.handoffs.outgoing());
+        let mut in_transit = InTransit::default();
+        if self.offers.iter().any(Offer::awaits_turn) {
+            let untaken = open.iter().filter(|open| !open.was_taken);
+            let let_go = untaken.map(|open| (Run::of(&open.forwarding), open.forwarding.group));
+            let all = let_go.chain(self.offers.iter().filter_map(|offer| offer.letting_go(nodes)));
+            all.for_each(|(run, receiver)| in_transit.add(&run, receiver, nodes, &env.limits));
+        }
+        self.offers.retain_mut(|offer| offer.poll(&mut in_transit, nodes, proposals, env));
         let key = |outgoing: &Outgoing| (outgoing.forwarding.group, outgoing.number);
         self.shipments.retain(|shipped, _| open.iter().any(|outgoing| key(outgoing) == *shipped));
         for outgoing in open {

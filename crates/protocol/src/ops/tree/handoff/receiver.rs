@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rightlink_tree::{GroupId, Level, Point};
 
-use super::offer::{OFFER_LIFE, READY_LIFE};
+use super::offer::{MOST_IN_TRANSIT, OFFER_LIFE, READY_LIFE};
 use crate::base::ids::HandoffNumber;
 use crate::base::planted::planted;
 use crate::env::Env;
@@ -19,7 +19,8 @@ use crate::{MachineId, Moment, Time, transfer};
 
 /// How long a receiver tells searches to wait for what it has said it is ready for. The giver may keep it after all.
 const EXPECTATION: Duration = READY_LIFE;
-const MAX_EARLY: usize = 32;
+/// The pieces that have come early may take as much memory as so many full ones.
+const EARLY_PIECES: usize = 2 * MOST_IN_TRANSIT;
 const EARLY_LIFE: Duration = Duration::from_secs(2);
 /// No more is pulled while this many full pieces of a payload are proposed and not yet applied.
 const PIECES_IN_LOG: usize = 2 * transfer::PIECES_PER_WINDOW;
@@ -92,7 +93,11 @@ impl Receiver {
         } else if number <= taken {
             env.moments |= Moment::ParcelRepeated;
             arrivals.owes_receipt = true;
-        } else if number > arrivals.proposed && piece.is_first() && self.early.len() < MAX_EARLY {
+        } else if number > arrivals.proposed
+            && piece.is_first()
+            && self.early.values().map(|(piece, _)| piece.len()).sum::<usize>()
+                < EARLY_PIECES * env.limits.piece_bytes
+        {
             self.early.insert((giver, number), (piece, env.now + EARLY_LIFE));
         }
     }
