@@ -9,7 +9,7 @@ use rightlink_tree::{Key, MAX_KEY_BYTES, first_bytes, shared_len};
 /// should have heard of them and connected to the new leader.
 pub const LEAD: f64 = 3.5;
 /// An overloaded leader allows only for the cut and the handoff.
-pub const LEAD_IN_A_HURRY: f64 = 1.75;
+pub const LEAD_IN_A_HURRY: f64 = 1.0;
 /// Of the eight bytes that are read as a number, so many come before the first that has changed.
 const CARRY_BYTES: usize = 3;
 
@@ -51,7 +51,7 @@ mod tests {
         let aged = windows.iter().rev().zip(1..);
         let keys: Vec<_> =
             aged.flat_map(|(times, age)| times.iter().map(move |&at| (age, key(at)))).collect();
-        cut(keys.iter().map(|(age, key)| (*age, key)).collect(), LEAD_IN_A_HURRY)
+        cut(keys.iter().map(|(age, key)| (*age, key)).collect(), 1.75)
     }
 
     #[test]

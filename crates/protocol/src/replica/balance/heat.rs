@@ -1,6 +1,6 @@
 //! Where a group's requests land, from a small sample of them.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 
 use rightlink_tree::{Fences, High, Key, Level, Point};
 
@@ -17,7 +17,11 @@ const DEPOT_SLOTS: usize = 256;
 const MEMORY: u32 = 8;
 const LATELY: u32 = 4;
 const LONG_AGO: u32 = 6;
-const FEWEST_HITS: usize = 6;
+pub const FEWEST_HITS: usize = 6;
+/// The end of a depot is an edge at once if one window has brought it so many writes.
+const WRITES_SHOW_EDGE: u8 = 8;
+/// The requests to a place have stopped if it has had no sample where so many were to be expected.
+const MISSED_HITS: f32 = 5.0;
 /// An edge with fewer writes than this, and none in some window, moves with its last leaves. A range ahead of it could stay empty.
 const WRITES_SHOW_PACE: f32 = 12.0;
 /// A group has edges if they take more than this share of its writes.
@@ -31,9 +35,11 @@ pub struct Heat {
     stride: u32,
     until_next: u32,
     taken: u32,
-    /// Whether each depot has been written in this window, by the remainder of its number.
-    is_written: [bool; DEPOT_SLOTS],
-    /// Oldest first.
+    /// How often each depot has been written in this window, by the remainder of its number.
+    depot_writes: [u8; DEPOT_SLOTS],
+    /// Those of this window.
+    fresh: Vec<Sample>,
+    /// Those of earlier windows, by the low keys of their leaves. That is nearly every order in which they are needed.
     samples: Vec<Sample>,
     edges: Edges,
 }
@@ -58,8 +64,6 @@ pub struct Spot {
     pub rate: f32,
     /// Writes are arriving in its last leaf.
     pub is_edge: bool,
-    /// The keys that were written, each after its age in windows, if they are enough to show a pace.
-    pub writes: Vec<(u32, Key)>,
 }
 
 /// A group's requests, sorted into those that are concentrated and the rest.
@@ -77,7 +81,8 @@ impl Heat {
             stride: 1,
             until_next: 0,
             taken: 0,
-            is_written: [false; DEPOT_SLOTS],
+            depot_writes: [0; DEPOT_SLOTS],
+            fresh: Vec::new(),
             samples: Vec::new(),
             edges: Edges::default(),
         }
@@ -91,8 +96,9 @@ impl Heat {
         self.until_next = self.until_next.saturating_sub(1);
         // Each depot's first write shows where its edge is, which chance would take many seconds to do for a quiet one.
         let is_first = is_write
-            && matches!(point, Point::At(key) if id_depot_of_key(key).is_some_and(|depot| {
-                !std::mem::replace(&mut self.is_written[depot as usize % DEPOT_SLOTS], true)
+            && matches!(point, Point::At(key) if depot_slot(key).is_some_and(|slot| {
+                self.depot_writes[slot] = self.depot_writes[slot].saturating_add(1);
+                self.depot_writes[slot] == 1
             }));
         if self.until_next > 0 {
             return is_first.then_some(0);
@@ -112,7 +118,7 @@ impl Heat {
         let depot = depot_around_scan(&key);
         let ends_depot = depot.as_ref().map(|depot| depot.high <= leaf.high);
         let leaf = depot.and_then(|depot| depot.intersect(leaf)).unwrap_or_else(|| leaf.clone());
-        self.samples.push(Sample { key, leaf, ends_depot, age: 0, is_write, weight: weight as f32 });
+        self.fresh.push(Sample { key, leaf, ends_depot, age: 0, is_write, weight: weight as f32 });
         self.taken += u32::from(weight > 0);
         if weight > 0 && self.taken.is_multiple_of(SAMPLES_A_BURST) {
             self.stride *= 4;
@@ -130,10 +136,12 @@ impl Heat {
         let requests = std::mem::take(&mut self.requests);
         (self.stride, self.taken) = ((requests / SAMPLES_A_WINDOW) as u32 + 1, 0);
         self.until_next = self.until_next.min(self.stride);
-        self.is_written.fill(false);
         self.samples.retain(|sample| sample.age < MEMORY);
+        self.samples.append(&mut self.fresh);
+        self.samples.sort_by(|a, b| a.leaf.low.cmp(&b.leaf.low));
         self.samples.iter_mut().for_each(|sample| sample.age += 1);
         self.find_edges(now);
+        self.depot_writes.fill(0);
         self.edges.expire(now, is_here);
         requests
     }
@@ -141,13 +149,11 @@ impl Heat {
     /// Notes the ends of depots that have just been written, and the other leaves in which writes go on arriving. A leaf that
     /// an edge has left behind gets a few more from slow clocks, and perhaps a late upload, which must not pass for an edge.
     fn find_edges(&mut self, now: Time) {
-        let mut by_high: BTreeMap<&High, Vec<&Sample>> = BTreeMap::new();
         // A write that was not drawn at random says nothing about how often its leaf is written.
-        for write in
-            self.samples.iter().filter(|it| it.is_write && (it.ends_depot == Some(true) || it.weight > 0.0))
-        {
-            by_high.entry(&write.leaf.high).or_default().push(write);
-        }
+        let is_telling = |it: &&Sample| it.is_write && (it.ends_depot == Some(true) || it.weight > 0.0);
+        let mut writes: Vec<&Sample> = self.samples.iter().filter(is_telling).collect();
+        writes.sort_by_key(|write| (&write.leaf.high, Reverse(write.age)));
+        let by_high = writes.chunk_by(|a, b| a.leaf.high == b.leaf.high);
         let go_on = |writes: &[&Sample]| {
             let ages = writes.chunk_by(|a, b| a.age == b.age).map(|window| window[0].age);
             // Scanners that have fallen behind write in many of their depot's leaves. Only one that keeps splitting is an edge.
@@ -157,18 +163,29 @@ impl Heat {
                 && ages.filter(|&age| age <= LATELY).count() >= 2
                 && !is_behind
         };
-        let at_edges: usize = by_high.values().filter(|writes| go_on(writes)).map(Vec::len).sum();
-        let has_edges = at_edges as f32 > EDGE_SHARE * by_high.values().map(Vec::len).sum::<usize>() as f32;
-        for writes in by_high.values() {
+        let at_edges: usize = by_high.clone().filter(|writes| go_on(writes)).map(<[_]>::len).sum();
+        let has_edges = at_edges as f32 > EDGE_SHARE * writes.len() as f32;
+        for writes in by_high {
             match writes[writes.len() - 1] {
                 last if last.age > 1 => {}
-                last if last.ends_depot == Some(true) => self.edges.note(&last.leaf, 1, now + LONG_LIFE),
+                last if last.ends_depot == Some(true) => {
+                    let is_plain =
+                        depot_slot(&last.key).is_some_and(|slot| self.depot_writes[slot] >= WRITES_SHOW_EDGE);
+                    self.edges.note(&last.leaf, if is_plain { FEWEST_WINDOWS } else { 1 }, now + LONG_LIFE)
+                }
                 last if has_edges && (go_on(writes) || self.edges.contains(&last.leaf.high)) => {
                     self.edges.note(&last.leaf, FEWEST_WINDOWS, now + SHORT_LIFE)
                 }
                 _ => {}
             }
         }
+    }
+
+    /// Returns the keys that were drawn in the last window, each with its share of `rate`.
+    pub fn latest(&self, rate: f32) -> impl Iterator<Item = (&Key, f32)> {
+        let drawn = self.samples.iter().filter(|sample| sample.age == 1 && sample.weight > 0.0);
+        let total: f32 = drawn.clone().map(|sample| sample.weight).sum();
+        drawn.map(move |sample| (&sample.key, rate * sample.weight / total))
     }
 
     pub fn has_writes(&self) -> bool {
@@ -191,7 +208,9 @@ impl Heat {
         let unsampled: Vec<Fences> = edges.into_iter().filter(is_unsampled).collect();
         places.extend(unsampled.into_iter().map(|edge| (edge, Vec::new())));
         places.retain(|(place, _)| nodes.serves(Level::LEAF, place.top()) && !is_in_transit(place));
-        let weight = |hits: &[&Sample]| hits.iter().map(|hit| hit.weight).sum::<f32>();
+        let mut drawn = [0.0; MEMORY as usize + 1];
+        self.samples.iter().for_each(|sample| drawn[sample.age as usize] += sample.weight.min(1.0));
+        places.iter_mut().filter(|(_, hits)| has_stopped(hits, &drawn)).for_each(|(_, hits)| hits.clear());
         let rate_a_request = rate / places.iter().map(|(_, hits)| weight(hits)).sum::<f32>().max(1.0);
         let mut map = HeatMap::default();
         for (fences, hits) in places {
@@ -199,13 +218,7 @@ impl Heat {
             let lasts =
                 hits.iter().any(|hit| hit.age <= LATELY) && hits.iter().any(|hit| hit.age >= LONG_AGO);
             if is_edge || (lasts && hits.len() >= FEWEST_HITS && rate >= hot_rate) {
-                let mut writes = hits;
-                writes.retain(|hit| is_edge && hit.is_write && hit.age > 0);
-                if writes.len() < MEMORY as usize && weight(&writes) < WRITES_SHOW_PACE {
-                    writes.clear();
-                }
-                let writes = writes.iter().map(|hit| (hit.age, hit.key.clone())).collect();
-                map.spots.push(Spot { fences, rate, is_edge, writes });
+                map.spots.push(Spot { fences, rate, is_edge });
             } else {
                 map.diffuse.push((fences, rate));
             }
@@ -213,10 +226,28 @@ impl Heat {
         map
     }
 
+    /// Returns the keys that were written at an edge, each after its age in windows, if they are enough to show a pace.
+    pub fn writes_at(&self, spot: &Spot) -> Vec<(u32, &Key)> {
+        let end = self.samples.partition_point(|sample| spot.fences.high.is_above(&sample.leaf.low));
+        let near = self.samples[..end]
+            .iter()
+            .filter(|sample| spot.is_edge && sample.is_write && sample.leaf.high.is_above(&spot.fences.low));
+        let writes: Vec<&Sample> = near.filter(|sample| spot.fences.contains(&sample.key)).collect();
+        let show_pace = writes.len() >= MEMORY as usize || weight(&writes) >= WRITES_SHOW_PACE;
+        writes.iter().filter(|_| show_pace).map(|write| (write.age, &write.key)).collect()
+    }
+
     /// The samples, gathered where their leaves overlap, from left to right. Two edges that were in one leaf
     /// a moment ago are kept apart.
-    fn places(&self, edges: &[&High]) -> Vec<(Fences, Vec<&Sample>)> {
-        let mut samples: Vec<_> = self.samples.iter().map(|sample| (sample.between(edges), sample)).collect();
+    fn places(&self, mut edges: &[&High]) -> Vec<(Fences, Vec<&Sample>)> {
+        let narrowed = self.samples.iter().map(|sample| {
+            let passed =
+                edges.iter().take_while(|edge| edge.key().is_some_and(|high| *high <= sample.leaf.low));
+            edges = &edges[passed.count()..];
+            let inside = edges.iter().take_while(|&&edge| *edge < sample.leaf.high).count();
+            (sample.between(&edges[..inside]), sample)
+        });
+        let mut samples: Vec<_> = narrowed.collect();
         samples.sort_by(|(a, _), (b, _)| a.low.cmp(&b.low));
         let mut places: Vec<(Fences, Vec<&Sample>)> = Vec::new();
         for (leaf, sample) in samples {
@@ -230,6 +261,24 @@ impl Heat {
         }
         places
     }
+}
+
+fn depot_slot(key: &[u8]) -> Option<usize> {
+    id_depot_of_key(key).map(|depot| depot as usize % DEPOT_SLOTS)
+}
+
+fn weight(hits: &[&Sample]) -> f32 {
+    hits.iter().map(|hit| hit.weight).sum()
+}
+
+/// Returns whether a place has gone without samples for longer than chance explains. It would otherwise keep its share for two
+/// seconds, and hide a load that has just begun elsewhere. So many samples of each age have been `drawn` in all.
+fn has_stopped(hits: &[&Sample], drawn: &[f32]) -> bool {
+    let ages = hits.iter().map(|hit| hit.age as usize);
+    let Some((newest, oldest)) = ages.clone().min().zip(ages.max()) else { return false };
+    let share = hits.iter().map(|hit| hit.weight.min(1.0)).sum::<f32>()
+        / drawn[newest..=oldest].iter().sum::<f32>().max(1.0);
+    share * drawn[..newest].iter().sum::<f32>() >= MISSED_HITS && hits.len() >= FEWEST_HITS
 }
 
 impl Sample {

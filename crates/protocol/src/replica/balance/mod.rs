@@ -195,7 +195,11 @@ impl Balancer {
         if is_edge || (bid.reason == Reason::Spread && bid.bytes == 0.0) {
             env.load.gauge.note_move();
             let high = run.fences.high.clone();
-            self.arriving.add(SpotDemand { high, rate: bid.rate, is_edge, may_move: false }, env.now);
+            self.arriving.add(
+                SpotDemand { high, rate: bid.rate, is_edge, may_move: false },
+                run.fences.low.clone(),
+                env.now,
+            );
             self.changed_at = env.now;
         }
         self.intake_bytes += bid.bytes;
@@ -237,7 +241,7 @@ impl Balancer {
             match order {
                 Order::Spot { high, to } => {
                     if let Some(spot) = heat.spots.iter().find(|spot| spot.fences.high == high) {
-                        offers.give_spot(spot, lead, to);
+                        offers.give_spot(spot, ahead::cut(self.heat.writes_at(spot), lead), to);
                     }
                 }
                 Order::Leaves { .. } if offers.env.storage.log.is_swamped(offers.env.now) => {}
@@ -315,7 +319,7 @@ impl Balancer {
             self.changed_at = env.now;
         }
         let offered: f32 = self.pending.iter().map(|pending| pending.offer.bid.rate).sum();
-        let promised = self.arriving.rate_to_come(env.now, env.limits.balance_window);
+        self.arriving.expire(env.now, env.limits.balance_window);
         let is_here = |high: &High| {
             let top = Point::below(high.key().map(|key| &key[..]));
             self.arriving.contains(high) || (nodes.serves(Level::LEAF, top) && !self.leaving.is_trail(top))
@@ -324,7 +328,8 @@ impl Balancer {
         let counts =
             members.filter_map(|&member| Some((member, core.mates.live(member, env)?.ext.follower_reads)));
         let requests = self.heat.end_window(env.now, is_here) + self.rate.new_follower_reads(counts);
-        let measured = (requests as f32 / elapsed.as_secs_f32() - offered).max(0.0) + promised;
+        let counted = requests as f32 / elapsed.as_secs_f32();
+        let measured = (counted - offered).max(0.0) + self.arriving.rate_to_come(self.heat.latest(counted));
         self.rate.smooth(env.load.loads.get(group).map(|last| last.rate), measured)
     }
 
@@ -392,13 +397,13 @@ impl Balancer {
 
     /// Tells the planner of the group's demand, unless the group is idle.
     fn send_demand(&mut self, load: Load, heat: &HeatMap, env: &mut Env) {
-        // While spots arrive, the samples do not show how the rate divides. And only writes are a reason to move an edge.
-        let (is_measured, has_writes) = (self.arriving.is_empty(), self.heat.has_writes());
+        // Only writes are a reason to move an edge.
+        let has_writes = self.heat.has_writes();
         let settled = heat.spots.iter().map(|spot| SpotDemand {
             high: spot.fences.high.clone(),
             rate: spot.rate,
             is_edge: spot.is_edge,
-            may_move: is_measured && (has_writes || !spot.is_edge),
+            may_move: has_writes || !spot.is_edge,
         });
         let spots: Vec<SpotDemand> = settled.chain(self.arriving.iter().cloned()).collect();
         let is_giving = self.pending.iter().any(|pending| pending.offer.spot.is_some());

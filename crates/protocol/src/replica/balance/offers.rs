@@ -1,6 +1,6 @@
 //! Turns the planner's orders, and a group's excess of data, into offers of particular runs.
 
-use rightlink_tree::{Fences, GroupId, Level};
+use rightlink_tree::{Fences, GroupId, Key, Level};
 
 use super::heat::{HeatMap, Spot};
 use super::runs;
@@ -36,10 +36,10 @@ pub struct Offers<'a> {
 }
 
 impl Offers<'_> {
-    /// Gives a spot, or what lies so many windows ahead of it if it advances. Its leaves are busy and are out of service
+    /// Gives a spot, or what lies beyond the `cut` ahead of it. Its leaves are busy and are out of service
     /// while they move, so only as many go as should fit into the first piece.
-    pub fn give_spot(&mut self, spot: &Spot, lead: f64, receiver: GroupId) {
-        if let Some(fences) = runs::of_spot(spot, lead, self.env.limits.piece_bytes / 4, &self.state.nodes) {
+    pub fn give_spot(&mut self, spot: &Spot, cut: Option<Key>, receiver: GroupId) {
+        if let Some(fences) = runs::of_spot(spot, cut, self.env.limits.piece_bytes / 4, &self.state.nodes) {
             self.env.moments |= Moment::SpotOffered;
             let bid = self.bid(if spot.is_edge { Reason::Edge } else { Reason::Spread }, spot.rate, 0);
             self.offer(fences, receiver, bid, Some(spot.fences.clone()));

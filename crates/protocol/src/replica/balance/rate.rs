@@ -6,12 +6,14 @@ use crate::MachineId;
 
 /// How far one window moves the rate.
 const SMOOTHING: f32 = 0.2;
-/// Two windows in a row that differ from the rate by this factor show a step in the load. One may be the end of a stall.
-const STEP: f32 = 2.0;
+/// Two windows that together differ from the rate by this factor show a step in the load. One may be the end of a stall.
+pub const STEP: f32 = 2.0;
 
 #[derive(Default)]
 pub struct RateMeter {
     last_measured: f32,
+    /// The last window showed a step, and perhaps only a part of it.
+    has_stepped: bool,
     /// How many reads each follower had been asked for, by its last heartbeat.
     follower_reads: BTreeMap<MachineId, u64>,
 }
@@ -27,13 +29,13 @@ impl RateMeter {
     /// Returns the rate to report after a window in which `measured` requests a second arrived.
     pub fn smooth(&mut self, reported: Option<f32>, measured: f32) -> f32 {
         let last = std::mem::replace(&mut self.last_measured, measured);
-        match reported {
-            Some(rate) if last.min(measured) <= STEP * rate && STEP * last.max(measured) >= rate => {
-                // Half of a step would get a plan of its own, which would then hold up the right one.
-                rate + SMOOTHING * (measured.min(STEP * rate) - rate)
-            }
-            _ => measured,
+        let Some(rate) = reported else { return measured };
+        let is_step = measured.min(last.midpoint(measured)) > STEP * rate || STEP * last.max(measured) < rate;
+        if std::mem::replace(&mut self.has_stepped, is_step) || is_step {
+            return measured;
         }
+        // Half of a step would get a plan of its own, which would then hold up the right one.
+        rate + SMOOTHING * (measured.min(STEP * rate) - rate)
     }
 }
 
@@ -47,8 +49,9 @@ mod tests {
     }
 
     #[test]
-    fn a_step_shows_in_full_after_two_windows_and_a_stall_hardly_at_all() {
-        assert_eq!(rate_after(&[100.0, 100.0, 1000.0, 1000.0]), 1000.0);
+    fn a_step_shows_at_once_and_a_stall_hardly_at_all() {
+        assert_eq!(rate_after(&[100.0, 100.0, 1000.0]), 1000.0);
+        assert_eq!(rate_after(&[100.0, 100.0, 600.0, 1000.0]), 1000.0);
         assert!((90.0..110.0).contains(&rate_after(&[100.0, 100.0, 0.0, 200.0])));
     }
 

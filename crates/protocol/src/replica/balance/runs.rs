@@ -3,9 +3,8 @@
 //! Each extent costs every client that touches it one forwarded request, and a scan that crosses its end a
 //! second request. So a run is taken from the end of an extent, and goes to the group that has the next one.
 
-use rightlink_tree::{Fences, GroupId, Level, Point};
+use rightlink_tree::{Fences, GroupId, Key, Level, Point};
 
-use super::ahead;
 use super::heat::{HeatMap, Spot};
 use crate::state::{GroupState, Node, Nodes};
 
@@ -25,11 +24,11 @@ pub struct Candidate {
     pub neighbour: Option<GroupId>,
 }
 
-/// Returns the keys that would take a spot's requests with them: what lies `lead` windows ahead if it advances, or else as
+/// Returns the keys that would take a spot's requests with them: what lies beyond the `cut` ahead of it, or else as
 /// many of its last leaves as fit.
-pub fn of_spot(spot: &Spot, lead: f64, max_bytes: usize, nodes: &Nodes) -> Option<Fences> {
+pub fn of_spot(spot: &Spot, cut: Option<Key>, max_bytes: usize, nodes: &Nodes) -> Option<Fences> {
     let here = nodes.extent(Level::LEAF, spot.fences.top())?.intersect(&spot.fences)?;
-    if let Some(cut) = ahead::cut(spot.writes.iter().map(|(age, key)| (*age, key)).collect(), lead) {
+    if let Some(cut) = cut {
         // If the cut is not here, the edge is about to leave by itself.
         return here.contains(&cut).then_some(Fences { low: cut, high: here.high });
     }

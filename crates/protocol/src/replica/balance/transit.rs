@@ -5,10 +5,13 @@
 //! receiver counts on them already.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, High, KeyMap, Point};
+use rightlink_tree::{Fences, GroupId, High, Key, KeyMap, Point};
 
+use super::heat::FEWEST_HITS;
+use super::rate::STEP;
 use crate::Time;
 use crate::message::load::SpotDemand;
 
@@ -76,17 +79,21 @@ impl LeavingEdges {
     }
 }
 
-/// The spots that a group has agreed to take, each with the time of the agreement.
+/// The spots that a group has agreed to take, until its samples show them in full.
 #[derive(Default)]
-pub struct ArrivingSpots(BTreeMap<High, (SpotDemand, Time)>);
+pub struct ArrivingSpots(BTreeMap<High, Arrival>);
+
+struct Arrival {
+    spot: SpotDemand,
+    low: Key,
+    agreed_at: Time,
+    /// The samples that it had in the last window, and the requests a second that they stand for.
+    seen: (usize, f32),
+}
 
 impl ArrivingSpots {
-    pub fn add(&mut self, spot: SpotDemand, now: Time) {
-        self.0.insert(spot.high.clone(), (spot, now));
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn add(&mut self, spot: SpotDemand, low: Key, now: Time) {
+        self.0.insert(spot.high.clone(), Arrival { spot, low, agreed_at: now, seen: (0, 0.0) });
     }
 
     pub fn contains(&self, high: &High) -> bool {
@@ -94,15 +101,33 @@ impl ArrivingSpots {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &SpotDemand> {
-        self.0.values().map(|(spot, _)| spot)
+        self.0.values().map(|arrival| &arrival.spot)
     }
 
-    /// Estimates the requests a second that have yet to arrive, and forgets the edges that should be here by now. An
-    /// edge's requests begin to come when its keys reach the cut, and have all come once its reads have followed.
-    pub fn rate_to_come(&mut self, now: Time, window: Duration) -> f32 {
-        let age = |agreed_at: Time| (now - agreed_at).div_duration_f32(window);
-        self.0.retain(|_, &mut (_, agreed_at)| age(agreed_at) < (WRITES_FOLLOW + READS_FOLLOW) as f32);
-        let share_to_come = |agreed_at| (2.0 - age(agreed_at) / (WRITES_FOLLOW - 1) as f32).clamp(0.0, 1.0);
-        self.0.values().map(|(spot, agreed_at)| spot.rate * share_to_come(*agreed_at)).sum()
+    pub fn expire(&mut self, now: Time, window: Duration) {
+        self.0.retain(|_, arrival| now - arrival.agreed_at < (WRITES_FOLLOW + READS_FOLLOW) * window);
+    }
+
+    /// Takes the keys that were sampled in a window, each with the requests a second that it stands for. Returns how many more
+    /// have yet to come.
+    pub fn rate_to_come<'a>(&mut self, samples: impl Iterator<Item = (&'a Key, f32)>) -> f32 {
+        if self.0.is_empty() {
+            return 0.0;
+        }
+        for (key, rate) in samples {
+            let mut above = self.0.range_mut((Bound::Excluded(High::Key(key.clone())), Bound::Unbounded));
+            if let Some((_, Arrival { seen, .. })) = above.next().filter(|(_, arrival)| arrival.low <= *key) {
+                *seen = (seen.0 + 1, seen.1 + rate);
+            }
+        }
+        let missing = self.0.values_mut().map(|Arrival { spot, seen, .. }| {
+            let (hits, rate) = std::mem::take(seen);
+            // A surge has come since the giver measured it.
+            if hits >= FEWEST_HITS && rate > STEP * spot.rate {
+                spot.rate = rate;
+            }
+            spot.rate - rate
+        });
+        missing.sum::<f32>().max(0.0)
     }
 }

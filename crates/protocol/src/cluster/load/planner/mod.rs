@@ -12,6 +12,7 @@ mod search;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
 use rightlink_tree::GroupId;
@@ -30,10 +31,15 @@ const REPORTS_ARRIVE: u32 = 3;
 /// The peak is remembered for so many of the shortest stays.
 const PEAK_STAYS: u32 = 3;
 /// Orders go out once the urgencies of successive plans add up to this. So a small gain must last. Even a surge takes two
-/// plans, since the first may know of it in only some groups, and would send the others more.
+/// plans, since the first may know of it in only some groups, and would send the others more. A backlog has lasted already.
 const CONVINCING: f64 = 8.0;
 /// The planner rests for one more window for each so much effort, so that it takes only a small part of its machine's time.
 const EFFORT_PER_WINDOW: u32 = 250_000;
+
+/// A leader with a backlog reports what it can serve. If that is over so many times the mean, it is taken to be asked for so
+/// many times as much. The others then have the room, and if the guess is too high, it has the time to catch up.
+const SWAMPED: f32 = 2.0;
+const HIDDEN_DEMAND: f32 = 2.0;
 
 /// All that a plan depends on.
 pub struct Reports<'a> {
@@ -113,7 +119,16 @@ impl Planner {
         if self.demands.is_empty() {
             return self.urgency = 0.0;
         }
-        let demands: Vec<&Demand> = self.demands.values().map(|(_, demand)| demand).collect();
+        let reported = self.demands.values().map(|(_, demand)| demand);
+        let mean =
+            reported.clone().map(|demand| demand.load.rate).sum::<f32>() / env.roster.machines.len() as f32;
+        let is_swamped = |demand: &Demand| demand.has_backlog && demand.load.burden.rate > SWAMPED * mean;
+        let most_urgency = if reported.clone().any(is_swamped) { CONVINCING } else { CONVINCING / 2.0 };
+        let estimate = |demand| {
+            if is_swamped(demand) { Cow::Owned(scaled(demand, HIDDEN_DEMAND)) } else { Cow::Borrowed(demand) }
+        };
+        let estimates: Vec<Cow<'_, Demand>> = reported.map(estimate).collect();
+        let demands: Vec<&Demand> = estimates.iter().map(Cow::as_ref).collect();
         self.history.retain(|&(at, _)| now - at < PEAK_STAYS * env.limits.shortest_stay);
         let totals = Totals::of(&demands);
         let peak = self.history.iter().fold(totals, |peak, &(_, totals)| peak.max(totals));
@@ -124,7 +139,7 @@ impl Planner {
         self.plan_at = now + (1 + plan.effort / EFFORT_PER_WINDOW) * window;
 
         self.urgency =
-            if plan.orders.is_empty() { 0.0 } else { self.urgency + plan.urgency.min(CONVINCING / 2.0) };
+            if plan.orders.is_empty() { 0.0 } else { self.urgency + plan.urgency.min(most_urgency) };
         if self.urgency >= CONVINCING {
             (self.urgency, self.plan_at) = (0.0, self.plan_at.max(now + REPORTS_ARRIVE * window));
             for (group, orders) in plan.orders {
@@ -135,4 +150,12 @@ impl Planner {
             }
         }
     }
+}
+
+fn scaled(demand: &Demand, factor: f32) -> Demand {
+    let mut demand = demand.clone();
+    demand.load.rate *= factor;
+    demand.load.burden.rate *= factor;
+    demand.spots.iter_mut().for_each(|spot| spot.rate *= factor);
+    demand
 }
