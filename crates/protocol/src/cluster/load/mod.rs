@@ -124,12 +124,17 @@ pub mod tests {
 
     /// Returns the roster of a new cluster whose machines are dealt to forty hosts, and the hosts to three zones.
     pub fn roster(machines: usize) -> Roster {
+        roster_of_shards(machines, 1)
+    }
+
+    pub fn roster_of_shards(nodes: usize, shards: usize) -> Roster {
         let applicant = |number: usize| Applicant {
             address: format!("host-{}:{number}", number % HOSTS).into(),
             zone: format!("zone-{}", number % HOSTS % 3),
             start: Start(number as u64),
         };
-        let applicants: Vec<_> = (0..machines).map(applicant).collect();
+        let applicants: Vec<_> =
+            (0..nodes * shards).map(|number| applicant(number % nodes).shard(number / nodes)).collect();
         Roster::found(ClusterId(1), Settings::default(), &applicants)
     }
 

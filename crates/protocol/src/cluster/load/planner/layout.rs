@@ -6,10 +6,11 @@
 //! | For each | It costs | So that |
 //! |---|---|---|
 //! | Machine | The square of its work, times its slowness | Work is even, and keeps off the replicas of the busiest edge |
+//! | Node with several shards | A little for the products of their work | Busy leads are on different nodes, which share nothing |
 //! | Host | A little for the square of its machines' work | Busy groups are on different hosts |
 //! | Group | The square of its rate | A busy leader's load falls on two successors when its zone is lost |
 //! | Group with edges | A constant | Batches are large |
-//! | Pair of machines | The square of its excess share of the edges, and of their requests | Two failures stop few depots |
+//! | Pair of nodes | The square of its excess share of the edges, and of their requests | Two failures stop few depots |
 //! | Group that lacks a member | Its edges and their rate | One more failure stops none |
 //! | Group that has had its share of data | A constant, and the square of its edges' rate | Disks fill evenly |
 
@@ -33,6 +34,7 @@ const GREATEST_UNIT: f32 = 3.0;
 const LONGEST_TRAIL: f32 = 2.0;
 /// What a request costs each follower, as a share of what it costs the leader.
 const FOLLOWER_WORK: f64 = 0.3;
+const NODE_COST: f64 = 0.2;
 const HOST_COST: f64 = 0.2;
 const FAILOVER_COST: f64 = 0.5;
 /// With this cost, a group is divided at about 1.7 units.
@@ -47,9 +49,9 @@ const BATCHING_BEGINS: f64 = 0.02;
 /// less, so that groups are joined only if that would also suit the recent peak.
 const REFUND: f64 = 0.8;
 const PAIR_COST: f64 = 35.0;
-/// The share of the edges that may depend on one pair of machines. A large cluster has one share for each so many machines.
+/// The share of the edges that may depend on one pair of nodes. A large cluster has one share for each so many nodes.
 const GREATEST_SHARE: f64 = 1.0 / 3.0;
-const MACHINES_PER_SHARE: f64 = 50.0;
+const NODES_PER_SHARE: f64 = 50.0;
 const UNSOUND_COST_PER_EDGE: f64 = 0.4;
 const UNSOUND_COST_PER_RATE: f64 = 3.5;
 const FILLED_COST: f64 = 0.5;
@@ -138,6 +140,7 @@ pub struct Machine {
     pub id: MachineId,
     pub work: f64,
     pub slowness: f64,
+    node: usize,
     host: usize,
 }
 
@@ -149,9 +152,10 @@ pub struct Layout<'a> {
     pub changes: u32,
     pub groups: Vec<Group<'a>>,
     pub machines: Vec<Machine>,
-    /// The work of each host.
+    /// The work of each node and of each host.
+    nodes: Vec<f64>,
     hosts: Vec<f64>,
-    /// What the loss of each pair of machines would stop.
+    /// What the loss of each pair of nodes would stop.
     pairs: Vec<Share>,
     /// The whole of which a pair's share is taken, and the share that costs nothing.
     whole: Share,
@@ -176,6 +180,9 @@ impl<'a> Layout<'a> {
         let fullness = Fullness::new(known.clone().map(|(load, _)| load), roster, limits);
         let (mut machines, mut pairs, mut hosts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
 
+        let mut nodes = BTreeMap::new();
+        let mut node_of = |machine| position(&mut nodes, roster.node_address_of(machine));
+
         // An idle group's report is seconds old, and a busy group may have filled its machines since.
         let bytes: BTreeMap<MachineId, f32> =
             reports.demands.iter().map(|demand| (demand.load.leader, demand.load.burden.bytes)).collect();
@@ -184,7 +191,8 @@ impl<'a> Layout<'a> {
             let members = roster.members_of(load.group);
             load.fullest =
                 members.iter().filter_map(|member| bytes.get(member)).fold(load.fullest, |a, &b| a.max(b));
-            let pairs_of = members.iter().flat_map(|a| members.iter().map(move |b| (a, b)));
+            let holders: Vec<usize> = members.iter().map(|&member| node_of(member)).collect();
+            let pairs_of = holders.iter().flat_map(|&a| holders.iter().map(move |&b| (a, b)));
             // Gossip is seconds old, and the roster may know better.
             let is_outdated = load.is_sound && members.iter().any(|&member| roster.is_missing(member));
             // Edges of which only gossip tells cannot be counted.
@@ -213,7 +221,13 @@ impl<'a> Layout<'a> {
         machines.sort_by_key(|&(_, position)| position);
         let machine = |(id, _)| {
             let host = roster.address_of(id).and_then(|address| Some(address.rsplit_once(':')?.0));
-            Machine { id, work: 0.0, slowness: slowness.of(id), host: position(&mut hosts, host) }
+            Machine {
+                id,
+                work: 0.0,
+                slowness: slowness.of(id),
+                node: node_of(id),
+                host: position(&mut hosts, host),
+            }
         };
         let share_of_peak = (now.rate / unit) / (peak.rate / unit_at_peak).max(f32::MIN_POSITIVE);
         let crowding = now.rate / (CROWDED * limits.batch_rate * roster.machines.len() as f32);
@@ -222,11 +236,12 @@ impl<'a> Layout<'a> {
         let edge_rate = f64::from((now.rate + limits.warm_rate) / unit);
         let mut layout = Layout {
             machines: machines.into_iter().map(machine).collect(),
+            nodes: vec![0.0; nodes.len()],
             hosts: vec![0.0; hosts.len()],
             pairs: vec![Share::default(); pairs.len()],
             whole: Share { rate: edge_rate, edge_rate, edges: peak.edges.max(1) as f64 },
             free_share: GREATEST_SHARE
-                .min(MACHINES_PER_SHARE / roster.machines.len() as f64)
+                .min(NODES_PER_SHARE / roster.node_count() as f64)
                 .max(unavoidable_share(&groups, pairs.len())),
             refund: REFUND * f64::from(share_of_peak).powi(2),
             grain,
@@ -246,12 +261,13 @@ impl<'a> Layout<'a> {
     /// Adds `share` to a group. The rise that it returns leaves out the group's constants, which are in [`Layout::overhead`].
     pub fn add(&mut self, group: usize, share: Share) -> f64 {
         self.changes += 1;
-        let Layout { groups, machines, hosts, pairs, whole, free_share, grain, care, .. } = self;
+        let Layout { groups, machines, nodes, hosts, pairs, whole, free_share, grain, care, .. } = self;
         let (group, mut rise) = (&mut groups[group], 0.0);
         for &member in &group.members {
             let machine = &mut machines[member];
             let work = share.rate * if member == group.leader { 1.0 } else { FOLLOWER_WORK };
-            rise += machine.slowness * grow_square(&mut machine.work, work);
+            let own = grow_square(&mut machine.work, work);
+            rise += machine.slowness * own + NODE_COST * (grow_square(&mut nodes[machine.node], work) - own);
             rise += HOST_COST * grow_square(&mut hosts[machine.host], work);
         }
         let excess = |part: f64, whole: f64| (part / whole - *free_share).max(0.0).powi(2);
@@ -350,9 +366,9 @@ impl Slowness {
 /// Returns the requests a second that count as one unit, when the edges have `rate`.
 ///
 /// A surge comes faster than any plan, so a light load is already divided about as a heavy one would be, at some cost in
-/// batching. That leaves no more room once every machine has a replica of some busy group.
+/// batching. That leaves no more room once every node has a replica of some busy group.
 fn unit(rate: f32, Reports { roster, limits, .. }: &Reports<'_>) -> f32 {
-    let least = (REPLICAS as f32 / roster.machines.len() as f32).clamp(LEAST_UNIT, 1.0);
+    let least = (REPLICAS as f32 / roster.node_count() as f32).clamp(LEAST_UNIT, 1.0);
     (rate / UNITS).clamp(least * limits.batch_rate, GREATEST_UNIT * limits.batch_rate)
 }
 

@@ -8,7 +8,7 @@ use rightlink_tree::High;
 
 use super::*;
 use crate::MachineId;
-use crate::cluster::load::tests::{HOSTS, load, roster};
+use crate::cluster::load::tests::{HOSTS, load, roster, roster_of_shards};
 use crate::message::load::{MachineLoad, Order, SpotDemand};
 use crate::roster::{FIRST_GROUP, is_roster_group};
 
@@ -55,7 +55,11 @@ impl Group {
 impl Cluster {
     /// Returns a cluster whose first group has the edges of all the depots, which are unevenly busy.
     fn new(machines: usize, rate: f32) -> Cluster {
-        let roster = roster(machines);
+        Cluster::of(roster(machines), rate)
+    }
+
+    fn of(roster: Roster, rate: f32) -> Cluster {
+        let machines = roster.machines.len();
         let idle = |leader| Group { leader, edges: Vec::new(), old_reads: 0.0, changed_at: Duration::ZERO };
         let listed = roster.groups.iter().filter(|(id, _)| !is_roster_group(**id));
         let mut cluster = Cluster {
@@ -280,6 +284,30 @@ fn where_every_machine_is_busy_each_leaders_load_would_fall_on_two_successors() 
     let cluster = Cluster::new(3, 600_000.0).settled();
     for (_, group) in cluster.active() {
         assert!(group.rate() < 0.7 * cluster.rate_of(group.leader), "{:?}", group.edges);
+    }
+}
+
+#[test]
+fn a_heavy_load_is_led_by_every_shard_and_a_light_one_by_one_of_each_node() {
+    for (rate, leaders) in [(100_000.0, 3..=4), (2_000_000.0, 12..=12)] {
+        let cluster = Cluster::of(roster_of_shards(3, 4), rate).settled();
+        let leading = cluster.roster.machines.keys().filter(|&&shard| cluster.rate_of(shard) > 0.01 * rate);
+        assert!(leaders.contains(&leading.clone().count()), "{} lead {rate}", leading.count());
+        for node in (1..=3).map(MachineId) {
+            let led: f32 = cluster.roster.shards_of(node).map(|shard| cluster.rate_of(shard)).sum();
+            assert!((0.24..0.43).contains(&(led / rate)), "{node} leads {led} of {rate}");
+        }
+    }
+}
+
+#[test]
+fn the_shards_of_two_nodes_count_as_one_pair() {
+    let cluster = Cluster::of(roster_of_shards(12, 8), 20_000.0).settled();
+    for node in (1..=12).map(MachineId) {
+        let is_held = |members: &[MachineId]| members.iter().any(|&it| cluster.roster.share_a_node(it, node));
+        let held = cluster.active().filter(|(members, _)| is_held(members));
+        let edges: usize = held.map(|(_, group)| group.edges.len()).sum();
+        assert!(edges < DEPOTS * 2 / 5, "{node} has {edges} edges");
     }
 }
 
