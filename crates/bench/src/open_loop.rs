@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 
 use rightlink_protocol::Time;
 use rightlink_protocol::client::{QUEUE_REFUSAL, Queues, Room, Turn};
-use rightlink_tree::GroupId;
+use rightlink_tree::{GroupId, Point};
 use slab::Slab;
 
 use crate::driver::{Cause, Completion, Driver, Failed, Ticket};
 use crate::tally::{Sample, Tally, WINDOW, keep_example};
-use crate::workload::{CLOCK_SKEW, Check, Kind, Pending, Progress, Scanner, Workload};
+use crate::workload::{CLOCK_SKEW, Check, Kind, Pending, Progress, Scanner, Task, Workload};
 
 /// After sending this many requests, look for answers before sending more.
 const SEND_BATCH: usize = 256;
@@ -172,7 +172,8 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             if is_congested {
                 self.offer(Job { seat, pending, due, group: self.group_of(seat, pending) }, now);
             } else {
-                self.send(Job { seat, pending, due, group: None }, now);
+                let task = self.workload.task(&self.seats[seat].scanner, pending);
+                self.send(Job { seat, pending, due, group: None }, task, now);
             }
         }
         false
@@ -191,7 +192,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             self.stir(index);
         } else {
             queues.handle_asked(group);
-            self.send(job, now);
+            self.send_if_in_its_group(job, now);
         }
     }
 
@@ -235,15 +236,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             self.waiting -= turns.len();
             for (turn, job) in turns.drain(..) {
                 match turn {
-                    Turn::Send => match self.group_of(job.seat, job.pending) {
-                        group if group == job.group => self.send(job, now),
-                        // A route has come or changed while it waited.
-                        group => {
-                            self.clients[index].queues.handle_unserved(job.group);
-                            self.stir(index);
-                            self.offer(Job { group, ..job }, now);
-                        }
-                    },
+                    Turn::Send => self.send_if_in_its_group(job, now),
                     Turn::Refuse => self.refuse(job, now),
                 }
             }
@@ -251,9 +244,23 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
         self.turns = turns;
     }
 
-    fn send(&mut self, Job { seat, pending, due, group }: Job, now: Duration) {
-        let Seat { scanner, client } = &self.seats[seat];
-        let task = self.workload.task(scanner, pending);
+    /// Sends an operation for which its group has room. If its key is another group's, because it was guessed wrongly or a route
+    /// has changed, it is offered to that one. It would otherwise wait a second time, in the router.
+    fn send_if_in_its_group(&mut self, job: Job, now: Duration) {
+        let Seat { scanner, client } = self.seats[job.seat];
+        let task = self.workload.task(&scanner, job.pending);
+        let point = task.op.point().filter(|_| self.pace.is_pipelined);
+        let group = if let Some(Point::At(key)) = point { self.driver.group_of(client, key) } else { None };
+        if group == job.group {
+            return self.send(job, task, now);
+        }
+        self.clients[client].queues.handle_unserved(job.group);
+        self.stir(client);
+        self.offer(Job { group, ..job }, now);
+    }
+
+    fn send(&mut self, Job { seat, due, group, .. }: Job, task: Task, now: Duration) {
+        let client = &self.seats[seat].client;
         let ticket =
             Ticket(self.under_way.insert(Request { seat, due, group, sent: now, check: task.check }));
         self.clients[*client].under_way += 1;
