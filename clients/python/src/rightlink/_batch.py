@@ -5,7 +5,8 @@ than to send it, so the usual path makes few passes over a batch.
 """
 
 import time
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from itertools import islice
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -47,17 +48,24 @@ class Outcomes(NamedTuple):
         self.errors.update((places[place], error) for place, error in later.errors.items())
 
 
-def puts_of(records: Iterable[tuple[bytes, bytes]]) -> list[Batch]:
-    batches, room, count = [], 0, 0
-    for key, value in records:
-        size = len(key or required(key)) + len(value or required(value))
-        if room <= 0 or count == MAX_OPERATIONS:
-            batches.append(Batch())
-            add, room, count = batches[-1].operations.add, MAX_BYTES, 0
-        put = add().put
-        put.key, put.value = key, value
-        room, count = room - size, count + 1
-    return batches
+def puts_of(keys: list[bytes], values: list[bytes]) -> Iterator[Batch]:
+    """Yields batches of puts. Each is built when it is asked for, and so while earlier ones are under way."""
+    # All are checked before any is sent, or one record's TypeError would hide what became of the earlier ones.
+    for kind in {*map(type, keys), *map(type, values)}:
+        if not issubclass(kind, bytes):
+            raise TypeError(f"a key or a value must be bytes, not {kind.__name__}. Nothing was changed.")
+    records = zip(keys, values, strict=True)
+    while True:
+        batch, room = Batch(), MAX_BYTES
+        add = batch.operations.add
+        for key, value in islice(records, MAX_OPERATIONS):
+            put = add().put
+            put.key, put.value = key, value
+            if (room := room - len(key) - len(value)) <= 0:
+                break
+        if not batch.operations:
+            return
+        yield batch
 
 
 def lookups_of(keys: Iterable[bytes]) -> Batch:

@@ -108,8 +108,7 @@ async def put_many(client: Handle, records: Mapping[AnyKey, bytes]) -> None:
         _, errors = await _batch.shrink_if_too_large(partial(_write, client), batch, MODEST_PUTS)
         return [(Key.of(batch.operations[place].put.key), errors[place]) for place in sorted(errors)]
 
-    # All are checked before any is sent, or one record's TypeError would hide what became of the earlier ones.
-    batches = _batch.puts_of(records.items())
+    batches = _batch.puts_of(list(records), list(records.values()))
     if failures := dict(chain(*await client._machines.io.pipeline(map(write, batches), _batch.PIPELINE_DEPTH))):
         raise Incomplete(failures)
 
