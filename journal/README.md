@@ -30,6 +30,8 @@ that the work began from.
 | [cost-of-an-operation](cost-of-an-operation.md) | Counting instructions, and what frames, sessions and searches cost |
 | [bulk-loading](bulk-loading.md) | Sorting an import, and batches for vacant ranges |
 | [speed-through-grpc](speed-through-grpc.md) | Larger batches from Python, and a gateway without layers |
+| [python-asyncio](python-asyncio.md) | One Python client with two ways of waiting, and what a batch costs it |
+| [installing](installing.md) | Packages, a StatefulSet that keeps the mark, and what two cores showed |
 | [gateway-threads](gateway-threads.md) | A gRPC connection stays on one thread, which has its own client |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
 | [short-turns](short-turns.md), [more-cores](more-cores.md) | Naps, long turns and pinning, and a design for several protocol threads in one node |
