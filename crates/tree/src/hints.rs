@@ -12,7 +12,7 @@ use crate::{Key, shared_len};
 pub type Hint = u32;
 
 /// What most of a leaf's keys begin with. A hint is the four bytes that follow it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Prefix(Key);
 
 impl Prefix {

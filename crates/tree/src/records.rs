@@ -27,6 +27,8 @@ pub struct Records {
     garbage: usize,
     /// Whether a deletion was ever among them.
     had_deletion: bool,
+    /// No record makes a longer row.
+    longest_row: u32,
 }
 
 /// Side by side, so that the fetch which ends a search also says where the record is.
@@ -48,7 +50,7 @@ impl Records {
     /// Takes records that are already packed in ascending order. `expected` is a guess at their number.
     pub fn from_packed(packed: Vec<u8>, expected: usize) -> Result<Records, &'static str> {
         let (mut sorted, mut had_deletion) = (Vec::with_capacity(expected), false);
-        let (mut offset, mut previous) = (0, None);
+        let (mut offset, mut previous, mut longest_row) = (0, None, 0);
         while offset < packed.len() {
             let record = Record::unpack(&packed[offset..]).ok_or("a record is cut short")?;
             let key = Some(Bytewise::of(record.key));
@@ -56,11 +58,12 @@ impl Records {
                 return Err("records are out of order");
             }
             had_deletion |= record.value.is_none();
+            longest_row = longest_row.max(record.row_len() as u32);
             sorted.push(Slot { hint: 0, offset: offset as u32 });
             offset += record.packed_len();
         }
-        let mut records = Records { packed, sorted, had_deletion, ..Records::default() };
-        records.choose_hints();
+        let mut records = Records { packed, sorted, had_deletion, longest_row, ..Records::default() };
+        records.set_prefix(records.best_prefix());
         Ok(records)
     }
 
@@ -79,6 +82,12 @@ impl Records {
     /// The packed size of the records.
     pub fn bytes(&self) -> usize {
         self.packed.len() - self.garbage
+    }
+
+    /// Returns an upper bound on the size of any so many records as rows.
+    #[inline]
+    pub fn most_row_bytes(&self, rows: usize) -> usize {
+        (rows * self.longest_row as usize).min(self.bytes())
     }
 
     /// The memory that they occupy.
@@ -143,8 +152,7 @@ impl Records {
                 4 * record.packed_len().min(1024) + record.packed_len() + self.packed.len() / 8,
             );
         }
-        record.pack_into(&mut self.packed);
-        self.had_deletion |= record.value.is_none();
+        self.append(record);
         match found {
             Ok(position) => {
                 let replaced = std::mem::replace(&mut self.sorted[position].offset, offset);
@@ -176,8 +184,7 @@ impl Records {
         let ascending = self.sorted.last().is_none_or(|last| self.unpack(last.offset).key < record.key);
         if ascending {
             let offset = self.packed.len() as u32;
-            record.pack_into(&mut self.packed);
-            self.had_deletion |= record.value.is_none();
+            self.append(record);
             self.index(self.len(), offset, record.key);
         }
         ascending
@@ -196,10 +203,11 @@ impl Records {
         let bytes = bytes.max((inside.len() + inside.len() / LATECOMERS) * typical);
         let mut clipped = Records::with_capacity(bytes / typical, bytes);
         for slot in &self.sorted[inside] {
-            clipped.sorted.push(Slot { hint: 0, offset: clipped.packed.len() as u32 });
+            clipped.sorted.push(Slot { hint: slot.hint, offset: clipped.packed.len() as u32 });
             clipped.packed.extend_from_slice(self.bytes_at(slot.offset));
+            clipped.longest_row = clipped.longest_row.max(self.unpack(slot.offset).row_len() as u32);
         }
-        clipped.had_deletion = self.had_deletion;
+        (clipped.had_deletion, clipped.prefix) = (self.had_deletion, self.prefix.clone());
         clipped.choose_hints();
         clipped
     }
@@ -278,6 +286,13 @@ impl Records {
         rest[..ties].binary_search_by(compare).map(|at| start + at).map_err(|at| start + at)
     }
 
+    #[inline]
+    fn append(&mut self, record: Record<'_>) {
+        record.pack_into(&mut self.packed);
+        self.had_deletion |= record.value.is_none();
+        self.longest_row = self.longest_row.max(record.row_len() as u32);
+    }
+
     fn index(&mut self, position: usize, offset: u32, key: &[u8]) {
         if self.sorted.len() == self.sorted.capacity() {
             self.sorted.reserve_exact(4 + self.len() / 4);
@@ -289,8 +304,20 @@ impl Records {
         }
     }
 
+    /// New hints take a visit to every record, so they are made only for a new prefix.
     fn choose_hints(&mut self) {
-        self.prefix = Prefix::choose(self.len(), |position| self.at(position).key);
+        let prefix = self.best_prefix();
+        if prefix != self.prefix {
+            self.set_prefix(prefix);
+        }
+    }
+
+    fn best_prefix(&self) -> Prefix {
+        Prefix::choose(self.len(), |position| self.at(position).key)
+    }
+
+    fn set_prefix(&mut self, prefix: Prefix) {
+        self.prefix = prefix;
         for position in 0..self.len() {
             self.sorted[position].hint = self.hint(self.at(position).key);
         }

@@ -1,9 +1,13 @@
 //! The packed form of records. Leaves and scan replies share it, so serving a scan is a copy of bytes.
 
+use std::fmt;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Records, Revision, prefetch_bytes};
+use crate::{Records, Revision, VISITS, prefetch_bytes};
 
 const HEADER_BYTES: usize = 6;
 const DELETED: u32 = u32::MAX;
@@ -37,7 +41,13 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn packed_len(&self) -> usize {
         let revision_bytes = if self.revision == Revision::NONE { 0 } else { size_of::<Revision>() };
-        HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len) + revision_bytes
+        self.row_len() + revision_bytes
+    }
+
+    /// Returns its packed size without its revision.
+    #[inline]
+    pub(crate) fn row_len(&self) -> usize {
+        HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
     }
 
     #[inline]
@@ -76,25 +86,47 @@ impl<'a> Record<'a> {
 }
 
 /// Records that all have values and no revisions, as a scan returns them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(try_from = "Bytes", into = "Bytes")]
 pub struct Rows {
-    packed: Bytes,
-    len: usize,
+    stored: Stored,
+    /// The position of the first row in a leaf that is lent.
+    first: u32,
+    len: u32,
+}
+
+#[derive(Clone)]
+enum Stored {
+    Packed(Bytes),
+    /// The rows are still in their leaf, so whoever encodes a reply makes their only copy. Few ever need to be packed.
+    Lent {
+        leaf: Arc<Records>,
+        packed: OnceLock<Box<Bytes>>,
+    },
 }
 
 impl Rows {
+    fn of_packed(packed: Bytes, len: usize) -> Rows {
+        Rows { stored: Stored::Packed(packed), first: 0, len: len as u32 }
+    }
+
+    /// Refers to the leaf's records at `positions`. Until the rows are dropped, a change to the leaf has to copy it.
+    pub fn lent(leaf: &Arc<Records>, positions: Range<usize>) -> Rows {
+        let stored = Stored::Lent { leaf: leaf.clone(), packed: OnceLock::new() };
+        Rows { stored, first: positions.start as u32, len: positions.len() as u32 }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let mut offset = 0;
+        let mut rest = &self.packed()[..];
         (0..self.len).map(move |_| {
-            let record = Record::unpack(&self.packed[offset..]).expect("rows are checked");
-            offset += record.packed_len();
+            let record = Record::unpack(rest).expect("rows are checked");
+            rest = &rest[record.packed_len()..];
             (record.key, record.value.expect("a row is no deletion"))
         })
     }
 
     pub fn len(&self) -> usize {
-        self.len
+        self.len as usize
     }
 
     pub fn is_empty(&self) -> bool {
@@ -103,17 +135,87 @@ impl Rows {
 
     #[inline]
     pub fn packed_len(&self) -> usize {
-        self.packed.len()
+        match &self.stored {
+            Stored::Packed(packed) => packed.len(),
+            Stored::Lent { leaf, .. } => leaf.slice(self.positions()).map(|record| record.row_len()).sum(),
+        }
+    }
+
+    /// Returns [`Rows::packed_len`], or for lent rows an upper bound that takes no visit to them.
+    #[inline]
+    pub fn most_bytes(&self) -> usize {
+        match &self.stored {
+            Stored::Packed(packed) => packed.len(),
+            Stored::Lent { leaf, .. } => leaf.most_row_bytes(self.len()),
+        }
     }
 
     /// Begins to fetch the first rows.
     pub fn prefetch(&self) {
-        prefetch_bytes(&self.packed);
+        match &self.stored {
+            Stored::Packed(packed) => prefetch_bytes(packed),
+            Stored::Lent { leaf, .. } => {
+                let first = self.first as usize;
+                leaf.prefetch(first..first + self.len().min(VISITS))
+            }
+        }
+    }
+
+    /// Appends the packed rows to `out`.
+    #[inline]
+    pub fn pack_into(&self, out: &mut Vec<u8>) {
+        match &self.stored {
+            Stored::Packed(packed) => out.extend_from_slice(packed),
+            Stored::Lent { leaf, .. } => {
+                self.positions().for_each(|position| _ = copy_row(leaf, position, out))
+            }
+        }
     }
 
     #[inline]
     pub fn packed(&self) -> &Bytes {
-        &self.packed
+        match &self.stored {
+            Stored::Packed(packed) => packed,
+            Stored::Lent { packed, .. } => packed.get_or_init(|| {
+                let mut packed = Vec::with_capacity(self.packed_len());
+                self.pack_into(&mut packed);
+                Box::new(packed.into())
+            }),
+        }
+    }
+
+    fn positions(&self) -> Range<usize> {
+        self.first as usize..(self.first + self.len) as usize
+    }
+}
+
+/// Appends the leaf's record at `position` as a row, and returns its key.
+#[inline]
+fn copy_row<'a>(leaf: &'a Records, position: usize, out: &mut Vec<u8>) -> &'a [u8] {
+    let ((record, packed), start) = (leaf.packed_at(position), out.len());
+    // A row is its record without the revision, and without the bit that announces one.
+    out.extend_from_slice(&packed[..record.row_len()]);
+    out[start..start + 2].copy_from_slice(&(record.key.len() as u16).to_le_bytes());
+    record.key
+}
+
+impl Default for Rows {
+    fn default() -> Rows {
+        Rows::of_packed(Bytes::new(), 0)
+    }
+}
+
+impl PartialEq for Rows {
+    fn eq(&self, other: &Rows) -> bool {
+        self.packed() == other.packed()
+    }
+}
+
+impl Eq for Rows {}
+
+impl fmt::Debug for Rows {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Rows").field("packed", self.packed()).field("len", &self.len).finish()
     }
 }
 
@@ -128,13 +230,13 @@ impl TryFrom<Bytes> for Rows {
             rest = &rest[record.ok_or("a row is malformed")?.packed_len()..];
             len += 1;
         }
-        Ok(Rows { packed, len })
+        Ok(Rows::of_packed(packed, len))
     }
 }
 
 impl From<Rows> for Bytes {
     fn from(rows: Rows) -> Bytes {
-        rows.packed
+        if let Stored::Packed(packed) = rows.stored { packed } else { rows.packed().clone() }
     }
 }
 
@@ -157,19 +259,13 @@ impl RowsBuilder {
         max_bytes: usize,
     ) -> Option<&'a [u8]> {
         for position in positions {
-            let (record, packed) = leaf.packed_at(position);
-            let row = &packed
-                [..HEADER_BYTES + record.key.len() + record.value.expect("a row is no deletion").len()];
             if self.len == 0 {
-                self.packed.reserve_exact((row.len() * max_rows.min(64)).min(max_bytes));
+                self.packed.reserve_exact((leaf.at(position).row_len() * max_rows.min(64)).min(max_bytes));
             }
-            // A row is its record without the revision, and without the bit that announces one.
-            let start = self.packed.len();
-            self.packed.extend_from_slice(row);
-            self.packed[start..start + 2].copy_from_slice(&(record.key.len() as u16).to_le_bytes());
+            let key = copy_row(leaf, position, &mut self.packed);
             self.len += 1;
             if self.len >= max_rows || self.packed.len() >= max_bytes {
-                return Some(record.key);
+                return Some(key);
             }
         }
         None
@@ -189,6 +285,22 @@ impl RowsBuilder {
     }
 
     pub fn finish(self) -> Rows {
-        Rows { packed: self.packed.into(), len: self.len }
+        Rows::of_packed(self.packed.into(), self.len)
     }
+}
+
+#[test]
+fn lent_rows_are_those_of_their_leaf_at_the_time() {
+    let (mut leaf, mut copied) = (Records::default(), RowsBuilder::default());
+    for key in [3, 1, 4, 0, 2] {
+        let value = vec![key; 10 * usize::from(key)];
+        leaf.insert(Record { key: &[key], value: Some(&value), revision: Revision(u64::from(key % 2)) });
+    }
+    (1..4).for_each(|key| copied.push(&[key], &vec![key; 10 * usize::from(key)]));
+    let (mut leaf, copied) = (Arc::new(leaf), copied.finish());
+    let lent = Rows::lent(&leaf, 1..4);
+    Arc::make_mut(&mut leaf).remove(&[2]);
+    assert_eq!(lent.packed_len(), copied.packed_len());
+    assert!(lent.most_bytes() >= copied.packed_len());
+    assert_eq!(Bytes::from(lent), Bytes::from(copied));
 }

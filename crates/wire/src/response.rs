@@ -159,14 +159,14 @@ pub enum FailureKind {
 }
 
 impl Outcome {
-    /// Returns the size of the part that can be large, and that a small request can ask for.
+    /// Returns the size of the part that can be large, and that a small request can ask for. See [`Rows::most_bytes`].
     #[inline]
     pub fn payload_bytes(&self) -> usize {
         match self {
             Outcome::Value(Some(bytes)) | Outcome::Found { value: bytes, .. } | Outcome::Admin(bytes) => {
                 bytes.len()
             }
-            Outcome::Page(page) => page.rows.packed_len(),
+            Outcome::Page(page) => page.rows.most_bytes(),
             Outcome::Changes(page) => page.bytes(),
             Outcome::Whereabouts(page) => page.scans.packed_len(),
             Outcome::Summary(page) => {

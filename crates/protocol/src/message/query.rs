@@ -1,7 +1,7 @@
 //! What one group is asked, and what it answers. A search is a series of these.
 
 use bytes::Bytes;
-use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
+use rightlink_tree::{Fact, Fences, GroupId, Level, Point, prefetch};
 use rightlink_wire::{Caller, Failure, FailureKind, Op, Outcome, Receipt, Seen, Via, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,17 @@ pub enum Author {
     /// Format 7 does not say by which way the write came.
     Party(PartyId),
     PartyVia(PartyId, Via),
+}
+
+impl Question {
+    /// Begins to fetch it. While it waited for a round or a commit, other requests have pushed it out of the processor's cache.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self);
+        prefetch(&self.ask);
+        prefetch(&self.asker);
+        prefetch(&self.seen);
+    }
 }
 
 impl Origin {

@@ -68,6 +68,8 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
         if commands.is_empty() {
             break;
         }
+        let waiting = waiters.iter().flat_map(|waiters| waiters.as_slice().iter().take(VISITS));
+        waiting.flatten().for_each(|query| query.prefetch());
         ops::prefetch(&commands, &mut core.state);
         for command in commands.drain(..) {
             if env.health.disk_full

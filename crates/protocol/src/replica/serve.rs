@@ -1,6 +1,6 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
-use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit};
+use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit, prefetch_bytes};
 use rightlink_wire::{Changes, FailureKind, Op, Outcome, Receipt, Write};
 
 use super::Core;
@@ -63,9 +63,12 @@ pub fn each_read(reads: Vec<Query>, core: &mut Core, mut read: impl FnMut(Query,
     }
 }
 
-/// Fetches the leaves of the first few reads side by side.
+/// Fetches the leaves of the first few reads side by side, and the next few reads themselves.
 pub fn prefetch<'a>(reads: impl IntoIterator<Item = &'a Query>, core: &mut Core) {
-    core.state.nodes.prefetch(reads.into_iter().take(VISITS).filter_map(visit));
+    let mut reads = reads.into_iter();
+    let first = reads.by_ref().take(VISITS).inspect(|query| query.prefetch());
+    core.state.nodes.prefetch(first.filter_map(visit).inspect(|(key, _)| prefetch_bytes(key)));
+    reads.take(VISITS).for_each(|query| query.prefetch());
 }
 
 fn visit(query: &Query) -> Option<(&[u8], Visit)> {

@@ -142,11 +142,29 @@ impl Writer<'_> {
     /// Writes a message of any length, whose fields 1 and 2 are these.
     #[inline(always)]
     pub fn pair(&mut self, key: u64, [first, second]: [Option<&[u8]>; 2]) {
-        let len = |part: Option<&[u8]>| {
-            part.map_or(0, |part| 1 + prost::length_delimiter_len(part.len()) + part.len())
-        };
-        self.number(key, (len(first) + len(second)) as u64);
-        first.into_iter().for_each(|first| self.bytes(bytes_key(1), first));
+        self.pair_with(
+            key,
+            first.map(<[u8]>::len),
+            |out| out.extend_from_slice(first.unwrap_or_default()),
+            second,
+        );
+    }
+
+    /// Does the same with a first field of this length, which `append` writes.
+    #[inline(always)]
+    pub fn pair_with(
+        &mut self,
+        key: u64,
+        first_len: Option<usize>,
+        append: impl FnOnce(&mut Vec<u8>),
+        second: Option<&[u8]>,
+    ) {
+        let field_len = |len: Option<usize>| len.map_or(0, |len| 1 + prost::length_delimiter_len(len) + len);
+        self.number(key, (field_len(first_len) + field_len(second.map(<[u8]>::len))) as u64);
+        if let Some(len) = first_len {
+            self.number(bytes_key(1), len as u64);
+            append(self.0);
+        }
         second.into_iter().for_each(|second| self.bytes(bytes_key(2), second));
     }
 

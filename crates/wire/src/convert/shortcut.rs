@@ -10,8 +10,8 @@ use rightlink_tree::{GroupId, Rows};
 
 use super::fields::{Reader, Writer, bytes_key, fixed_key, number_key};
 use crate::{
-    Op, Outcome, Page, Receipt, Request, Response, Scan, Seen, SessionId, Stamp, Validity, Write, WriteId,
-    frame,
+    Caller, CallerNumber, Op, Outcome, Page, Receipt, Request, Response, Scan, Seen, SessionId, Stamp,
+    Validity, Via, Write, WriteId, frame,
 };
 
 // The fields of `rightlink.proto`. A nested message's are named by their numbers where they are used.
@@ -23,6 +23,7 @@ const SCAN: u64 = bytes_key(5);
 const PUT: u64 = bytes_key(6);
 const ANY_REPLICA: u64 = number_key(11);
 const TIME_LEFT: u64 = number_key(12);
+const CALLER: u64 = number_key(14);
 const RECOVERY: u64 = number_key(25);
 const NOT_AFTER: u64 = number_key(40);
 
@@ -44,6 +45,7 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
     let (kind, body) = (fields.number()?, fields.bytes()?);
     let any_replica = fields.number_or_zero(ANY_REPLICA)? != 0;
     let time_left = fields.optional(TIME_LEFT, Reader::small::<u32>)?.filter(|&millis| millis > 0);
+    let caller = fields.optional(CALLER, Reader::small)?.and_then(CallerNumber::new);
     let recovery = fields.optional(RECOVERY, Reader::small)?.unwrap_or(0);
     let not_after = fields.optional(NOT_AFTER, Reader::number)?.map(Stamp);
     fields.end()?;
@@ -71,7 +73,7 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
         id,
         group,
         any_replica,
-        caller: None,
+        caller: caller.map(|number| Caller { number: Some(number), via: Via::DIRECT }),
         time_left: time_left.map(|millis| Duration::from_millis(millis.into())),
         seen: Seen::new(recovery, Vec::new()),
         validity: Validity { not_after, ticket: None },
@@ -96,7 +98,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         id,
         group,
         any_replica,
-        caller: None,
+        caller,
         time_left: _,
         seen,
         validity: Validity { not_after, ticket: None },
@@ -105,7 +107,8 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
     else {
         return false;
     };
-    if !seen.receipts().is_empty() {
+    let Caller { number: caller, via } = caller.unwrap_or_default();
+    if !seen.receipts().is_empty() || via != Via::DIRECT {
         return false;
     }
     frame::write(out, |out| {
@@ -137,6 +140,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         }
         fields.unless_zero(ANY_REPLICA, (*any_replica).into());
         fields.unless_zero(TIME_LEFT, request.time_left_ms().into());
+        caller.iter().for_each(|number| fields.number(CALLER, number.get().into()));
         fields.unless_zero(RECOVERY, seen.recovery.into());
         not_after.iter().for_each(|stamp| fields.number(NOT_AFTER, stamp.0));
     });
@@ -206,8 +210,10 @@ pub fn write_response(response: &Response, out: &mut Vec<u8>) -> bool {
         stamp.iter().for_each(|stamp| fields.number(STAMP, stamp.0));
         match outcome {
             Outcome::Value(value) => fields.pair(VALUE, [value.as_deref(), None]),
-            Outcome::Page(Page { rows, cursor }) => fields
-                .pair(PAGE, [Some(&rows.packed()[..]).filter(|rows| !rows.is_empty()), cursor.as_deref()]),
+            Outcome::Page(Page { rows, cursor }) => {
+                let len = (!rows.is_empty()).then(|| rows.packed_len());
+                fields.pair_with(PAGE, len, |out| rows.pack_into(out), cursor.as_deref())
+            }
             _ => fields.number(WRITTEN, 0),
         }
         fields.unless_zero(OFFLOAD_PERCENT, (*offload_percent).into());
@@ -230,7 +236,7 @@ mod tests {
     use proptest::option;
     use proptest::prelude::*;
     use proptest::sample::Index;
-    use rightlink_tree::RowsBuilder;
+    use rightlink_tree::{Record, Records, Revision, RowsBuilder};
 
     use super::*;
 
@@ -259,12 +265,13 @@ mod tests {
             ),
         ];
         let optional = || option::of(number());
-        (number(), [optional(), optional(), optional()], any::<bool>(), number(), op).prop_map(
-            |(id, [group, millis, not_after], any_replica, recovery, op)| Request {
+        (number(), [optional(), optional(), optional()], any::<bool>(), [number(), number()], op).prop_map(
+            |(id, [group, millis, not_after], any_replica, [recovery, caller], op)| Request {
                 id,
                 group: group.map(|group| GroupId(group as u32)),
                 any_replica,
-                caller: None,
+                caller: CallerNumber::new(caller as u16)
+                    .map(|number| Caller { number: Some(number), via: Via::DIRECT }),
                 time_left: millis.map(|millis| Duration::from_millis(1 + millis % (1 << 31))),
                 seen: Seen::new(recovery as u16, Vec::new()),
                 validity: Validity { not_after: not_after.map(Stamp), ticket: None },
@@ -274,10 +281,16 @@ mod tests {
     }
 
     fn usual_response() -> impl Strategy<Value = Response> {
-        let page = (vec((bytes(), bytes()), 0..4), option::of(bytes())).prop_map(|(records, cursor)| {
-            let mut rows = RowsBuilder::default();
-            records.iter().for_each(|(key, value)| rows.push(key, value));
-            Outcome::Page(Page { rows: rows.finish(), cursor })
+        let records = vec((bytes(), bytes(), number()), 0..5);
+        let page = (records, any::<bool>(), option::of(bytes())).prop_map(|(records, is_lent, cursor)| {
+            let (mut rows, mut leaf) = (RowsBuilder::default(), Records::default());
+            for (key, value, revision) in &records {
+                rows.push(key, value);
+                leaf.insert(Record { key, value: Some(value), revision: Revision(*revision) });
+            }
+            let positions = leaf.len().min(1)..leaf.len();
+            let rows = if is_lent { Rows::lent(&leaf.into(), positions) } else { rows.finish() };
+            Outcome::Page(Page { rows, cursor })
         });
         let outcome = prop_oneof![Just(Outcome::Written), option::of(bytes()).prop_map(Outcome::Value), page];
         let receipt = [number(), number(), number(), number()].prop_map(|[group, index, hash, recovery]| {

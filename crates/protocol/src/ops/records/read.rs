@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rightlink_tree::{Fences, Key, Level, Point, Records, Revision, Rows, RowsBuilder};
+use rightlink_tree::{Fences, Key, Level, Point, Records, Revision, Rows, RowsBuilder, VISITS};
 use rightlink_wire::{Outcome, Page, Scan};
 
+use crate::Index;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::persist::{Cache, Pages, Unread};
@@ -14,8 +15,6 @@ use crate::state::{GroupState, Node, Nodes};
 
 /// Bounds the work of one page, when leaves are tiny or empty.
 const LEAVES_A_PAGE: usize = 256;
-/// The processor has only so many fetches under way at once.
-const ROWS_PREFETCHED: usize = 32;
 
 /// Why a read has no outcome.
 pub enum Miss {
@@ -28,13 +27,16 @@ pub struct Reader<'a> {
     pub nodes: &'a mut Nodes,
     pub pages: &'a mut Pages,
     pub cache: &'a mut Cache,
+    /// A leaf that no later entry has changed is unlikely to be changed while a reply refers to it.
+    quiet_since: Index,
 }
 
 impl<'a> Reader<'a> {
     #[inline]
     pub fn of(state: &'a mut GroupState, env: &'a mut Env) -> Reader<'a> {
         let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
-        Reader { nodes: &mut state.nodes, pages, cache }
+        let quiet_since = Index(state.nodes.edited_at().0.saturating_sub(env.limits.quiet_entries));
+        Reader { nodes: &mut state.nodes, pages, cache, quiet_since }
     }
 
     pub fn get(&mut self, key: &[u8]) -> Result<Outcome, Miss> {
@@ -53,17 +55,26 @@ impl<'a> Reader<'a> {
     /// on disk makes the whole page wait; otherwise the page ends before it.
     pub fn scan(&mut self, scan: &Scan, patient: bool) -> Result<Outcome, Miss> {
         let (mut page, mut cursor) = (PageBuilder::new(scan), None::<Bytes>);
+        let quiet_since = self.quiet_since;
         for _ in 0..LEAVES_A_PAGE {
             let (from, to) = rest_of(scan, cursor.as_deref());
             let point = if scan.reverse { Point::below(to) } else { Point::At(from) };
-            let (fences, records) = match self.part(point, page.max_rows - page.rows.rows()) {
-                Ok((_, fences, records)) => (fences, records),
+            let (node, fences, records) = match self.part(point, page.max_rows - page.rows.rows()) {
+                Ok(part) => part,
                 Err(miss) if cursor.is_none() => return Err(miss),
                 Err(miss @ Miss::Unread(_)) if patient => return Err(miss),
                 Err(_) => break,
             };
             // Most scans end far beyond the leaf, and need no second search of it.
             let positions = records.positions(from, to.filter(|to| fences.high.is_above(to)));
+            if cursor.is_none()
+                && !scan.reverse
+                && node.changed_at <= quiet_since
+                && let Some(lent) = page.all_among(records, &positions)
+            {
+                let cursor = cursor_after(records.at(lent.end - 1).key);
+                return Ok(page_of(Rows::lent(records, lent), Some(cursor), scan));
+            }
             cursor = if scan.reverse {
                 page.take_leftwards(records, positions, fences)
             } else {
@@ -160,6 +171,12 @@ impl PageBuilder {
         self.rows.rows() >= self.max_rows || self.rows.bytes() >= self.max_bytes
     }
 
+    /// Returns the positions of the whole page, if the first rows at `positions` fill it by their number and not by their size.
+    fn all_among(&self, leaf: &Records, positions: &Range<usize>) -> Option<Range<usize>> {
+        (positions.len() >= self.max_rows && leaf.most_row_bytes(self.max_rows) <= self.max_bytes)
+            .then(|| positions.start..positions.start + self.max_rows)
+    }
+
     /// Takes the rows at `positions` until it is full, and returns the cursor.
     fn take_rightwards(&mut self, leaf: &Records, positions: Range<usize>, fences: &Fences) -> Option<Bytes> {
         leaf.prefetch(positions.start..positions.start + self.rows_to_prefetch(&positions));
@@ -179,6 +196,6 @@ impl PageBuilder {
     }
 
     fn rows_to_prefetch(&self, positions: &Range<usize>) -> usize {
-        positions.len().min(self.max_rows - self.rows.rows()).min(ROWS_PREFETCHED)
+        positions.len().min(self.max_rows - self.rows.rows()).min(VISITS)
     }
 }
