@@ -46,6 +46,7 @@ pub struct Census {
     pub indirect: Option<IndirectView>,
 }
 
+#[derive(Clone)]
 pub enum Presence {
     Up(Box<MachineStatus>),
     /// A process listens at the address, but is waiting to be admitted.
@@ -72,6 +73,14 @@ impl Census {
                 *presence = Presence::Returning;
             }
         }
+        // A node that is in no cluster runs only its first shard.
+        let is_waiting = |(_, presence): &(&MachineId, &Presence)| {
+            matches!(presence, Presence::Waiting | Presence::Drafted)
+        };
+        let waiting = machines.iter().filter(is_waiting);
+        let unstarted = waiting
+            .flat_map(|(&first, presence)| roster.shards_of(first).map(|shard| (shard, presence.clone())));
+        machines.extend(Vec::from_iter(unstarted));
         let mut census = Census {
             roster,
             machines,
@@ -368,11 +377,7 @@ impl Census {
 
     /// Each counter by name, summed over the machines that are up.
     pub fn counters(&self) -> BTreeMap<String, u64> {
-        let mut sums = BTreeMap::new();
-        for (name, count) in self.up().flat_map(|status| counters_by_name(&status.counters)) {
-            *sums.entry(name).or_default() += count;
-        }
-        sums
+        crate::sum_counters(self.up())
     }
 
     /// How many nodes the tree has on each level, from the leaves up.

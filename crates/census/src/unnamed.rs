@@ -24,8 +24,7 @@ pub async fn unnamed_callers(fleet: &Fleet, roster: &Roster) -> Result<Vec<Unnam
     tokio::time::sleep(2 * NamingRequest::REPORT_EVERY).await;
     let request = AdminRequest::Naming(NamingRequest::ListUnnamed);
     let mut callers = Vec::new();
-    for reply in for_each(roster.machines.values(), |entry| fleet.ask(&entry.address, request.clone())).await
-    {
+    for reply in for_each(roster.nodes(), |(_, entry)| fleet.ask(&entry.address, request.clone())).await {
         let AdminReply::Naming(NamingReply::Unnamed(more)) = reply? else {
             return Err(Error::Refused { reason: "a machine did not list its callers".into(), kind: None });
         };

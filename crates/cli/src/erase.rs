@@ -24,7 +24,7 @@ pub async fn erase(target: &Target, range: &Fences) -> Result {
     if matches!(outcome, Err(Error::Refused { kind: Some(FailureKind::Denied), .. }))
         && let Ok(roster) = target.fleet()?.any_roster().await
     {
-        let machines: Vec<_> = roster.machines.into_values().map(|entry| entry.address).collect();
+        let machines: Vec<_> = roster.nodes().map(|(_, entry)| entry.address.clone()).collect();
         match clear(&target.client_of(&machines).await?, range).await {
             // No machine can be reached from here, so the proxy's refusal says best what to do.
             Err(Error::Refused { kind: None, .. }) => {}

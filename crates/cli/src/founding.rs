@@ -8,7 +8,7 @@ use rightlink_census::Fleet;
 use rightlink_census::fleet::{Reply, for_each, was_answered};
 use rightlink_client::{ClusterAddress, Error};
 use rightlink_protocol::ClusterId;
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, ShardOffer};
 use rightlink_protocol::roster::{Applicant, REPLICAS, Roster, Settings};
 use rightlink_wire::{Address, FailureKind};
 
@@ -69,7 +69,7 @@ pub async fn found(fleet: &Fleet, shape: Shape, patience: Duration) -> Result<Ro
     let usual = Settings::default();
     let leaf_records = shape.leaf_records.unwrap_or(usual.leaf_records);
     let settings = Settings { leaf_records, fanout: shape.fanout.unwrap_or(usual.fanout), ..usual };
-    let roster = Roster::found(ClusterId(rand::random()), settings, &applicants);
+    let roster = Roster::found(ClusterId(rand::random()), settings, &with_shards(fleet, &applicants).await?);
 
     // No machine becomes a member until every one has a disk that would be believed after a power cut.
     let drafts = for_each(&applicants, |applicant| draft(fleet, &applicant.address, &roster)).await;
@@ -89,6 +89,16 @@ pub async fn found(fleet: &Fleet, shape: Shape, patience: Duration) -> Result<Ro
         })?;
     }
     Ok(roster)
+}
+
+/// Returns all the shards with which these nodes are to found a cluster.
+async fn with_shards(fleet: &Fleet, nodes: &[Applicant]) -> Result<Vec<Applicant>> {
+    let ask = async |node: &Applicant| match fleet.ask(&node.address, AdminRequest::Shards).await? {
+        AdminReply::Shards(offer) => Ok((node.clone(), offer)),
+        _ => Err(unexpected(&node.address)),
+    };
+    let offers = for_each(nodes, ask).await.into_iter().collect::<Result<Vec<_>>>()?;
+    Ok(Applicant::with_shards(&ShardOffer::settle(&offers)))
 }
 
 /// Returns the refusal to found a cluster on a machine that is in one.

@@ -11,7 +11,10 @@ use rightlink_access::Credentials;
 use rightlink_core::admin::{AdminReply, AdminRequest};
 use rightlink_core::client::not_after;
 use rightlink_core::{ClusterId, Format, codec, compat};
-use rightlink_wire::{FailureKind, Outcome, Request, Response, Validity, parse_address};
+use rightlink_wire::{
+    FailureKind, Outcome, Request, Response, Validity, node_address, parse_address, shard_address,
+    split_shard,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::binding::OtherCluster;
@@ -30,10 +33,16 @@ pub async fn admin(
     timeout: Duration,
     tls: Option<&Credentials>,
 ) -> Result<AdminReply, Error> {
+    let (address, shard) = split_shard(address);
     let ClusterAddress { id, hosts } = address.parse().map_err(|reason| Error::Invalid { reason })?;
-    AdminConnection::new(&hosts.join(","), &id.map_or_else(Binding::default, Binding::to), timeout, tls)
-        .call(request)
-        .await
+    AdminConnection::new(
+        &shard_address(&hosts.join(","), shard),
+        &id.map_or_else(Binding::default, Binding::to),
+        timeout,
+        tls,
+    )
+    .call(request)
+    .await
 }
 
 /// For a tool that asks one machine many things. It connects when first used, and again after a failure.
@@ -52,7 +61,8 @@ pub struct AdminConnection {
 }
 
 impl AdminConnection {
-    /// `timeout` is for each call. Like a [`Client`](crate::Client)'s, it is at most eight minutes.
+    /// The address may be a [shard's](rightlink_wire::shard_address). `timeout` is for each call.
+    /// Like a [`Client`](crate::Client)'s, it is at most eight minutes.
     pub fn new(
         address: &str,
         binding: &Binding,
@@ -182,7 +192,7 @@ impl AdminConnection {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => {
-                parse_address(address).map_err(|reason| Error::Invalid { reason })?;
+                parse_address(node_address(address)).map_err(|reason| Error::Invalid { reason })?;
                 let opening =
                     Connection::open_for_admin(address, self.socket, &self.binding, self.tls.as_ref());
                 let opened = within(deadline, opening).await;

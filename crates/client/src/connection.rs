@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
 use rightlink_access::{Credentials, Identity, Session, Tickets};
-use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, frame};
+use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, frame, split_shard};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -74,6 +74,7 @@ impl Connection {
         wants_progress: bool,
         redial: Option<Redial>,
     ) -> io::Result<(Connection, Hello)> {
+        let (address, shard) = split_shard(address);
         let stream = match binding.connect_within_process(address) {
             Some(stream) => TcpStream::from_std(stream?)?,
             None => dial(address, socket).await?,
@@ -99,7 +100,8 @@ impl Connection {
                 let _ = queued.send(());
             }
         }
-        Hello { wants_progress, ..binding.greeting() }.encode_frame(&mut connection.outbox);
+        Hello { wants_progress, shard: shard as u32, ..binding.greeting() }
+            .encode_frame(&mut connection.outbox);
         let hello = Hello::decode(connection.exchange().await?).map_err(io::Error::other)?;
         binding.accept(&hello)?;
         hello.version().map_err(io::Error::other)?;

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rightlink_census::merge;
 use rightlink_client::{Error, FailureKind};
+use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Roster, Stage, is_roster_group};
+use rightlink_wire::shard_address;
 use tokio::sync::Mutex;
 
 use crate::gateway::Store;
@@ -15,7 +18,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct Member {
+    /// That of the whole node.
     pub status: Arc<MachineStatus>,
+    pub shards: Arc<[MachineStatus]>,
     pub roster: Arc<Roster>,
 }
 
@@ -42,7 +47,20 @@ impl Member {
         let ask = |request| client.admin(&store.address, request);
         match tokio::join!(ask(AdminRequest::Status), ask(AdminRequest::Roster)) {
             (Ok(AdminReply::Status(status)), Ok(AdminReply::Roster(roster))) => {
-                Ok(Some(Member { status: status.into(), roster: roster.into() }))
+                let (first, mut shards) = (status.machine, vec![*status]);
+                for shard in Vec::from_iter(roster.shards_of(first).filter(|&shard| shard != first)) {
+                    let address = shard_address(&store.address, roster.machines[&shard].shard());
+                    let AdminReply::Status(status) = client.admin(&address, AdminRequest::Status).await?
+                    else {
+                        return Ok(None);
+                    };
+                    shards.push(*status);
+                }
+                Ok(Some(Member {
+                    status: merge(&shards).into(),
+                    shards: shards.into(),
+                    roster: roster.into(),
+                }))
             }
             (Err(Error::Refused { kind: Some(FailureKind::Busy), .. }), _) | (Ok(_), Ok(_)) => Ok(None),
             (Err(error), _) | (_, Err(error)) => Err(error),
@@ -51,9 +69,18 @@ impl Member {
 
     /// Its replicas, but for those that no group relies on: of a group that is unborn, or has moved away.
     pub fn replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
-        self.status.replicas.iter().filter(|replica| {
+        self.seats().map(|(_, replica)| replica)
+    }
+
+    /// The same, each with the shard that holds it.
+    pub fn seats(&self) -> impl Iterator<Item = (MachineId, &ReplicaStatus)> {
+        let all = self
+            .shards
+            .iter()
+            .flat_map(|shard| shard.replicas.iter().map(|replica| (shard.machine, replica)));
+        all.filter(|(shard, replica)| {
             self.roster.groups.get(&replica.group).is_some_and(|entry| {
-                entry.stage != Stage::Unborn && entry.holders().any(|holder| holder == self.status.machine)
+                entry.stage != Stage::Unborn && entry.holders().any(|holder| holder == *shard)
             })
         })
     }
@@ -65,11 +92,11 @@ impl Member {
 
     /// A seat that is changing hands does not count, or every repair would make healthy machines unready.
     pub fn unreadiness(&self) -> Option<String> {
-        let is_settled = |replica: &&ReplicaStatus| {
-            let (entry, me) = (&self.roster.groups[&replica.group], &self.status.machine);
+        let is_settled = |(me, replica): &(MachineId, &ReplicaStatus)| {
+            let entry = &self.roster.groups[&replica.group];
             !entry.arriving().contains(me) && !entry.leaving().contains(me)
         };
-        self.replicas().filter(is_settled).find_map(|replica| {
+        self.seats().filter(is_settled).find_map(|(_, replica)| {
             let trouble = replica.unreadiness()?;
             Some(format!("its replica of group {} {trouble}. See `rightlink status`", replica.group))
         })

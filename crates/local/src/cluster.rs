@@ -230,6 +230,7 @@ impl LocalCluster {
         }
         command.arg("--watermark-dir").arg(self.watermark_dir(node));
         command.args(self.settings.trust_watermarks.then_some("--trust-watermark"));
+        command.args(self.settings.shards.map(|shards| format!("--shards={shards}")));
         if let Some(megabytes) = self.settings.cache_mb {
             command.args(["--cache-mb", &megabytes.to_string()]);
         }

@@ -19,6 +19,7 @@ pub struct Settings {
     pub leaf_records: Option<u32>,
     pub fanout: Option<u32>,
     pub cache_mb: Option<u64>,
+    pub shards: Option<u16>,
     /// With TLS, under an authority of its own.
     #[serde(default)]
     pub secure: bool,

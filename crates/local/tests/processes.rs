@@ -26,6 +26,7 @@ fn settings(ports: &PortLease) -> Settings {
         leaf_records: Some(8),
         fanout: None,
         cache_mb: None,
+        shards: None,
         secure: false,
     }
 }

@@ -91,6 +91,12 @@ pub enum ServerError {
     )]
     SeedsDisagree { first: (Address, ClusterId), second: (Address, ClusterId) },
 
+    #[error(
+        "{path} holds data that is not this node's in cluster {ours}. Nothing was changed. Put the right folder \
+         there, or move this one away so that the other replicas fill a new one."
+    )]
+    ForeignShard { path: PathBuf, ours: ClusterId },
+
     #[error("{0}")]
     NotAdmitted(String),
 

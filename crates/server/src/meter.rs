@@ -62,6 +62,11 @@ struct Window {
 }
 
 impl Readings {
+    /// Returns the readings of a further shard. It adds to the same totals, but takes its own slowest sample.
+    pub(crate) fn for_shard(&self) -> Readings {
+        Readings { totals: self.totals.clone(), slowest: Arc::default() }
+    }
+
     pub fn traffic(&self, now: Instant) -> Traffic {
         let mut totals = self.lock();
         totals.forget_old(now);

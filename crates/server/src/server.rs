@@ -3,9 +3,11 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use mio::net::TcpListener;
 use rightlink_access::Credentials;
+use rightlink_protocol::admin::ShardOffer;
 use rightlink_protocol::roster::Applicant;
 use rightlink_protocol::{ClusterId, Start};
 use rightlink_wire::Address;
@@ -13,7 +15,7 @@ use rightlink_wire::Address;
 use crate::identity::directory::{Contents, Directory};
 use crate::identity::join::Joiner;
 use crate::identity::waiting::Waiting;
-use crate::identity::{directory, fork, seeds};
+use crate::identity::{directory, fork, seeds, shard_folders};
 use crate::meter::Readings;
 use crate::net::address;
 use crate::net::cert_reloader::Sentry;
@@ -21,10 +23,11 @@ use crate::net::clients::{Clients, IoThreads};
 use crate::net::format::StatedFormat;
 use crate::net::listener::{Door, Rooms};
 use crate::net::naming::Naming;
-use crate::runtime::driver::{Driver, Host, Phase};
+use crate::runtime::driver::{Driver, Host, Node, Phase};
 use crate::runtime::mailbox::{EventLoop, Mailbox, Worker};
-use crate::runtime::member::Memory;
+use crate::runtime::memory::Memory;
 use crate::runtime::notice::Notice;
+use crate::runtime::shards::Shards;
 use crate::{ServerError, Web};
 
 #[derive(Clone, Debug)]
@@ -47,7 +50,10 @@ pub struct Options {
     pub leave_cluster: Option<ClusterId>,
     /// Empty if the machine shares its fate with no other.
     pub zone: String,
+    /// For all the shards together.
     pub cache_mb: usize,
+    /// The least number of shards to run. Without it, a new node gets as many as suit it, and any other keeps those that it has.
+    pub shards: Option<usize>,
     /// Asked at every turn for a new reading of the memory in use. Without any, the cache never gives way.
     pub take_memory_reading: fn() -> Option<usize>,
     /// With these, everyone who calls or is called must show a certificate.
@@ -104,7 +110,7 @@ impl Server {
                 .map_err(|cause| ServerError::BadWatermarkDir { path: watermark_dir.clone(), cause })?;
         }
         let directory = Directory::lock(&options.dir)?;
-        let contents = directory.inspect(&address)?;
+        let contents = shard_folders::reconcile(&directory, &address, directory.inspect(&address)?)?;
         if options.watermark_dir.is_none() && cluster_of(&contents).is_none() {
             crate::identity::default_watermark::check(&options.dir).map_err(ServerError::NoWatermark)?;
         }
@@ -143,24 +149,36 @@ impl Server {
         let Server { host, contents, seeds, door } = self;
         let wait = |owner| {
             let seeds = seeds.clone();
-            let guard = host.sentry.as_ref().map(|sentry| sentry.guard.clone());
+            let guard = host.node.guard();
             guard.iter().for_each(|guard| guard.open_without_list());
-            let (applicant, cluster) = (host.me.clone(), Arc::new(OnceLock::clone(&host.cluster)));
+            let (applicant, cluster) = (host.me.clone(), Arc::new(OnceLock::clone(&host.node.cluster)));
             let joiner = Joiner { applicant, owner, cluster, seeds, guard, driver: host.notices.clone() };
-            Waiting::begin(joiner).map(Box::new).map_err(ServerError::while_trying_to("start a thread"))
+            let offer = ShardOffer {
+                wanted: host.node.shards.map(|shards| shards as u32),
+                cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
+                cache_mb: host.node.memory.cache_bytes as u64 >> 20,
+            };
+            Waiting::begin(joiner, offer)
+                .map(Box::new)
+                .map_err(ServerError::while_trying_to("start a thread"))
         };
-        let phase = match contents {
+        let (phase, shards) = match contents {
             Contents::Member(identity) => {
+                // First, so that all the disks are read at once.
+                let (shards, rosters) = Shards::restart(&host)?;
                 let mut member = host.start_member(*identity)?;
-                let guard = host.sentry.as_ref().map(|sentry| sentry.guard.clone());
-                member.ask_seeds(&seeds, guard, &host.notices);
-                Phase::Member(member)
+                // The first shard's disk may be from before they were admitted.
+                rosters
+                    .into_iter()
+                    .for_each(|roster| member.handle_seed_roster(Instant::now(), roster.into()));
+                member.ask_seeds(&seeds, host.node.guard(), &host.notices);
+                (Phase::Member(member), shards)
             }
-            Contents::Orphaned(owner) => Phase::Waiting(wait(Some(owner))?),
+            Contents::Orphaned(owner) => (Phase::Waiting(wait(Some(owner))?), Shards::default()),
             Contents::Drained(owner) => return host.erase(owner).map(|()| Ending::Stopped),
-            Contents::Empty => Phase::Waiting(wait(None)?),
+            Contents::Empty => (Phase::Waiting(wait(None)?), Shards::default()),
         };
-        let mut driver = Driver::new(host, phase);
+        let mut driver = Driver::new(host, phase, shards);
         let result = driver.run();
         // First, so that peers who see their links close are refused when they dial again.
         drop(door);
@@ -177,11 +195,7 @@ impl Server {
 
 /// Returns the cluster whose data the directory holds.
 fn cluster_of(contents: &Contents) -> Option<ClusterId> {
-    match contents {
-        Contents::Member(identity) => Some(identity.roster.cluster),
-        Contents::Orphaned(owner) | Contents::Drained(owner) => Some(owner.cluster),
-        Contents::Empty => None,
-    }
+    contents.owner().map(|owner| owner.cluster)
 }
 
 fn start_threads(
@@ -205,11 +219,13 @@ fn start_threads(
         // Callers are greeted before the disk is open. A format that cannot be read ends the start later.
         format.raise(directory.check_format(identity.owner()).unwrap_or_default());
     }
-    let naming = Naming::new(listener.local_addr()?, options.tls.is_some());
+    // Linux takes a call to the unspecified address for one to loopback.
+    let socket = listener.local_addr()?;
+    let naming = Naming::new(socket, options.tls.is_some());
     let rooms = Rooms {
         format: format.clone(),
         naming: naming.clone(),
-        clients: clients.entrances(),
+        clients: clients.exchange().clone(),
         driver: notices.clone(),
         web: options.web,
         readings: readings.clone(),
@@ -218,27 +234,19 @@ fn start_threads(
     // The number of I/O threads is already fitted to the machine.
     let tls = sentry.as_ref().map(|sentry| (&sentry.guard, io_threads.count().max(1)));
     let door = Door::open(listener, cluster.clone(), tls, rooms)?;
-    let memory = Memory {
-        cache_bytes: options.cache_mb.saturating_mul(1 << 20),
-        take_reading: options.take_memory_reading,
-    };
-    Ok((
-        Host {
-            me,
-            memory,
-            cluster,
-            format,
-            events,
-            notices,
-            clients,
-            readings,
-            naming,
-            directory,
-            sentry,
-            watermark_dir: options.watermark_dir,
-            trust_watermark: options.trust_watermark,
-            may_leave: options.leave_cluster,
-        },
-        door,
-    ))
+    let node = Arc::new(Node {
+        address: me.address.clone(),
+        socket,
+        dir: options.dir,
+        shards: options.shards,
+        memory: Memory::new(options.cache_mb.saturating_mul(1 << 20), options.take_memory_reading),
+        cluster,
+        format,
+        naming,
+        sentry,
+        watermark_dir: options.watermark_dir,
+        trust_watermark: options.trust_watermark,
+        may_leave: options.leave_cluster,
+    });
+    Ok((Host { me, shard: 0, node, events, notices, clients, readings, directory }, door))
 }

@@ -68,7 +68,8 @@ impl Chronicle {
             info!(event = "machines_heard", "this machine has missed no recovery, and votes again");
         }
         note_alarms(&before.ext.alarms, &after.ext.alarms);
-        let name = |id: MachineId| machine.roster().address_of(id).map_or(id.to_string(), |a| a.to_string());
+        let name =
+            |id: MachineId| machine.roster().node_address_of(id).map_or(id.to_string(), |a| a.to_string());
         let mut gone: BTreeMap<_, _> =
             before.replicas.iter().map(|replica| (replica.group, replica)).collect();
         for replica in &after.replicas {

@@ -6,6 +6,7 @@ use rightlink_protocol::admin::{
     AdminReply, AdminRequest, ContentsReport, MachineStatus, NodeReport, ProofStatus, ReplicaStatus,
 };
 use rightlink_tree::{Fences, GroupId, Key, Level};
+use rightlink_wire::shard_address;
 
 use crate::cluster::Cluster;
 
@@ -27,8 +28,8 @@ impl Group {
 }
 
 pub struct Census {
-    /// By node.
-    statuses: Vec<Result<MachineStatus>>,
+    /// By node, and then by shard.
+    statuses: Vec<Result<Vec<MachineStatus>>>,
 }
 
 impl Census {
@@ -49,7 +50,7 @@ impl Census {
     /// How many of these nodes have ever asked every group what it holds.
     pub fn surveyors_among(&self, nodes: &[usize]) -> usize {
         let statuses = nodes.iter().flat_map(|&node| &self.statuses[node]);
-        statuses.filter(|status| status.counters.surveys > 0).count()
+        statuses.filter(|shards| shards.iter().any(|status| status.counters.surveys > 0)).count()
     }
 
     /// Says what is amiss, unless every group serves and has all its replicas, each on a disk that it trusts.
@@ -79,18 +80,20 @@ impl Census {
     fn replicas(&self) -> impl Iterator<Item = (usize, &ReplicaStatus)> {
         let statuses = self.statuses.iter().enumerate();
         statuses.flat_map(|(node, status)| {
-            status.iter().flat_map(|status| &status.replicas).map(move |replica| (node, replica))
+            status.iter().flatten().flat_map(|status| &status.replicas).map(move |replica| (node, replica))
         })
     }
 
     fn node_of(&self, machine: MachineId) -> Option<usize> {
-        self.statuses.iter().position(|status| status.as_ref().is_ok_and(|status| status.machine == machine))
+        self.statuses
+            .iter()
+            .position(|status| status.iter().flatten().any(|status| status.machine == machine))
     }
 }
 
 /// Makes the node read all its leaves, since a page counts as damaged only once it has been read.
 pub fn require_readable(cluster: &Cluster, node: usize) -> Result<()> {
-    for ReplicaStatus { group, .. } in status(cluster, node)?.replicas {
+    for ReplicaStatus { group, .. } in status(cluster, node)?.into_iter().flat_map(|shard| shard.replicas) {
         ensure!(
             leaves(cluster, node, group)?.iter().all(|leaf| leaf.contents != ContentsReport::Unreadable),
             "node {node} cannot read a leaf of {group:?}"
@@ -101,10 +104,13 @@ pub fn require_readable(cluster: &Cluster, node: usize) -> Result<()> {
 
 /// All that the node's replica of the group has.
 pub fn leaves(cluster: &Cluster, node: usize, group: GroupId) -> Result<Vec<NodeReport>> {
+    let holds = |shard: &MachineStatus| shard.replicas.iter().any(|replica| replica.group == group);
+    let shard = status(cluster, node)?.iter().position(holds).context("the node has no such replica")?;
+    let address = shard_address(&cluster.local.address(node), shard);
     let (mut leaves, mut cursor) = (Vec::new(), Some(Key::first()));
     while let Some(from) = cursor {
         let request = AdminRequest::Nodes { group, level: Level::LEAF, keys: Fences::new(&from, None) };
-        let AdminReply::Nodes { nodes, next, .. } = cluster.ask(node, request)? else {
+        let AdminReply::Nodes { nodes, next, .. } = cluster.ask_at(&address, request)? else {
             bail!("node {node} does not list its leaves");
         };
         leaves.extend(nodes);
@@ -113,9 +119,13 @@ pub fn leaves(cluster: &Cluster, node: usize, group: GroupId) -> Result<Vec<Node
     Ok(leaves)
 }
 
-fn status(cluster: &Cluster, node: usize) -> Result<MachineStatus> {
-    match cluster.ask(node, AdminRequest::Status)? {
-        AdminReply::Status(status) => Ok(*status),
-        _ => bail!("node {node} is in no cluster"),
-    }
+fn status(cluster: &Cluster, node: usize) -> Result<Vec<MachineStatus>> {
+    let ask = |shard| {
+        let reply = cluster.ask_at(&shard_address(&cluster.local.address(node), shard), AdminRequest::Status);
+        match reply.with_context(|| format!("node {node}"))? {
+            AdminReply::Status(status) => Ok(*status),
+            _ => bail!("node {node} is in no cluster"),
+        }
+    };
+    (0..cluster.local.settings().shards.map_or(1, usize::from)).map(ask).collect()
 }

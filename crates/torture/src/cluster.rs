@@ -38,7 +38,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn create(
-        nodes: usize,
+        (nodes, shards): (usize, u16),
         hosts: Vec<Host>,
         secure: bool,
         trust_watermarks: bool,
@@ -55,6 +55,7 @@ impl Cluster {
             leaf_records,
             fanout,
             cache_mb,
+            shards: Some(shards),
             secure,
             watermark_dir: None,
             trust_watermarks,
@@ -165,10 +166,9 @@ impl Cluster {
         let roster = self.roster.borrow();
         let roster = roster.as_ref().context("the cluster was not founded")?;
         let machine = roster.machine_at(&self.local.address(node)).context("the node is not listed")?;
-        match rightlink_disk::mark_path(roster.cluster, machine).filter(|mark| mark.exists()) {
-            Some(mark) => Ok(fs::remove_file(mark)?),
-            None => Ok(()),
-        }
+        let marks =
+            roster.shards_of(machine).filter_map(|shard| rightlink_disk::mark_path(roster.cluster, shard));
+        Ok(marks.filter(|mark| mark.exists()).try_for_each(fs::remove_file)?)
     }
 
     /// The end of each node's log.

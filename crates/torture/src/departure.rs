@@ -18,14 +18,14 @@ pub fn have_replaced(node: usize, cluster: &Cluster, stopwatch: &Stopwatch) -> R
         let set = || run(cluster, &["set", "repair-after", &format!("{}s", span.as_secs())]);
         stopwatch.retry(RECOVERY_PATIENCE, set)
     };
-    let machine =
-        witness(node, cluster)?.machine_at(&cluster.local.address(node)).context("it is not listed")?;
+    let (roster, address) = (witness(node, cluster)?, cluster.local.address(node));
+    let shards = Vec::from_iter(roster.shards_of(roster.machine_at(&address).context("it is not listed")?));
     repair_after(Duration::from_secs(1))?;
     cluster.local.kill(&[node])?;
     let replaced = stopwatch.retry(RECOVERY_PATIENCE, || {
         for (group, entry) in witness(node, cluster)?.groups {
             ensure!(
-                is_roster_group(group) || entry.holders().all(|holder| holder != machine),
+                is_roster_group(group) || entry.holders().all(|holder| !shards.contains(&holder)),
                 "{group:?} is {entry:?}"
             );
         }

@@ -106,7 +106,7 @@ impl Disaster<'_> {
     /// Waits until every group with a majority has a leader, and returns the leaves of each.
     fn await_leaders(&self, spared: &[usize]) -> Result<Vec<Leaves>> {
         let roster = self.cluster.roster(spared[0])?;
-        let node_of = |machine: &_| self.cluster.local.node_at(roster.address_of(*machine)?);
+        let node_of = |machine: &_| self.cluster.local.node_at(roster.machines.get(machine)?.node());
         let mut lucky = roster.groups.clone();
         lucky.retain(|_, entry| {
             keeps_majority(&entry.members.iter().filter_map(node_of).collect::<Vec<_>>(), spared)

@@ -53,6 +53,9 @@ struct Args {
     seed: u64,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..=1000))]
     nodes: u16,
+    /// How many shards each node runs
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    shards: u16,
     /// Operations a second of the standard workload. The contended keys get half as many again
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(2..))]
     rate: u32,
@@ -126,7 +129,7 @@ fn set_up(args: &Args) -> Result<(Stopwatch, Cluster, Option<Network>)> {
     let hosts =
         |network: &Network| if args.disaster { network.hosts_in_zones(nodes) } else { network.hosts() };
     let cluster = Cluster::create(
-        nodes,
+        (nodes, args.shards),
         network.as_ref().map(hosts).unwrap_or_default(),
         args.secure,
         args.trust_watermarks,
@@ -191,15 +194,18 @@ impl Args {
         let index = if self.parcel_index { " --parcel-index" } else { "" };
         let watermarks = if self.trust_watermarks { " --trust-watermarks" } else { "" };
         let proxies = self.proxies.map_or(String::new(), |count| format!(" --proxies {count}"));
+        let shards = if self.shards > 1 { format!(" --shards {}", self.shards) } else { String::new() };
         format!(
-            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}{hot}{index}{watermarks}{proxies}"
+            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}{hot}{index}{watermarks}{proxies}{shards}"
         )
     }
 }
 
 #[test]
 fn the_command_that_replays_a_run_has_all_that_shaped_it() {
-    for flags in ["--faults kill --faults wipe --secure --hot", "--disaster", "--parcel-index --proxies 2"] {
+    for flags in
+        ["--faults kill --faults wipe --secure --hot", "--disaster", "--parcel-index --proxies 2 --shards 3"]
+    {
         let command = format!("rightlink-torture --duration 1m30s --seed 7 --nodes 21 --rate 100 {flags}");
         assert_eq!(Args::parse_from(command.split(' ')).replay(), command);
     }

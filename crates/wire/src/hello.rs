@@ -23,6 +23,8 @@ pub struct Hello {
     pub error: Option<String>,
     /// The client takes [reports of progress](crate::Response::progress).
     pub wants_progress: bool,
+    /// The shard that operators' requests on this connection are for.
+    pub shard: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +48,7 @@ impl Hello {
             error: None,
             wants_progress: false,
             is_adopted: false,
+            shard: 0,
         }
     }
 
@@ -75,6 +78,7 @@ impl Hello {
             error,
             wants_progress,
             is_adopted,
+            shard,
         } = self.clone();
         let oldest_version = Some(oldest).filter(|&oldest| oldest != version);
         let format = format.map(|Format { writes, reads }| proto::Format {
@@ -99,6 +103,7 @@ impl Hello {
                 error,
                 wants_progress,
                 is_adopted,
+                shard,
             },
         );
     }
@@ -114,6 +119,7 @@ impl Hello {
             error,
             wants_progress,
             is_adopted,
+            shard,
         } = frame::read_message(payload)?;
         let versions = Versions { oldest: oldest_version.unwrap_or(version), newest: version };
         let format = format.map(|f| Format {
@@ -122,6 +128,6 @@ impl Hello {
         });
         let peer =
             peer.map(|p| PeerHello { from: p.from, to: p.to, address: p.address.into(), start: p.start });
-        Ok(Hello { versions, format, cluster, peer, error, wants_progress, is_adopted })
+        Ok(Hello { versions, format, cluster, peer, error, wants_progress, is_adopted, shard })
     }
 }

@@ -119,8 +119,9 @@ pub async fn run(target: &Target, args: Args) -> Result {
     if unreadable {
         let (census, copies) = require_lost(target, &range, in_handoff, &without).await?;
         let [holders, laggards]: [Vec<_>; 2] = [copies.holders, copies.laggards]
-            .map(|machines| machines.into_iter().map(|machine| census.address(machine)).collect());
-        let without_laggards = laggards.iter().all(|laggard| without.contains(laggard));
+            .map(|machines| machines.into_iter().map(|machine| census.shard_address(machine)).collect());
+        let without_laggards =
+            laggards.iter().all(|laggard| without.contains(&rightlink_wire::node_address(laggard).into()));
         let allowed = recovery::Consent { without_laggards, doubtful };
         let procedure = Procedure::revert_leaves(copies.group, range, holders, laggards, allowed);
         let mut driver = accept_loss::Driver::new(procedure);

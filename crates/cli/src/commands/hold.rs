@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use rightlink_census::fleet::{Reply, for_each};
+use rightlink_census::words::distinct;
 use rightlink_census::{Census, Fleet};
 use rightlink_client::Error;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore};
+use rightlink_wire::node_address;
 
 use crate::failure::{Exit, Result};
 use crate::output::{count, list, note};
@@ -58,12 +60,12 @@ pub async fn run(target: &Target, args: Args) -> Result {
         {
             return Err(error.clone().into());
         }
-        let (names, reason) = (list(missed.iter().map(|(at, _)| at)), error.reason());
+        let (names, reason) = (list(distinct(missed.iter().map(|(at, _)| node_address(at)))), error.reason());
         return Err(
             Exit::Unknown.because(format!("not confirmed by {names}: {reason}. Any others were told."))
         );
     }
-    note(format!("Told {}.", count(addresses.len(), "machine")));
+    note(format!("Told {}.", count(roster.node_count(), "machine")));
     Ok(())
 }
 

@@ -34,7 +34,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
     }
     let roster = founding::found(&fleet, args.shape, TIME_TO_APPLY).await?;
     for_each(fleet.seeds().chunks(1), |seed| fleet.await_any(seed)).await;
-    let founders: Vec<_> = roster.machines.values().map(|entry| entry.address.clone()).collect();
+    let founders: Vec<_> = roster.nodes().map(|(_, entry)| entry.address.clone()).collect();
     let census = wait::until_serving(&fleet, &founders, || Ok(())).await.map_err(|failure| {
         Exit::Unknown.because(format!("cluster {} is founded, but {}", roster.cluster, failure.message))
     })?;

@@ -59,6 +59,9 @@ struct Wishes {
     /// Each node's memory for leaves, in MiB
     #[arg(long, value_name = "M", value_parser = clap::value_parser!(u64).range(1..=1 << 24))]
     cache_mb: Option<u64>,
+    /// How many protocol threads each node runs [default: what suits its share of the cores]
+    #[arg(long, value_name = "N", value_parser = super::node::shard_count())]
+    shards: Option<u16>,
     /// Node I keeps its watermark in W/node-I/ [default: D/watermarks]
     #[arg(long, value_name = "W", value_parser = absolute_path)]
     watermark_dir: Option<PathBuf>,
@@ -113,6 +116,7 @@ async fn up(
             leaf_records: None,
             fanout: None,
             cache_mb: None,
+            shards: None,
             secure: false,
             watermark_dir: None,
             trust_watermarks: false,
@@ -151,6 +155,7 @@ impl Wishes {
             leaf_records: self.shape.leaf_records.or(settings.leaf_records),
             fanout: self.shape.fanout.or(settings.fanout),
             cache_mb: self.cache_mb.or(settings.cache_mb),
+            shards: self.shards.or(settings.shards),
             secure: self.secure || settings.secure,
             watermark_dir: self.watermark_dir.clone().or(settings.watermark_dir.clone()),
             trust_watermarks: self.trust_watermarks || settings.trust_watermarks,

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use rightlink_access::Credentials;
 use rightlink_client::ClusterId;
 use rightlink_gateway::Gateway;
+use rightlink_protocol::roster::MAX_SHARDS;
 use rightlink_server::{LogFormat, Options, Web};
 use rightlink_wire::{is_host, parse_address, split_list};
 
@@ -48,6 +49,10 @@ pub struct Args {
     /// Memory for leaves, in MiB. The node takes up to 256 more. The data may be about 30 times larger
     #[arg(long, value_name = "M", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     cache_mb: u32,
+    /// How many protocol threads to run. Each holds an equal share of the cluster's data, so a restart can raise the number
+    /// but not lower it [default: what the directory has; in a new cluster what suits the cores; else what the other nodes have]
+    #[arg(long, value_name = "N", value_parser = shard_count())]
+    shards: Option<u16>,
     /// Listen beyond loopback without TLS. Whoever can reach the port may then do anything
     #[arg(long)]
     insecure: bool,
@@ -74,6 +79,7 @@ pub fn run(
         leave_cluster,
         zone,
         cache_mb,
+        shards,
         insecure,
         console_hosts,
         require_cluster_id,
@@ -93,6 +99,7 @@ pub fn run(
         leave_cluster,
         zone,
         cache_mb,
+        shards: shards.map(usize::from),
         take_memory_reading: crate::memory::take_reading,
         tls: None,
         insecure,
@@ -113,6 +120,11 @@ pub fn run(
     }
     rightlink_server::run(options, if log_json { LogFormat::Json } else { LogFormat::Text })
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
+}
+
+/// Reads `--shards`.
+pub fn shard_count() -> clap::builder::RangedI64ValueParser<u16> {
+    clap::value_parser!(u16).range(1..=MAX_SHARDS as i64)
 }
 
 /// Reads the lists of `--console-hosts`.

@@ -13,7 +13,7 @@ use rightlink_protocol::recovery::{RecoveryReply, RecoveryRequest, Remnant};
 use rightlink_tree::{Fences, GroupId, Key, RowsBuilder, Version};
 use rightlink_wire::Address;
 
-use super::vouch::identify;
+use super::vouch::{ask_status, identify, with_further_shards};
 use crate::archive::{Archive, Entry, Listed, Manifest, Origin, PART_BYTES, Part};
 use crate::failure::{Exit, Failure, Result, partway, unexpected};
 use crate::output::{self, count, list, note};
@@ -49,12 +49,13 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     let census = Census::take(&fleet).await?;
     // A name may lead to another machine the next time, which would then drop a replica that was not saved. So everything
     // goes over one connection, and the command ends if that is lost.
-    let mut connection = fleet.connect(&machine);
-    let AdminReply::Status(status) = connection.call(AdminRequest::Status).await? else {
-        return Err(unexpected(&machine));
-    };
-    let name = identify(&machine, status.machine, &census)?;
-    let others: Vec<_> = groups.iter().filter(|group| !status.unsalvaged.contains(group)).collect();
+    let first = ask_status(&fleet, &machine).await?;
+    let name = identify(&machine, first.0.machine, &census)?;
+    let mut shards = with_further_shards(first, &fleet, &census).await?;
+    let others: Vec<_> = groups
+        .iter()
+        .filter(|group| !shards.iter().any(|(status, _)| status.unsalvaged.contains(group)))
+        .collect();
     if !others.is_empty() {
         return Err(Exit::Refused
             .because(format!("{name} keeps no unsalvaged replica of group {}.", list(others)))
@@ -62,11 +63,12 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     }
     let origin = Origin { cluster: census.roster.cluster, began: SystemTime::now(), retention: None };
     for (done, &group) in groups.iter().enumerate() {
+        let keeper = shards.iter_mut().find(|(status, _)| status.unsalvaged.contains(&group));
+        let (status, connection) = keeper.expect("some shard keeps each of the groups");
         if let Some(dir) = &save {
             let listed = status.replicas.iter().find(|replica| replica.group == group);
             let last_logged = listed.ok_or_else(|| unexpected(&machine))?.last_logged;
-            let mut replica =
-                Replica { connection: &mut connection, group, last_logged, patience: target.timeout };
+            let mut replica = Replica { connection, group, last_logged, patience: target.timeout };
             let dir = dir.join(format!("group-{group}-of-{}", status.machine));
             let kept =
                 |failure: Failure| failure.and(&format!("{name} still keeps its replica of group {group}."));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
-use rightlink_census::{Census, Presence, diagnosis, total};
+use rightlink_census::{Census, Presence, diagnosis, sum_counters, total};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::ReplicaStatus;
 use rightlink_protocol::roster::Stage;
@@ -40,6 +40,7 @@ fn to_json(census: &Census) -> Value {
             "records": sum(|replica| replica.records),
             "bytes": sum(|replica| replica.bytes),
             "zone": census.roster.machines[&machine].zone,
+            "shards": census.roster.shards_of(machine).count(),
             "draining": census.roster.is_draining(machine),
             "replicas": sum(|_| 1),
             "leads": sum(|replica| replica.serving.into()),
@@ -52,7 +53,7 @@ fn to_json(census: &Census) -> Value {
             "watermark": presence.status().map(|status| status.watermark != WatermarkPlace::Nowhere),
             "cache_bytes": presence.status().map(|status| status.cache_bytes),
             "metadata": presence.status().map(|status| status.metadata),
-            "counters": presence.status().map(|status| &status.counters),
+            "counters": presence.status().map(|_| sum_counters(census.roster.shards_of(machine).filter_map(|shard| census.status(shard)))),
         })
     };
     let details = groups.iter().map(|group| {
@@ -67,11 +68,11 @@ fn to_json(census: &Census) -> Value {
         })
     });
     json!({
-        "nodes_up": census.up().count(),
+        "nodes_up": census.nodes_up(),
         "groups": groups.len(),
         "groups_unavailable": groups.iter().filter(|group| group.is_unavailable()).count(),
         "groups_under_replicated": groups.iter().filter(|group| group.is_under_replicated()).count(),
-        "nodes": census.machines.iter().map(node).collect::<Vec<_>>(),
+        "nodes": census.nodes().iter().map(node).collect::<Vec<_>>(),
         "cluster": census.roster.cluster.to_string(),
         "records": census.records(),
         "repair_after_ms": census.roster.settings.repair_after.as_millis() as u64,
@@ -97,7 +98,7 @@ fn summary(census: &Census) -> String {
             0 if view.refused.is_empty() => "and no group could be tried".into(),
             serving => format!("{serving} of {} seen serving", count(groups.len(), "group")),
         };
-        let machines = count(census.machines.len(), "machine");
+        let machines = count(census.roster.node_count(), "machine");
         return format!(
             "Cluster {}: {machines} out of reach, {tried} through {}.",
             census.roster.cluster, view.address
@@ -106,8 +107,8 @@ fn summary(census: &Census) -> String {
     format!(
         "Cluster {}: {} of {} up, {} of {} serving, {}.",
         census.roster.cluster,
-        census.up().count(),
-        count(census.machines.len(), "machine"),
+        census.nodes_up(),
+        count(census.roster.node_count(), "machine"),
         groups.iter().filter(|group| group.leader().is_some()).count(),
         count(groups.len(), "group"),
         count(census.records(), "record"),
@@ -133,7 +134,8 @@ fn to_text(census: &Census) -> String {
 fn machine_table(census: &Census) -> String {
     let header = ["ADDRESS", "STATE", "REPLICAS", "LEADS", "RECORDS", "DATA", "REQUESTS/S", "ZONE"];
     let mut rows = vec![header.map(String::from)];
-    for (entry, presence) in census.roster.machines.values().zip(census.machines.values()) {
+    for (machine, presence) in &census.nodes() {
+        let entry = &census.roster.machines[machine];
         let state = match presence {
             Presence::Up(_) if entry.draining => "draining",
             Presence::Up(_) => "up",

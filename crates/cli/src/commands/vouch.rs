@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use rightlink_census::diagnosis::{self, Advice};
 use rightlink_census::words::{count, list};
-use rightlink_census::{Census, Fleet};
+use rightlink_census::{Census, Fleet, merge};
 use rightlink_client::AdminConnection;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
-use rightlink_wire::Address;
+use rightlink_wire::{Address, shard_address, split_shard};
 
 use crate::failure::{Exit, Result, partway, unexpected};
 use crate::output::note;
@@ -59,8 +59,10 @@ pub async fn run(target: &Target, args: Args) -> Result {
             .and("Nothing was changed. See `rightlink status`."));
     }
     let stopped = stopped_groups(&census);
-    for (done, (name, mut connection)) in unproven.into_iter().enumerate() {
-        connection.call(AdminRequest::Vouch).await.map_err(|error| partway(done, error))?;
+    for (done, (name, shards)) in unproven.into_iter().enumerate() {
+        for (shards_done, mut shard) in shards.into_iter().enumerate() {
+            shard.call(AdminRequest::Vouch).await.map_err(|error| partway(done + shards_done, error))?;
+        }
         note(format!("Vouched for the disk of {name}."));
     }
     await_service(&fleet, &stopped, target.timeout).await
@@ -70,25 +72,60 @@ pub async fn run(target: &Target, args: Args) -> Result {
 /// that a mistyped address is found before any machine has been vouched for.
 ///
 /// The word must go over the connection that is returned, since a name may lead to another machine the next time.
-async fn unproven_machines(fleet: &Fleet) -> Result<(Census, Vec<(String, AdminConnection)>)> {
+async fn unproven_machines(fleet: &Fleet) -> Result<(Census, Vec<(String, Vec<AdminConnection>)>)> {
     fleet.bind().await?;
     let mut answers = Vec::new();
     for address in fleet.seeds() {
-        let mut connection = fleet.connect(address);
-        let AdminReply::Status(status) = connection.call(AdminRequest::Status).await? else {
-            return Err(unexpected(address));
-        };
-        answers.push((status, connection));
+        answers.push(ask_status(fleet, address).await?);
     }
     let (census, mut unproven) = (Census::take(fleet).await?, Vec::new());
-    for (status, connection) in answers {
-        let name = identify(connection.address(), status.machine, &census)?;
-        match reason_not_to_vouch(&status).filter(|_| !census.awaits_word_for_roster(status.machine)) {
+    for first in answers {
+        let name = identify(first.1.address(), first.0.machine, &census)?;
+        let shards = with_further_shards(first, fleet, &census).await?;
+        let reason = reason_not_to_vouch(&merge(shards.iter().map(|(status, _)| &**status)));
+        let is_helped = |status: &MachineStatus| {
+            reason_not_to_vouch(status).is_none() || census.awaits_word_for_roster(status.machine)
+        };
+        let helped =
+            Vec::from_iter(shards.into_iter().filter(|(status, _)| is_helped(status)).map(|shard| shard.1));
+        match reason.filter(|_| helped.is_empty()) {
             Some(reason) => note(format!("The disk of {name} {reason}.")),
-            None => unproven.push((name, connection)),
+            None => unproven.push((name, helped)),
         }
     }
     Ok((census, unproven))
+}
+
+/// What a shard has said of itself, and the connection on which it did.
+pub(super) type Answer = (Box<MachineStatus>, AdminConnection);
+
+pub(super) async fn ask_status(fleet: &Fleet, address: &str) -> Result<Answer> {
+    let mut connection = fleet.connect(address);
+    match connection.call(AdminRequest::Status).await? {
+        AdminReply::Status(status) => Ok((status, connection)),
+        _ => Err(unexpected(address)),
+    }
+}
+
+/// Asks the other shards of a node, by the name at which its `first` has answered.
+pub(super) async fn with_further_shards(
+    first: Answer,
+    fleet: &Fleet,
+    census: &Census,
+) -> Result<Vec<Answer>> {
+    let (node, machine) = (first.1.address().to_owned(), first.0.machine);
+    let mut shards = vec![first];
+    for further in census.shards_of(machine).filter(|&shard| shard != machine) {
+        let answer =
+            ask_status(fleet, &shard_address(&node, split_shard(&census.shard_address(further)).1)).await?;
+        if answer.0.machine != further {
+            return Err(
+                Exit::Refused.because(format!("{node} leads to several machines. Nothing was changed."))
+            );
+        }
+        shards.push(answer);
+    }
+    Ok(shards)
 }
 
 /// Returns the name by which to speak of the machine that answered at `address`. It fails if that is the address of

@@ -42,6 +42,7 @@ mod receipts;
 mod recovery;
 mod repair;
 mod settings;
+mod shards;
 mod slow_links;
 mod split_storm;
 mod support;

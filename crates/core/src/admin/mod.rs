@@ -8,6 +8,7 @@ mod naming;
 mod nodes;
 mod receipts;
 pub mod recovery;
+mod shards;
 mod status;
 pub mod traffic;
 mod upgrade;
@@ -25,6 +26,7 @@ pub use self::nodes::{
     ContentsReport, CopyReport, FactSum, NodeCounts, NodeReport, NodeReportExt, Stretch, Summary,
 };
 pub use self::receipts::ReceiptAlarms;
+pub use self::shards::ShardOffer;
 pub use self::status::*;
 pub use self::upgrade::{UpgradeRequest, UpgradeStatus};
 use crate::admin::recovery::{GroupRequest, Listing, RecoveryReply, RecoveryRequest};
@@ -119,6 +121,8 @@ pub enum AdminRequest {
         level: Level,
         pages: Vec<Fences>,
     },
+    /// How many shards a waiting node wants, or could use.
+    Shards,
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -202,6 +206,7 @@ pub enum AdminReply {
         next: Option<Key>,
     },
     RunDigests(Vec<u64>),
+    Shards(ShardOffer),
 }
 
 impl AdminRequest {
@@ -214,6 +219,7 @@ impl AdminRequest {
             self,
             AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
                 | AdminRequest::AwaitQuorum(_)
+                | AdminRequest::Shards
                 | AdminRequest::Summary { .. }
                 | AdminRequest::RunDigests { .. }
                 | AdminRequest::Upgrade(UpgradeRequest::Status)

@@ -14,7 +14,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use rightlink_census::{counters_by_name, is_sound};
+use rightlink_census::{is_sound, sum_counters};
 use rightlink_protocol::Condition;
 use rightlink_protocol::admin::ReplicaStatus;
 use rightlink_protocol::roster::Stage;
@@ -83,7 +83,7 @@ impl Collector for Scrape {
         page.machine(member)?;
         page.replicas(member)?;
         page.traffic(&member.status.traffic)?;
-        counters_by_name(&member.status.counters).try_for_each(|(name, count)| {
+        sum_counters(&*member.shards).into_iter().try_for_each(|(name, count)| {
             let help = format!("This machine's count of {}", name.replace('_', " "));
             page.counter(&name, &help, count)
         })
@@ -114,7 +114,7 @@ impl Page<'_> {
         )
     }
 
-    fn machine(&mut self, Member { status, roster }: &Member) -> fmt::Result {
+    fn machine(&mut self, Member { status, roster, .. }: &Member) -> fmt::Result {
         let identity = [
             ("cluster", roster.cluster.to_string()),
             ("machine", status.machine.to_string()),
@@ -126,7 +126,7 @@ impl Page<'_> {
             .encode_gauge(&1_u64)?;
         let groups = roster.groups.values().filter(|entry| entry.stage != Stage::Unborn).count();
         self.gauge("cluster_groups", "Groups in the roster, its own included", groups as f64)?;
-        self.gauge("cluster_machines", "Machines in the roster", roster.machines.len() as f64)?;
+        self.gauge("cluster_machines", "Machines in the roster", roster.node_count() as f64)?;
         if let Some(time) = roster.ext.backed_up {
             let help = "The newest backup has every write from before this time, in seconds since 1970";
             self.gauge("backup_complete_to_seconds", help, time.since_1970().as_secs_f64())?;
@@ -186,7 +186,9 @@ impl Page<'_> {
         };
         gauge("serving", "Whether it leads its group and has a majority", &|r| r.serving.into())?;
         gauge("sound", "Whether it counts toward a majority", &|r| {
-            (is_sound(member.status.machine, r) && r.hears_leader).into()
+            (member.seats().any(|(shard, seat)| seat.group == r.group && is_sound(shard, r))
+                && r.hears_leader)
+                .into()
         })?;
         gauge("voters", "The voters of its group", &|r| r.voters.len() as u64)?;
         gauge(

@@ -12,5 +12,5 @@ use crate::gateway::Store;
 pub async fn serve(State(store): State<Store>) -> Result<Json<Value>, Problem> {
     let target =
         |entry: &MachineEntry| json!({ "targets": [entry.address], "labels": { "zone": entry.zone } });
-    Ok(Json(require_member(&store).await?.roster.machines.values().map(target).collect()))
+    Ok(Json(require_member(&store).await?.roster.nodes().map(|(_, entry)| target(entry)).collect()))
 }

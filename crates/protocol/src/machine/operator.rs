@@ -158,6 +158,7 @@ impl Machine {
             AdminRequest::Found(_)
             | AdminRequest::Draft(_)
             | AdminRequest::Seeds
+            | AdminRequest::Shards
             | AdminRequest::Callers
             | AdminRequest::Drafts => {
                 return Err(invalid(format!("this machine already belongs to cluster {}", roster.cluster)));

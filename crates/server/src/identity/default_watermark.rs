@@ -26,9 +26,16 @@ const SYSTEM_DIR: &str = "/var/lib/rightlink-watermark";
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// Returns the watermark's file. A machine that can keep none must not start.
-pub fn file(owner: Owner, data_folder: &Path) -> io::Result<PathBuf> {
+pub fn file(owner: Owner, data_folder: &Path, node_dir: &Path) -> io::Result<PathBuf> {
     let linked = rightlink_disk::linked_watermark(data_folder).map_err(at(data_folder))?;
-    choose(linked.as_deref().and_then(Path::parent), &dirs(), owner, data_folder)
+    let mut dirs = dirs();
+    if data_dir_of(data_folder) != node_dir {
+        // A further shard's watermark must be outside the whole node's directory.
+        dirs.retain(|dir| {
+            !resolve_watermark_dir(dir, node_dir).is_err_and(|error| shows_unfit_place(&error))
+        });
+    }
+    choose(linked.as_deref().and_then(Path::parent), &dirs, owner, data_folder)
 }
 
 /// Fails unless a machine that has no watermark yet could begin one.

@@ -1,4 +1,6 @@
 //! The data directory, which holds an `identity` file and one folder, `data-CLUSTER-MACHINE`, for the disk.
+//!
+//! Those are the first shard's. Each further one has a directory of the same kind within it, `shard-N`.
 
 use std::fs::{self, File};
 use std::io;
@@ -7,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use rightlink_disk::DiskError;
 use rightlink_disk::fs::{FileSystem, OsFs, create_dir_durably, read_whole, replace_durably};
+use rightlink_protocol::roster::MAX_SHARDS;
 use rightlink_protocol::{Format, Start};
 use rightlink_wire::{Address, FORMAT};
 use rustix::fs::{FlockOperation, flock};
@@ -24,6 +27,7 @@ const IDENTITY_DRAFT: &str = "identity.new";
 const DRAINED: &str = ".drained";
 /// One with this ending says that the folder is only a [draft](crate::identity::draft).
 const DRAFT: &str = ".draft";
+const SHARD: &str = "shard-";
 /// Lists the latest starts that asked to join from this directory, until its first batch is logged.
 const APPLICATIONS: &str = "applications";
 const APPLICATIONS_DRAFT: &str = "applications.new";
@@ -47,6 +51,21 @@ pub enum Contents {
     Drained(Owner),
 }
 
+impl Contents {
+    /// Returns whose data the directory holds.
+    pub fn owner(&self) -> Option<Owner> {
+        match self {
+            Contents::Member(identity) => Some(identity.owner()),
+            Contents::Orphaned(owner) | Contents::Drained(owner) => Some(*owner),
+            Contents::Empty => None,
+        }
+    }
+
+    pub fn identity(&self) -> Option<&Identity> {
+        if let Contents::Member(identity) = self { Some(identity) } else { None }
+    }
+}
+
 impl Directory {
     /// Creates the directory if there is none.
     pub fn lock(path: &Path) -> Result<Directory, ServerError> {
@@ -57,6 +76,21 @@ impl Directory {
             Err(Errno::WOULDBLOCK) => Err(ServerError::Locked(path.to_owned())),
             Err(other) => Err(bad(other.into())),
         }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Locks the directory of a further shard, and creates it if there is none.
+    pub fn lock_shard(&self, shard: usize) -> Result<Directory, ServerError> {
+        self.check_in_place().map_err(ServerError::while_trying_to("create a shard's folder"))?;
+        Directory::lock(&self.path.join(format!("{SHARD}{shard}")))
+    }
+
+    /// Returns the numbers of the further shards that have directories.
+    pub fn shards(&self) -> Result<Vec<usize>, ServerError> {
+        Ok(self.entries()?.iter().filter_map(|entry| shard_of_folder(entry)).collect())
     }
 
     /// Says what the directory holds, if a machine at this address may use it.
@@ -144,7 +178,7 @@ impl Directory {
         for entry in self.entries()? {
             match (Owner::of_folder(&entry), found) {
                 (Some(owner), None) => found = Some(owner),
-                _ if EXPECTED_ENTRIES.contains(&entry.as_str()) => {}
+                _ if EXPECTED_ENTRIES.contains(&entry.as_str()) || shard_of_folder(&entry).is_some() => {}
                 _ => return Err(ServerError::NotOurs { path: self.path.clone(), entry }),
             }
         }
@@ -157,21 +191,27 @@ impl Directory {
 
     /// Gives the data folder its new name, if the identity has changed in a fork since the last start.
     pub fn follow_fork(&self, identity: &Identity) -> io::Result<()> {
+        let Some(earlier) = self.folder_before_fork(identity)? else { return Ok(()) };
+        self.check_in_place()?;
+        fs::rename(earlier, self.path.join(identity.owner().folder_name()))?;
+        self.locked.sync_all()
+    }
+
+    /// Returns the data folder, if it has yet to get the name that a fork has given it.
+    pub fn folder_before_fork(&self, identity: &Identity) -> io::Result<Option<PathBuf>> {
         let (owner, path) = (identity.owner(), |owner: Owner| self.path.join(owner.folder_name()));
         if identity.roster.forked_from().is_none() || path(owner).try_exists()? {
-            return Ok(());
+            return Ok(None);
         }
         for entry in fs::read_dir(&self.path)? {
             let earlier = entry?.file_name().to_str().and_then(Owner::of_folder);
             if let Some(earlier) = earlier.filter(|earlier| earlier.machine == owner.machine)
                 && !self.drafts()?.contains(&earlier)
             {
-                self.check_in_place()?;
-                fs::rename(path(earlier), path(owner))?;
-                return self.locked.sync_all();
+                return Ok(Some(path(earlier)));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns the data's format, and fails if this release cannot read that. Call it before anything is written for `owner`.
@@ -292,6 +332,11 @@ impl Directory {
         create_dir_durably(&OsFs, &path)?;
         Ok(path)
     }
+}
+
+/// Returns the further shard whose directory has this name.
+pub fn shard_of_folder(name: &str) -> Option<usize> {
+    (1..MAX_SHARDS).find(|shard| name.strip_prefix(SHARD) == Some(&shard.to_string()))
 }
 
 /// Returns the absolute path of the watermark's directory, unless a copy of the data directory would include it.

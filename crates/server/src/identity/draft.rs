@@ -9,27 +9,49 @@
 use std::sync::mpsc;
 
 use rightlink_disk::Disk;
+use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::{DiskEvent, DiskRequest};
-use rightlink_protocol::{Config, Effect, Machine, Time};
+use rightlink_protocol::{Config, Effect, Machine, Start, Time};
 
 use crate::ServerError;
+use crate::identity::directory::Directory;
 use crate::identity::file::Identity;
 use crate::runtime::driver::Host;
 use crate::runtime::member::locate_marks;
 
-/// Blocks until the draft is synced. The machine that writes it sends nothing, and is then dropped.
-pub fn write(identity: Identity, host: &Host) -> Result<(), ServerError> {
-    let folder = host.directory.begin_draft(identity.owner());
+/// Blocks until each of the node's shards has synced its draft.
+pub fn write(roster: &Roster, host: &Host) -> Result<(), ServerError> {
+    roster.shards_at(&host.me.address).try_for_each(|(machine, entry)| {
+        let further =
+            (!entry.is_first_shard()).then(|| host.directory.lock_shard(entry.shard())).transpose()?;
+        let identity = Identity { machine, address: entry.address.clone(), roster: roster.clone() };
+        write_one(
+            identity,
+            host.me.shard(entry.shard()).start,
+            further.as_ref().unwrap_or(&host.directory),
+            host,
+        )
+    })
+}
+
+/// The machine that writes the draft sends nothing, and is then dropped.
+fn write_one(
+    identity: Identity,
+    start: Start,
+    directory: &Directory,
+    host: &Host,
+) -> Result<(), ServerError> {
+    let folder = directory.begin_draft(identity.owner());
     let folder = folder.map_err(ServerError::while_trying_to("create the data folder"))?;
-    let (_mark_lock, options) = locate_marks(identity.owner(), &folder, host.watermark_dir.as_deref())?;
+    let (_mark_lock, options) = locate_marks(identity.owner(), &folder, &host.node)?;
     let (sender, events) = mpsc::channel();
     let (disk, recovered) = Disk::open(&folder, options, move |event| drop(sender.send(event)))?;
     disk.raise_format(identity.roster.format())?;
     let config = Config {
         me: identity.machine,
-        start: host.me.start,
+        start,
         roster: identity.roster,
-        cache_bytes: host.memory.cache_bytes,
+        cache_bytes: host.node.memory.cache_bytes,
         limits: Default::default(),
     };
     let mut effects = Vec::new();

@@ -45,11 +45,15 @@ pub fn answer_as_spare(op: &Op, host: &Host) -> Option<Answer> {
     let refusal = |reason: &str| Answer::Reply(Outcome::failed(FailureKind::Invalid, reason));
     Some(match request {
         ForkRequest::Inspect => {
-            let own =
-                Candidate { applicant: host.me.clone(), may_leave: host.may_leave, member: None, edition: 0 };
+            let own = Candidate {
+                applicant: host.me.clone(),
+                may_leave: host.node.may_leave,
+                member: None,
+                edition: 0,
+            };
             Answer::Reply(AdminReply::Recovery(RecoveryReply::Candidate(Box::new(own))).into())
         }
-        ForkRequest::Enter(claim) if host.may_leave.is_some_and(|old| claim.begins_fork_of(old)) => {
+        ForkRequest::Enter(claim) if host.node.may_leave.is_some_and(|old| claim.begins_fork_of(old)) => {
             match Identity::within(*claim, &host.me.address) {
                 Some(identity) => Answer::Found(Box::new(identity)),
                 None => refusal("the new cluster does not list this machine"),

@@ -9,4 +9,5 @@ pub(crate) mod join;
 pub(crate) mod mark_lock;
 pub(crate) mod proof_log;
 pub(crate) mod seeds;
+pub(crate) mod shard_folders;
 pub(crate) mod waiting;

@@ -23,9 +23,10 @@ pub fn report_missing_mark(machine: &mut Machine, path: Option<&Path>) {
 /// Warns that a start after this stop may need an operator, if a member of one of the machine's groups is away.
 pub fn warn_of_stop(machine: &Machine, me: MachineId) {
     let roster = machine.roster();
-    let absent = machine.absent_witnesses().into_iter().filter_map(|id| Some(&**roster.address_of(id)?));
+    let absent =
+        machine.absent_witnesses().into_iter().filter_map(|id| Some(roster.machines.get(&id)?.node()));
     let absent: Vec<&str> = absent.collect();
-    if let Some(own) = roster.address_of(me).filter(|_| !absent.is_empty()) {
+    if let Some(own) = roster.node_address_of(me).filter(|_| !absent.is_empty()) {
         tracing::warn!(
             event = "stopping_beside_absent_member",
             "this machine shares groups with {}, which cannot report now. If this computer reboots, those groups will go \

@@ -6,7 +6,7 @@ use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, ShardOffer};
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClusterId, codec};
 use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
@@ -29,6 +29,7 @@ pub struct Waiting {
     /// The cluster that it has begun to enter, by applying to it or by founding it.
     chosen: Arc<OnceLock<ClusterId>>,
     seeds: Vec<Address>,
+    offer: ShardOffer,
     /// The cluster for which this process last wrote a draft.
     drafted: Option<ClusterId>,
     applicants: BTreeMap<Address, (Applicant, Instant)>,
@@ -46,7 +47,7 @@ pub enum Answer {
 }
 
 impl Waiting {
-    pub fn begin(joiner: Joiner) -> io::Result<Waiting> {
+    pub fn begin(joiner: Joiner, offer: ShardOffer) -> io::Result<Waiting> {
         match joiner.owner {
             None => {
                 tracing::info!(event = "waiting", address = %joiner.applicant.address, "waiting to join a cluster or found one")
@@ -63,6 +64,7 @@ impl Waiting {
             cluster: joiner.cluster.get().copied(),
             chosen: joiner.cluster.clone(),
             seeds: joiner.seeds.clone(),
+            offer,
             drafted: None,
             applicants: BTreeMap::new(),
             callers: VecDeque::new(),
@@ -75,7 +77,7 @@ impl Waiting {
         let drafted = drafts.find(|&cluster| cluster == caller.cluster);
         // If the joiner has its hands full, this caller will call again.
         let _ = self.joiner.try_send(Invitation { from: caller.hello.address.clone(), drafted });
-        self.callers.retain(|earlier| earlier.hello.address != caller.hello.address);
+        self.callers.retain(|earlier| !earlier.is_repeated_by(&caller));
         self.callers.push_front(caller);
         self.callers.truncate(MAX_CALLERS);
     }
@@ -117,6 +119,7 @@ impl Waiting {
                 None => self.list(now),
             },
             Ok(AdminRequest::Seeds) => Answer::Reply(admin_outcome(&AdminReply::Seeds(self.seeds.clone()))),
+            Ok(AdminRequest::Shards) => Answer::Reply(admin_outcome(&AdminReply::Shards(self.offer))),
             Ok(AdminRequest::Join(applicant)) => {
                 self.note(now, applicant);
                 self.list(now)

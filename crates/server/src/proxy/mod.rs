@@ -127,7 +127,7 @@ impl ProxyServer {
         let rooms = Rooms {
             format: Default::default(),
             naming,
-            clients: clients.entrances(),
+            clients: clients.exchange().clone(),
             driver: notices.clone(),
             web,
             readings: monitor.readings().clone(),

@@ -1,4 +1,4 @@
-//! The loop of the machine's own thread.
+//! The loop of a machine's own thread. A node has one for each of its shards.
 //!
 //! Each turn gathers whatever has arrived, hands it to the machine, and then acts once. The busier the machine, the
 //! more that each sync and write carries. But a request waits for several turns, here and on a follower, so every part of a
@@ -6,21 +6,23 @@
 //! then waits once, in the queue of requests, where it is measured.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use rightlink_access::Guard;
 use rightlink_protocol::admin::AdminReply;
 use rightlink_protocol::roster::Applicant;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{ClientId, ClusterId};
-use rightlink_wire::{Request, Response};
+use rightlink_wire::{Address, Request, Response};
 
 use crate::ServerError;
 use crate::identity::directory::Directory;
 use crate::identity::file::{Identity, Owner};
 use crate::identity::waiting::{Answer, Waiting};
-use crate::identity::{fork, waiting};
+use crate::identity::{fork, shard_folders, waiting};
 use crate::meter::Readings;
 use crate::net::cert_reloader::Sentry;
 use crate::net::clients::Clients;
@@ -28,8 +30,10 @@ use crate::net::format::StatedFormat;
 use crate::net::naming::Naming;
 use crate::overload::saturation::SaturationMeter;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
-use crate::runtime::member::{Equipment, Member, Memory};
+use crate::runtime::member::Member;
+use crate::runtime::memory::Memory;
 use crate::runtime::notice::Notice;
+use crate::runtime::shards::{Order, ShardState, Shards};
 
 /// Serving the first number takes about half a millisecond. Long turns cost less for each request, so a turn takes more of
 /// a queue that is several turns long anyway, up to the second number.
@@ -47,19 +51,19 @@ pub enum Phase {
     Member(Box<Member>),
 }
 
-/// What a process has from its start to its end, whichever phase it is in.
-pub struct Host {
-    pub me: Applicant,
+/// What all the shards of a process share.
+pub struct Node {
+    pub address: Address,
+    /// Where the process can reach its own listener.
+    pub socket: SocketAddr,
+    pub dir: PathBuf,
+    /// What `--shards` says.
+    pub shards: Option<usize>,
     pub memory: Memory,
     /// For the door, which names it in greetings.
     pub cluster: Arc<OnceLock<ClusterId>>,
     pub format: StatedFormat,
-    pub events: EventLoop,
-    pub notices: Mailbox<Notice>,
-    pub clients: Clients,
-    pub readings: Readings,
     pub naming: Arc<Naming>,
-    pub directory: Directory,
     pub watermark_dir: Option<PathBuf>,
     pub trust_watermark: bool,
     /// The cluster that `--leave-cluster` names.
@@ -68,9 +72,34 @@ pub struct Host {
     pub sentry: Option<Sentry>,
 }
 
+impl Node {
+    pub fn guard(&self) -> Option<Arc<Guard>> {
+        self.sentry.as_ref().map(|sentry| sentry.guard.clone())
+    }
+}
+
+/// What a shard has from its start to its end, whichever phase it is in.
+pub struct Host {
+    pub me: Applicant,
+    pub shard: usize,
+    pub node: Arc<Node>,
+    pub events: EventLoop,
+    pub notices: Mailbox<Notice>,
+    pub clients: Clients,
+    pub readings: Readings,
+    pub directory: Directory,
+}
+
 impl Host {
-    /// Erases the data of a machine that has left its cluster.
+    fn begin_erasure(&self, owner: Owner) -> Result<(), ServerError> {
+        let note = self.directory.begin_erasure(owner);
+        note.map(drop).map_err(ServerError::while_trying_to("erase the data of a drained machine"))
+    }
+
+    /// Erases the data of a node that has left its cluster.
     pub fn erase(&self, owner: Owner) -> Result<(), ServerError> {
+        self.begin_erasure(owner)?;
+        shard_folders::erase(&self.directory, &self.me.address, owner)?;
         self.directory
             .erase(owner)
             .map_err(ServerError::while_trying_to("erase the data of a drained machine"))?;
@@ -82,8 +111,8 @@ impl Host {
     }
 
     pub fn start_member(&self, identity: Identity) -> Result<Box<Member>, ServerError> {
-        self.format.raise(identity.roster.format());
-        self.cluster.get_or_init(|| identity.roster.cluster);
+        self.node.format.raise(identity.roster.format());
+        self.node.cluster.get_or_init(|| identity.roster.cluster);
         self.directory
             .follow_fork(&identity)
             .map_err(ServerError::while_trying_to("rename the data folder"))?;
@@ -93,27 +122,14 @@ impl Host {
             .map_err(ServerError::while_trying_to("remove a draft's note"))?;
         let data_folder = self.directory.data_folder(identity.owner());
         self.directory.restore_identity(&identity);
-        let equipment = Equipment {
-            start: self.me.start,
-            memory: self.memory,
-            format: self.format.clone(),
-            data_folder: data_folder.map_err(ServerError::while_trying_to("create the data folder"))?,
-            watermark_dir: self.watermark_dir.clone(),
-            trust_watermark: self.trust_watermark,
-            may_leave: self.may_leave,
-            applications: self.directory.applications().unwrap_or_default(),
-            registry: self.events.registry().map_err(ServerError::while_trying_to("watch sockets"))?,
-            driver: self.notices.clone(),
-            guard: self.sentry.as_ref().map(|sentry| sentry.guard.clone()),
-            readings: self.readings.clone(),
-            naming: self.naming.clone(),
-        };
-        Member::start(identity, self.me.zone.clone(), equipment).map(Box::new)
+        let data_folder = data_folder.map_err(ServerError::while_trying_to("create the data folder"))?;
+        Member::start(identity, &data_folder, self).map(Box::new)
     }
 }
 
 pub struct Driver {
     // Before the host, so that the disk is closed before the directory is unlocked.
+    shards: Shards,
     phase: Phase,
     host: Host,
     notices: VecDeque<Notice>,
@@ -122,13 +138,16 @@ pub struct Driver {
     due: Option<Instant>,
     saturation: SaturationMeter,
     is_told_to_stop: bool,
+    /// The last order that the first shard has given.
+    order: Option<Order>,
     has_logged: bool,
 }
 
 impl Driver {
-    pub fn new(host: Host, phase: Phase) -> Driver {
+    pub fn new(host: Host, phase: Phase, shards: Shards) -> Driver {
         let (notices, requests) = (VecDeque::new(), VecDeque::new());
         Driver {
+            shards,
             phase,
             host,
             notices,
@@ -136,6 +155,7 @@ impl Driver {
             due: Some(Instant::now()),
             saturation: SaturationMeter::new(Instant::now()),
             is_told_to_stop: false,
+            order: None,
             has_logged: false,
         }
     }
@@ -147,32 +167,65 @@ impl Driver {
                 return Ok(());
             }
         }
+        let has_left = self.is_removed();
         let Phase::Member(member) = &mut self.phase else { return Ok(()) };
         tracing::info!(event = "stopping", "handing over its groups and stopping");
-        if member.is_removed() {
-            member.bid_farewell(&self.host.directory)?;
+        if has_left {
+            // No later start may go on with the directory of a machine that has said farewell.
+            self.host.begin_erasure(member.owner())?;
         }
-        member.prepare_to_stop(Instant::now());
+        self.shards.order(Order::HandOver { has_left });
+        member.prepare_to_stop(Instant::now(), has_left);
         self.due = Some(Instant::now());
-        self.run_for(HANDOVER_PATIENCE, |phase| matches!(phase, Phase::Member(m) if m.leads_any_group()))?;
+        self.order = Some(Order::HandOver { has_left });
+        self.run_for(HANDOVER_PATIENCE, |driver| !driver.all_shards(|shard| shard.has_handed_over))?;
         self.run_for(DRAIN, |_| true)
     }
 
-    pub fn is_removed(&self) -> bool {
-        matches!(&self.phase, Phase::Member(member) if member.is_removed())
+    /// Runs until the `first` shard says otherwise, and keeps that informed.
+    pub fn run_as_further_shard(mut self, first: &Mailbox<Notice>) {
+        let mut reported = ShardState::default();
+        while !matches!(self.order, Some(Order::End { .. })) {
+            if let Err(error) = self.turn(None) {
+                return first.post(Notice::Failed(error));
+            }
+            if std::mem::replace(&mut reported, self.state()) != reported {
+                first.post(Notice::Shard(self.host.shard, reported));
+            }
+        }
+        if let (Some(Order::End { drops_mark: true }), Phase::Member(member)) = (self.order, self.phase) {
+            member.close();
+        }
     }
 
-    /// Returns the identity that a fork has given the machine, unless it is to stop.
+    fn state(&self) -> ShardState {
+        let Phase::Member(member) = &self.phase else { return ShardState::default() };
+        ShardState {
+            has_handed_over: self.order.is_some() && !member.leads_any_group(),
+            is_removed: member.is_removed(),
+            next_cluster: member.next_roster().map(|roster| roster.cluster),
+        }
+    }
+
+    fn all_shards(&self, holds: impl Fn(ShardState) -> bool) -> bool {
+        holds(self.state()) && self.shards.all(holds)
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.all_shards(|shard| shard.is_removed)
+    }
+
+    /// Returns the identity that a fork has given the node, once all its shards have agreed, unless it is to stop.
     pub fn next_identity(&self) -> Option<Identity> {
         let Phase::Member(member) = &self.phase else { return None };
-        Identity::within(
-            member.next_roster().filter(|_| !self.is_told_to_stop)?.clone(),
-            &self.host.me.address,
-        )
+        let next = member.next_roster().filter(|_| !self.is_told_to_stop)?;
+        let is_agreed = self.all_shards(|shard| shard.next_cluster == Some(next.cluster));
+        Identity::within(is_agreed.then(|| next.clone())?, &self.host.me.address)
     }
 
     /// Makes the directory a member of another cluster. The disk is closed first, since its scrub restores the old identity.
-    pub fn change_cluster(self, identity: &Identity) -> Result<(), ServerError> {
+    pub fn change_cluster(mut self, identity: &Identity) -> Result<(), ServerError> {
+        self.shards.end(true);
         if let Phase::Member(member) = self.phase {
             member.close();
         }
@@ -182,20 +235,22 @@ impl Driver {
     }
 
     /// Leaves the directory empty, so that a node started in it joins as a new machine.
-    pub fn erase(self) -> Result<(), ServerError> {
+    pub fn erase(mut self) -> Result<(), ServerError> {
+        self.shards.end(true);
         let Phase::Member(member) = self.phase else { return Ok(()) };
         self.host.erase(member.close())
     }
 
-    fn run_for(&mut self, span: Duration, goes_on: impl Fn(&Phase) -> bool) -> Result<(), ServerError> {
+    fn run_for(&mut self, span: Duration, goes_on: impl Fn(&Driver) -> bool) -> Result<(), ServerError> {
         let deadline = Instant::now() + span;
-        while goes_on(&self.phase) && Instant::now() < deadline {
+        while goes_on(self) && Instant::now() < deadline {
             self.turn(Some(deadline))?;
         }
         Ok(())
     }
 
     fn turn(&mut self, deadline: Option<Instant>) -> Result<(), ServerError> {
+        self.follow_roster()?;
         self.wait(deadline);
         let now = Instant::now();
 
@@ -230,6 +285,11 @@ impl Driver {
             member.rest(self.host.clients.is_lent());
         }
         Ok(())
+    }
+
+    fn follow_roster(&mut self) -> Result<(), ServerError> {
+        let (Phase::Member(member), 0) = (&self.phase, self.host.shard) else { return Ok(()) };
+        self.shards.follow_roster(member.roster(), member.owner().machine, &self.host)
     }
 
     /// Ends a turn that began at `began`, and found so many requests `waiting`. `laps` are the ends of its first four parts.
@@ -274,6 +334,13 @@ impl Driver {
         match (notice, &mut self.phase) {
             (Notice::Failed(error), _) => return Err(error),
             (Notice::Stop, _) => self.is_told_to_stop = true,
+            (Notice::Shard(number, state), _) => self.shards.note(number, state),
+            (Notice::Order(order), phase) => {
+                self.order = Some(order);
+                if let (Order::HandOver { has_left }, Phase::Member(member)) = (order, phase) {
+                    member.prepare_to_stop(now, has_left);
+                }
+            }
             (Notice::Disk(event), Phase::Member(member)) => {
                 if matches!(event, DiskEvent::Logged(_)) && !std::mem::replace(&mut self.has_logged, true) {
                     let ended = self.host.directory.end_applications();
@@ -289,7 +356,11 @@ impl Driver {
             }
             (Notice::SeedRoster(roster), Phase::Member(member)) => member.handle_seed_roster(now, roster),
             (Notice::SeedAnswered(seed), Phase::Member(member)) => member.handle_seed_answer(&seed),
-            (Notice::Caller(caller), Phase::Member(member)) => member.handle_caller(now, caller),
+            (Notice::Caller(caller), Phase::Member(member)) => {
+                if let Some(caller) = self.shards.pass_on(caller) {
+                    member.handle_caller(now, caller)
+                }
+            }
             (Notice::Caller(caller), Phase::Waiting(waiting)) => {
                 waiting.handle_caller(caller, &self.host.directory)
             }
@@ -327,7 +398,7 @@ impl Driver {
                 match as_spare.unwrap_or_else(|| waiting.answer(now, &request.op, &self.host.directory)) {
                     Answer::Reply(outcome) => outcome,
                     Answer::Draft(identity) => {
-                        crate::identity::draft::write(*identity, &self.host)?;
+                        crate::identity::draft::write(&identity.roster, &self.host)?;
                         waiting::admin_outcome(&AdminReply::Done)
                     }
                     Answer::Found(identity) => {
@@ -342,19 +413,15 @@ impl Driver {
 
     fn enter_cluster(&mut self, identity: Identity) -> Result<(), ServerError> {
         // Whoever gave this roster may have missed a revocation, or may be revoked.
-        self.host.sentry.iter().for_each(|sentry| sentry.guard.close());
+        self.host.node.guard().iter().for_each(|guard| guard.close());
         self.host
             .directory
             .save(&identity)
             .map_err(ServerError::while_trying_to("save the identity file"))?;
-        let mut member = self.host.start_member(identity)?;
-        if let Phase::Waiting(waiting) = &mut self.phase {
-            waiting
-                .take_callers()
-                .into_iter()
-                .for_each(|caller| member.handle_caller(Instant::now(), caller));
-        }
-        self.phase = Phase::Member(member);
-        Ok(())
+        let member = Phase::Member(self.host.start_member(identity)?);
+        let Phase::Waiting(mut waiting) = std::mem::replace(&mut self.phase, member) else { return Ok(()) };
+        self.follow_roster()?;
+        let mut callers = waiting.take_callers().into_iter();
+        callers.try_for_each(|caller| self.handle_notice(Instant::now(), Notice::Caller(caller)))
     }
 }

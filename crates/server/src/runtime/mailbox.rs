@@ -68,7 +68,7 @@ impl EventLoop {
     }
 
     pub fn mailbox<T>(&self) -> Mailbox<T> {
-        Mailbox { items: Arc::default(), bell: self.bell.clone() }
+        Mailbox(Arc::new(Mutex::new(Queue { items: VecDeque::new(), bell: self.bell.clone() })))
     }
 
     /// Returns the sockets that are ready. Afterwards the caller must look in all its mailboxes.
@@ -167,41 +167,55 @@ impl Drop for Worker {
 }
 
 /// A queue into one thread. Each of its users bounds it in its own way, and says how.
-pub struct Mailbox<T> {
-    items: Arc<Mutex<VecDeque<T>>>,
+pub struct Mailbox<T>(Arc<Mutex<Queue<T>>>);
+
+struct Queue<T> {
+    items: VecDeque<T>,
     bell: Arc<Bell>,
 }
 
 impl<T> Mailbox<T> {
     pub fn post(&self, item: T) {
-        self.lock().push_back(item);
-        self.bell.ring();
+        self.ring_after(|queue| queue.items.push_back(item));
     }
 
     /// Leaves `batch` empty.
     pub fn post_all(&self, batch: &mut VecDeque<T>) {
         if !batch.is_empty() {
-            transfer(batch, &mut self.lock());
-            self.bell.ring();
+            self.ring_after(|queue| transfer(batch, &mut queue.items));
         }
     }
 
+    /// Makes this a queue into the thread that reads `other`.
+    pub fn redirect_to<U>(&self, other: &Mailbox<U>) {
+        let bell = other.lock().bell.clone();
+        self.ring_after(|queue| queue.bell = bell);
+    }
+
     pub fn take_all(&self, batch: &mut VecDeque<T>) {
-        transfer(&mut self.lock(), batch);
+        transfer(&mut self.lock().items, batch);
     }
 
     pub fn backlog(&self) -> usize {
-        self.lock().len()
+        self.lock().items.len()
     }
 
-    fn lock(&self) -> MutexGuard<'_, VecDeque<T>> {
-        self.items.lock().expect("nothing panics while it holds a mailbox")
+    fn ring_after(&self, change: impl FnOnce(&mut Queue<T>)) {
+        let mut queue = self.lock();
+        change(&mut queue);
+        let bell = queue.bell.clone();
+        drop(queue);
+        bell.ring();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Queue<T>> {
+        self.0.lock().expect("nothing panics while it holds a mailbox")
     }
 }
 
 impl<T> Clone for Mailbox<T> {
     fn clone(&self) -> Self {
-        Mailbox { items: self.items.clone(), bell: self.bell.clone() }
+        Mailbox(self.0.clone())
     }
 }
 

@@ -3,11 +3,10 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use mio::Registry;
 use mio::event::Event;
 use rightlink_access::Guard;
 use rightlink_disk::Disk;
@@ -15,14 +14,12 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{
-    ClientId, ClusterId, Config, Effect, Envelope, Eviction, Machine, MachineId, RequestQueue, Start, Time,
-    TimeOfDay, codec,
+    ClientId, Config, Effect, Envelope, Eviction, Machine, MachineId, RequestQueue, Time, TimeOfDay, codec,
 };
 use rightlink_tree::{Point, prefetch_bytes};
 use rightlink_wire::{Address, Op, Request, Response};
 
 use crate::ServerError;
-use crate::identity::directory::Directory;
 use crate::identity::directory::{IDENTITY, IDENTITY_MIRROR};
 use crate::identity::file::{Identity, Owner};
 use crate::identity::mark_lock::MarkLock;
@@ -30,15 +27,15 @@ use crate::identity::{seeds, waiting};
 use crate::meter::{Readings, note_stage};
 use crate::net::cert_reloader::Revocations;
 use crate::net::clients::{Clients, MAX_QUEUE, is_bound};
-use crate::net::format::StatedFormat;
-use crate::net::naming::Naming;
 use crate::net::peers::{Dialler, Me, PeerEvent, Peers};
 use crate::net::stream::Stream;
 use crate::overload::busy::BusyMeter;
 use crate::overload::queue_timer::QueueTimer;
+use crate::runtime::driver::{Host, Node};
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::notice::{Caller, Notice};
 use crate::runtime::ration::Ration;
+use crate::runtime::shards;
 use crate::status_log::Chronicle;
 
 /// Longer than the cluster takes to call a machine that it has removed.
@@ -50,44 +47,19 @@ const CPU_WAIT_SPAN: Duration = Duration::from_millis(250);
 const SLOW_SYNC: Duration = Duration::from_millis(5);
 const LOOK_AHEAD: usize = 8;
 
-/// What a member needs besides its identity.
-pub struct Equipment {
-    pub start: Start,
-    pub memory: Memory,
-    pub format: StatedFormat,
-    pub data_folder: PathBuf,
-    pub watermark_dir: Option<PathBuf>,
-    pub trust_watermark: bool,
-    pub may_leave: Option<ClusterId>,
-    /// The starts that asked to join from this directory, if it has logged nothing since.
-    pub applications: Vec<Start>,
-    pub registry: Registry,
-    pub driver: Mailbox<Notice>,
-    pub guard: Option<Arc<Guard>>,
-    pub readings: Readings,
-    pub naming: Arc<Naming>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Memory {
-    pub cache_bytes: usize,
-    pub take_reading: fn() -> Option<usize>,
-}
-
 /// Locks the machine's mark, and returns the options with which its disk finds that and the watermark.
 pub fn locate_marks(
     owner: Owner,
     data_folder: &Path,
-    watermark_dir: Option<&Path>,
+    node: &Node,
 ) -> Result<(Option<MarkLock>, rightlink_disk::Options), ServerError> {
     let mark_lock =
         MarkLock::take(owner, data_folder).map_err(ServerError::while_trying_to("lock the mark's file"))?;
     let mark_path = mark_lock.as_ref().map(|lock| lock.path().to_owned());
-    let watermark_path = Some(match watermark_dir {
+    let watermark_path = Some(match &node.watermark_dir {
         Some(dir) => rightlink_disk::watermark_path(dir, owner.cluster, owner.machine),
-        None => {
-            crate::identity::default_watermark::file(owner, data_folder).map_err(ServerError::NoWatermark)?
-        }
+        None => crate::identity::default_watermark::file(owner, data_folder, &node.dir)
+            .map_err(ServerError::NoWatermark)?,
     });
     Ok((mark_lock, rightlink_disk::Options { mark_path, watermark_path, ..Default::default() }))
 }
@@ -105,7 +77,10 @@ pub struct Member {
     lonely_at: Option<Instant>,
     busy: BusyMeter,
     cpu_wait: BusyMeter,
-    memory: Memory,
+    node: Arc<Node>,
+    shard: usize,
+    /// How many readings of the memory it has seen.
+    memory_readings: usize,
     queue_timer: QueueTimer,
     ration: Ration,
     revocations: Option<Revocations>,
@@ -113,34 +88,20 @@ pub struct Member {
     seeds: Option<seeds::Unlisted>,
     chronicle: Chronicle,
     readings: Readings,
-    naming: Arc<Naming>,
     effects: Vec<Effect>,
 }
 
 impl Member {
     /// Blocks while the disk is read.
-    pub fn start(identity: Identity, zone: String, equipment: Equipment) -> Result<Member, ServerError> {
-        let Equipment {
-            start,
-            memory,
-            format,
-            data_folder,
-            watermark_dir,
-            trust_watermark,
-            may_leave,
-            applications,
-            registry,
-            driver,
-            guard,
-            readings,
-            naming,
-        } = equipment;
-        let (mark_lock, marks) = locate_marks(identity.owner(), &data_folder, watermark_dir.as_deref())?;
+    pub fn start(identity: Identity, data_folder: &Path, host: &Host) -> Result<Member, ServerError> {
+        let (node, start, driver) = (host.node.clone(), host.me.start, host.notices.clone());
+        let registry = host.events.registry().map_err(ServerError::while_trying_to("watch sockets"))?;
+        let (mark_lock, marks) = locate_marks(identity.owner(), data_folder, &node)?;
         let identity_files = [data_folder.with_file_name(IDENTITY), data_folder.join(IDENTITY_MIRROR)];
         let constant_files = identity_files.map(|path| (path, identity.encode())).into();
         let options = rightlink_disk::Options { constant_files, ..marks };
         let to_driver = driver.clone();
-        let (disk, recovered) = Disk::open(&data_folder, options, move |event| {
+        let (disk, recovered) = Disk::open(data_folder, options, move |event| {
             to_driver.post(event.map_or_else(|error| Notice::Failed(error.into()), Notice::Disk));
         })?;
         if recovered.damaged {
@@ -162,27 +123,37 @@ impl Member {
         let lacks_mark = recovered.mark.is_none() && (recovered.watermark.is_some() || mark_lock.is_none());
         let Identity { machine: id, address, roster } = identity;
         let cluster = roster.cluster;
-        let config =
-            Config { me: id, start, roster, cache_bytes: memory.cache_bytes, limits: Default::default() };
+        let config = Config {
+            me: id,
+            start,
+            roster,
+            cache_bytes: node.memory.cache_bytes,
+            limits: Default::default(),
+        };
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         machine.handle_format(disk.format());
         machine.handle_cores(cores);
-        machine.declare_zone(zone);
-        naming.learn(machine.roster().requires_cluster_id());
-        may_leave.into_iter().for_each(|cluster| machine.allow_leaving(cluster));
-        machine.declare_applications(&applications);
+        machine.declare_zone(host.me.zone.clone());
+        machine.want_shards(node.shards);
+        node.naming.learn(machine.roster().requires_cluster_id());
+        node.may_leave.into_iter().for_each(|cluster| machine.allow_leaving(cluster));
+        machine.declare_applications(&host.directory.applications().unwrap_or_default());
         if lacks_mark {
             crate::identity::proof_log::report_missing_mark(
                 &mut machine,
                 mark_lock.as_ref().map(MarkLock::path),
             );
         }
-        if trust_watermark {
+        if node.trust_watermark {
             machine.trust_watermark();
         }
-        tracing::info!(event = "running", %address, machine = %id, %cluster, "running in a cluster");
-        if machine.is_leaving() {
+        if host.shard == 0 {
+            let shards = machine.roster().shards_of(id).count();
+            tracing::info!(event = "running", %address, machine = %id, %cluster, shards, "running in a cluster");
+            shards::explain_count(machine.roster(), id, node.shards);
+        }
+        if machine.is_leaving() && host.shard == 0 {
             tracing::warn!(
                 event = "leaving",
                 "taking no part in the cluster, and waiting for `rightlink fork`"
@@ -190,11 +161,19 @@ impl Member {
         }
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();
-        let lonely_at = (machine.roster().machines.len() > 1).then_some(epoch + LONELY_AFTER);
-        let dialler = guard.clone().map(|guard| Dialler::start(guard, driver.clone())).transpose();
+        let lonely_at =
+            (machine.roster().node_count() > 1 && host.shard == 0).then_some(epoch + LONELY_AFTER);
+        let dialler = node.guard().map(|guard| Dialler::start(guard, driver.clone())).transpose();
         let dialler = dialler.map_err(ServerError::while_trying_to("start a thread"))?;
-        let peers =
-            Peers::new(epoch, Me { cluster, machine: id, start, address, format }, registry, driver, dialler);
+        let (address, socket, format) = (node.address.clone(), Some(node.socket), node.format.clone());
+        let peers = Peers::new(
+            epoch,
+            Me { cluster, machine: id, start, address, socket, format },
+            registry,
+            driver,
+            dialler,
+        );
+        let guard = node.guard().filter(|_| host.shard == 0);
         let revocations = guard.map(|guard| Revocations::new(epoch, guard, &mut machine));
         Ok(Member {
             owner: Owner { cluster, machine: id },
@@ -207,13 +186,14 @@ impl Member {
             lonely_at,
             busy: BusyMeter::new(epoch, BUSY_SPAN),
             cpu_wait: BusyMeter::new(epoch, CPU_WAIT_SPAN),
-            memory,
+            node,
+            shard: host.shard,
+            memory_readings: 0,
             queue_timer: QueueTimer::default(),
             ration: Ration::new(epoch, cores),
             revocations,
             seeds: None,
-            readings,
-            naming,
+            readings: host.readings.clone(),
             effects: Vec::new(),
         })
     }
@@ -301,10 +281,13 @@ impl Member {
         }
         if let Op::Admin(encoded) = &request.op {
             if let Ok(AdminRequest::Naming(question)) = codec::decode(encoded) {
-                let reply = AdminReply::Naming(self.naming.answer(now, question));
+                let reply = AdminReply::Naming(self.node.naming.answer(now, question));
                 return clients.reply(client, Response::plain(request.id, reply.into()));
             }
-            self.machine.note_traffic(self.readings.traffic(now));
+            // The traffic is that of the whole node, and is reported once.
+            if self.shard == 0 {
+                self.machine.note_traffic(self.readings.traffic(now));
+            }
         }
         self.machine.handle_request(time, client, request);
     }
@@ -314,7 +297,7 @@ impl Member {
         self.peers.receive(now, |event| match event {
             PeerEvent::Frame(peer, frame) => match codec::decode::<Envelope>(&frame) {
                 Ok(envelope) if envelope.from == peer => {
-                    self.lonely_at = None;
+                    self.lonely_at.take_if(|_| !self.machine.roster().share_a_node(peer, self.owner.machine));
                     self.machine.note_arrival(Time::ZERO + self.epoch.elapsed());
                     self.machine.handle_envelope(time, envelope);
                 }
@@ -349,14 +332,16 @@ impl Member {
         if let Some(reading) = self.cpu_wait.read(now) {
             self.machine.handle_cpu_use(reading.running, reading.waiting);
         }
-        if let Some(bytes) = (self.memory.take_reading)() {
+        if let Some(bytes) =
+            self.node.memory.read(self.shard, self.machine.cache_bytes(), &mut self.memory_readings)
+        {
             self.machine.handle_memory(bytes);
         }
         self.machine.handle_latency(self.readings.take_slowest());
         self.machine.handle_congestion(self.peers.congested());
         let due = self.machine.poll(self.time(now), &mut self.effects);
         self.follow_format(now)?;
-        self.naming.learn(self.machine.roster().requires_cluster_id());
+        self.node.naming.learn(self.machine.roster().requires_cluster_id());
         let mut effects = self.effects.drain(..);
         while !matches!(effects.as_slice(), [Effect::Reply(..), ..])
             && let Some(effect) = effects.next()
@@ -406,7 +391,11 @@ impl Member {
         self.ration.rest(Instant::now(), has_io_threads);
     }
 
-    pub fn prepare_to_stop(&mut self, now: Instant) {
+    /// Hands over its groups. A machine that `has_left` its cluster also says farewell.
+    pub fn prepare_to_stop(&mut self, now: Instant, has_left: bool) {
+        if has_left {
+            self.machine.allow_farewell();
+        }
         crate::identity::proof_log::warn_of_stop(&self.machine, self.owner.machine);
         self.machine.prepare_to_stop(self.time(now));
     }
@@ -414,8 +403,9 @@ impl Member {
     /// Fails if another process turns out to speak for this machine.
     pub fn check_not_evicted(&self) -> Result<(), ServerError> {
         let Some(eviction) = self.machine.eviction() else { return Ok(()) };
-        let name =
-            |id| self.machine.roster().address_of(id).map_or(format!("{id}"), |address| address.to_string());
+        let name = |id| {
+            self.machine.roster().node_address_of(id).map_or(format!("{id}"), |address| address.to_string())
+        };
         let address = name(self.owner.machine);
         Err(match eviction {
             Eviction::Twin { witness } => ServerError::Twin { address, witness: name(witness) },
@@ -445,13 +435,12 @@ impl Member {
         self.machine.is_removed()
     }
 
-    /// Has a machine that was removed say so, once no later start could go on with its directory.
-    pub fn bid_farewell(&mut self, directory: &Directory) -> Result<(), ServerError> {
-        directory
-            .begin_erasure(self.owner)
-            .map_err(ServerError::while_trying_to("erase the data of a drained machine"))?;
-        self.machine.allow_farewell();
-        Ok(())
+    pub fn owner(&self) -> Owner {
+        self.owner
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.machine.roster()
     }
 
     /// Closes the disk and removes its mark. Returns whose data is now to be erased.

@@ -11,6 +11,7 @@ use rightlink_wire::{Address, PeerHello};
 
 use crate::ServerError;
 use crate::net::stream::Stream;
+use crate::runtime::shards::{Order, ShardState};
 
 /// Each answers something that the driver asked for, or holds an open file, so they cannot pile up.
 pub enum Notice {
@@ -28,6 +29,10 @@ pub enum Notice {
     SeedRoster(Box<Roster>),
     /// A seed has given its roster, or is in another cluster.
     SeedAnswered(Address),
+    /// To the first shard: the further one with this number has changed its state.
+    Shard(usize, ShardState),
+    /// From the first shard to a further one.
+    Order(Order),
     Failed(ServerError),
     Stop,
 }
@@ -38,4 +43,12 @@ pub struct Caller {
     pub cluster: ClusterId,
     pub hello: PeerHello,
     pub format: Option<rightlink_wire::Format>,
+}
+
+impl Caller {
+    /// Whether the two calls are between the same two shards.
+    pub fn is_repeated_by(&self, later: &Caller) -> bool {
+        let (one, other) = (&self.hello, &later.hello);
+        (&one.address, one.from, one.to) == (&other.address, other.from, other.to)
+    }
 }

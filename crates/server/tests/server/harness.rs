@@ -39,6 +39,7 @@ pub fn options(dir: &Path) -> Options {
         cluster: None,
         zone: String::new(),
         cache_mb: 8,
+        shards: None,
         watermark_dir: None,
         leave_cluster: None,
         trust_watermark: false,

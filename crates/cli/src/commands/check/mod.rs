@@ -113,7 +113,7 @@ async fn read_and_judge(reader: &Reader<'_>, settle: Duration) -> Verdict {
         unread,
         behind,
         unread_copies: copies.unread,
-        addresses: roster.machines.iter().map(|(&id, entry)| (id, entry.address.clone())).collect(),
+        addresses: roster.machines.iter().map(|(&id, entry)| (id, entry.node().into())).collect(),
     }
 }
 

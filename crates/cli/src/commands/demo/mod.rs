@@ -61,6 +61,7 @@ pub async fn run(args: Args) -> Result {
         leaf_records: Some(64),
         fanout: Some(64),
         cache_mb: Some(32),
+        shards: Some(1),
     };
     let cluster = Disposable(LocalCluster::create(&dir, &local::this_program()?, settings)?);
     note(format!("Starting {} in {}.", count(args.nodes, "machine"), dir.display()));

@@ -15,7 +15,8 @@ const ROOM_FACTOR: u64 = 2;
 /// The first reason why these machines cannot be drained.
 pub fn objection(census: &Census, leaving: &BTreeSet<MachineId>, allow_fewer_zones: bool) -> Option<String> {
     let stays = |(id, entry): (&MachineId, &rightlink_protocol::roster::MachineEntry)| {
-        (!leaving.contains(id) && entry.is_usable() && census.is_up(*id)).then_some(*id)
+        (!leaving.contains(id) && entry.is_first_shard() && entry.is_usable() && census.is_up(*id))
+            .then_some(*id)
     };
     let staying: Vec<_> = census.roster.machines.iter().filter_map(stays).collect();
     if staying.len() < REPLICAS {
@@ -54,11 +55,9 @@ fn last_copy(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
 }
 
 fn zones(census: &Census, staying: &[MachineId]) -> Option<String> {
-    // A machine without a zone is a zone of its own.
     let spread = |machines: &mut dyn Iterator<Item = &MachineId>| {
-        let zones = machines.map(|&machine| (machine, &census.roster.machines[&machine].zone));
         let zones: BTreeSet<_> =
-            zones.map(|(machine, zone)| (zone, zone.is_empty().then_some(machine))).collect();
+            machines.map(|machine| census.roster.machines[machine].failure_domain()).collect();
         zones.len().min(REPLICAS)
     };
     let (now, then) = (spread(&mut census.roster.machines.keys()), spread(&mut staying.iter()));
@@ -98,7 +97,7 @@ fn room(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
         ));
     }
     census.up().filter(|status| after.machines.contains_key(&status.machine)).find_map(|status| {
-        let gained = forecast.bytes_gained(status.machine);
+        let gained: u64 = after.shards_of(status.machine).map(|shard| forecast.bytes_gained(shard)).sum();
         let (needed, free) = (ROOM_FACTOR * gained, if status.disk_full { 0 } else { status.free_bytes? });
         (status.disk_full || free < needed).then(|| {
             let (address, free, needed) = (census.address(status.machine), HumanBytes(free), HumanBytes(needed));

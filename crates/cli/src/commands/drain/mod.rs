@@ -41,10 +41,12 @@ pub struct Args {
 pub async fn run(target: &Target, args: Args) -> Result {
     target.require_id(&target.fleet()?).await?;
     let census = Census::take_confirmed(&target.fleet()?).await?;
-    let leaving =
+    let named =
         args.machines.iter().map(|address| identify(&census, address)).collect::<Result<BTreeSet<_>>>()?;
+    let leaving: BTreeSet<_> = named.iter().flat_map(|&first| census.shards_of(first)).collect();
     // Only those that stay can be watched to the end. If none does, the request is to cancel, or will be refused.
-    let mut up: Vec<MachineId> = census.up().map(|status| status.machine).collect();
+    let mut up: Vec<MachineId> =
+        census.roster.nodes().map(|(id, _)| id).filter(|&id| census.is_up(id)).collect();
     if up.iter().any(|machine| !leaving.contains(machine)) {
         up.retain(|machine| !leaving.contains(machine));
     }
@@ -52,10 +54,10 @@ pub async fn run(target: &Target, args: Args) -> Result {
         target.fleet_of(up.into_iter().take(SEEDS).map(|machine| census.address(machine)).collect())?;
     let names = list(&args.machines);
     if args.cancel {
-        return cancel(&fleet, &census, &leaving).await;
+        return cancel(&fleet, &census, &named).await;
     }
     if leaving.iter().all(|machine| census.keepers.contains_key(machine)) {
-        ask(&fleet, leaving.iter().copied().map(AdminRequest::Drain)).await?;
+        ask(&fleet, named.iter().copied().map(AdminRequest::Drain)).await?;
         note(format!(
             "Forgot {names}, which had left the cluster. A node that runs there again is reported again."
         ));
@@ -67,7 +69,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
         return Err(Exit::Refused.because(format!("cannot drain {names}: {reason}. Nothing was changed.")));
     }
     // It asks even if they are draining already, to shut out a cancellation that may still be on its way.
-    ask(&fleet, leaving.iter().copied().map(AdminRequest::Drain)).await?;
+    ask(&fleet, named.iter().copied().map(AdminRequest::Drain)).await?;
     watch(&fleet, &leaving, args.patience).await?;
     until_stopped(&fleet, &args.machines, target.timeout).await;
     note(format!(

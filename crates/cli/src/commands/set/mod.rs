@@ -6,10 +6,11 @@ mod retention;
 use std::time::{Duration, Instant};
 
 use rightlink_census::fleet::for_each;
+use rightlink_census::words::distinct;
 use rightlink_census::{Census, Fleet, Group};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
 use rightlink_protocol::roster::{Roster, is_roster_group};
-use rightlink_wire::Address;
+use rightlink_wire::{Address, node_address};
 
 use crate::failure::{Exit, Result};
 use crate::output::{list, note};
@@ -65,7 +66,7 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
     let machine = machine.ok_or_else(|| Exit::Refused.because("no machine answers. Nothing was changed."))?;
     fleet.ask(&census.address(machine), AdminRequest::Set(setting.clone())).await?;
 
-    let up: Vec<_> = census.up().map(|status| census.address(status.machine)).collect();
+    let up: Vec<_> = census.up().map(|status| census.shard_address(status.machine)).collect();
     let mut unaware = until_heard(&fleet, &up, &setting, target.timeout).await;
     if unaware.len() == up.len() {
         return Err(Exit::Unknown
@@ -75,7 +76,7 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
     if !unaware.is_empty() {
         note(format!(
             "Not yet confirmed by {}. A machine hears of it once it reaches the others.",
-            list(unaware)
+            list(distinct(unaware.iter().map(|shard| node_address(shard))))
         ));
     }
     Ok(census)

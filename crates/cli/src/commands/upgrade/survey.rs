@@ -35,7 +35,7 @@ impl Survey {
         let is_roster_stopped =
             census.groups().iter().any(|group| group.id == census.roster.home() && is_stopped(group));
         let roster = census.roster;
-        let members = for_each(roster.machines.values(), |entry| Member::ask(fleet, &entry.address)).await;
+        let members = for_each(roster.nodes(), |(_, entry)| Member::ask(fleet, &entry.address)).await;
         Ok(Survey { roster, members, is_roster_stopped })
     }
 

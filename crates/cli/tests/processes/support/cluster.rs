@@ -67,6 +67,7 @@ impl Cluster {
             leaf_records: None,
             fanout: None,
             cache_mb: None,
+            shards: None,
             secure: false,
             watermark_dir: None,
             trust_watermarks: false,

@@ -36,8 +36,8 @@ pub fn of(census: &Census, rates: Option<&Rates>, period: Duration) -> Value {
         "records": census.records(),
         "nodes_by_level": census.nodes_by_level(),
         "unposted": groups.iter().filter_map(Group::freshest).map(|replica| replica.unposted).sum::<u64>(),
-        "machines": census.machines.iter().map(|(&id, presence)| machine(id, presence, census)).collect::<Value>(),
-        "groups": groups.iter().map(group).collect::<Value>(),
+        "machines": census.nodes().iter().map(|(&id, presence)| machine(id, presence, census)).collect::<Value>(),
+        "groups": groups.iter().map(|each| group(each, census)).collect::<Value>(),
         "age_bounds": AGE_BOUNDS_SECONDS,
         "heat": heat(census),
         "groups_stopped": stopped.len(),
@@ -68,7 +68,8 @@ fn machine(id: MachineId, presence: &Presence, census: &Census) -> Value {
     json!({ "id": id, "address": entry.address, "zone": entry.zone, "state": state, "figures": figures })
 }
 
-fn group(group: &Group) -> Value {
+fn group(group: &Group, census: &Census) -> Value {
+    let node = |machine| census.roster.first_shard_of(machine);
     let state = match group {
         _ if group.is_unavailable() => "stopped",
         _ if group.is_under_replicated() => "weak",
@@ -77,8 +78,8 @@ fn group(group: &Group) -> Value {
     json!({
         "id": group.id,
         "state": state,
-        "leader": group.leader(),
-        "members": group.members,
+        "leader": group.leader().and_then(node),
+        "members": Vec::from_iter(group.members.iter().copied().filter_map(node)),
         "requests": group.replicas.iter().map(|(_, replica)| replica.load).max().unwrap_or(0),
         "records": group.freshest().map(|replica| replica.records),
     })

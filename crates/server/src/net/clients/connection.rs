@@ -53,6 +53,8 @@ pub struct Arrival {
     pub unnamed: Option<Box<Unnamed>>,
     /// The greeting asked for [reports of progress](Response::progress).
     pub wants_progress: bool,
+    /// The shard that is to answer operators' requests. It is the first, or the one in whose room the client is seated.
+    pub shard: usize,
 }
 
 /// How much the sender of a request has under way. The less that is, the longer it is served in an overload.
@@ -94,7 +96,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(Arrival { stream, future_cluster, unnamed, wants_progress }: Arrival) -> Connection {
+    pub fn new(Arrival { stream, future_cluster, unnamed, wants_progress, .. }: Arrival) -> Connection {
         Connection {
             stream,
             future_cluster,

@@ -58,6 +58,7 @@ impl Machine {
             future_cluster: None,
             unnamed: None,
             wants_progress: false,
+            shard: 0,
         });
         Caller { socket, input: BytesMut::new() }
     }
@@ -287,6 +288,7 @@ fn bytes_that_add_nothing_to_a_half_sent_request_do_not_hold_up_the_machine() {
         future_cluster: None,
         unnamed: None,
         wants_progress: false,
+        shard: 0,
     });
     // No turn may go on for as long as the caller keeps sending.
     let mut left = bytes.len();

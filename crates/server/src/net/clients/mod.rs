@@ -3,8 +3,11 @@
 //! The connections are divided among a few [`Room`]s. While the machine is lightly loaded, the driver's own thread
 //! serves them all, because handing a request to another thread and back would cost more than serving it. When that
 //! thread runs short of time, it lends the rooms to as few I/O threads as will do, and it takes them back when the load has fallen.
+//!
+//! Each of a node's shards has rooms of its own, and [`dispatch`] carries requests and replies between them.
 
 mod connection;
+mod dispatch;
 mod forecast;
 #[cfg(test)]
 mod hoarding;
@@ -14,7 +17,6 @@ mod lending;
 mod room;
 mod room_set;
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,16 +26,18 @@ use rightlink_protocol::ClientId;
 use rightlink_wire::{Request, Response};
 
 pub use self::connection::Arrival;
+use self::dispatch::{Dispatcher, Outbox, Requests, large_value_bytes};
+pub use self::dispatch::{Exchange, MAX_QUEUE};
 use self::io_thread::{IoThread, Shared};
 pub use self::lending::IoThreads;
 use self::lending::{IoTime, Lending};
-use self::room::{Backlog, MAX_ROOMS, Room, large_value_bytes};
-pub use self::room::{MAX_QUEUE, is_bound};
+pub use self::room::is_bound;
+use self::room::{ROOMS_A_SHARD, Room};
 use self::room_set::{PolledRoom, RoomSet};
 use crate::meter::Readings;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
 
-/// All the connections of clients.
+/// One shard's share of the connections of clients.
 pub struct Clients {
     /// The rooms, while the driver's thread serves them. It is empty while they are lent.
     inline: RoomSet,
@@ -43,7 +47,14 @@ pub struct Clients {
     lent_to: usize,
     shared: Arc<Shared>,
     lending: Lending,
-    entrances: Vec<Mailbox<Arrival>>,
+    /// The requests that other threads have read for this shard.
+    requests: Mailbox<(ClientId, Request)>,
+    /// What the driver's queue held after the last [`Clients::receive`].
+    received: usize,
+    received_bytes: usize,
+    dispatcher: Dispatcher,
+    outbox: Outbox,
+    io_threads: IoThreads,
 }
 
 impl Clients {
@@ -58,31 +69,58 @@ impl Clients {
         readings: &Readings,
         departed: Option<Mailbox<ClientId>>,
     ) -> io::Result<Clients> {
-        let io_threads = io_threads.at_most(MAX_ROOMS);
-        let count = io_threads.count();
+        Clients::open(Shared::new(Arc::default(), 0), io_threads, driver, readings, departed)
+    }
+
+    /// Opens the rooms of another shard of the same node.
+    pub fn for_shard(&self, shard: usize, driver: &EventLoop, readings: &Readings) -> io::Result<Clients> {
+        Clients::open(Shared::new(self.exchange().clone(), shard), self.io_threads, driver, readings, None)
+    }
+
+    fn open(
+        shared: Shared,
+        io_threads: IoThreads,
+        driver: &EventLoop,
+        readings: &Readings,
+        departed: Option<Mailbox<ClientId>>,
+    ) -> io::Result<Clients> {
+        let io_threads = io_threads.at_most(ROOMS_A_SHARD);
+        let (count, shared, requests) = (io_threads.count(), Arc::new(shared), driver.mailbox());
         let open_room = |number| {
             let events = EventLoop::new()?;
-            let mut room = Room::new(number, &events, readings.clone())?;
+            let mut room = Room::new(shared.shard * ROOMS_A_SHARD + number, &events, readings.clone())?;
             room.departed = departed.clone();
             Ok(PolledRoom { room, events })
         };
         let inline: Vec<_> = (0..count.max(1)).map(open_room).collect::<io::Result<_>>()?;
-        let shared = Arc::new(Shared::new(driver));
+        let queues = inline.iter().map(|polled| polled.room.queues.clone()).collect();
+        shared.exchange.add_shard(shared.shard, requests.clone(), queues);
         let threads = (0..count).map(|number| IoThread::spawn(number, shared.clone()));
         let mut clients = Clients {
             threads: threads.collect::<io::Result<_>>()?,
-            entrances: inline.iter().map(|polled| polled.room.entrance()).collect(),
             lending: Lending::new(io_threads, Instant::now()),
             inline: RoomSet::new(inline, 1),
             lent_to: 0,
+            requests,
+            received: 0,
+            received_bytes: 0,
+            dispatcher: Dispatcher::new(shared.exchange.clone(), shared.shard),
+            outbox: Outbox::new(shared.exchange.clone()),
+            io_threads,
             shared,
         };
+        clients.inline.redirect_replies_to(&clients.requests);
         clients.follow_load(Instant::now(), 0);
         Ok(clients)
     }
 
-    pub fn entrances(&self) -> Vec<Mailbox<Arrival>> {
-        self.entrances.clone()
+    pub fn exchange(&self) -> &Arc<Exchange> {
+        &self.shared.exchange
+    }
+
+    #[cfg(test)]
+    fn entrances(&self) -> Vec<Mailbox<Arrival>> {
+        (0..self.threads.len().max(1)).filter_map(|turn| self.exchange().entrance(0, turn)).cloned().collect()
     }
 
     /// Sleeps until the `driver`'s own loop has news, there are requests to receive, or the time is up. Returns whether
@@ -98,7 +136,7 @@ impl Clients {
 
     /// Whether more requests can be taken without waiting for any event.
     pub fn is_busy(&self) -> bool {
-        self.inline.is_busy() || self.shared.requests.backlog() > 0
+        self.inline.is_busy() || self.requests.backlog() > 0
     }
 
     pub fn connections(&self) -> usize {
@@ -110,36 +148,35 @@ impl Clients {
         self.shared.work_time() / self.threads.len().max(1) as u32
     }
 
-    /// Appends the requests that have arrived.
-    pub fn receive(&mut self, queue: &mut VecDeque<(ClientId, Request)>) {
-        let bytes_from = |first, queue: &VecDeque<(ClientId, Request)>| -> usize {
+    /// Appends the requests that have arrived for this shard. The caller takes those that it serves off the front.
+    pub fn receive(&mut self, queue: &mut Requests) {
+        let bytes_from = |first, queue: &Requests| -> usize {
             queue.range(first..).map(|(_, request)| large_value_bytes(request)).sum()
         };
+        let Shared { exchange, shard, .. } = &*self.shared;
         // A long queue of small requests is not gone through in every turn.
-        let left_bytes = if self.shared.taken_bytes.load(Relaxed) > 0 { bytes_from(0, queue) } else { 0 };
-        let left = queue.len();
-        self.shared.requests.take_all(queue);
-        let posted_bytes =
-            if self.shared.posted_bytes.load(Relaxed) > 0 { bytes_from(left, queue) } else { 0 };
-        let mut backlog = Backlog { requests: queue.len(), value_bytes: left_bytes + posted_bytes };
-        self.inline.read(queue, &mut backlog);
-        self.shared.taken.store(queue.len(), Relaxed);
-        self.shared.taken_bytes.store(backlog.value_bytes, Relaxed);
-        self.shared.posted_bytes.fetch_sub(posted_bytes, Relaxed);
+        let (left, left_bytes) =
+            (queue.len(), if self.received_bytes > 0 { bytes_from(0, queue) } else { 0 });
+        exchange.note_served(*shard, self.received - left, self.received_bytes - left_bytes);
+        self.requests.take_all(queue);
+        self.inline.read(&mut self.dispatcher, Some(queue));
+        let new_bytes = if exchange.value_bytes.load(Relaxed) > 0 { bytes_from(left, queue) } else { 0 };
+        (self.received, self.received_bytes) = (queue.len(), left_bytes + new_bytes);
     }
 
     #[inline]
     pub fn reply(&mut self, client: ClientId, response: Response) {
-        match room::room_of(client).checked_rem(self.lent_to) {
-            None => self.inline.reply(client, response),
-            Some(thread) => self.threads[thread].reply(client, response),
+        if !self.is_lent() && room::room_of(client) / ROOMS_A_SHARD == self.shared.shard {
+            self.inline.reply(client, response)
+        } else {
+            self.outbox.reply(client, response)
         }
     }
 
     /// Sends the replies on their way.
     pub fn flush(&mut self) {
-        self.inline.flush();
-        self.threads[..self.lent_to].iter_mut().for_each(IoThread::flush);
+        self.outbox.flush();
+        self.inline.flush(&self.shared.exchange);
     }
 
     /// Lends the rooms or takes them back, if the load calls for it. Call it on the driver's thread, after a flush, at
@@ -159,6 +196,7 @@ impl Clients {
         if !borrowers.is_empty() {
             borrowers.iter().for_each(IoThread::recall);
             self.inline = RoomSet::merge(borrowers.iter().filter_map(IoThread::take_back));
+            self.inline.redirect_replies_to(&self.requests);
         }
         if threads > 0 {
             let sets = std::mem::replace(&mut self.inline, RoomSet::new(Vec::new(), 1)).deal(threads);
@@ -176,6 +214,7 @@ impl Drop for Clients {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
     use std::thread;
@@ -250,7 +289,13 @@ mod tests {
             let (accepted, _) = listener.accept().unwrap();
             accepted.set_nonblocking(true).unwrap();
             let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-            entrance.post(Arrival { stream, future_cluster: None, unnamed: None, wants_progress: false });
+            entrance.post(Arrival {
+                stream,
+                future_cluster: None,
+                unnamed: None,
+                wants_progress: false,
+                shard: 0,
+            });
             thread::spawn(move || socket.write_all(&large_puts_and_a_lookup(PUTS)).map(|()| socket).unwrap())
         };
         let senders: Vec<_> = clients.entrances().into_iter().cycle().take(32).map(flood).collect();
@@ -265,7 +310,7 @@ mod tests {
         }
         let bytes = queue.drain(..).map(|(_, request)| large_value_bytes(&request)).sum();
         clients.receive(&mut queue);
-        assert_eq!(clients.shared.posted_bytes.load(Relaxed) + clients.shared.taken_bytes.load(Relaxed), 0);
+        assert_eq!(clients.exchange().value_bytes.load(Relaxed), 0);
         bytes
     }
 
@@ -293,7 +338,13 @@ mod tests {
             accepted.set_nonblocking(true).unwrap();
             let mut stream = Stream::new(mio::net::TcpStream::from_std(accepted));
             stream.charge_to(quota.share_for(Party::Named(name.into()), 0).unwrap());
-            entrance.post(Arrival { stream, future_cluster: None, unnamed: None, wants_progress: false });
+            entrance.post(Arrival {
+                stream,
+                future_cluster: None,
+                unnamed: None,
+                wants_progress: false,
+                shard: 0,
+            });
             let sender =
                 thread::spawn(move || socket.write_all(&large_puts_and_a_lookup(4)).map(|()| socket));
             let (before, deadline) = (queue.len(), Instant::now() + PATIENCE);
@@ -323,7 +374,13 @@ mod tests {
             let (accepted, _) = listener.accept().unwrap();
             accepted.set_nonblocking(true).unwrap();
             let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-            entrance.post(Arrival { stream, future_cluster: None, unnamed: None, wants_progress: false });
+            entrance.post(Arrival {
+                stream,
+                future_cluster: None,
+                unnamed: None,
+                wants_progress: false,
+                shard: 0,
+            });
             thread::spawn(|| ask_in_turn(socket))
         };
         let askers: Vec<_> = clients.entrances().into_iter().map(connect).collect();

@@ -6,20 +6,18 @@ use std::{io, mem};
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use rightlink_protocol::{ClientId, RequestQueue, VALUE_BUDGET_BYTES, largest_share};
+use rightlink_protocol::roster::MAX_SHARDS;
+use rightlink_protocol::{ClientId, RequestQueue};
 use rightlink_tree::{prefetch, prefetch_bytes};
-use rightlink_wire::{Op, Outcome, Request, Response};
+use rightlink_wire::{Outcome, Response};
 use slab::Slab;
 
-use super::connection::{Appetite, Arrival, Connection};
+use super::connection::Connection;
+use super::dispatch::{Dispatcher, RoomQueues};
 use crate::meter::{Meter, Readings};
 use crate::net::listener::Share;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
 
-/// The most requests that wait for the machine's thread. Beyond that, only modest clients are served.
-pub const MAX_QUEUE: usize = 64 * 1024;
-/// The length of that queue bounds what values of up to this size can add up to.
-const PETTY_VALUE_BYTES: usize = VALUE_BUDGET_BYTES / MAX_QUEUE;
 const READ_BYTES: usize = 64 * 1024;
 
 // From its high bits down, a `ClientId` holds its party's number, a flag, a serial number, a slot and a room. The last two
@@ -27,9 +25,11 @@ const READ_BYTES: usize = 64 * 1024;
 // The flag marks a connection that was greeted before the machine was in a cluster.
 const PARTY_SHIFT: u32 = u64::BITS - ClientId::PARTY_BITS;
 const UNBOUND: u64 = 1 << (PARTY_SHIFT - 1);
-const ROOM_BITS: u32 = 4;
+const ROOM_BITS: u32 = MAX_ROOMS.ilog2();
 const SLOT_BITS: u32 = 20;
-pub const MAX_ROOMS: usize = 1 << ROOM_BITS;
+/// A shard's rooms are numbered from its own number times this.
+pub const ROOMS_A_SHARD: usize = 16;
+const MAX_ROOMS: usize = (MAX_SHARDS * ROOMS_A_SHARD).next_power_of_two();
 /// A room's tokens are below this.
 const MAX_SLOTS: usize = 1 << SLOT_BITS;
 
@@ -46,37 +46,10 @@ fn slot_of(client: ClientId) -> usize {
     (client.0 >> ROOM_BITS) as usize % MAX_SLOTS
 }
 
-/// What waits for the machine's thread.
-#[derive(Clone, Copy, Default)]
-pub struct Backlog {
-    pub requests: usize,
-    /// The sum of their [`large_value_bytes`].
-    pub value_bytes: usize,
-}
-
-impl Backlog {
-    /// A request without a large value is never refused for the sake of those that have one.
-    fn has_room_for(&self, value_bytes: usize, appetite: Appetite) -> bool {
-        let budget = match appetite {
-            Appetite::Large => VALUE_BUDGET_BYTES,
-            Appetite::ModestConnection => largest_share(VALUE_BUDGET_BYTES),
-            Appetite::ModestParty => 2 * VALUE_BUDGET_BYTES,
-        };
-        (appetite != Appetite::Large || self.requests < MAX_QUEUE)
-            && (value_bytes == 0 || self.value_bytes < budget)
-    }
-}
-
-/// Returns the size of a request's value, or zero if that is small.
-pub fn large_value_bytes(request: &Request) -> usize {
-    let Op::Write { write, .. } = &request.op else { return 0 };
-    write.value().map(|value| value.len()).filter(|&bytes| bytes > PETTY_VALUE_BYTES).unwrap_or(0)
-}
-
 pub struct Room {
     number: usize,
     registry: Registry,
-    entrance: Mailbox<Arrival>,
+    pub queues: RoomQueues,
     /// Where to report the clients whose connections have ended, if the driver wants to know.
     pub departed: Option<Mailbox<ClientId>>,
     /// Those that are still to be reported.
@@ -91,6 +64,8 @@ pub struct Room {
 
 struct Seat {
     client: ClientId,
+    /// See [`Arrival::shard`].
+    named_shard: usize,
     connection: Connection,
     listed_to_read: bool,
     listed_to_write: bool,
@@ -102,7 +77,7 @@ impl Room {
         Ok(Room {
             number,
             registry: events.registry()?,
-            entrance: events.mailbox(),
+            queues: RoomQueues { entrance: events.mailbox(), replies: events.mailbox() },
             departed: None,
             just_departed: VecDeque::new(),
             seats: Slab::new(),
@@ -116,10 +91,6 @@ impl Room {
 
     pub fn number(&self) -> usize {
         self.number
-    }
-
-    pub fn entrance(&self) -> Mailbox<Arrival> {
-        self.entrance.clone()
     }
 
     /// Whether there is more to read that no event will announce.
@@ -140,8 +111,8 @@ impl Room {
         }
     }
 
-    /// Gives each connection that has something to say one turn, and adds the requests that it takes to `backlog`.
-    pub fn read(&mut self, requests: &mut VecDeque<(ClientId, Request)>, backlog: &mut Backlog) {
+    /// Gives each connection that has something to say one turn.
+    pub fn read(&mut self, dispatcher: &mut Dispatcher) {
         self.seat_arrivals();
         let now = Instant::now();
         self.meter.tick(now);
@@ -151,14 +122,11 @@ impl Room {
             seat.listed_to_read = false;
             let result =
                 seat.connection.read(now, &mut self.scratch, &mut self.meter, |request, appetite, meter| {
-                    let value_bytes = large_value_bytes(&request);
-                    if !backlog.has_room_for(value_bytes, appetite) {
+                    let Some(shard) = dispatcher.admit(&request, seat.named_shard, appetite) else {
                         return Some(RequestQueue::response_when_full(request.id));
-                    }
-                    backlog.requests += 1;
-                    backlog.value_bytes += value_bytes;
+                    };
                     meter.note_request(now, seat.client, &request);
-                    requests.push_back((seat.client, request));
+                    dispatcher.push(shard, seat.client, request);
                     None
                 });
             self.settle(slot, result);
@@ -213,7 +181,7 @@ impl Room {
 
     fn seat_arrivals(&mut self) {
         let mut arrivals = VecDeque::new();
-        self.entrance.take_all(&mut arrivals);
+        self.queues.entrance.take_all(&mut arrivals);
         for mut arrival in arrivals {
             let slot = self.seats.vacant_key();
             if slot >= MAX_SLOTS || arrival.stream.watch(&self.registry, Token(slot)).is_err() {
@@ -224,8 +192,14 @@ impl Room {
             let party = arrival.stream.share().map_or(0, Share::party_number);
             let id = u64::from(party) << PARTY_SHIFT | (id % UNBOUND);
             let id = if arrival.future_cluster.is_some() { id | UNBOUND } else { id };
-            let (client, connection) = (ClientId(id), Connection::new(arrival));
-            self.seats.insert(Seat { client, connection, listed_to_read: false, listed_to_write: false });
+            let (client, named_shard, connection) = (ClientId(id), arrival.shard, Connection::new(arrival));
+            self.seats.insert(Seat {
+                client,
+                named_shard,
+                connection,
+                listed_to_read: false,
+                listed_to_write: false,
+            });
             self.list(slot);
         }
     }
@@ -263,10 +237,18 @@ mod tests {
     use std::time::Duration;
 
     use bytes::{Bytes, BytesMut};
-    use rightlink_wire::{MAX_CLIENT_FRAME, Op, frame};
+    use rightlink_wire::{MAX_CLIENT_FRAME, Op, Request, frame};
 
     use super::*;
+    use crate::net::clients::Arrival;
+    use crate::net::clients::dispatch::{Exchange, Requests};
     use crate::net::stream::Stream;
+
+    fn read(room: &mut Room, events: &EventLoop, requests: &mut Requests) {
+        let exchange = std::sync::Arc::new(Exchange::default());
+        exchange.add_shard(0, events.mailbox(), Vec::new());
+        Dispatcher::new(exchange, 0).round(Some(requests), |dispatcher| room.read(dispatcher));
+    }
 
     /// Connects a client that sends one lookup. Returns its socket, and the id under which the lookup arrived.
     fn ask(room: &mut Room, events: &mut EventLoop) -> (TcpStream, ClientId) {
@@ -293,11 +275,17 @@ mod tests {
         let (accepted, _) = listener.accept().unwrap();
         accepted.set_nonblocking(true).unwrap();
         let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-        room.entrance().post(Arrival { stream, future_cluster: None, unnamed: None, wants_progress: false });
+        room.queues.entrance.post(Arrival {
+            stream,
+            future_cluster: None,
+            unnamed: None,
+            wants_progress: false,
+            shard: 0,
+        });
         let mut requests = VecDeque::new();
         while requests.is_empty() {
             events.wait(Some(Duration::from_millis(10))).for_each(|event| room.handle_event(event));
-            room.read(&mut requests, &mut Backlog::default());
+            read(room, events, &mut requests);
         }
         (socket, requests[0].0)
     }
@@ -335,7 +323,7 @@ mod tests {
             room.reply(client, answer.clone());
             room.flush();
             std::thread::sleep(Duration::from_millis(20));
-            room.read(&mut VecDeque::new(), &mut Backlog::default());
+            read(&mut room, &events, &mut VecDeque::new());
         }
         room.seats[slot_of(client)].connection.stream.socket().shutdown(Shutdown::Write).unwrap();
         let mut received = Vec::new();

@@ -1,13 +1,13 @@
 //! The rooms that one thread serves, and how that thread waits for them.
 
-use std::collections::VecDeque;
 use std::time::Instant;
 
 use rightlink_protocol::ClientId;
-use rightlink_wire::{Request, Response};
+use rightlink_wire::Response;
 
-use super::room::{Backlog, Room, room_of};
-use crate::runtime::mailbox::EventLoop;
+use super::dispatch::{Dispatcher, Exchange, Replies, Requests, large_reply_bytes};
+use super::room::{ROOMS_A_SHARD, Room, room_of};
+use crate::runtime::mailbox::{EventLoop, Mailbox};
 use crate::runtime::pacer::Pacer;
 
 /// Replies that were made on another core are fetched so many ahead.
@@ -19,13 +19,14 @@ pub struct PolledRoom {
     pub events: EventLoop,
 }
 
-/// One of several threads' equal shares of the rooms. Room `n` is with thread `n % threads`.
+/// One of several threads' equal shares of a shard's rooms. Its `n`th room is with thread `n % threads`.
 pub struct RoomSet {
     rooms: Vec<PolledRoom>,
     threads: usize,
     pacer: Pacer,
     /// Whether the last wait has left the requests to gather for longer.
     is_gathering: bool,
+    replies: Replies,
 }
 
 impl RoomSet {
@@ -47,7 +48,7 @@ impl RoomSet {
     }
 
     pub fn new(rooms: Vec<PolledRoom>, threads: usize) -> RoomSet {
-        RoomSet { rooms, threads, pacer: Pacer::new(threads), is_gathering: false }
+        RoomSet { rooms, threads, pacer: Pacer::new(threads), is_gathering: false, replies: Replies::new() }
     }
 
     /// Whether more requests can be read without waiting for any event.
@@ -78,22 +79,29 @@ impl RoomSet {
         EventLoop::sleep_on_all(&mut loops, timeout())
     }
 
-    /// Appends the requests that have gathered, and adds them to `backlog`.
-    pub fn read(&mut self, requests: &mut VecDeque<(ClientId, Request)>, backlog: &mut Backlog) {
+    /// Reads the requests that have gathered, and passes them on as [`Dispatcher::round`] does.
+    pub fn read(&mut self, dispatcher: &mut Dispatcher, own_queue: Option<&mut Requests>) {
         if self.is_gathering || self.rooms.is_empty() {
             return;
         }
-        let (began, before) = (Instant::now(), requests.len());
-        for PolledRoom { room, events } in &mut self.rooms {
-            events.take_ready().for_each(|event| room.handle_event(event));
-            room.read(requests, backlog);
-        }
-        self.pacer.note_read(began, requests.len() - before, self.connections());
+        let began = Instant::now();
+        let requests = dispatcher.round(own_queue, |dispatcher| {
+            for PolledRoom { room, events } in &mut self.rooms {
+                events.take_ready().for_each(|event| room.handle_event(event));
+                room.read(dispatcher);
+            }
+        });
+        self.pacer.note_read(began, requests, self.connections());
+    }
+
+    /// Has replies to these rooms wake the thread that reads `mailbox`.
+    pub fn redirect_replies_to<T>(&self, mailbox: &Mailbox<T>) {
+        self.rooms.iter().for_each(|polled| polled.room.queues.replies.redirect_to(mailbox));
     }
 
     #[inline]
     fn room_of(&mut self, client: ClientId) -> &mut Room {
-        &mut self.rooms[room_of(client) / self.threads].room
+        &mut self.rooms[room_of(client) % ROOMS_A_SHARD / self.threads].room
     }
 
     #[inline]
@@ -101,17 +109,20 @@ impl RoomSet {
         self.room_of(client).reply(client, response);
     }
 
-    /// Takes replies that were made on another core.
-    pub fn reply_to_all(&mut self, responses: &mut VecDeque<(ClientId, Response)>) {
-        while let Some((client, response)) = responses.pop_front() {
-            if let Some((client, response)) = responses.get(LOOK_AHEAD) {
-                self.room_of(*client).prefetch(*client, response);
+    /// Takes the replies that other threads have made, and writes all.
+    pub fn flush(&mut self, exchange: &Exchange) {
+        for PolledRoom { room, .. } in &mut self.rooms {
+            let mut bytes = 0;
+            room.queues.replies.take_all(&mut self.replies);
+            while let Some((client, response)) = self.replies.pop_front() {
+                if let Some((client, response)) = self.replies.get(LOOK_AHEAD) {
+                    room.prefetch(*client, response);
+                }
+                bytes += large_reply_bytes(&response);
+                room.reply(client, response);
             }
-            self.reply(client, response);
+            room.flush();
+            exchange.note_written(bytes);
         }
-    }
-
-    pub fn flush(&mut self) {
-        self.rooms.iter_mut().for_each(|polled| polled.room.flush());
     }
 }

@@ -13,7 +13,7 @@ use super::call_back::CallBacks;
 use super::in_process::InProcess;
 use super::quota::{Party, Quota, Share};
 use crate::meter::Readings;
-use crate::net::clients::Arrival;
+use crate::net::clients::{Arrival, Exchange};
 use crate::net::format::StatedFormat;
 use crate::net::naming::{Naming, Unnamed};
 use crate::net::stream::Stream;
@@ -32,7 +32,7 @@ const WEB_BYTES: usize = 32 << 10;
 
 /// Where greeted connections go.
 pub struct Rooms {
-    pub clients: Vec<Mailbox<Arrival>>,
+    pub clients: Arc<Exchange>,
     pub driver: Mailbox<Notice>,
     pub web: Option<Web>,
     pub readings: Readings,
@@ -107,6 +107,11 @@ impl Reception {
         cluster: Option<ClusterId>,
         hello: &Hello,
     ) {
+        self.next_room += 1;
+        let shard = hello.shard as usize;
+        let Some(entrance) = self.rooms.clients.entrance(shard, self.next_room).cloned() else {
+            return refuse(stream, format!("this node runs no shard {shard}"));
+        };
         let Some(share) = self.share_for(stream.pass(), source, SOCKET_BYTES) else {
             let reason = "this machine holds as many of your connections as it has room for; try another";
             return refuse(stream, reason.to_owned());
@@ -121,13 +126,13 @@ impl Reception {
         stream.charge_to(share);
         Hello { versions, ..self.rooms.format.hello(cluster) }.encode_frame(stream.output());
         if stream.flush().is_ok() {
-            self.next_room = (self.next_room + 1) % self.rooms.clients.len();
             let future_cluster = cluster.is_none().then(|| self.cluster.clone());
-            self.rooms.clients[self.next_room].post(Arrival {
+            entrance.post(Arrival {
                 stream,
                 future_cluster,
                 unnamed,
                 wants_progress: hello.wants_progress,
+                shard,
             });
         }
     }

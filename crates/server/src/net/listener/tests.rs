@@ -40,7 +40,7 @@ fn a_crowd_is_told_that_it_is_queued_if_it_asked_and_all_of_it_gets_in() {
 
     let events = EventLoop::new().unwrap();
     let rooms = Rooms {
-        clients: Vec::new(),
+        clients: Arc::default(),
         driver: events.mailbox(),
         web: None,
         readings: Default::default(),

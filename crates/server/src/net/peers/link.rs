@@ -223,6 +223,7 @@ mod tests {
             machine: MachineId(1),
             start: Start(1),
             address: (*address).into(),
+            socket: None,
             format: Default::default(),
         };
         let thief = thread::spawn(move || {

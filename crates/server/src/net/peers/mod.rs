@@ -18,7 +18,7 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rightlink_protocol::{ClusterId, Format, MachineId, Start};
-use rightlink_wire::{Address, Hello, MAX_PEER_FRAME, PeerHello, frame};
+use rightlink_wire::{Address, Hello, MAX_PEER_FRAME, PeerHello, frame, node_address};
 use slab::Slab;
 
 pub use self::dialler::Dialler;
@@ -52,7 +52,10 @@ pub struct Me {
     pub cluster: ClusterId,
     pub machine: MachineId,
     pub start: Start,
+    /// That of its node.
     pub address: Address,
+    /// Where the node's other shards are dialled, whatever has become of the way to that address.
+    pub socket: Option<SocketAddr>,
     pub format: StatedFormat,
 }
 
@@ -275,13 +278,15 @@ impl Peers {
         if now < peer.next_dial_at {
             return Some(peer.next_dial_at);
         }
-        let Some(address) = peer.socket_address else {
+        let node = node_address(&peer.address);
+        let Some(address) = self.me.socket.filter(|_| *node == *self.me.address).or(peer.socket_address)
+        else {
             peer.resolve(id, &self.driver);
             return None;
         };
         if let Some(dialler) = &self.dialler {
             if !mem::replace(&mut peer.is_with_dialler, true) {
-                dialler.dial(id, peer.address.clone(), address);
+                dialler.dial(id, node.into(), address);
             }
             return None;
         }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use rightlink_protocol::MachineId;
-use rightlink_wire::Address;
+use rightlink_wire::{Address, node_address};
 
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::notice::Notice;
@@ -34,7 +34,7 @@ pub struct Peer {
 impl Peer {
     pub fn new(now: Instant, address: Address) -> Peer {
         Peer {
-            socket_address: address.parse().ok(),
+            socket_address: node_address(&address).parse().ok(),
             address,
             is_resolving: false,
             links: Vec::new(),
@@ -49,7 +49,7 @@ impl Peer {
 
     pub fn note_address(&mut self, address: Address) {
         if self.address != address {
-            self.socket_address = address.parse().ok();
+            self.socket_address = node_address(&address).parse().ok();
             self.address = address;
         }
     }
@@ -68,12 +68,12 @@ impl Peer {
 
     /// Has the name looked up, unless it is no name or that is under way.
     pub fn resolve(&mut self, id: MachineId, driver: &Mailbox<Notice>) {
-        if self.is_resolving || self.address.parse::<SocketAddr>().is_ok() {
+        if self.is_resolving || node_address(&self.address).parse::<SocketAddr>().is_ok() {
             return;
         }
         self.is_resolving = true;
         let driver = driver.clone();
-        rightlink_resolver::resolve_then(&self.address, move |found| {
+        rightlink_resolver::resolve_then(node_address(&self.address), move |found| {
             driver.post(Notice::Resolved(id, found.ok()))
         });
     }

@@ -24,7 +24,7 @@ impl End {
         let events = EventLoop::new().unwrap();
         let notices = events.mailbox();
         let rooms = Rooms {
-            clients: Vec::new(),
+            clients: Default::default(),
             driver: notices.clone(),
             web: None,
             readings: Default::default(),
@@ -33,6 +33,7 @@ impl End {
         };
         let _door = Door::open(listener, Arc::default(), None, rooms).unwrap();
         let me = Me {
+            socket: None,
             cluster: ClusterId(1),
             machine: MachineId(id),
             start: Start(0),

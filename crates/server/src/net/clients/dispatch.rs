@@ -1,0 +1,306 @@
+//! Passing requests to the shard that holds their group, and replies to the room that has their connection.
+//!
+//! A client knows only the node, so any room may read a request for any shard. No two replicas of a group lie in one node,
+//! so the group in a request names its shard. One that names no group of this node stays with its room's shard, which searches.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, OnceLock};
+
+use rightlink_protocol::roster::MAX_SHARDS;
+use rightlink_protocol::{ClientId, PartyId, VALUE_BUDGET_BYTES, largest_share};
+use rightlink_tree::GroupId;
+use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
+
+use super::connection::{Appetite, Arrival};
+use super::room::{ROOMS_A_SHARD, room_of};
+use crate::runtime::mailbox::Mailbox;
+
+/// The most requests that wait for one shard's thread. Beyond that, only modest clients are served.
+pub const MAX_QUEUE: usize = 64 * 1024;
+/// The length of that queue bounds what values of up to this size can add up to.
+const PETTY_VALUE_BYTES: usize = VALUE_BUDGET_BYTES / MAX_QUEUE;
+/// Replies count against their party only once they are written. While this much is on its way between threads, reads lose
+/// their answers, unless those are small.
+const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+/// But each party is still handed this much until the threads have caught up, so that only the greedy ones are refused.
+const MODEST_PARTY_BYTES: usize = 1 << 20;
+const SMALL_REPLY_BYTES: usize = 1024;
+
+pub type Requests = VecDeque<(ClientId, Request)>;
+pub type Replies = VecDeque<(ClientId, Response)>;
+
+/// The queues of all a node's shards and rooms.
+#[derive(Default)]
+pub struct Exchange {
+    shards: [OnceLock<ShardQueues>; MAX_SHARDS],
+    /// The shard that holds each of the node's groups, in the order of the groups.
+    homes: Mutex<Vec<(GroupId, usize)>>,
+    /// Rises when a shard is added or `homes` changes.
+    version: AtomicUsize,
+    /// The size of the large values in requests that wait for a shard.
+    pub(super) value_bytes: AtomicUsize,
+    /// The size of the large replies that are on their way to a room.
+    unwritten_bytes: AtomicUsize,
+}
+
+struct ShardQueues {
+    /// It is bounded by the rooms, which refuse requests while many are `waiting`.
+    requests: Mailbox<(ClientId, Request)>,
+    /// Counts those too that the shard has taken from its mailbox and not yet looked at.
+    waiting: AtomicUsize,
+    rooms: Vec<RoomQueues>,
+    /// Whether new clients are seated in its rooms.
+    is_open: AtomicBool,
+}
+
+#[derive(Clone)]
+pub struct RoomQueues {
+    pub entrance: Mailbox<Arrival>,
+    /// It is bounded by the connections' windows, and wakes whichever thread has the room.
+    pub replies: Mailbox<(ClientId, Response)>,
+}
+
+impl Exchange {
+    pub(super) fn add_shard(
+        &self,
+        shard: usize,
+        requests: Mailbox<(ClientId, Request)>,
+        rooms: Vec<RoomQueues>,
+    ) {
+        let queues = ShardQueues { requests, waiting: 0.into(), rooms, is_open: (shard == 0).into() };
+        assert!(self.shards[shard].set(queues).is_ok(), "a process starts each shard once");
+        self.version.fetch_add(1, Release);
+    }
+
+    /// Gives a further shard its share of new clients, once it has read its disk.
+    pub fn open(&self, shard: usize) {
+        self.shard(shard).is_open.store(true, Relaxed);
+    }
+
+    pub fn set_homes(&self, homes: Vec<(GroupId, usize)>) {
+        assert!(homes.is_sorted());
+        *self.homes.lock().expect("no holder panics") = homes;
+        self.version.fetch_add(1, Release);
+    }
+
+    /// Returns the entrance for the `turn`th client, unless it names a further shard that does not run.
+    pub fn entrance(&self, named: usize, turn: usize) -> Option<&Mailbox<Arrival>> {
+        let open =
+            || self.shards.iter().filter_map(OnceLock::get).filter(|shard| shard.is_open.load(Relaxed));
+        let shards = open().count().max(1);
+        let shard = if named == 0 { open().nth(turn % shards) } else { self.shards.get(named)?.get() }?;
+        Some(&shard.rooms[turn / shards % shard.rooms.len()].entrance)
+    }
+
+    /// Notes that the shard has dealt with so many requests, which had so many bytes of large values.
+    pub(super) fn note_served(&self, shard: usize, requests: usize, value_bytes: usize) {
+        subtract(&self.shard(shard).waiting, requests);
+        subtract(&self.value_bytes, value_bytes);
+    }
+
+    pub(super) fn note_written(&self, bytes: usize) {
+        subtract(&self.unwritten_bytes, bytes);
+    }
+
+    fn shard(&self, shard: usize) -> &ShardQueues {
+        self.shards[shard].get().expect("only a shard that runs is named")
+    }
+}
+
+/// Leaves the counter's cache line alone if there is nothing to do.
+fn subtract(counter: &AtomicUsize, amount: usize) {
+    if amount > 0 {
+        counter.fetch_sub(amount, Relaxed);
+    }
+}
+
+/// Returns the size of a request's value, or zero if that is small.
+pub fn large_value_bytes(request: &Request) -> usize {
+    let Op::Write { write, .. } = &request.op else { return 0 };
+    write.value().map(|value| value.len()).filter(|&bytes| bytes > PETTY_VALUE_BYTES).unwrap_or(0)
+}
+
+/// Returns the size of a reply's payload, or zero if that is small.
+pub fn large_reply_bytes(response: &Response) -> usize {
+    Some(response.outcome.payload_bytes()).filter(|&bytes| bytes > SMALL_REPLY_BYTES).unwrap_or(0)
+}
+
+/// One thread's batches of the requests that it reads.
+pub struct Dispatcher {
+    exchange: Arc<Exchange>,
+    /// The shard whose rooms are read.
+    own: usize,
+    version: usize,
+    homes: Vec<(GroupId, usize)>,
+    /// One for each shard.
+    batches: Vec<Batch>,
+}
+
+#[derive(Default)]
+struct Batch {
+    requests: Requests,
+    /// How many were waiting for the shard when this round began, and how many have been added.
+    waiting: usize,
+    added: usize,
+}
+
+impl Dispatcher {
+    pub fn new(exchange: Arc<Exchange>, own: usize) -> Dispatcher {
+        let batches = Vec::from_iter((0..=own).map(|_| Batch::default()));
+        Dispatcher { exchange, own, version: 0, homes: Vec::new(), batches }
+    }
+
+    /// Has `read` take requests, and passes them on. Those for the own shard go to `own_queue`, if this is its thread.
+    /// Returns how many were taken.
+    pub fn round(
+        &mut self,
+        mut own_queue: Option<&mut Requests>,
+        read: impl FnOnce(&mut Dispatcher),
+    ) -> usize {
+        self.refresh();
+        own_queue.iter_mut().for_each(|queue| std::mem::swap(*queue, &mut self.batches[self.own].requests));
+        read(self);
+        own_queue.iter_mut().for_each(|queue| std::mem::swap(*queue, &mut self.batches[self.own].requests));
+        let taken = self.batches.iter().map(|batch| batch.added).sum();
+        for (shard, batch) in self.batches.iter_mut().enumerate().filter(|(_, batch)| batch.added > 0) {
+            let queues = self.exchange.shard(shard);
+            // Before they are posted, so that the shard never takes off more than has been added.
+            queues.waiting.fetch_add(std::mem::take(&mut batch.added), Relaxed);
+            queues.requests.post_all(&mut batch.requests);
+        }
+        taken
+    }
+
+    fn refresh(&mut self) {
+        let Exchange { shards, homes, version, .. } = &*self.exchange;
+        if std::mem::replace(&mut self.version, version.load(Acquire)) != self.version {
+            self.homes.clone_from(&homes.lock().expect("no holder panics"));
+            let last = shards.iter().rposition(|shard| shard.get().is_some()).unwrap_or(0);
+            self.batches.resize_with(last.max(self.own) + 1, Batch::default);
+        }
+        for (batch, shard) in self.batches.iter_mut().zip(shards) {
+            batch.waiting = shard.get().map_or(0, |shard| shard.waiting.load(Relaxed));
+        }
+    }
+
+    /// Returns the shard for a request whose connection has `named` one, unless too much waits for that.
+    ///
+    /// A request without a large value is never refused for the sake of those that have one.
+    #[inline]
+    pub fn admit(&mut self, request: &Request, named: usize, appetite: Appetite) -> Option<usize> {
+        let home =
+            |group| self.homes.binary_search_by_key(&group, |home| home.0).ok().map(|at| self.homes[at].1);
+        let shard = match request.op {
+            Op::Admin(_) => named,
+            _ => request.group.and_then(home).unwrap_or(self.own),
+        };
+        let (Batch { waiting, added, .. }, value_bytes) = (&self.batches[shard], large_value_bytes(request));
+        if appetite == Appetite::Large && waiting + added >= MAX_QUEUE {
+            return None;
+        }
+        if value_bytes > 0 {
+            let budget = match appetite {
+                Appetite::Large => VALUE_BUDGET_BYTES,
+                Appetite::ModestConnection => largest_share(VALUE_BUDGET_BYTES),
+                Appetite::ModestParty => 2 * VALUE_BUDGET_BYTES,
+            };
+            let add = |bytes| (bytes < budget).then_some(bytes + value_bytes);
+            self.exchange.value_bytes.fetch_update(Relaxed, Relaxed, add).ok()?;
+        }
+        Some(shard)
+    }
+
+    /// Takes a request that was [admitted](Dispatcher::admit).
+    #[inline]
+    pub fn push(&mut self, shard: usize, client: ClientId, request: Request) {
+        self.batches[shard].added += 1;
+        self.batches[shard].requests.push_back((client, request));
+    }
+}
+
+/// One shard's batches of replies for the rooms that other threads serve.
+pub struct Outbox {
+    exchange: Arc<Exchange>,
+    /// One for each room, by its number.
+    batches: Vec<Replies>,
+    /// The rooms whose batches are not empty.
+    due: Vec<usize>,
+    /// The size of the large replies in them.
+    bytes: usize,
+    /// What was on its way between threads when the first of them was added.
+    unwritten_bytes: usize,
+    /// The size of the large replies that each party has been given since the threads fell behind.
+    given_while_behind: BTreeMap<PartyId, usize>,
+}
+
+impl Outbox {
+    pub fn new(exchange: Arc<Exchange>) -> Outbox {
+        let (batches, due, bytes, unwritten_bytes, given_while_behind) = Default::default();
+        Outbox { exchange, batches, due, bytes, unwritten_bytes, given_while_behind }
+    }
+
+    #[inline]
+    pub fn reply(&mut self, client: ClientId, mut response: Response) {
+        if self.due.is_empty() {
+            self.unwritten_bytes = self.exchange.unwritten_bytes.load(Relaxed);
+        }
+        let bytes = large_reply_bytes(&response);
+        let is_read = matches!(
+            response.outcome,
+            Outcome::Value(_) | Outcome::Found { .. } | Outcome::Page(_) | Outcome::Changes(_)
+        );
+        if bytes > 0 && is_read && !self.claim_room(client.party(), bytes) {
+            let message = "this machine has more rows to send than it can. Nothing was changed.";
+            response.outcome = Outcome::failed(FailureKind::Overloaded, message);
+        } else {
+            self.bytes += bytes;
+        }
+        let room = room_of(client);
+        if self.batches.len() <= room {
+            self.batches.resize_with(room + 1, Replies::new);
+        }
+        self.due.extend(self.batches[room].is_empty().then_some(room));
+        self.batches[room].push_back((client, response));
+    }
+
+    fn claim_room(&mut self, party: PartyId, bytes: usize) -> bool {
+        if self.unwritten_bytes + self.bytes <= MAX_UNWRITTEN_BYTES {
+            self.given_while_behind.clear();
+            return true;
+        }
+        let given = self.given_while_behind.entry(party).or_default();
+        let has_room = *given < MODEST_PARTY_BYTES;
+        *given += if has_room { bytes } else { 0 };
+        has_room
+    }
+
+    pub fn flush(&mut self) {
+        if self.bytes > 0 {
+            self.exchange.unwritten_bytes.fetch_add(std::mem::take(&mut self.bytes), Relaxed);
+        }
+        for room in self.due.drain(..) {
+            let queues = &self.exchange.shard(room / ROOMS_A_SHARD).rooms[room % ROOMS_A_SHARD];
+            queues.replies.post_all(&mut self.batches[room]);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threads_that_are_behind_refuse_only_the_party_that_has_been_given_much() {
+        let mut outbox = Outbox::new(Arc::default());
+        let value = Outcome::Value(Some(vec![7; 1 << 16].into()));
+        let mut is_served = |client| {
+            outbox.reply(ClientId(client), Response::plain(1, value.clone()));
+            outbox.batches[client as usize].pop_back().unwrap().1.outcome == value
+        };
+        let served = (0..2000).filter(|_| is_served(1)).count();
+        assert!((1024..1052).contains(&served), "{served}");
+        assert!(is_served(2));
+    }
+}

@@ -1,0 +1,60 @@
+//! Dividing the process's memory among its shards.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rightlink_protocol::roster::MAX_SHARDS;
+
+/// Each shard answers for its own cache, and for an equal part of all other memory.
+pub struct Memory {
+    /// For the caches of all the shards together.
+    pub cache_bytes: usize,
+    take_reading: fn() -> Option<usize>,
+    shards: AtomicUsize,
+    cached: [AtomicUsize; MAX_SHARDS],
+    /// Each shard's part of the other memory, by the last reading, and how many readings there have been.
+    uncached: AtomicUsize,
+    readings: AtomicUsize,
+}
+
+impl Memory {
+    pub fn new(cache_bytes: usize, take_reading: fn() -> Option<usize>) -> Memory {
+        let (cached, uncached, readings) = Default::default();
+        Memory { cache_bytes, take_reading, shards: 1.into(), cached, uncached, readings }
+    }
+
+    pub fn add_shard(&self) {
+        self.shards.fetch_add(1, Relaxed);
+    }
+
+    /// Takes what a shard has `cached`, and returns what it answers for if there has been a reading since the one that it has `seen`.
+    pub fn read(&self, shard: usize, cached: usize, seen: &mut usize) -> Option<usize> {
+        if self.cached[shard].load(Relaxed) != cached {
+            self.cached[shard].store(cached, Relaxed);
+        }
+        if shard == 0
+            && let Some(in_use) = (self.take_reading)()
+        {
+            let all_cached = self.cached.iter().map(|bytes| bytes.load(Relaxed)).sum();
+            self.uncached.store(in_use.saturating_sub(all_cached) / self.shards.load(Relaxed), Relaxed);
+            self.readings.fetch_add(1, Relaxed);
+        }
+        (std::mem::replace(seen, self.readings.load(Relaxed)) != *seen)
+            .then(|| cached + self.uncached.load(Relaxed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_does_not_answer_for_the_cache_of_another() {
+        let (memory, mut seen) = (Memory::new(1000, || Some(900)), [0; 2]);
+        memory.add_shard();
+        assert_eq!(memory.read(1, 500, &mut seen[1]), None);
+        assert_eq!(memory.read(0, 100, &mut seen[0]), Some(250));
+        assert_eq!(memory.read(1, 500, &mut seen[1]), Some(650));
+        assert_eq!(memory.read(1, 500, &mut seen[1]), None);
+    }
+}
