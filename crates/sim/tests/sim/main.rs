@@ -40,6 +40,7 @@ mod seeds;
 mod segments;
 mod sessions;
 mod settling;
+mod shards;
 mod slow_handoffs;
 mod slow_machines;
 mod small_zones;

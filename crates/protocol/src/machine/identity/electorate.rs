@@ -78,7 +78,7 @@ fn enrolment(env: &Env) -> Option<ElectorateChange> {
     let is_due = replaces != Some(id)
         && !env.identity.roster_check.is_pending()
         && env.health.watermark != WatermarkPlace::Nowhere
-        && env.roster.machines.contains_key(&env.me)
+        && env.roster.is_first_shard(env.me)
         && !env.roster.vacated_machines().contains(&env.me);
     is_due.then_some(ElectorateChange::Enrol { machine: env.me, id, replaces })
 }
