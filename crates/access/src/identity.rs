@@ -1,9 +1,10 @@
 //! A caller's name and role, and the one check that its requests pass.
 
 use std::fmt;
+use std::net::IpAddr;
 
 use rightlink_core::proxy_id;
-use rightlink_wire::{Caller, Op, SessionId};
+use rightlink_wire::{Author, Caller, Op, SessionId};
 use ring::digest;
 
 use crate::Role;
@@ -49,6 +50,16 @@ impl Identity {
         let Role::Proxy(grant) = &self.role else { return claimed.filter(|_| self.role.serves_clients()) };
         let Caller { number, via } = claimed.unwrap_or_default();
         Some(Caller { number, via: via.through(proxy_id(&self.name), grant.depots.is_some()) })
+    }
+
+    /// Returns the author of a request that this caller has sent from `address`. Only one that serves clients may name
+    /// another, and its own name is then kept beside that. Without TLS, anyone may be a proxy.
+    pub fn author(&self, claimed: Option<Author>, address: Option<IpAddr>) -> Author {
+        let own = Author::new(&self.name, address);
+        match claimed.filter(|_| self.role.serves_clients() || self.name.is_empty()) {
+            Some(claimed) => Author { via: Some(own.name), ..claimed },
+            None => own,
+        }
     }
 
     /// Returns the name to which this caller's write ids belong. A retry is recognised only under the same one.

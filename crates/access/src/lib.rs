@@ -11,6 +11,7 @@
 mod authority;
 mod certificate;
 mod credentials;
+mod denials;
 mod error;
 mod expiry;
 mod guard;

@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use rightlink_core::admin::{AdminRequest, NamingRequest};
+use rightlink_core::audit::Announcement;
 use rightlink_core::{Depots, codec, id_depot};
 use rightlink_wire::{Condition, Conditional, Op, Scan, Write};
 
@@ -94,19 +95,23 @@ impl Role {
             ),
             (Role::Admin, _) => Ok(()),
 
-            (Role::Reader, Op::Admin(request)) => require(
-                codec::decode(request).is_ok_and(|request: AdminRequest| {
-                    request.only_reads() || matches!(request, AdminRequest::NoteBackup(_))
-                }),
-                "may not operate the cluster",
-            ),
+            (Role::Reader, Op::Admin(request)) => match codec::decode(request) {
+                Ok(AdminRequest::NoteBackup(_)) => Ok(()),
+                Ok(AdminRequest::Announce { act: Announcement::Restore { .. }, .. }) => Err("may not write"),
+                request => {
+                    require(request.is_ok_and(|request| request.only_reads()), "may not operate the cluster")
+                }
+            },
             (Role::Reader, Op::Write { .. }) => Err("may not write"),
             (Role::Reader, op) => require(op.is_read(), "may only read"),
 
             (Role::Proxy(Grant { depots, .. }), Op::Admin(request)) => match codec::decode(request) {
                 Ok(AdminRequest::Roster | AdminRequest::Revocations { .. }) => Ok(()),
                 Ok(AdminRequest::Naming(NamingRequest::ReportUnnamed(_))) => Ok(()),
-                Ok(AdminRequest::Scatter(keys)) => require(
+                Ok(
+                    AdminRequest::Scatter(keys)
+                    | AdminRequest::Announce { act: Announcement::Restore { keys, .. }, .. },
+                ) => require(
                     depots
                         .as_ref()
                         .is_none_or(|depots| depots.cover(&keys.low, keys.high.key().map(|high| &high[..]))),

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use rightlink_client::{AdminConnection, Binding, Credentials, Error, FailureKind};
+use rightlink_client::{AdminConnection, Binding, CommandId, Credentials, Error, FailureKind};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_wire::Address;
@@ -94,10 +94,11 @@ impl Fleet {
     /// For a change that any machine can pass on, and that does no harm if it is made twice. The first machine may be
     /// cut off from the rest, so the seeds are asked in turn for as long as the timeout allows.
     pub async fn ask_any(&self, request: AdminRequest) -> Reply {
-        let deadline = Instant::now() + self.timeout;
+        let (deadline, id) = (Instant::now() + self.timeout, CommandId::random());
+        self.bind().await?;
         let mut failure = Error::Refused { reason: "no machine answers".into(), kind: None };
         for seed in self.seeds.iter().take_while(|_| Instant::now() < deadline) {
-            let error = match self.ask(seed, request.clone()).await {
+            let error = match self.connect(seed).call_as(id, request.clone()).await {
                 Ok(reply) => return Ok(reply),
                 Err(error) => error,
             };

@@ -4,6 +4,7 @@
 //! wrong.
 
 mod anomaly;
+pub mod audit;
 mod census;
 pub mod diagnosis;
 pub mod fleet;

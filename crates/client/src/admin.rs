@@ -12,8 +12,8 @@ use rightlink_core::admin::{AdminReply, AdminRequest};
 use rightlink_core::client::not_after;
 use rightlink_core::{ClusterId, Format, codec, compat};
 use rightlink_wire::{
-    FailureKind, Outcome, Request, Response, Validity, node_address, parse_address, shard_address,
-    split_shard,
+    Attribution, FailureKind, Outcome, Request, Response, Validity, node_address, parse_address,
+    shard_address, split_shard,
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -43,6 +43,16 @@ pub async fn admin(
     )
     .call(request)
     .await
+}
+
+/// Tells the attempts at one command from another command that asks for the same.
+#[derive(Clone, Copy, Debug)]
+pub struct CommandId(pub(crate) u64);
+
+impl CommandId {
+    pub fn random() -> CommandId {
+        CommandId(getrandom::u64().expect("the operating system has a source of randomness"))
+    }
 }
 
 /// For a tool that asks one machine many things. It connects when first used, and again after a failure.
@@ -125,9 +135,14 @@ impl AdminConnection {
     }
 
     pub async fn call(&mut self, request: AdminRequest) -> Result<AdminReply, Error> {
+        self.call_as(CommandId::random(), request).await
+    }
+
+    /// Makes one of several calls that the audit trail is to take for one command.
+    pub async fn call_as(&mut self, id: CommandId, request: AdminRequest) -> Result<AdminReply, Error> {
         let (deadline, writes) = (Instant::now() + self.timeout, !request.only_reads());
         let response = match request.is_command() {
-            true => self.command(&request, deadline).await?,
+            true => self.command(id, &request, deadline).await?,
             false => self.exchange(&request, Validity::default(), deadline).await?,
         };
         let unreadable =
@@ -140,18 +155,25 @@ impl AdminConnection {
     }
 
     /// Repeats a command for as long as it is turned away as out of order, or is referred to the roster's leader.
-    async fn command(&mut self, request: &AdminRequest, deadline: Instant) -> Result<Response, Error> {
+    async fn command(
+        &mut self,
+        id: CommandId,
+        request: &AdminRequest,
+        deadline: Instant,
+    ) -> Result<Response, Error> {
         let is_referral = |response: &Response| {
             response.route.is_some()
                 && matches!(&response.outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Busy)
         };
         loop {
-            let mut response = self.attempt(request, deadline, deadline).await?;
+            let mut response = self.attempt(id, request, deadline, deadline).await?;
             if let Some(route) = response.route.as_ref().filter(|_| is_referral(&response)) {
                 let mut leader =
                     AdminConnection::new(&route.leader, &self.binding, self.timeout, self.tls.as_ref());
                 // A leader that has frozen is soon replaced, so it must not use up all the time.
-                match leader.attempt(request, deadline.min(Instant::now() + self.timeout / 4), deadline).await
+                match leader
+                    .attempt(id, request, deadline.min(Instant::now() + self.timeout / 4), deadline)
+                    .await
                 {
                     Err(Error::Refused { kind: None, .. }) if Instant::now() + PAUSE < deadline => {}
                     answer => response = answer?,
@@ -168,6 +190,7 @@ impl AdminConnection {
     /// Draws a ticket by `drawn_by`, and then sends the command once.
     async fn attempt(
         &mut self,
+        id: CommandId,
         request: &AdminRequest,
         drawn_by: Instant,
         deadline: Instant,
@@ -178,7 +201,8 @@ impl AdminConnection {
             return Err(Error::from_failure(false, &failure));
         }
         let not_after = stamp.map(|stamp| not_after(stamp, Duration::ZERO, deadline - Instant::now()));
-        self.exchange(request, Validity { not_after, ticket }, deadline).await
+        let attribution = Some(Box::new(Attribution { author: None, command: Some(id.0) }));
+        self.exchange(request, Validity { not_after, ticket, attribution }, deadline).await
     }
 
     async fn exchange(

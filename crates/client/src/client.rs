@@ -259,6 +259,13 @@ impl Client {
         self.call(Op::from(&AdminRequest::Scatter(Fences::new(from, to)))).await.map(drop)
     }
 
+    /// Puts an act into the audit trail that no machine could tell by itself. It exists for `rightlink restore` and `cert`.
+    #[doc(hidden)]
+    pub async fn announce(&self, act: rightlink_core::audit::Announcement) -> Result<(), Error> {
+        let request = AdminRequest::Announce { command: crate::CommandId::random().0, act };
+        self.call(Op::from(&request)).await.map(drop)
+    }
+
     /// [`admin`](crate::admin()), with this client's cluster, timeout and certificate.
     pub async fn admin(&self, address: &str, request: AdminRequest) -> Result<AdminReply, Error> {
         AdminConnection::new(address, &self.binding, self.timeout, self.tls.as_ref()).call(request).await

@@ -51,7 +51,7 @@ mod selection;
 #[cfg(test)]
 mod tests;
 
-pub use admin::{AdminConnection, admin};
+pub use admin::{AdminConnection, CommandId, admin};
 pub use binding::{Binding, Host};
 pub use client::{Client, Location, Options};
 pub use cluster_address::ClusterAddress;

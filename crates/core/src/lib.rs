@@ -6,10 +6,11 @@
 //! | Layer | Holds |
 //! |---|---|
 //! | `base` | ids, time, the encoding and its formats, and other small shared types |
-//! | [`roster`], [`admin`], [`storage`] | which machines form each group, operators' requests, and the disk's contract |
+//! | [`roster`], [`admin`], [`audit`], [`storage`] | which machines form each group, operators' requests and their records, and the disk's contract |
 //! | [`client`] | routing, retries and sessions |
 
 pub mod admin;
+pub mod audit;
 pub mod base;
 pub mod client;
 pub mod roster;

@@ -23,9 +23,12 @@ pub struct Visitor {
 }
 
 impl Visitor {
-    /// Passes on a verdict on the visitor's rights, and counts it if it is a denial.
+    /// Passes on a verdict on the visitor's rights, and logs and counts it if it is a denial.
     pub fn record(&self, verdict: Result<(), Denied>) -> Result<(), Denied> {
-        verdict.inspect_err(|_| self.readings.note_failure(FailureKind::Denied))
+        verdict.inspect_err(|denied| {
+            denied.log(None);
+            self.readings.note_failure(FailureKind::Denied)
+        })
     }
 
     /// Returns the client with which to do what the visitor asks.

@@ -12,6 +12,7 @@ use crate::base::clock::Clock;
 use crate::base::dated::TimeOfDay;
 use crate::base::overload::throttle::Throttle;
 use crate::base::overload::value_budget::HeldBytes;
+use crate::cluster::audit::AuditTrail;
 use crate::cluster::health::Health;
 use crate::cluster::identity::alarms::Alarms;
 use crate::cluster::identity::elector::Elector;
@@ -64,6 +65,7 @@ pub struct Env {
     pub identity: Identity,
     pub load: Load,
     pub storage: Storage,
+    pub audit: AuditTrail,
 
     pub answered: Vec<(Query, Answer)>,
     pub replies: Vec<(ClientId, Response)>,

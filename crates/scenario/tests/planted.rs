@@ -61,6 +61,7 @@ mod hunt {
             Bug::LostReceiptIsKept => "receipts-witnesses-that-come-late",
             Bug::ScanRepeatsLastRow => "shipped-splits-disturb-clients",
             Bug::ScanSkipsFenceKey => "brief-split-storm-with-moves",
+            Bug::ActsBeforeItIsRecorded => "rule9-vouch-after-power-cut",
             Bug::ForgetPost => "brief-half-done-split",
             Bug::GrowsFromOne => "rule9-cluster-of-one-admits-nobody",
             Bug::DropRestOfFact => "rule2-post-meets-split-parent",

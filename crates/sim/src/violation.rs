@@ -34,6 +34,8 @@ pub enum Broken {
     FalseAlarm,
     /// A machine sent or stored something that its directory's format does not have.
     Format,
+    /// An act succeeded that the audit trail lacks.
+    Audit,
 }
 
 impl Broken {

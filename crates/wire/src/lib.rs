@@ -5,6 +5,7 @@
 //! instead of copying from it, so whoever keeps a key or a value for long should copy it out.
 
 mod address;
+mod attribution;
 mod caller;
 mod changes;
 mod conditional;
@@ -22,6 +23,7 @@ mod validity;
 mod version;
 
 pub use address::{is_host, node_address, parse_address, shard_address, split_list, split_shard};
+pub use attribution::{Attribution, Author};
 pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
 pub use changes::{ChangePage, Changes, Epoch};
 pub use conditional::{Condition, Conditional};

@@ -252,6 +252,12 @@ impl Op {
         matches!(self, Op::Write { write: Write::Clear { .. }, .. })
     }
 
+    /// Whether the audit trail may have to record the operation, and so needs to know its author.
+    #[inline]
+    pub fn needs_author(&self) -> bool {
+        self.deletes_range() || matches!(self, Op::Admin(_))
+    }
+
     /// Says what is wrong with the operation, if anything is.
     pub fn validate(&self) -> Result<(), String> {
         // A cursor is a key with one byte added.

@@ -92,6 +92,13 @@ fn request() -> impl Strategy<Value = Request> {
         time_left: (id % 3 > 0).then(|| std::time::Duration::from_millis(1 + id % 5000)),
         seen: Seen::new(id as u16 % 3, (0..id % 4).map(|n| receipt(id ^ n)).collect()),
         validity: rightlink_wire::Validity {
+            attribution: (id % 5 == 1).then(|| {
+                Box::new(rightlink_wire::Attribution {
+                    author: (id % 3 > 0)
+                        .then(|| rightlink_wire::Author::new("ann", Some([10, 0, 0, 7].into()))),
+                    command: id.checked_mul(2),
+                })
+            }),
             not_after: id.checked_mul(2).map(Stamp),
             ticket: id.checked_mul(3),
         },

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use rightlink_access::{Authority, Credentials, Identity, Role, check_name};
 use rightlink_census::{Census, Group};
 use rightlink_protocol::admin::{AdminRequest, Setting};
+use rightlink_protocol::audit::Announcement;
 use rightlink_protocol::roster::is_roster_group;
 
 use super::set;
@@ -89,7 +90,9 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
         }
         Action::Issue { name, role, host, valid_for } => {
             let life = valid_for.unwrap_or(Authority::USUAL_LIFE);
+            let act = Announcement::IssueCertificate { name: name.clone(), role: role.to_string() };
             output::line(Authority::open(&dir)?.issue(&Identity { name, role }, &host, life)?.display())?;
+            announce(target, act).await;
         }
         Action::Show => {
             let missing = || Exit::BadInput.because("which certificate? Give --tls DIR.");
@@ -107,6 +110,7 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
         }
         Action::Rotate => {
             Authority::open(&dir)?.rotate()?;
+            announce(target, Announcement::RotateAuthority).await;
             note(
                 "There is a new key. Copy ca.pem to every holder first. Then issue every certificate again and \
                  hand it out, and then run `rightlink cert retire`.",
@@ -114,10 +118,26 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
         }
         Action::Retire => {
             Authority::open(&dir)?.retire_old_keys()?;
+            announce(target, Announcement::RetireAuthority).await;
             note("Only the newest key is trusted now. Copy ca.pem to every holder.");
         }
     }
     Ok(())
+}
+
+/// Records an act of the authority, if the command has been given a cluster. The act stands even if that fails, since a
+/// new certificate may be what it takes to reach the cluster.
+async fn announce(target: &Target, act: Announcement) {
+    let record = async || -> Result { Ok(target.client().await?.announce(act).await?) };
+    if target.addresses().is_ok()
+        && target.tls_dir().is_some()
+        && let Err(failure) = record().await
+    {
+        note(format!(
+            "That is done, but it could not be put into the cluster's audit trail: {}",
+            failure.message
+        ));
+    }
 }
 
 async fn revoke(target: &Target, dir: &Path, name: String, force: bool) -> Result {

@@ -1,6 +1,7 @@
 //! The commands. Their comments here are their help.
 
 mod accept_loss;
+mod audit;
 mod backup;
 mod bench;
 mod cert;
@@ -126,6 +127,11 @@ pub enum Command {
     Locate(locate::Args),
     /// Show every machine, what is wrong, and what to do about it
     Status(status::Args),
+    /// Print who deleted ranges, restored, changed settings or operated the cluster, oldest first
+    ///
+    /// Each act is recorded before it begins, so one that was then refused or interrupted is listed too. Every machine
+    /// keeps the trail, and one that is up is enough to read it.
+    Audit(audit::Args),
     /// Verify the whole tree. Exits with 1 if it is unsound, a replica is damaged, or a group is not serving
     ///
     /// Reads every replica that is up, and checks that each level's fences tile the key space, that right links and
@@ -201,6 +207,7 @@ impl Command {
             Command::Expire(args) => block_on(expire::run(target, args)),
             Command::Locate(args) => block_on(locate::run(target, args)),
             Command::Status(args) => block_on(status::run(target, args)),
+            Command::Audit(args) => block_on(audit::run(target, args)),
             Command::Check(args) => check::run(target, args),
             Command::Set(args) => block_on(set::run(target, args)),
             Command::Drain(args) => block_on(drain::run(target, args)),

@@ -30,6 +30,7 @@ pub use self::shards::ShardOffer;
 pub use self::status::*;
 pub use self::upgrade::{UpgradeRequest, UpgradeStatus};
 use crate::admin::recovery::{GroupRequest, Listing, RecoveryReply, RecoveryRequest};
+use crate::audit::{Announcement, AuditPage, EntryId};
 use crate::base::codec;
 pub use crate::base::coverage::Coverage;
 pub use crate::base::identity::history::Ending;
@@ -123,6 +124,16 @@ pub enum AdminRequest {
     },
     /// How many shards a waiting node wants, or could use.
     Shards,
+    /// At most so many of the newest entries in this machine's audit trail that are older than `before`.
+    Audit {
+        before: Option<EntryId>,
+        most: u32,
+    },
+    /// Done once the act is in the audit trail. `command` is a random number. Any machine will do.
+    Announce {
+        command: u64,
+        act: Announcement,
+    },
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -207,6 +218,7 @@ pub enum AdminReply {
     },
     RunDigests(Vec<u64>),
     Shards(ShardOffer),
+    Audit(AuditPage),
 }
 
 impl AdminRequest {
@@ -222,6 +234,7 @@ impl AdminRequest {
                 | AdminRequest::Shards
                 | AdminRequest::Summary { .. }
                 | AdminRequest::RunDigests { .. }
+                | AdminRequest::Audit { .. }
                 | AdminRequest::Upgrade(UpgradeRequest::Status)
                 | AdminRequest::Naming(NamingRequest::ListUnnamed)
         )
@@ -231,10 +244,20 @@ impl AdminRequest {
     /// change nothing, are as good late as early, or are for a machine that is in no cluster. A fork's steps are ordered by
     /// their eras.
     pub fn is_command(&self) -> bool {
-        use AdminRequest::{Callers, Draft, Found, Join, NoteBackup, Scatter, Seeds};
+        use AdminRequest::{Announce, Callers, Draft, Found, Join, NoteBackup, Scatter, Seeds};
         !self.only_reads()
             && !self.is_for_fork()
-            && !matches!(self, Found(_) | Draft(_) | Seeds | Callers | Join(_) | Scatter(_) | NoteBackup(_))
+            && !matches!(
+                self,
+                Found(_)
+                    | Draft(_)
+                    | Seeds
+                    | Callers
+                    | Join(_)
+                    | Scatter(_)
+                    | NoteBackup(_)
+                    | Announce { .. }
+            )
     }
 
     /// Says whether `fork` makes this request before the machines are all in one cluster.

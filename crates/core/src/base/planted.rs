@@ -59,6 +59,7 @@ mod switch {
         ScanRepeatsLastRow,
         ScanSkipsFenceKey,
         ForgetPost,
+        ActsBeforeItIsRecorded,
         GrowsFromOne,
         SeatsIgnoreNodes,
         DropRestOfFact,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_tree::GroupId;
 use rightlink_wire::{
-    Address, Caller, Failure, FailureKind, Op, Outcome, Receipt, Request, Response, Route, Seen, SessionId,
-    Stamp, Validity,
+    Address, Attribution, Caller, Failure, FailureKind, Op, Outcome, Receipt, Request, Response, Route, Seen,
+    SessionId, Stamp, Validity,
 };
 use slab::Slab;
 
@@ -67,6 +67,8 @@ pub struct Router<T> {
     not_after_of: Option<fn(&T) -> Option<Stamp>>,
     /// See [`Router::naming_callers`].
     caller_of: fn(&T) -> Option<Caller>,
+    /// See [`Router::naming_authors`].
+    attribution_of: fn(&T) -> Option<Box<Attribution>>,
     /// See [`Router::presenting`].
     seen_by: fn(&T) -> Option<&Seen>,
 }
@@ -100,6 +102,7 @@ impl<T> Router<T> {
             effects: Vec::new(),
             is_abandoned: |_| false,
             caller_of: |_| None,
+            attribution_of: |_| None,
             seen_by: |_| None,
             clock_sample: None,
             not_after_of: None,
@@ -121,6 +124,11 @@ impl<T> Router<T> {
     /// Asks this of a write's tag, and names that caller in each attempt. See [`Request::caller`].
     pub fn naming_callers(self, caller_of: fn(&T) -> Option<Caller>) -> Router<T> {
         Router { caller_of, ..self }
+    }
+
+    /// Asks this of the tag of an operation that [needs an author](Op::needs_author), and says so in each attempt.
+    pub fn naming_authors(self, attribution_of: fn(&T) -> Option<Box<Attribution>>) -> Router<T> {
+        Router { attribution_of, ..self }
     }
 
     /// Asks this of an operation's tag, and presents what its caller has seen in each attempt, beside the router's own.
@@ -792,7 +800,11 @@ impl<T> Router<T> {
             (Purpose::Caller(tag), Some(not_after_of)) => not_after_of(tag),
             _ => self.clock_sample.map(|(stamp, at)| not_after(stamp, now - at, operation.deadline - now)),
         };
-        let validity = Validity { not_after, ticket: None };
+        let attribution = match &operation.purpose {
+            Purpose::Caller(tag) if op.needs_author() => (self.attribution_of)(tag),
+            _ => None,
+        };
+        let validity = Validity { not_after, ticket: None, attribution };
         let request = Request { id: request, group, any_replica, caller, time_left, validity, seen, op };
         self.effects.push(Effect::Send(connection, request));
         self.await_answer(now, slot, peer);

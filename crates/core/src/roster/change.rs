@@ -25,6 +25,10 @@ use crate::{Format, MachineId, Start, TimeOfDay};
 const MAX_REVOKED_BYTES: usize = 64 * 1024;
 /// Every machine has the roster, and searches this list for each key that it trims.
 const MAX_DEPOT_RUNS: usize = 256;
+/// A note of a backup must gain so much on the last one, and a tenth of that one's age.
+const LEAST_BACKUP_GAIN: Duration = Duration::from_secs(5);
+/// Machines whose clocks differ by less do not undo each other's notes of backups.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(300);
 
 /// Each may be applied twice or late, so each is checked against the roster that it finds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,13 +177,24 @@ impl Roster {
             Change::Electorate(change) => self.change_electorate(change),
             Change::Incarnations(digest) => self.incarnations = digest,
             Change::Vouched(group, claim) => self.note_vouched(group, &claim),
-            // A note from the future was made by a wrong clock, and must not hide all later ones.
-            Change::NoteBackup { complete_to, now } => {
-                self.ext.backed_up = self.ext.backed_up.filter(|&noted| noted <= now).max(Some(complete_to));
+            Change::NoteBackup { complete_to, now } if self.is_news_of_backup(complete_to, now) => {
+                self.ext.backed_up = Some(complete_to)
             }
+            Change::NoteBackup { .. } => {}
             Change::Activate(format) => self.activate(format)?,
         }
         Ok(())
+    }
+
+    /// Says whether a note of a backup would change the roster. Any reader may send one, and every edition goes to every
+    /// machine, so a small gain is no news. A noted time in the future was made by a wrong clock, and must not hide later ones.
+    pub fn is_news_of_backup(&self, complete_to: TimeOfDay, now: TimeOfDay) -> bool {
+        self.ext.backed_up.is_none_or(|noted| {
+            let age = now.since_1970().saturating_sub(noted.since_1970());
+            // A fixed step would let a sender work its way up from 1970.
+            let least_gain = LEAST_BACKUP_GAIN.max(age / 10);
+            noted < complete_to.earlier_by(least_gain) || now < noted.earlier_by(MAX_CLOCK_ERROR)
+        })
     }
 
     /// The claims of former members are dropped, so that an entry does not grow for ever.

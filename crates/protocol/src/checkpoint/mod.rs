@@ -15,6 +15,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
+use crate::audit::{AuditEntry, EntryId};
 use crate::base::codec;
 use crate::base::identity::incarnation::IncarnationMap;
 use crate::base::identity::receipt::HeldReceipts;
@@ -95,6 +96,7 @@ pub enum Row<'a> {
         key: NodeKey,
         entry: Staging<LeafRow>,
     },
+    Audit(Cow<'a, AuditEntry>),
 }
 
 /// The changes of one checkpoint, as they are gathered.
@@ -111,6 +113,7 @@ impl Checkpoint {
             Row::Group { group, .. } => group_key(*group),
             Row::Node { group, node } => node_key(*group, &node.key()),
             Row::Witnessed { group, .. } => witnessed_key(*group),
+            Row::Audit(entry) => audit_key(entry.id),
             Row::Receipts(_) => b"c".to_vec(),
             Row::Copy { group, .. } => copy_key(*group),
             Row::Staged { group, key, .. } => staged_key(*group, key),
@@ -202,6 +205,10 @@ fn staged_key(group: GroupId, (level, low): &NodeKey) -> Vec<u8> {
 
 fn group_key(group: GroupId) -> Vec<u8> {
     [&b"g"[..], &group.0.to_be_bytes()].concat()
+}
+
+fn audit_key(id: EntryId) -> Vec<u8> {
+    [&b"a"[..], &id.tick.to_be_bytes(), &id.origin.0.to_be_bytes()].concat()
 }
 
 fn witnessed_key(group: GroupId) -> Vec<u8> {
@@ -385,6 +392,10 @@ impl Checkpoints {
         if let Some(held) = env.identity.witness.take_unsaved() {
             checkpoint.put(&Row::Receipts(held));
         }
+        env.audit.take_unsaved(|id, entry| match entry {
+            Some(entry) => checkpoint.put(&Row::Audit(Cow::Borrowed(entry))),
+            None => checkpoint.remove(audit_key(id)),
+        });
         checkpoint.put(&Row::Machine { lineage: self.lineage.clone(), clock: env.clock.read(env.now) });
         if std::mem::replace(&mut self.saved_edition, env.roster.edition) != env.roster.edition {
             checkpoint.put(&Row::Roster(Cow::Borrowed(&env.roster)));

@@ -12,6 +12,7 @@ use crate::base::identity::incarnation::IncarnationMap;
 use crate::base::identity::receipt::HeldReceipts;
 use crate::base::planted::planted;
 use crate::base::raft::{Membership, Position, Saved};
+use crate::cluster::audit::AuditTrail;
 use crate::persist::wal::Witnessed;
 use crate::persist::{Lineage, Log, LogRecord, Page, Pages};
 use crate::roster::{Roster, Settings};
@@ -28,6 +29,7 @@ pub struct Recovery {
     pub log: Log,
     pub pages: Pages,
     pub receipts: HeldReceipts,
+    pub audit: AuditTrail,
 }
 
 pub struct RecoveredReplica {
@@ -94,6 +96,7 @@ impl Recovery {
             log: Log::new(last, &disk.log),
             pages: Pages::default(),
             receipts: HeldReceipts::new(),
+            audit: AuditTrail::default(),
         };
         recovery.pages.set_leaf_limits(recovery.roster.settings.leaf_limits());
         recovery.load_checkpoint(disk.rows, disk.pages);
@@ -112,7 +115,8 @@ impl Recovery {
         recovery.lineage.push(start);
         // Any number of starts may reach a checkpoint and die before their first sync moves the mark.
         recovery.lineage.trim(&marked);
-        recovery.log.append(&LogRecord::Started(start));
+        // What the start has read may not have been synced.
+        recovery.audit.logged_in = recovery.log.append(&LogRecord::Started(start));
         recovery
     }
 
@@ -137,6 +141,7 @@ impl Recovery {
                     self.roster = roster.into_owned()
                 }
                 Row::Roster(_) => {}
+                Row::Audit(entry) => self.audit.insert(entry.into_owned()),
                 Row::Receipts(held) => self.receipts = held,
                 Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at } => {
                     let replica = self.replica(group);
@@ -161,6 +166,7 @@ impl Recovery {
             }
         }
         self.replicas.values_mut().for_each(|replica| replica.state.nodes.take_unsaved(|_, _| {}));
+        self.audit.take_unsaved(|_, _| {});
         let is_dropped =
             |(_, replica): &(_, RecoveredReplica)| matches!(replica.state.staged.phase(), Phase::Dropping);
         let dropped: BTreeMap<_, _>;
@@ -207,6 +213,7 @@ impl Recovery {
                 LogRecord::Dropped { group } => self.replica(group).reset(),
                 LogRecord::Roster(roster) if roster.edition > self.roster.edition => self.roster = *roster,
                 LogRecord::Roster(_) => {}
+                LogRecord::Audit(entry) => self.audit.insert(*entry),
                 LogRecord::Receipts(held) => self.receipts = held,
             }
         }

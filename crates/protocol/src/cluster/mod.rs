@@ -1,5 +1,6 @@
 //! What one machine knows of the others.
 
+pub(crate) mod audit;
 pub(crate) mod gossip;
 pub(crate) mod health;
 pub(crate) mod identity;

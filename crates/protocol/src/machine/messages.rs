@@ -20,7 +20,7 @@ use crate::message::query::{Answer, Ask, LeaderStatus, Origin, Query, Question};
 use crate::message::{Envelope, Message};
 use crate::roster::Change;
 use crate::storage::LogSeq;
-use crate::{MachineId, Moment, Start, Time};
+use crate::{Format, MachineId, Moment, Start, Time};
 
 impl Machine {
     /// Says when the next envelope was read, if that may be later than the `now` that comes with it.
@@ -162,6 +162,8 @@ impl Machine {
                     replica.handle_receipts(from, message, env);
                 }
             }
+            Message::Audit(_) if env.format() < Format::V8 => {}
+            Message::Audit(message) => self.audit_spread.handle(from, message, &mut self.audit_gate, env),
             Message::Pull(pull) => self.large_envelopes.handle_pull(from, pull, env),
             Message::Farewell => env.petition(Change::Told(from)),
             Message::LivenessReports(changes) => env.petitions.gather(changes),

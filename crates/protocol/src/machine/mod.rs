@@ -4,6 +4,7 @@
 //! its life: the start, the poll and the tick. Clients come in by [`front`], other machines by [`mail`], and
 //! operators by [`operator`].
 
+mod acts;
 mod beat;
 mod identity;
 mod inspection;
@@ -51,6 +52,7 @@ use crate::base::deadline::Deadline;
 use crate::base::identity::incarnation::IncarnationDigest;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::Recovery;
+use crate::cluster::audit::{Gate, Spread};
 use crate::cluster::gossip::Gossiper;
 use crate::cluster::health::DiskProgress;
 use crate::cluster::identity::alarms::Alarms;
@@ -118,6 +120,8 @@ pub struct Machine {
     /// The size of the reports that each party has been given since the last poll.
     reported_bytes: BTreeMap<PartyId, usize>,
     tickets: Tickets,
+    audit_gate: Gate,
+    audit_spread: Spread,
     large_envelopes: LargeEnvelopes,
     traffic: Traffic,
     link_closed: bool,
@@ -139,7 +143,7 @@ impl Machine {
         let address = roster.address_of(me).cloned();
         let (watermark, guards_set_aside) = (recovered.watermark_place, recovered.has_set_aside);
         let sealed = upgrade::format_of_marks(&recovered);
-        let Recovery { replicas, dropped, lineage, roster, clock, log, pages, receipts } =
+        let Recovery { replicas, dropped, lineage, roster, clock, log, pages, receipts, audit } =
             Recovery::new(recovered, roster, start);
         let pledge = log.found_pledge();
         let elector = Elector::new(pledge, (me, start), &roster);
@@ -183,6 +187,7 @@ impl Machine {
                 session_memory: Default::default(),
             },
             storage: env::Storage { log, pages, cache: Cache::new(cache_bytes) },
+            audit,
             answered: Vec::new(),
             replies: Vec::new(),
             errands: Vec::new(),
@@ -215,6 +220,8 @@ impl Machine {
             admissions: Admissions::new(&env.roster),
             reported_bytes: BTreeMap::new(),
             tickets: Tickets::new(start),
+            audit_gate: Gate::default(),
+            audit_spread: Spread::default(),
             large_envelopes: LargeEnvelopes::default(),
             traffic: Traffic::default(),
             link_closed: false,
@@ -385,6 +392,7 @@ impl Machine {
         if self.beat.take_tick(now) {
             self.tick();
         }
+        self.poll_audit();
         self.run_rounds();
         self.admissions.poll(&mut self.env);
         self.summaries.poll(&self.replicas, &mut self.env, |request| effects.push(Effect::Disk(request)));
@@ -446,6 +454,7 @@ impl Machine {
         LivenessReports::tick(env);
         Alarms::tick(env);
         Witness::tick(env);
+        self.audit_spread.tick(env);
         self.relays.tick(&mut self.copies, env);
         self.survey.tick(&self.replicas.current_states(env), env);
         let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.digest());

@@ -4,7 +4,6 @@ use rightlink_tree::{Fences, GroupId, High, Level, MAX_KEY_BYTES};
 use rightlink_wire::{Failure, FailureKind, Outcome, Response, Route, Validity};
 
 use super::Machine;
-use super::identity::rivals::refusal_while_aside;
 use super::requests::introduction;
 use super::tickets::Lead;
 use crate::ClientId;
@@ -85,7 +84,7 @@ impl Machine {
     }
 
     /// Refuses a command whose sender has stopped waiting, or that a later one has overtaken.
-    fn unless_late(
+    pub(super) fn unless_late(
         &mut self,
         request: AdminRequest,
         deadline: Deadline,
@@ -93,12 +92,19 @@ impl Machine {
     ) -> Result<AdminRequest, Outcome> {
         // A recovery sends hundreds of these at once, and their groups order them by the recovery's number.
         let is_numbered = matches!(request, AdminRequest::Recover(RecoveryRequest::Live(..)));
-        if deadline.has_lapsed(self.env.now, &self.env.clock) {
-            Err(Outcome::Failed(Failure::lapsed()))
-        } else if request.is_command() && !is_numbered && !self.tickets.redeem(ticket, self.roster_lead()) {
+        self.unless_lapsed(deadline)?;
+        if request.is_command() && !is_numbered && !self.tickets.redeem(ticket, self.roster_lead()) {
             Err(Outcome::Failed(Failure::overtaken()))
         } else {
             Ok(request)
+        }
+    }
+
+    pub(super) fn unless_lapsed(&self, deadline: Deadline) -> Result<(), Outcome> {
+        if deadline.has_lapsed(self.env.now, &self.env.clock) {
+            Err(Outcome::Failed(Failure::lapsed()))
+        } else {
+            Ok(())
         }
     }
 
@@ -146,10 +152,11 @@ impl Machine {
         let own_roster = || Sequel::Reply(AdminReply::Roster(Box::new((**roster).clone())));
         let change = |change| Sequel::Search(Ask::Roster(change));
         let done = Sequel::Reply(AdminReply::Done);
+        if request == AdminRequest::Status && self.stands_aside() {
+            return Ok(Sequel::Reply(AdminReply::StandsAside));
+        }
+        self.unless_withdrawn(request.is_for_fork())?;
         Ok(match request {
-            AdminRequest::Status if self.stands_aside() => Sequel::Reply(AdminReply::StandsAside),
-            _ if self.stands_aside() => return Err(refusal_while_aside()),
-            _ if self.is_leaving() && !request.is_for_fork() => return Err(self.refusal_while_leaving()),
             AdminRequest::Roster => own_roster(),
             AdminRequest::Naming(_) => {
                 return Err(invalid("only a server knows what its callers have named"));
@@ -181,7 +188,18 @@ impl Machine {
             AdminRequest::NoteBackup(age) => {
                 roster.require(Format::V8, "a note of a backup").map_err(invalid)?;
                 let now = self.env.time_of_day;
-                change(Change::NoteBackup { complete_to: now.earlier_by(age), now })
+                let complete_to = now.earlier_by(age);
+                if roster.is_news_of_backup(complete_to, now) {
+                    change(Change::NoteBackup { complete_to, now })
+                } else {
+                    done
+                }
+            }
+            AdminRequest::Audit { before, most } => {
+                Sequel::Reply(AdminReply::Audit(self.env.audit.page(before, most as usize)))
+            }
+            AdminRequest::Announce { .. } => {
+                roster.require(Format::V8, "the audit trail").map(|()| done).map_err(invalid)?
             }
             AdminRequest::Drain(machine) => change(Change::Drain(machine)),
             AdminRequest::CancelDrain(machine) => change(Change::CancelDrain(machine)),

@@ -18,6 +18,17 @@ impl Machine {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.set_time(now);
         self.beat.stir(now);
+        if request.op.needs_author() {
+            self.record_and_serve(client, request)
+        } else {
+            self.serve(client, request)
+        }
+    }
+
+    /// Serves a request that is in the audit trail, or need not be.
+    #[inline]
+    pub(super) fn serve(&mut self, client: ClientId, request: Request) {
+        let now = self.env.now;
         let Request { id, group, any_replica, caller, time_left, validity, mut seen, mut op } = request;
         if let Err(problem) = op.validate() {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
@@ -32,11 +43,8 @@ impl Machine {
         if let Op::Ping = op {
             return self.env.reply(client, id, Outcome::Pong);
         }
-        if self.is_leaving() {
-            return self.env.reply(client, id, self.refusal_while_leaving());
-        }
-        if self.stands_aside() {
-            return self.env.reply(client, id, refusal_while_aside());
+        if let Err(refusal) = self.unless_withdrawn(false) {
+            return self.env.reply(client, id, refusal);
         }
         if self.env.format() < Format::V8
             && let Some(feature) = reduce_to_format_7(&mut op)
@@ -86,6 +94,18 @@ impl Machine {
             replica.handle_query(query(op, seen, knows_route), &mut self.env);
         } else {
             self.search_presenting(Owner::Client(client, id, caller), Ask::Op(op), seen, deadline);
+        }
+    }
+
+    /// Refuses a request while the machine takes no part in its cluster.
+    #[inline]
+    pub(super) fn unless_withdrawn(&self, is_for_fork: bool) -> Result<(), Outcome> {
+        if self.stands_aside() {
+            Err(refusal_while_aside())
+        } else if self.is_leaving() && !is_for_fork {
+            Err(self.refusal_while_leaving())
+        } else {
+            Ok(())
         }
     }
 

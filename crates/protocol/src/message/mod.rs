@@ -1,5 +1,6 @@
 //! Everything that machines say to each other.
 
+pub(crate) mod audit;
 pub(crate) mod heartbeat;
 pub(crate) mod identity;
 pub(crate) mod index;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::codec;
 use crate::base::identity::incarnation::IncarnationDigest;
+use crate::message::audit::AuditMessage;
 use crate::message::heartbeat::{MachineHeartbeat, ReplicaHeartbeat};
 use crate::message::identity::{Comparison, Descent, Seniority};
 use crate::message::leaves::HandoffMessage;
@@ -117,6 +119,7 @@ pub(crate) enum Message {
     /// To the planner, which acknowledges it with the status of the roster's group.
     Demand(Box<Demand>),
     Orders(Box<Orders>),
+    Audit(AuditMessage),
 }
 
 impl Envelope {
@@ -152,6 +155,7 @@ impl Message {
                 | Message::Here
                 | Message::Survey(_)
                 | Message::Receipts(..)
+                | Message::Audit(AuditMessage::Digest(_))
         )
     }
 

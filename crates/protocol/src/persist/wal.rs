@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rightlink_core::audit::AuditEntry;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -96,12 +97,19 @@ pub enum LogRecord<'a> {
     },
     /// All the receipts that the machine keeps for other groups.
     Receipts(HeldReceipts),
+    Audit(Box<AuditEntry>),
 }
 
 impl LogRecord<'_> {
     /// See [`LogBatch::is_routine`].
     fn is_routine(&self) -> bool {
-        matches!(self, LogRecord::Entries { .. } | LogRecord::Witnessed { .. } | LogRecord::Receipts(_))
+        matches!(
+            self,
+            LogRecord::Entries { .. }
+                | LogRecord::Witnessed { .. }
+                | LogRecord::Receipts(_)
+                | LogRecord::Audit(_)
+        )
     }
 }
 

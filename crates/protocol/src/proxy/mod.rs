@@ -27,7 +27,9 @@ use std::time::Duration;
 
 use indexmap::IndexMap;
 use rightlink_tree::MAX_KEY_BYTES;
-use rightlink_wire::{Address, Caller, Failure, FailureKind, Op, Outcome, Request, Response, Seen, Stamp};
+use rightlink_wire::{
+    Address, Attribution, Caller, Failure, FailureKind, Op, Outcome, Request, Response, Seen, Stamp,
+};
 use rustc_hash::FxBuildHasher;
 
 use self::revocations::{Poll, Revocations};
@@ -85,6 +87,7 @@ enum Origin {
         /// The number of its party, or of the caller that a gateway has named.
         party: u16,
         not_after: Option<Stamp>,
+        attribution: Option<Box<Attribution>>,
         bytes: usize,
         came: Time,
         seen: Seen,
@@ -128,6 +131,9 @@ impl Proxy {
         let caller_of = |origin: &_| if let Origin::Client { caller, .. } = origin { *caller } else { None };
         let not_after_of =
             |origin: &_| if let Origin::Client { not_after, .. } = origin { *not_after } else { None };
+        let attribution_of = |origin: &_| {
+            if let Origin::Client { attribution, .. } = origin { attribution.clone() } else { None }
+        };
         let lane_of = |origin: &_| Lane {
             number: if let Origin::Client { party, .. } = origin { (*party).into() } else { 0 },
             max_in_flight: IN_FLIGHT_PER_PARTY,
@@ -138,6 +144,7 @@ impl Proxy {
                 .abandoning_if(is_abandoned)
                 .in_lanes(lane_of)
                 .naming_callers(caller_of)
+                .naming_authors(attribution_of)
                 .relaying_deadlines(not_after_of)
                 .presenting(
                     |origin| if let Origin::Client { seen, .. } = origin { Some(seen) } else { None },
@@ -207,6 +214,7 @@ impl Proxy {
                 caller,
                 party,
                 not_after: validity.not_after,
+                attribution: validity.attribution,
                 bytes,
                 came: now,
                 seen,
@@ -365,8 +373,8 @@ impl Proxy {
 
 /// Whether an operator's request means the same to every machine, and does no harm if several receive it.
 fn suits_any_machine(request: &[u8]) -> bool {
-    use AdminRequest::{Revocations, Roster, Scatter};
-    matches!(codec::decode(request), Ok(Roster | Revocations { .. } | Scatter(_)))
+    use AdminRequest::{Announce, Revocations, Roster, Scatter};
+    matches!(codec::decode(request), Ok(Roster | Revocations { .. } | Scatter(_) | Announce { .. }))
 }
 
 /// Sums up an operation's attempts as the failure of one, which is what the client takes its request for.

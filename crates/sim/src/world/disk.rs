@@ -106,6 +106,12 @@ pub struct Watermark {
 }
 
 impl Image {
+    /// Says whether a row or the log holds this encoded entry of the audit trail.
+    pub fn has_audit_entry(&self, entry: &[u8]) -> bool {
+        self.rows.range(b"a".to_vec()..b"b".to_vec()).any(|(_, row)| row.ends_with(entry))
+            || self.log.iter().rev().any(|batch| memchr::memmem::find(batch, entry).is_some())
+    }
+
     pub fn blank(roster: Roster) -> Image {
         let (rows, pages, hung, covered, log, application) = Default::default();
         Image {

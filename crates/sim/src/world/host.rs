@@ -14,6 +14,7 @@ use rightlink_protocol::{
 use rightlink_wire::{Address, Request};
 
 use super::agenda::Event;
+use super::audit::AskedActs;
 use super::clients::ConnectionNo;
 use super::disk::{Disk, Image, Job};
 use super::operator::OPERATOR;
@@ -67,6 +68,7 @@ pub struct Process {
     backlog: Option<(Option<Time>, Vec<Input>)>,
     /// The requests that it has taken and not answered. One that came twice is owed two answers.
     owed: Vec<(ClientId, u64, Time)>,
+    pub asked_acts: AskedActs,
     /// Used only with a cost model.
     pub thread: Thread,
     pub poll_at: Time,
@@ -125,6 +127,7 @@ impl Process {
 
     fn take_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.owed.push((client, request.id, now));
+        self.asked_acts.note(client, &request, &self.machine);
         self.machine.handle_request(self.clock.read(now), client, request);
     }
 
@@ -232,6 +235,7 @@ impl World {
             clock,
             backlog: None,
             owed,
+            asked_acts: AskedActs::default(),
             thread,
             poll_at,
             alarm_at,
@@ -441,6 +445,7 @@ impl World {
             self.check_alarms(id)?;
             self.check_restart(id)?;
         }
+        self.check_audit(id, &effects)?;
         Ok(effects)
     }
 

@@ -12,6 +12,7 @@
 //! | pass judgement | [`World::settle`], [`World::read_back`], [`World::check_history`] |
 
 mod agenda;
+mod audit;
 mod clients;
 mod coverage;
 mod disk;

@@ -173,7 +173,7 @@ impl World {
                 return Err(format!("there are {what} still to do in group {} on {id}", status.group));
             }
         }
-        Ok(())
+        self.check_trails()
     }
 
     /// Reads every replica from its disk, as `rightlink check` does.

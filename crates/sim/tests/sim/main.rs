@@ -1,5 +1,6 @@
 //! The tests that drive simulated clusters. They are one program, so that they are linked once and share the cores.
 
+mod audit;
 mod balance;
 mod bounds;
 mod copies;

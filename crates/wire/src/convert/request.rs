@@ -9,8 +9,8 @@ use super::{receipt, shortcut, summary};
 use crate::proto::request::Op as ProtoOp;
 use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
-    Caller, CallerNumber, Condition, Conditional, Fill, Op, ProxyId, Request, Revision, Scan, SessionId,
-    Stamp, Validity, Via, Where, WireError, Write, WriteId, frame, proto,
+    Attribution, Author, Caller, CallerNumber, Condition, Conditional, Fill, Op, ProxyId, Request, Revision,
+    Scan, SessionId, Stamp, Validity, Via, Where, WireError, Write, WriteId, frame, proto,
 };
 
 impl Request {
@@ -50,6 +50,7 @@ impl Request {
                 time_left_ms: self.time_left_ms(),
                 not_after: self.validity.not_after.map(|stamp| stamp.0),
                 ticket: self.validity.ticket,
+                attribution: self.validity.attribution.as_deref().map(attribution_to_proto),
                 write_id,
                 receipts: self.seen.receipts().iter().copied().map(receipt::to_proto).collect(),
                 recovery: self.seen.recovery.into(),
@@ -89,6 +90,7 @@ impl Request {
             time_left_ms,
             not_after,
             ticket,
+            attribution,
             write_id,
             receipts,
             recovery,
@@ -102,7 +104,11 @@ impl Request {
         let caller = Some(Caller { number, via: Via { proxies, is_confined } })
             .filter(|caller| *caller != Caller::default());
         let seen = receipt::seen_from_proto(recovery, &receipts);
-        let validity = Validity { not_after: not_after.map(Stamp), ticket };
+        let validity = Validity {
+            not_after: not_after.map(Stamp),
+            ticket,
+            attribution: attribution.map(attribution_from_proto),
+        };
         Ok(Request { id, group: group.map(GroupId), any_replica, caller, time_left, validity, seen, op })
     }
 }
@@ -181,6 +187,22 @@ fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bool) -> Opti
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,
     })
+}
+
+/// Leaves out the proxy, since the receiver knows best who has called it.
+fn attribution_to_proto(Attribution { author, command }: &Attribution) -> proto::Attribution {
+    let address = author.as_ref().and_then(|author| author.address);
+    proto::Attribution {
+        name: author.as_ref().map(|author| author.name.clone()),
+        address: address.map(|address| address.to_string()).unwrap_or_default(),
+        command: *command,
+    }
+}
+
+fn attribution_from_proto(
+    proto::Attribution { name, address, command }: proto::Attribution,
+) -> Box<Attribution> {
+    Box::new(Attribution { author: name.map(|name| Author::new(&name, address.parse().ok())), command })
 }
 
 fn write_id_to_proto(WriteId { session, number, stamp, settled_below }: WriteId) -> proto::WriteId {

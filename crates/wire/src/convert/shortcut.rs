@@ -76,7 +76,7 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
         caller: caller.map(|number| Caller { number: Some(number), via: Via::DIRECT }),
         time_left: time_left.map(|millis| Duration::from_millis(millis.into())),
         seen: Seen::new(recovery, Vec::new()),
-        validity: Validity { not_after, ticket: None },
+        validity: Validity { not_after, ticket: None, attribution: None },
         op,
     })
 }
@@ -101,7 +101,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         caller,
         time_left: _,
         seen,
-        validity: Validity { not_after, ticket: None },
+        validity: Validity { not_after, ticket: None, attribution: None },
         op: op @ (Op::Get { .. } | Op::Scan(_) | Op::Write { write: Write::Put { .. }, .. }),
     } = request
     else {
@@ -274,7 +274,7 @@ mod tests {
                     .map(|number| Caller { number: Some(number), via: Via::DIRECT }),
                 time_left: millis.map(|millis| Duration::from_millis(1 + millis % (1 << 31))),
                 seen: Seen::new(recovery as u16, Vec::new()),
-                validity: Validity { not_after: not_after.map(Stamp), ticket: None },
+                validity: Validity { not_after: not_after.map(Stamp), ticket: None, attribution: None },
                 op,
             },
         )

@@ -18,7 +18,7 @@ fn roster_leader(trio: &Trio, among: &[MachineId]) -> Option<MachineId> {
 
 fn draw_ticket(trio: &mut Trio, at: MachineId) -> Validity {
     let machine = trio.machine_mut(at);
-    Validity { not_after: None, ticket: Some(machine.tickets.issue(machine.roster_lead())) }
+    Validity { ticket: Some(machine.tickets.issue(machine.roster_lead())), ..Validity::default() }
 }
 
 /// Returns whether the setting was made.
@@ -50,7 +50,7 @@ fn a_setting_is_not_made_after_a_later_one_that_another_leader_took() {
         trio.run_ms(1000);
         trio.run_until(|trio| roster_leader(trio, &all).is_some());
         let leader = roster_leader(&trio, &all).unwrap();
-        for (machine, ticket) in all.into_iter().zip(tickets) {
+        for (machine, ticket) in all.into_iter().zip(tickets.clone()) {
             assert!((machine == first && leader != first) || !set(&mut trio, machine, ticket, 1));
         }
         if leader == first {

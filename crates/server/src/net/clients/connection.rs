@@ -1,11 +1,12 @@
 //! One client's connection, and the limits that keep it from harming the others.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rightlink_access::UNINFORMED;
+use rightlink_access::{Identity, UNINFORMED};
 use rightlink_protocol::{ClusterId, MODEST_REQUESTS};
 use rightlink_wire::{
     Failure, FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, Via, WireError,
@@ -295,6 +296,9 @@ impl Connection {
 
     /// Roles are checked here and nowhere later: what one machine forwards to another has passed this.
     fn deny(&self, request: &mut Request) -> Option<Response> {
+        if request.op.needs_author() {
+            self.name_author(request);
+        }
         let Some(pass) = self.stream.pass() else {
             // Without TLS no proxy has a name, and an invented one would only cost the write's session another part.
             request.caller.iter_mut().for_each(|caller| caller.via = Via::DIRECT);
@@ -307,7 +311,10 @@ impl Connection {
         let is_unchecked_erasure =
             request.op.deletes_range() && request.caller.is_some_and(|caller| caller.number.is_some());
         let refusal = match pass.admit(&mut request.op) {
-            Err(denied) => Outcome::failed(FailureKind::Denied, denied.0),
+            Err(denied) => {
+                denied.log(self.source());
+                Outcome::failed(FailureKind::Denied, denied.0)
+            }
             Ok(()) if is_unchecked_erasure => Outcome::failed(
                 FailureKind::Denied,
                 "the proxy is too old to check who may delete a range. Upgrade it, or call a machine",
@@ -322,6 +329,17 @@ impl Connection {
             Ok(()) => return None,
         };
         Some(Response::plain(request.id, refusal))
+    }
+
+    #[cold]
+    fn name_author(&self, request: &mut Request) {
+        let identity = self.stream.pass().map_or_else(Identity::anyone, |pass| pass.identity().clone());
+        let author = &mut request.validity.attribution.get_or_insert_default().author;
+        *author = Some(identity.author(author.take(), self.source()));
+    }
+
+    fn source(&self) -> Option<IpAddr> {
+        self.stream.socket().peer_addr().ok().map(|address| address.ip().to_canonical())
     }
 
     fn refuse_unnamed(&mut self, now: Instant, request: &Request) -> Option<Response> {

@@ -285,6 +285,7 @@ impl Door {
             }
             Ok(Progress::Finished(socket, session, Err(denied))) => {
                 self.lobby.remove(token);
+                denied.log(socket.peer_addr().ok().map(|address| address.ip()));
                 refuse_within(*session, socket, denied.0);
             }
             Err(error) => {

@@ -1,0 +1,147 @@
+//! Reading the audit trail, and putting its entries into words.
+
+use std::collections::BTreeMap;
+use std::time::UNIX_EPOCH;
+
+use rightlink_client::{AdminConnection, Error, ScanKey};
+use rightlink_protocol::TimeOfDay;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
+use rightlink_protocol::audit::{Act, Announcement, AuditEntry, AuditPage, EntryId, without_repeats};
+use rightlink_wire::{Address, Author};
+use serde_json::{Value, json};
+
+use crate::fleet::{Fleet, for_each};
+use crate::words::list;
+
+/// The acts that some machines know of.
+pub struct Trail {
+    /// The oldest first.
+    pub entries: Vec<AuditEntry>,
+    /// The machines that could not be read, each with the reason.
+    pub unread: Vec<(Address, Error)>,
+}
+
+impl Trail {
+    /// Merges the trails of these machines, or only so many of the newest entries of each. A new entry is on any two of
+    /// them, so all are asked. Of those whose trails are equal, one is read.
+    pub async fn read(fleet: &Fleet, machines: Vec<Address>, most: u32) -> Trail {
+        let digest = |address: Address| async move {
+            (page(&mut fleet.connect_to_probe(&address), None, 0).await.map(|page| page.digest), address)
+        };
+        let (mut alike, mut unread) = (BTreeMap::<u64, Vec<Address>>::new(), Vec::new());
+        for (digest, address) in for_each(machines, digest).await {
+            match digest {
+                Ok(digest) => alike.entry(digest).or_default().push(address),
+                Err(error) => unread.push((address, error)),
+            }
+        }
+        let mut entries = BTreeMap::new();
+        for machines in alike.into_values() {
+            for address in machines {
+                let Err(error) = read_into(&mut entries, fleet.connect(&address), most).await else { break };
+                unread.push((address, error));
+            }
+        }
+        Trail { entries: without_repeats(entries.into_values().collect()), unread }
+    }
+}
+
+async fn read_into(
+    entries: &mut BTreeMap<EntryId, AuditEntry>,
+    mut machine: AdminConnection,
+    mut most: u32,
+) -> Result<(), Error> {
+    let mut before = None;
+    loop {
+        let page = page(&mut machine, before, most).await?.entries;
+        let Some(oldest) = page.last() else { return Ok(()) };
+        (before, most) = (Some(oldest.id), most.saturating_sub(page.len() as u32));
+        for entry in page {
+            // A summary has the id of the last entry that it stands for, and no other machine may have the earlier ones.
+            if matches!(entry.act, Act::Summary { .. }) || !entries.contains_key(&entry.id) {
+                entries.insert(entry.id, entry);
+            }
+        }
+    }
+}
+
+async fn page(machine: &mut AdminConnection, before: Option<EntryId>, most: u32) -> Result<AuditPage, Error> {
+    match machine.call(AdminRequest::Audit { before, most }).await? {
+        AdminReply::Audit(page) => Ok(page),
+        _ => Err(Error::Refused { reason: format!("{} gave no audit trail", machine.address()), kind: None }),
+    }
+}
+
+/// Returns an entry as `rightlink audit --json` prints it.
+pub fn to_json(entry: &AuditEntry) -> Value {
+    let Author { name, address, via } = &entry.author;
+    let mut line = json!({
+        "time": time(entry.time),
+        "who": who(name),
+        "action": entry.act.name(),
+        "what": what(&entry.act),
+        "address": address,
+        "via": via.as_deref().map(who),
+    });
+    if let Some(keys) = entry.act.keys() {
+        line["from"] = ScanKey::show(&keys.low).into();
+        line["to"] = keys.high.key().map(|high| ScanKey::show(high)).into();
+    }
+    if let Act::Summary { since, .. } = entry.act {
+        line["since"] = time(since).into();
+    }
+    line
+}
+
+/// Returns an entry's time, author, action and details, as the cells of a table.
+pub fn to_cells(entry: &AuditEntry) -> [String; 4] {
+    let Author { name, address, via } = &entry.author;
+    let address = address.map(|address| format!(" at {address}")).unwrap_or_default();
+    let via =
+        via.as_deref().map(|proxy| format!(" via {}", if proxy.is_empty() { "a proxy" } else { proxy }));
+    let author = format!("{}{address}{}", who(name), via.unwrap_or_default());
+    [time(entry.time), author, entry.act.name().into(), what(&entry.act)]
+}
+
+fn who(name: &str) -> &str {
+    if name.is_empty() { "(anonymous)" } else { name }
+}
+
+fn time(time: TimeOfDay) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + time.since_1970()).to_string()
+}
+
+fn what(act: &Act) -> String {
+    use humantime::format_duration;
+    match act {
+        Act::Erase(keys) => ScanKey::show_range(keys),
+        Act::Set(Setting::RepairAfter(span)) => format!("repair-after {}", format_duration(*span)),
+        Act::Set(Setting::Retention(None)) => "retention off".into(),
+        Act::Set(Setting::Retention(Some(retention))) => {
+            format!("retention {} --depots {}", format_duration(retention.span), retention.depots)
+        }
+        Act::Set(Setting::ParcelIndex(is_on)) => {
+            format!("parcel-index {}", if *is_on { "on" } else { "off" })
+        }
+        Act::Set(Setting::Revoke(name) | Setting::Reinstate(name)) => name.clone(),
+        Act::Drain(machine) | Act::CancelDrain(machine) | Act::Vouch(machine) => machine.to_string(),
+        Act::AcceptLoss(groups) if groups.is_empty() => "a step of a recovery".into(),
+        Act::AcceptLoss(groups) => {
+            format!("group{} {}", if groups.len() == 1 { "" } else { "s" }, list(groups))
+        }
+        Act::GiveUp(group, keys) => format!("{} in group {group}", ScanKey::show_range(keys)),
+        Act::Discard(machine, group) => format!("group {group} on {machine}"),
+        Act::Fork { from, to } => format!("from cluster {from} to {to}"),
+        Act::Upgrade(format) => format!("to format {format}"),
+        Act::Announced(Announcement::Restore { backup, keys }) => {
+            format!("{} from the {backup}", ScanKey::show_range(keys))
+        }
+        Act::Announced(Announcement::IssueCertificate { name, role }) => format!("{name} ({role})"),
+        Act::Announced(Announcement::RotateAuthority) => "a new key".into(),
+        Act::Announced(Announcement::RetireAuthority) => "the older keys".into(),
+        Act::Summary { since, keys, .. } => {
+            let within = keys.as_ref().map(|keys| format!(", within {}", ScanKey::show_range(keys)));
+            format!("a summary of all since {}{}", time(*since), within.unwrap_or_default())
+        }
+    }
+}

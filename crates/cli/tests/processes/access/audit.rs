@@ -1,0 +1,94 @@
+//! The audit trail names the true author of each act, by whichever way it came, and denials are logged.
+
+use std::path::Path;
+
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::audit::Announcement;
+use rightlink_wire::{Attribution, Author, FailureKind, Op, Request, Response, Validity, Write};
+use serde_json::Value;
+
+use super::intruder::{Intruder, failure};
+use super::{admin, cert, issue, log_of, start_of};
+use crate::support::{Cluster, until};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_act_is_listed_once_under_its_true_author_and_a_flood_of_denials_takes_few_lines() {
+    let cluster = Cluster::up(3, "--secure");
+    let [janitor, reader, office] = [
+        ("janitor", "scanner:17-19+erase"),
+        ("viewer", "reader"),
+        ("office", "proxy+erase --host 127.0.0.1"),
+    ]
+    .map(|(name, role)| issue(&cluster, name, role));
+    let (proxy, backup) = (cluster.proxy(0, Some(&office)).await, cluster.dir().join("backup"));
+    let (proxy, backup) = (proxy.address(), backup.display());
+    for words in [
+        "put 17/5/P scanned",
+        &format!("backup {backup}"),
+        &format!("expire --depot 17 --before 6 --cluster {proxy} --tls {}", janitor.display()),
+        &format!("restore {backup} --merge --cluster {proxy}"),
+        "set repair-after 7m",
+        "set repair-after 7m",
+    ] {
+        cluster.run(words).succeeds();
+    }
+    cluster.client().await.clear(start_of(20), None).await.unwrap();
+
+    let connect = |who: &Path, at: &str| Intruder::new(&cluster, 0, Some(who)).calling(at).connect().unwrap();
+    let clear = |depot| Op::Write {
+        id: None,
+        write: Write::Clear { from: start_of(depot), to: Some(start_of(depot + 1)) },
+    };
+    let node = cluster.local.address(0);
+    for (depot, at) in [(18, &node[..]), (19, proxy)] {
+        let attribution =
+            Some(Box::new(Attribution { author: Some(Author::new("admin", None)), command: None }));
+        let validity = Validity { attribution, ..Validity::default() };
+        let (group, caller, time_left, seen) = Default::default();
+        let forged =
+            Request { id: 1, group, any_replica: false, caller, time_left, seen, validity, op: clear(depot) };
+        let mut line = connect(&janitor, at);
+        line.write(|out| forged.encode_frame(out)).and_then(|()| line.frame()).unwrap();
+    }
+    let mut line = connect(&reader, &node);
+    for op in [clear(17), admin(&AdminRequest::Announce { command: 1, act: Announcement::RotateAuthority })] {
+        line.send(&op, 200).unwrap();
+        for _ in 0..200 {
+            assert_eq!(failure(&Response::decode(line.frame().unwrap()).unwrap()), Some(FailureKind::Denied));
+        }
+    }
+    let is_denial =
+        |line: &&str| line.contains("denied: `viewer` (reader) may not") && line.contains("127.0.0.66");
+    let denials = || log_of(&cluster, 0).lines().filter(is_denial).count();
+    until("both denials are logged", || denials() >= 2).await;
+    assert!(denials() < 20);
+    cert(&cluster, "revoke janitor");
+
+    let brief = |line: &str| {
+        let entry: Value = serde_json::from_str(line).unwrap();
+        assert!(
+            humantime::parse_rfc3339(entry["time"].as_str().unwrap()).unwrap().elapsed().unwrap().as_secs()
+                < 3600
+        );
+        Vec::from_iter(["who", "via", "action", "from"].iter().filter_map(|field| entry[field].as_str()))
+            .join(" ")
+    };
+    let listed = cluster.run(&format!("audit --json --tls {}", reader.display())).succeeds();
+    let expected = [
+        "admin cert-issue",
+        "admin cert-issue",
+        "admin cert-issue",
+        "janitor office expire 17",
+        "admin office restore ",
+        "admin set",
+        "admin set",
+        "admin delete-range 20",
+        "janitor delete-range 18",
+        "janitor office delete-range 19",
+        "admin cert-revoke",
+    ];
+    assert_eq!(Vec::from_iter(listed.lines().map(brief)), expected);
+    assert!(
+        cluster.run("audit").succeeds().contains("janitor at 127.0.0.66 via office  delete-range  19..20")
+    );
+}

@@ -1,0 +1,168 @@
+//! The acts that are recorded, and the requests that ask for them.
+
+use rightlink_tree::{Fences, GroupId};
+use rightlink_wire::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::admin::recovery::{ForkRequest, GroupRequest, RecoveryRequest};
+use crate::admin::{AdminRequest, Setting, UpgradeRequest};
+use crate::roster::Roster;
+use crate::{ClusterId, Format, MachineId, TimeOfDay};
+
+/// What somebody has asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Act {
+    /// A range delete, which is also what `expire` sends.
+    Erase(Fences),
+    Set(Setting),
+    Drain(Address),
+    CancelDrain(Address),
+    Vouch(Address),
+    /// A recovery, with the groups that it gives up if the step names them.
+    AcceptLoss(Vec<GroupId>),
+    /// The records of leaves that cannot be read are given up.
+    GiveUp(GroupId, Fences),
+    Discard(Address, GroupId),
+    Fork {
+        from: ClusterId,
+        to: ClusterId,
+    },
+    Upgrade(Format),
+    Announced(Announcement),
+    /// Stands for one author's older acts of one name, from `since` to the entry's own time. All their keys lie in `keys`.
+    Summary {
+        name: String,
+        since: TimeOfDay,
+        keys: Option<Fences>,
+    },
+}
+
+/// An act that only the command which does it can tell of. A restore consists of ordinary puts, and the authority is
+/// kept away from the machines.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Announcement {
+    Restore { backup: String, keys: Fences },
+    IssueCertificate { name: String, role: String },
+    RotateAuthority,
+    RetireAuthority,
+}
+
+impl Act {
+    /// Returns the act that this request asks of the machine `me`, if it is one that is recorded.
+    pub fn of(request: &AdminRequest, me: MachineId, roster: &Roster) -> Option<Act> {
+        use AdminRequest::*;
+        let address = |machine: MachineId| {
+            roster.address_of(machine).cloned().unwrap_or_else(|| machine.to_string().into())
+        };
+        Some(match request {
+            Set(setting) => Act::Set(setting.clone()),
+            &Drain(machine) => Act::Drain(address(machine)),
+            &CancelDrain(machine) => Act::CancelDrain(address(machine)),
+            Vouch | VouchForRoster => Act::Vouch(address(me)),
+            EmptyLeaving { group, keys } => Act::GiveUp(*group, keys.clone()),
+            &Upgrade(UpgradeRequest::Seal(format) | UpgradeRequest::Activate(format)) => Act::Upgrade(format),
+            Announce { act, .. } => Act::Announced(act.clone()),
+            Recover(request) => Act::of_recovery(request, address(me), roster)?,
+            // Each is named, so that whoever adds a request has to decide whether it is recorded.
+            Upgrade(UpgradeRequest::Status)
+            | Roster
+            | Status
+            | Nodes { .. }
+            | Copies { .. }
+            | Extents { .. }
+            | Summary { .. }
+            | RunDigests { .. }
+            | Revocations { .. }
+            | Audit { .. }
+            | AwaitQuorum(_)
+            | Found(_)
+            | Draft(_)
+            | Drafts
+            | Seeds
+            | Shards
+            | Callers
+            | Join(_)
+            | Hold(..)
+            | Move(_)
+            | Scatter(_)
+            | Naming(_)
+            | NoteBackup(_) => return None,
+        })
+    }
+
+    fn of_recovery(request: &RecoveryRequest, me: Address, roster: &Roster) -> Option<Act> {
+        use RecoveryRequest::*;
+        Some(match request {
+            Begin(loss) => Act::AcceptLoss(loss.groups.clone()),
+            KeepRoster(_)
+            | Conclude(_)
+            | Note(..)
+            | NoteSalvage(..)
+            | Live(_, GroupRequest::Fence(_) | GroupRequest::Adopt(_)) => Act::AcceptLoss(Vec::new()),
+            Live(group, GroupRequest::Revert(reversion)) => Act::GiveUp(*group, reversion.keys.clone()),
+            &Discard(group) => Act::Discard(me, group),
+            Fork(ForkRequest::Enter(new) | ForkRequest::Found { roster: new, .. }) => {
+                Act::Fork { from: roster.id_to_leave(), to: new.cluster }
+            }
+            Fork(ForkRequest::Inspect)
+            | Live(_, GroupRequest::List(_))
+            | Remains(..)
+            | OlderCopy(..)
+            | SoundPart(..)
+            | History(_) => return None,
+        })
+    }
+
+    /// Returns the word for this kind of act, which `rightlink audit` prints.
+    pub fn name(&self) -> &str {
+        match self {
+            Act::Erase(keys) if is_expiry(keys) => "expire",
+            Act::Erase(_) => "delete-range",
+            Act::Set(Setting::Revoke(_)) => "cert-revoke",
+            Act::Set(Setting::Reinstate(_)) => "cert-reinstate",
+            Act::Set(_) => "set",
+            Act::Drain(_) => "drain",
+            Act::CancelDrain(_) => "drain-cancel",
+            Act::Vouch(_) => "vouch",
+            Act::AcceptLoss(_) => "accept-loss",
+            Act::GiveUp(..) => "delete-unreadable",
+            Act::Discard(..) => "discard-remains",
+            Act::Fork { .. } => "fork",
+            Act::Upgrade(_) => "upgrade",
+            Act::Announced(Announcement::Restore { .. }) => "restore",
+            Act::Announced(Announcement::IssueCertificate { .. }) => "cert-issue",
+            Act::Announced(Announcement::RotateAuthority) => "cert-rotate",
+            Act::Announced(Announcement::RetireAuthority) => "cert-retire",
+            Act::Summary { name, .. } => name,
+        }
+    }
+
+    /// Returns the keys that the act may change, if it names any.
+    pub fn keys(&self) -> Option<&Fences> {
+        match self {
+            Act::Erase(keys) | Act::GiveUp(_, keys) | Act::Announced(Announcement::Restore { keys, .. }) => {
+                Some(keys)
+            }
+            Act::Summary { keys, .. } => keys.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Says whether the last machine that is left may need this act in order to serve again.
+    pub fn is_remedy(&self) -> bool {
+        matches!(
+            self,
+            Act::Vouch(_) | Act::AcceptLoss(_) | Act::Discard(..) | Act::Fork { .. } | Act::Drain(_)
+        )
+    }
+
+    /// Says whether one command asks for it in many steps, each of which is a request of its own.
+    pub(super) fn has_many_requests(&self) -> bool {
+        matches!(self, Act::AcceptLoss(_) | Act::Fork { .. } | Act::Upgrade(_) | Act::GiveUp(..))
+    }
+}
+
+/// Says whether these are the keys of one depot before some time.
+fn is_expiry(keys: &Fences) -> bool {
+    keys.high.key().is_some_and(|high| high.len() == 12 && high[..4] == keys.low[..])
+}

@@ -1,0 +1,258 @@
+//! One machine's entries.
+//!
+//! A trail that is too large folds its entries into summaries. It takes the oldest entry of the largest *shelf*, which holds
+//! one kind of act by one certificate. So a flood displaces only its own kind, and still leaves a record of who, when and
+//! which keys. A summary only widens, so it too merges in any order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use rightlink_tree::Fences;
+use rightlink_wire::Author;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::audit::{Act, AuditEntry, AuditPage, EntryId};
+use crate::storage::LogSeq;
+use crate::{Start, codec};
+
+/// The bound on the trail's memory, which is about 12,000 usual entries. They take a quarter of that on disk.
+const MAX_BYTES: usize = 4 << 20;
+/// The memory that an entry takes beyond its encoded size.
+const OVERHEAD_BYTES: usize = 256;
+/// Two trails are compared in so many parts.
+pub const BUCKETS: usize = 256;
+/// A page ends with the entry that reaches this weight.
+const PAGE_BYTES: usize = 256 << 10;
+/// A request is compared with so many of the latest entries of its series. Readers drop any repeat that this misses.
+const SERIES_DEPTH: usize = 16;
+
+/// The entries that this machine has, with their indexes.
+#[derive(Default)]
+pub struct AuditTrail {
+    entries: BTreeMap<EntryId, AuditEntry>,
+    /// By the verified name of the author, and the name of the act.
+    shelves: BTreeMap<(String, String), Shelf>,
+    by_series: BTreeSet<(u64, EntryId)>,
+    buckets: BTreeMap<usize, Bucket>,
+    digest: u64,
+    bytes: usize,
+    /// The entries that were added or removed since the last checkpoint.
+    unsaved: BTreeSet<EntryId>,
+    /// Every entry is on disk once this batch is.
+    pub logged_in: LogSeq,
+}
+
+#[derive(Default)]
+struct Shelf {
+    /// It has the id of the newest entry that was folded into it, and stands for all up to that.
+    summary: Option<EntryId>,
+    whole: BTreeSet<EntryId>,
+    whole_bytes: usize,
+}
+
+#[derive(Default)]
+struct Bucket {
+    digest: u64,
+    ids: BTreeSet<EntryId>,
+}
+
+impl AuditTrail {
+    /// Lists the entries, oldest first.
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = &AuditEntry> {
+        self.entries.values()
+    }
+
+    /// Returns a digest of all the entries, which is zero if there are none.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn digest_of(&self, bucket: usize) -> u64 {
+        self.buckets.get(&bucket).map_or(0, |bucket| bucket.digest)
+    }
+
+    pub fn entries_of(&self, bucket: usize) -> impl Iterator<Item = &AuditEntry> {
+        self.buckets.get(&bucket).into_iter().flat_map(|bucket| &bucket.ids).map(|id| &self.entries[id])
+    }
+
+    /// Returns at most so many of the newest entries that are older than `before`.
+    pub fn page(&self, before: Option<EntryId>, most: usize) -> AuditPage {
+        let older =
+            self.entries.range((Unbounded, before.map_or(Unbounded, Excluded))).map(|(_, entry)| entry);
+        let mut bytes = 0;
+        let fits = |entry: &&AuditEntry| {
+            let has_room = bytes < PAGE_BYTES;
+            bytes += weight(entry);
+            has_room
+        };
+        AuditPage { digest: self.digest, entries: older.rev().take(most).take_while(fits).cloned().collect() }
+    }
+
+    /// Returns an entry that makes this one needless.
+    pub fn covering(&self, entry: &AuditEntry) -> Option<&AuditEntry> {
+        let [first, last] =
+            [0, u64::MAX].map(|end| (entry.series(), EntryId { tick: end, origin: Start(end) }));
+        let latest = self.by_series.range(first..=last).rev().take(SERIES_DEPTH);
+        latest.map(|(_, id)| &self.entries[id]).find(|known| known.covers(entry))
+    }
+
+    /// Says whether adding the entry would change nothing.
+    pub fn contains(&self, entry: &AuditEntry) -> bool {
+        let merged = self.merged(entry.clone());
+        self.entries.get(&merged.id) == Some(&merged)
+    }
+
+    /// Adds an entry or a summary, and keeps the trail within its bound.
+    pub fn insert(&mut self, entry: AuditEntry) {
+        self.merge(entry);
+        while self.bytes > MAX_BYTES
+            && let Some(largest) = self.shelves.values().max_by_key(|shelf| shelf.whole_bytes)
+            && let Some(oldest) = largest.whole.first()
+        {
+            self.merge(summarise(&self.entries[oldest], None));
+        }
+    }
+
+    /// Hands over what has changed since the last call. An entry that is `None` was removed.
+    pub fn take_unsaved(&mut self, mut save: impl FnMut(EntryId, Option<&AuditEntry>)) {
+        std::mem::take(&mut self.unsaved).into_iter().for_each(|id| save(id, self.entries.get(&id)));
+    }
+
+    /// Returns the entry as it would be kept: whole, or within its shelf's summary.
+    fn merged(&self, entry: AuditEntry) -> AuditEntry {
+        match self.shelves.get(&shelf_of(&entry)).and_then(|shelf| shelf.summary) {
+            Some(id) if entry.id <= id || is_summary(&entry) => summarise(&entry, self.entries.get(&id)),
+            _ => entry,
+        }
+    }
+
+    fn merge(&mut self, entry: AuditEntry) {
+        let entry = self.merged(entry);
+        if let Some(shelf) = self.shelves.get(&shelf_of(&entry)).filter(|_| is_summary(&entry)) {
+            let folded: Vec<_> = shelf.whole.range(..=entry.id).chain(&shelf.summary).copied().collect();
+            folded.into_iter().for_each(|id| self.remove(id));
+        }
+        self.remove(entry.id);
+        self.add(entry);
+    }
+
+    fn add(&mut self, entry: AuditEntry) {
+        let (id, shelf) = (entry.id, self.shelves.entry(shelf_of(&entry)).or_default());
+        if is_summary(&entry) {
+            shelf.summary = Some(id);
+        } else {
+            shelf.whole.insert(id);
+            shelf.whole_bytes += weight(&entry);
+        }
+        self.bytes += weight(&entry);
+        self.by_series.insert((entry.series(), id));
+        self.note_change(&entry).ids.insert(id);
+        self.entries.insert(id, entry);
+    }
+
+    fn remove(&mut self, id: EntryId) {
+        let Some(entry) = self.entries.remove(&id) else { return };
+        let shelf = self.shelves.get_mut(&shelf_of(&entry)).expect("every entry is on its shelf");
+        if shelf.whole.remove(&id) {
+            shelf.whole_bytes -= weight(&entry);
+        }
+        self.bytes -= weight(&entry);
+        self.by_series.remove(&(entry.series(), id));
+        self.note_change(&entry).ids.remove(&id);
+    }
+
+    /// Notes that the entry has come or gone, and returns its bucket.
+    fn note_change(&mut self, entry: &AuditEntry) -> &mut Bucket {
+        let hash = xxh3_64(&codec::encode(entry));
+        let bucket = self.buckets.entry(xxh3_64(&codec::encode(&entry.id)) as usize % BUCKETS).or_default();
+        bucket.digest ^= hash;
+        self.digest ^= hash;
+        self.unsaved.insert(entry.id);
+        bucket
+    }
+}
+
+fn shelf_of(entry: &AuditEntry) -> (String, String) {
+    (entry.author.verified_name().into(), entry.act.name().into())
+}
+
+fn weight(entry: &AuditEntry) -> usize {
+    OVERHEAD_BYTES + codec::encoded_len(entry)
+}
+
+fn is_summary(entry: &AuditEntry) -> bool {
+    matches!(entry.act, Act::Summary { .. })
+}
+
+/// Returns the narrowest summary that stands for both entries, which are of one shelf.
+fn summarise(entry: &AuditEntry, other: Option<&AuditEntry>) -> AuditEntry {
+    let other = other.unwrap_or(entry);
+    let since =
+        |entry: &AuditEntry| if let Act::Summary { since, .. } = entry.act { since } else { entry.time };
+    let hull = |(a, b): (&Fences, &Fences)| Fences {
+        low: (&a.low).min(&b.low).clone(),
+        high: (&a.high).max(&b.high).clone(),
+    };
+    let ((author, name), keys) = (shelf_of(entry), entry.act.keys().zip(other.act.keys()).map(hull));
+    AuditEntry {
+        id: entry.id.max(other.id),
+        time: entry.time.max(other.time),
+        author: Author { name: author, ..Author::default() },
+        request: None,
+        act: Act::Summary { name, since: since(entry).min(since(other)), keys },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TimeOfDay;
+
+    fn entry(tick: u64, name: &str, act: Act) -> AuditEntry {
+        let (id, author) = (EntryId { tick, origin: Start(1) }, Author::new(name, None));
+        AuditEntry { id, time: TimeOfDay(tick), author, request: None, act }
+    }
+
+    /// Returns a delete with long bounds, of which 2,000 fill the trail.
+    fn erase(tick: u64, name: &str) -> AuditEntry {
+        let bound = |number: u64| [&number.to_be_bytes()[..], &[0; 1000]].concat();
+        entry(tick, name, Act::Erase(Fences::new(&bound(tick), Some(&bound(tick + 1)))))
+    }
+
+    #[test]
+    fn a_flood_displaces_only_its_own_kind_and_leaves_a_summary() {
+        let mut trail = AuditTrail::default();
+        let others = [erase(1, "ann"), entry(2, "proxy", Act::Drain("m1:1".into()))];
+        others.iter().for_each(|entry| trail.insert(entry.clone()));
+        for tick in 10..5000 {
+            let mut entry = erase(tick, &format!("invented-{tick}"));
+            entry.author.via = Some("proxy".into());
+            trail.insert(entry);
+        }
+        assert!(trail.entries().map(weight).sum::<usize>() <= MAX_BYTES);
+        let kept = Vec::from_iter(trail.entries().cloned());
+        assert_eq!(kept[..2], others);
+        let Act::Summary { since, keys: Some(keys), .. } = &kept[2].act else { panic!("{:?}", kept[2]) };
+        assert_eq!((&kept[2].author.name[..], since.0, kept[2].time.0 + 1), ("proxy", 10, kept[3].time.0));
+        assert!((10..=kept[2].time.0).all(|tick| keys.encloses(erase(tick, "").act.keys().unwrap())));
+    }
+
+    #[test]
+    fn full_trails_that_exchange_their_entries_become_equal_and_are_saved_as_they_are() {
+        let mut trails = [AuditTrail::default(), AuditTrail::default()];
+        let (mut rng, mut rows) = (fastrand::Rng::with_seed(1), BTreeMap::new());
+        let mut ticks = Vec::from_iter(0..5000);
+        rng.shuffle(&mut ticks);
+        ticks
+            .into_iter()
+            .for_each(|tick| trails[rng.usize(..2)].insert(erase(tick, ["ann", "bob"][rng.usize(..2)])));
+        for from in [0, 1, 0, 1] {
+            Vec::from_iter(trails[from].entries().cloned())
+                .into_iter()
+                .for_each(|entry| trails[1 - from].insert(entry));
+            trails[0].take_unsaved(|id, entry| _ = rows.insert(id, entry.cloned()));
+        }
+        assert!(trails[0].entries().eq(trails[1].entries()) && trails[0].digest() == trails[1].digest());
+        assert!(trails[0].entries().eq(rows.values().flatten()));
+    }
+}

@@ -1,0 +1,83 @@
+//! The requests that are served only once they are in the [audit trail](crate::cluster::audit).
+
+use rightlink_tree::Fences;
+use rightlink_wire::{Op, Outcome, Request, Write};
+
+use super::Machine;
+use super::operator::invalid;
+use crate::admin::{AdminRequest, UpgradeRequest};
+use crate::audit::{Act, AuditEntry, RequestKey};
+use crate::base::deadline::Deadline;
+use crate::cluster::audit::Reach;
+use crate::{ClientId, Format, codec};
+
+/// Only a malformed request asks for a larger act. The longest bounds, or the most depots of a retention, take under 3 KiB.
+const MAX_ACT_BYTES: usize = 8 << 10;
+
+impl Machine {
+    /// Lists this machine's copy of the audit trail, in which an act may have several entries.
+    pub fn audit_trail(&self) -> impl DoubleEndedIterator<Item = &AuditEntry> {
+        self.env.audit.entries()
+    }
+
+    /// Takes a range delete or an operator's request.
+    #[cold]
+    pub(super) fn record_and_serve(&mut self, client: ClientId, request: Request) {
+        match self.act_of(&request) {
+            Err(refusal) => self.env.reply(client, request.id, refusal),
+            Ok(Some((act, key))) if self.directory_format() >= Format::V8 => {
+                self.audit_gate.hold(act, key, client, request)
+            }
+            Ok(_) => self.serve(client, request),
+        }
+    }
+
+    pub(super) fn poll_audit(&mut self) {
+        self.audit_spread.poll(&mut self.env);
+        if self.audit_gate.is_idle() {
+            return;
+        }
+        let reach = if self.is_leaving() || self.env.format() < Format::V8 {
+            Reach::Silent
+        } else if self.replicas.has_no_majority(&self.env) {
+            Reach::CutOff
+        } else {
+            Reach::Connected
+        };
+        for (client, request, verdict) in self.audit_gate.poll(reach, &mut self.env) {
+            match verdict {
+                // Its time and its ticket are judged afresh, so the wait cannot make it take effect after a later request.
+                Ok(()) => self.serve(client, request),
+                Err(failure) => self.env.reply(client, request.id, Outcome::Failed(failure)),
+            }
+        }
+    }
+
+    /// Returns the act that a request asks for, if any. One that could never be obeyed is refused, and leaves no entry.
+    fn act_of(&mut self, request: &Request) -> Result<Option<(Act, Option<RequestKey>)>, Outcome> {
+        let Request { op, validity, .. } = request;
+        let deadline = Deadline { not_after: validity.not_after, ..Deadline::NONE };
+        if let Op::Write { id, write: Write::Clear { from, to } } = op {
+            op.validate().map_err(invalid)?;
+            self.unless_withdrawn(false)?;
+            self.unless_lapsed(deadline)?;
+            let keys = Fences::new(from, to.as_deref());
+            let key = id.map(|id| (id.session.0, id.number));
+            return Ok((!keys.is_empty()).then_some((Act::Erase(keys), key)));
+        }
+        let Op::Admin(encoded) = op else { return Ok(None) };
+        let Ok(asked) = codec::decode(encoded) else { return Ok(None) };
+        let Some(act) = Act::of(&asked, self.env.me, &self.env.roster) else { return Ok(None) };
+        if codec::encoded_len(&act) > MAX_ACT_BYTES && !matches!(act, Act::AcceptLoss(_)) {
+            return Err(invalid("the request is longer than any of its kind"));
+        }
+        self.unless_withdrawn(asked.is_for_fork())?;
+        let command = match self.unless_late(asked, deadline, validity.ticket)? {
+            AdminRequest::Announce { command, .. } => Some(command),
+            // A directory can hold no entry until it is sealed, so this one step comes before its record.
+            AdminRequest::Upgrade(seal @ UpgradeRequest::Seal(_)) => self.upgrade(seal).map(|_| None)?,
+            _ => validity.attribution.as_ref().and_then(|attribution| attribution.command),
+        };
+        Ok(Some((act, command.map(|command| (command, 0)))))
+    }
+}

@@ -1,0 +1,97 @@
+//! No act succeeds unrecorded: when a machine says that one has, its entry is on the disks.
+
+use std::collections::BTreeMap;
+
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::audit::{Act, AuditEntry};
+use rightlink_protocol::recovery::RecoveryRequest;
+use rightlink_protocol::{ClientId, Effect, Format, Machine, MachineId, codec};
+use rightlink_tree::Fences;
+use rightlink_wire::{Op, Outcome, Request, Write};
+
+use super::World;
+use crate::{Broken, Violation};
+
+/// The acts that a process has been asked for and has not answered.
+#[derive(Default)]
+pub struct AskedActs(BTreeMap<(ClientId, u64), Act>);
+
+impl AskedActs {
+    /// Notes a request. It tells the acts for itself, and does not ask the code that it judges.
+    pub fn note(&mut self, client: ClientId, request: &Request, machine: &Machine) {
+        let address = |id| machine.roster().address_of(id).cloned();
+        let act = match &request.op {
+            _ if machine.roster().format() < Format::V8 => None,
+            Op::Write { write: Write::Clear { from, to }, .. } => {
+                Some(Fences::new(from, to.as_deref())).filter(|keys| !keys.is_empty()).map(Act::Erase)
+            }
+            Op::Admin(request) => match codec::decode(request) {
+                Ok(AdminRequest::Set(setting)) => Some(Act::Set(setting)),
+                Ok(AdminRequest::Drain(id)) => address(id).map(Act::Drain),
+                Ok(AdminRequest::Vouch) => address(machine.status().machine).map(Act::Vouch),
+                Ok(AdminRequest::Recover(RecoveryRequest::Begin(loss))) => Some(Act::AcceptLoss(loss.groups)),
+                _ => None,
+            },
+            _ => None,
+        };
+        self.0.extend(act.map(|act| ((client, request.id), act)));
+    }
+}
+
+impl World {
+    /// Judges the replies of one poll.
+    pub(super) fn check_audit(&mut self, id: MachineId, effects: &[Effect]) -> Result<(), Violation> {
+        for effect in effects {
+            if let Effect::Reply(client, response) = effect
+                && let Some(process) = &mut self.host(id).process
+                && let Some(act) = process.asked_acts.0.remove(&(*client, response.id))
+                && !matches!(response.outcome, Outcome::Failed(_))
+            {
+                self.demand_record(id, &act)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn demand_record(&self, id: MachineId, act: &Act) -> Result<(), Violation> {
+        let machine = self.hosts[&id].machine().expect("it has just replied");
+        let records_it = |entry: &&AuditEntry| match (&entry.act, act) {
+            (Act::Erase(recorded) | Act::Summary { keys: Some(recorded), .. }, Act::Erase(keys)) => {
+                recorded.encloses(keys)
+            }
+            (Act::AcceptLoss(_), Act::AcceptLoss(groups)) if groups.is_empty() => true,
+            (recorded, act) => recorded == act,
+        };
+        let present = machine
+            .roster()
+            .nodes()
+            .filter(|&(node, entry)| !entry.missing || machine.roster().share_a_node(node, id));
+        let due = if matches!(act, Act::Erase(_) | Act::Set(_)) { present.take(2).count() } else { 1 };
+        let is_on_enough_disks = |entry: &AuditEntry| {
+            let bytes = codec::encode(entry);
+            // A disk that was harmed may have had it.
+            let has_it = |id: &&MachineId| {
+                self.ever_injured.contains(id) || self.hosts[id].disk.image.has_audit_entry(&bytes)
+            };
+            self.hosts.keys().filter(has_it).take(due).count() == due
+        };
+        if machine.audit_trail().rev().filter(records_it).any(is_on_enough_disks) {
+            return Ok(());
+        }
+        Err(Broken::Audit
+            .by(format!("{id} has obeyed {act:?}, and fewer than {due} disks have an entry for it")))
+    }
+
+    /// Fails unless all the machines that run have the same trail. They exchange no entries before an upgrade is finalized.
+    pub(super) fn check_trails(&self) -> Result<(), String> {
+        let roster = self.roster();
+        let mut machines = self.running().filter(|(id, _)| roster.machines.contains_key(id));
+        let Some((first, model)) = machines.next().filter(|_| roster.format() >= Format::V8) else {
+            return Ok(());
+        };
+        match machines.find(|(_, machine)| machine.audit_trail().ne(model.audit_trail())) {
+            Some((id, _)) => Err(format!("the audit trails differ on {first} and {id}")),
+            None => Ok(()),
+        }
+    }
+}

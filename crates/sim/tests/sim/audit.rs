@@ -1,0 +1,153 @@
+//! The audit trail. In every other test too, the world checks that no act succeeds before its entry is on disk.
+
+use std::time::Duration;
+
+use rightlink_protocol::admin::{AdminRequest, Setting};
+use rightlink_protocol::audit::{Act, without_repeats};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::{Format, Limits, MachineId};
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Finalizer, Injury, Setup, World};
+use rightlink_tree::Fences;
+use rightlink_wire::{Op, Outcome, SessionId, Write, WriteId};
+
+const SECOND: Duration = Duration::from_secs(1);
+const SETTING: Setting = Setting::RepairAfter(Duration::from_secs(77));
+const M1: MachineId = MachineId(1);
+
+fn serving(setup: Setup) -> Result<World, Violation> {
+    let mut world = World::new(setup);
+    world.await_groups().map(|()| world)
+}
+
+/// Returns the acts that `rightlink audit` would list.
+fn acts(world: &World) -> Vec<Act> {
+    let machines = world.machines().into_iter().filter_map(|id| world.machine(id));
+    let entries = machines.flat_map(|machine| machine.audit_trail().cloned()).collect();
+    without_repeats(entries).into_iter().map(|entry| entry.act).collect()
+}
+
+fn write(
+    world: &mut World,
+    through: MachineId,
+    id: Option<WriteId>,
+    write: Write,
+) -> Result<Option<Outcome>, Violation> {
+    let client = world.add_client(ClientKind::Simple(through));
+    Ok(world.call(client, Op::Write { id, write }, 5 * SECOND)?.result.ok())
+}
+
+#[test]
+fn a_delete_in_many_steps_each_sent_to_two_machines_is_one_act() -> Result<(), Violation> {
+    let settings = Settings { leaf_records: 4, ..Settings::default() };
+    let limits = Limits { leaves_a_clear: 2, ..Limits::default() };
+    let mut world = serving(Setup { machines: 12, settings, limits, ..Setup::default() })?;
+    for key in 10..50 {
+        write(&mut world, M1, None, Write::Put { key: format!("k{key}").into(), value: "v".into() })?;
+    }
+    let stamp = world.machine(M1).unwrap().status().clock.unwrap();
+    let (mut next, mut number) = (Some("k".into()), 0);
+    while let Some(from) = next.take() {
+        number += 1;
+        let id = Some(WriteId { session: SessionId(7), number, stamp, settled_below: 0 });
+        let step = Write::Clear { from, to: None };
+        for through in [0, 7].map(|offset| MachineId((5 * number as u32 + offset) % 12 + 1)) {
+            let Some(Outcome::Cleared { cursor }) = write(&mut world, through, id, step.clone())? else {
+                panic!("it failed")
+            };
+            next = cursor;
+        }
+    }
+    world.settle()?;
+    assert!(number > 2 && world.machine(M1).unwrap().audit_trail().count() > 1, "no repeat was made");
+    assert_eq!(acts(&world), [Act::Erase(Fences::new(b"k", None))]);
+    Ok(())
+}
+
+#[test]
+fn an_entry_outlives_a_power_cut_and_every_disk_that_first_had_it() -> Result<(), Violation> {
+    let mut world = serving(Setup::default())?;
+    assert!(world.ask(M1, &AdminRequest::Set(SETTING))?.is_some());
+    // The first restart finds the entry in the log, and the second in a checkpoint.
+    for pause in [Duration::ZERO, 25 * SECOND] {
+        world.run_for(pause)?;
+        world.machines().into_iter().try_for_each(|id| world.inject(Fault::Crash(id, Crash::PowerCut)))?;
+        world.heal();
+        world.settle()?;
+    }
+    for id in world.machines() {
+        let faults = [Fault::Crash(id, Crash::Kill), Fault::Injure(id, Injury::Wipe), Fault::Restart(id)];
+        faults.into_iter().try_for_each(|fault| world.inject(fault))?;
+        world.settle()?;
+    }
+    assert_eq!(acts(&world), [Act::Set(SETTING)]);
+    Ok(())
+}
+
+#[test]
+fn the_last_machine_takes_a_vouch_and_tells_the_others_when_they_return() -> Result<(), Violation> {
+    let mut world = serving(Setup::default())?;
+    [2, 3].into_iter().try_for_each(|id| world.inject(Fault::Crash(MachineId(id), Crash::Vanish)))?;
+    assert!(world.ask(M1, &AdminRequest::Vouch)?.is_some());
+    world.heal();
+    world.settle()?;
+    world.inject(Fault::Crash(M1, Crash::Kill))?;
+    assert_eq!(acts(&world), [Act::Vouch("m1".into())]);
+    Ok(())
+}
+
+#[test]
+fn a_delete_needs_neither_the_rosters_group_nor_the_disk_of_the_machine_that_takes_it()
+-> Result<(), Violation> {
+    let mut world = serving(Setup { machines: 24, ..Setup::default() })?;
+    let members = world.roster().members_of(FIRST_GROUP).to_vec();
+    let bystander = MachineId(12);
+    assert!(!members.contains(&bystander));
+    for id in world.machines().into_iter().filter(|id| *id != bystander && !members[..2].contains(id)) {
+        world.inject(Fault::Crash(id, Crash::Kill))?;
+    }
+    world.inject(Fault::Disk(bystander, DiskHealth::Hung))?;
+    world.run_for(2 * SECOND)?;
+    let outcome = write(&mut world, bystander, None, Write::Clear { from: "".into(), to: None })?;
+    assert_eq!(outcome, Some(Outcome::Cleared { cursor: None }));
+    assert_eq!(acts(&world), [Act::Erase(Fences::all())]);
+    Ok(())
+}
+
+#[test]
+fn an_upgrade_a_recovery_and_a_fork_are_one_act_each() -> Result<(), Violation> {
+    let mut world = serving(Setup { machines: 9, format: Format::V7, ..Setup::default() })?;
+    Finalizer::default().finish(&mut world)?;
+    world.settle()?;
+    for id in [0, 1].map(|seat| world.roster().members_of(FIRST_GROUP)[seat]) {
+        world.inject(Fault::Crash(id, Crash::Kill))?;
+    }
+    world.run_for(2 * SECOND)?;
+    let is_lost =
+        |members: &[MachineId]| members.iter().filter(|&&id| world.machine(id).is_some()).count() < 2;
+    let lost = Vec::from_iter(
+        world.roster().groups.iter().filter(|(_, entry)| is_lost(&entry.members)).map(|(&id, _)| id),
+    );
+    let up = Vec::from_iter(world.machines().into_iter().filter(|&id| world.machine(id).is_some()));
+    world.accept_loss(&lost, &up)?.unwrap();
+    up[2..].iter().try_for_each(|&id| world.inject(Fault::Crash(id, Crash::Kill)))?;
+    let from = world.roster().cluster;
+    world.fork(&up[..2], 1)?.unwrap();
+    let fork = Act::Fork { from, to: world.roster().cluster };
+    assert_eq!(acts(&world)[..3], [Act::Upgrade(Format::V8), Act::AcceptLoss(lost), fork]);
+    Ok(())
+}
+
+#[test]
+fn a_flood_of_notes_of_backups_makes_few_editions_of_the_roster() -> Result<(), Violation> {
+    let mut world = serving(Setup::default())?;
+    world.inject(Fault::WallClock(M1, 30_000_000))?;
+    world.run_for(SECOND)?;
+    let edition = world.roster().edition;
+    for note in 0..300 {
+        assert!(world.ask(MachineId(note % 3 + 1), &AdminRequest::NoteBackup(Duration::ZERO))?.is_some());
+        world.run_for(Duration::from_millis(20))?;
+    }
+    assert_eq!(world.roster().edition - edition, 2, "one at once, and one after five seconds");
+    Ok(())
+}
