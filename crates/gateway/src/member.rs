@@ -96,9 +96,16 @@ impl Member {
             let entry = &self.roster.groups[&replica.group];
             !entry.arriving().contains(me) && !entry.leaving().contains(me)
         };
-        self.seats().filter(is_settled).find_map(|(_, replica)| {
-            let trouble = replica.unreadiness()?;
-            Some(format!("its replica of group {} {trouble}. See `rightlink status`", replica.group))
-        })
+        self.seats()
+            .filter(is_settled)
+            .find_map(|(_, replica)| {
+                let trouble = replica.unreadiness()?;
+                Some(format!("its replica of group {} {trouble}. See `rightlink status`", replica.group))
+            })
+            .or_else(|| {
+                self.status.ext.awaits_enrolment.then(|| {
+                    "its computer does not count toward the majority that a restart needs yet".into()
+                })
+            })
     }
 }

@@ -11,9 +11,11 @@ use crate::words::list;
 
 /// Says why the machines that are up are too few, if they are: to accept a loss if there is one, and otherwise to restart.
 pub(super) fn reason(census: &Census, has_loss: bool) -> Option<String> {
-    // In format 7 a word ends the restart check, but none helps machines that all wait for a fork.
+    // In format 7 a word ends the restart check, but none helps if most machines wait for a fork. One may have joined since
+    // they were restarted for that.
+    let leaving = census.up().filter(|status| status.ext.is_leaving).count();
     let is_held_up = census.up().any(|status| status.lacks_roster_proof || status.ext.is_leaving)
-        && (census.roster.electorate().is_some() || census.up().all(|status| status.ext.is_leaving))
+        && (census.roster.electorate().is_some() || 2 * leaving >= census.up().count())
         && !census.is_serving();
     let quorum = if has_loss { Quorum::Write } else { is_held_up.then_some(Quorum::Read)? };
     let elector = |machine| census.status(machine).filter(|status| !status.ext.is_leaving)?.ext.elector;

@@ -90,6 +90,12 @@ fn outage(census: &Census, group: &Group) -> String {
     let has_restarted = group.sound().any(|(machine, _)| census.lacks_roster_proof(machine));
     let advice = if let Some(loss) = receipts::witnessed_loss(census, group, &down) {
         loss
+    } else if group.is_electing()
+        && group
+            .sound()
+            .any(|(machine, _)| census.status(machine).is_some_and(|status| status.ext.is_leaving))
+    {
+        "Some of them wait for a fork.".into()
     } else if has_restarted && group.is_electing() {
         "They have restarted, and wait for more machines.".into()
     } else if let Some(partition) =

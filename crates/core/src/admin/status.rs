@@ -75,6 +75,8 @@ extension! {
         50 => pub alarms: super::ReceiptAlarms,
         /// Its id as an elector, while its roster has all that its watermark names.
         20 => pub elector: Option<ElectorId>,
+        /// Its computer does not count toward the quorum of a restart yet, so no other machine should be replaced.
+        21 => pub awaits_enrolment: bool,
         /// Where this start looked for its mark, if it found none.
         30 => pub missing_mark: Option<String>,
     }

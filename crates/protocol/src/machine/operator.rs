@@ -344,6 +344,7 @@ impl Machine {
                 alarms: self.receipt_alarms(),
                 missing_mark: self.env.health.missing_mark.clone(),
                 is_leaving: self.is_leaving(),
+                awaits_enrolment: self.awaits_enrolment(),
                 elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),
             },
         }

@@ -237,3 +237,32 @@ fn groups_are_not_taken_for_whole_while_a_replaced_process_believes_itself_prove
     world.call(client, Op::Get { key: "parcel".into() }, 5 * SECOND)?.result.expect("two machines serve");
     Ok(())
 }
+
+/// The clone has been enrolled in the first computer's place. With the second replaced too, one elector of three would be left.
+#[test]
+fn a_computer_that_returns_in_place_of_its_clone_is_ready_only_when_another_may_be_replaced()
+-> Result<(), Violation> {
+    for seed in 0..5 {
+        let (mut world, [first, second]) = (three_machines(seed)?, [1, 2].map(MachineId));
+        let is_ready = |world: &World| {
+            let status = world.machine(first).expect("it is up").status();
+            !status.ext.awaits_enrolment
+                && status.replicas.iter().all(|replica| replica.unreadiness().is_none())
+        };
+        // The disk goes to another computer, and then back.
+        for _ in 0..2 {
+            world.await_groups()?;
+            let faults =
+                [Fault::Crash(first, Crash::Kill), Fault::Injure(first, Injury::Move), Fault::Restart(first)];
+            faults.into_iter().try_for_each(|fault| world.inject(fault))?;
+            assert!(world.run_until(10 * SECOND, is_ready)?);
+        }
+        world.inject(Fault::Crash(second, Crash::PowerCut))?;
+        [Injury::Wipe, Injury::LoseWatermark]
+            .into_iter()
+            .try_for_each(|injury| world.inject(Fault::Injure(second, injury)))?;
+        world.heal();
+        world.await_groups()?;
+    }
+    Ok(())
+}

@@ -104,3 +104,22 @@ fn a_machine_restarts_beside_a_dead_one_while_a_finalize_is_half_done() -> Resul
     world.inject(Fault::Restart(MachineId(4)))?;
     world.await_restart_check(MachineId(4))
 }
+
+#[test]
+fn status_gives_the_fork_command_when_all_machines_but_a_newcomer_wait_for_it() -> Result<(), Violation> {
+    let mut world = in_format_7();
+    world.await_groups()?;
+    let known = world.machines();
+    world.inject(Fault::Join)?;
+    assert!(world.run_until(10 * SECOND, |world| !world.is_joining())?);
+    world.begin_fork(&known, 0, Default::default())?;
+    world.interrupt_recovery();
+    world.run_for(5 * SECOND)?;
+    let problems = rightlink_census::diagnosis::problems(&world.status(World::run_for)?).join("\n");
+    assert!(
+        problems.contains("`rightlink fork m1 m2 m3 m4 m5 m6 m7 ") && !problems.contains("electing"),
+        "{problems}"
+    );
+    world.fork(&world.machines(), 0)?.unwrap();
+    Ok(())
+}

@@ -75,15 +75,28 @@ fn resign_if_pledge_is_void(env: &mut Env) {
 fn enrolment(env: &Env) -> Option<ElectorateChange> {
     let (id, _) = env.identity.elector.answer(&env.roster)?;
     let replaces = env.roster.electorate()?.enrolled(env.me);
-    let is_due = replaces != Some(id)
-        && !env.identity.roster_check.is_pending()
-        && env.health.watermark != WatermarkPlace::Nowhere
-        && env.roster.is_first_shard(env.me)
-        && !env.roster.vacated_machines().contains(&env.me);
+    let is_due = replaces != Some(id) && !env.identity.roster_check.is_pending() && should_be_elector(env);
     is_due.then_some(ElectorateChange::Enrol { machine: env.me, id, replaces })
 }
 
+fn should_be_elector(env: &Env) -> bool {
+    env.health.watermark != WatermarkPlace::Nowhere
+        && env.roster.is_first_shard(env.me)
+        && !env.roster.vacated_machines().contains(&env.me)
+}
+
 impl Machine {
+    /// Says whether this computer should count toward the quorum of a restart, and is not known to. Until its restart check
+    /// has passed, its roster may be from before another computer took its place.
+    pub(crate) fn awaits_enrolment(&self) -> bool {
+        let env = &self.env;
+        let Some(electorate) = env.roster.electorate() else { return false };
+        let is_listed = |(id, _)| electorate.lists().all(|list| list.get(&env.me) == Some(&id));
+        let counts = !env.identity.roster_check.is_pending()
+            && env.identity.elector.answer(&env.roster).is_some_and(is_listed);
+        !counts && should_be_elector(env)
+    }
+
     /// Answers [`AdminRequest::AwaitQuorum`](crate::admin::AdminRequest::AwaitQuorum).
     pub(crate) fn await_quorum(&mut self, epoch: Epoch) -> Result<Sequel, Outcome> {
         let (roster, rounds) = (&*self.env.roster, &mut self.env.identity.rounds);
