@@ -269,6 +269,12 @@ impl Census {
         readings.get(readings.len() / 2).copied()
     }
 
+    /// Returns how far the newest backup is behind the cluster, if one has been reported.
+    pub fn backup_age(&self) -> Option<Duration> {
+        let now = self.up().map(|status| status.time_of_day).max()?;
+        Some(now.since_1970().saturating_sub(self.roster.ext.backed_up?.since_1970()))
+    }
+
     /// Both clocks of the machine whose time of day is the median, allowing for when each machine answered.
     pub fn clocks(&self) -> Option<ClockReading> {
         let reading = |status: &MachineStatus| {

@@ -1,7 +1,5 @@
 //! `rightlink status`
 
-use std::time::Duration;
-
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 use rightlink_census::{Census, Presence, diagnosis, sum_counters, total};
 use rightlink_protocol::MachineId;
@@ -79,7 +77,7 @@ fn to_json(census: &Census) -> Value {
         "retention_ms": census.roster.settings.retention.as_ref().map(|retention| retention.span.as_millis() as u64),
         "retention_depots": census.roster.settings.retention.as_ref().map(|retention| retention.depots.to_string()),
         "expiry_delay_ms": census.roster.settings.retention.as_ref().zip(census.clocks()).map(|(retention, now)| retention.delay(now).as_millis() as u64),
-        "backup_age_ms": backup_age(census).map(|age| age.as_millis() as u64),
+        "backup_age_ms": census.backup_age().map(|age| age.as_millis() as u64),
         "expiry_stopped": census.up().any(|status| status.expiry_stopped),
         "problems": diagnosis::problems(census),
         "unsalvaged": diagnosis::unsalvaged(census).map(|(machine, groups)| json!({"address": census.address(machine), "groups": groups})).collect::<Vec<_>>(),
@@ -115,14 +113,8 @@ fn summary(census: &Census) -> String {
     )
 }
 
-/// Returns how far the newest backup is behind the cluster, if one has been reported.
-fn backup_age(census: &Census) -> Option<Duration> {
-    let now = census.up().map(|status| status.time_of_day).max()?;
-    Some(now.since_1970().saturating_sub(census.roster.ext.backed_up?.since_1970()))
-}
-
 fn to_text(census: &Census) -> String {
-    let backup = backup_age(census).map(|age| format!("\nThe last backup is {} old.", HumanDuration(age)));
+    let backup = census.backup_age().map(|age| format!("\nThe last backup is {} old.", HumanDuration(age)));
     let summary = summary(census) + &backup.unwrap_or_default();
     let problems: Vec<_> = diagnosis::problems(census).iter().map(|problem| format!("! {problem}")).collect();
     let verdict = if problems.is_empty() { "All is well.".into() } else { problems.join("\n") };

@@ -112,6 +112,20 @@ async fn the_console_shows_heat_and_paths_and_outlasts_a_frozen_machine() {
     assert_eq!(path["path"].as_array().unwrap().last().unwrap()["group"], path["group"]);
     assert_eq!(status_of(first, "/console/path?key=17/belt"), Some(400));
 
+    cluster.run("set repair-after 7m").succeeds();
+    cluster.run("put 17/5/1Z9 scanned").succeeds();
+    cluster.run(&format!("backup {}", cluster.dir().join("backup").display())).succeeds();
+    until("a machine's release, disk and record, the backup and the setting are shown", || {
+        let upkeep = &picture()["upkeep"];
+        let figures = &upkeep["nodes"][2]["figures"];
+        figures["release"] == env!("CARGO_PKG_VERSION")
+            && figures["records"] == 1
+            && figures["free_bytes"].is_u64()
+            && upkeep["backup_age_ms"].is_u64()
+            && upkeep["acts"][0][3] == "repair-after 7m"
+    })
+    .await;
+
     cluster.local.signal(2, Signal::Pause);
     until("the frozen machine is shown", || {
         let picture = picture();
@@ -325,7 +339,11 @@ async fn a_browser_shows_a_busy_cluster_and_then_its_outage() {
         .await;
     };
     let load = Load::start(&cluster, 2, 2).await;
+    cluster.run("delete --from <i>a --to <i>b --yes").succeeds();
     shows(&[
+        "&lt;i&gt;a..&lt;i&gt;b",
+        concat!("3 on ", env!("CARGO_PKG_VERSION")),
+        "None reported",
         "All is well",
         "3 of 3 up",
         "6 of 6 serving",

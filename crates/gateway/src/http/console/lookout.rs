@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::picture;
 use super::rates::Rates;
+use super::upkeep::Upkeep;
 use crate::gateway::Store;
 use crate::http::Problem;
 
@@ -71,23 +72,28 @@ impl Lookout {
 
 async fn keep_watch(fleet: Fleet, wanted: Arc<Notify>, pictures: watch::Sender<Latest>) {
     let (mut earlier, mut period) = (None::<(Instant, Census)>, SHORTEST_PERIOD);
+    let mut upkeep = Upkeep::default();
     loop {
         wanted.notified().await;
         let began = Instant::now();
-        let picture = Census::take_confirmed(&fleet).await.map_err(Problem::unavailable).map(|census| {
+        let picture = async {
+            let census = Census::take_confirmed(&fleet).await.map_err(Problem::unavailable)?;
             // The counters are those of the last look.
             let taken = if census.looks() == 1 { began } else { Instant::now() };
             let recent = earlier.take().filter(|&(at, _)| began - at < PERIODS_A_RATE * period);
             let rates = recent.map(|(at, earlier)| Rates::between(&earlier, &census, taken - at));
             period = SHORTEST_PERIOD.max(PERIOD_A_MACHINE * census.machines.len() as u32 * census.looks());
+            let mut json = picture::of(&census, rates.as_ref(), period);
+            json["upkeep"] = upkeep.look(&census, &fleet).await;
             let picture = Picture {
-                json: picture::of(&census, rates.as_ref(), period).to_string().into(),
+                json: json.to_string().into(),
                 problems: diagnosis::problems(&census).len(),
                 has_blocked_keys: census.has_blocked_keys(),
             };
             earlier = Some((taken, census));
-            picture
-        });
+            Ok(picture)
+        }
+        .await;
         pictures.send_modify(|latest| *latest = Some(picture));
         tokio::time::sleep_until(began + period).await;
     }

@@ -3,6 +3,7 @@
 mod lookout;
 mod picture;
 mod rates;
+mod upkeep;
 
 use std::sync::Arc;
 
@@ -22,7 +23,7 @@ use crate::gateway::Store;
 use crate::visitor::Visitor;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const PAGE: [(&str, &str, &str); 10] = [
+const PAGE: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/console/icon.svg", "image/svg+xml", include_str!("page/icon.svg")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("page/style.css")),
@@ -32,6 +33,7 @@ const PAGE: [(&str, &str, &str); 10] = [
     ("/console/fleet.js", SCRIPT, include_str!("page/fleet.js")),
     ("/console/heat.js", SCRIPT, include_str!("page/heat.js")),
     ("/console/parcel.js", SCRIPT, include_str!("page/parcel.js")),
+    ("/console/upkeep.js", SCRIPT, include_str!("page/upkeep.js")),
     ("/console/path.js", SCRIPT, include_str!("page/path.js")),
 ];
 

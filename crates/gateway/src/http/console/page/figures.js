@@ -1,6 +1,6 @@
 // The figures of the whole cluster: a row of tiles with their recent past, and latency and hops in detail.
 
-import { bar, byId, count, element, fill, millis, number, peak, percent, sum } from "./show.js";
+import { bar, byId, count, element, fill, millis, number, peak, percent, row, sum } from "./show.js";
 
 const REMEMBERED = 60;
 const UNKNOWN = "–";
@@ -100,7 +100,6 @@ function drawTile(tile, picture) {
 }
 
 function drawLatency(kinds) {
-  const row = (tag, cells) => element("tr", ...cells.map((cell) => element(tag, cell)));
   const cells = ({ kind, requests, p50, p99, p999 }) => [
     `${kind}s`,
     number(requests),
@@ -113,7 +112,7 @@ function drawLatency(kinds) {
 }
 
 function drawHops(requestsByHops) {
-  const row = (requests, hops) => {
+  const line = (requests, hops) => {
     const share = ratio(requests, sum(requestsByHops));
     return [
       element("small", hops === requestsByHops.length - 1 ? `${hops}+` : hops),
@@ -121,7 +120,7 @@ function drawHops(requestsByHops) {
       element("span", percent(share)),
     ];
   };
-  fill("hops", requestsByHops.flatMap(row));
+  fill("hops", requestsByHops.flatMap(line));
 }
 
 export function drawFigures(picture) {

@@ -1,6 +1,6 @@
 // Machines and groups. A few machines get a card each, and a thousand a small square, by zone.
 
-import { bar, byId, colour, count, element, gradient, megabytes, number, peak, tip } from "./show.js";
+import { bar, byId, colour, count, element, gradient, number, peak, size, tip } from "./show.js";
 
 const MOST_CARDS = 18;
 const MOST_ZONES = 12;
@@ -76,7 +76,7 @@ function drawMachines(machines, groups) {
     const lines = () => [
       [address, zone && `zone ${zone}`, TROUBLES[state]].filter(Boolean).join(" · "),
       figures && `${count(figures.requests, "request")} a second, ${figures.busy_percent}% busy`,
-      figures && `${count(figures.records, "record")}, ${megabytes(figures.bytes)}`,
+      figures && `${count(figures.records, "record")}, ${size(figures.bytes)}`,
       `in groups ${kin()
         .map((group) => group.id)
         .join(", ")}`,

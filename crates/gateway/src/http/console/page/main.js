@@ -6,6 +6,7 @@ import { drawHeat } from "./heat.js";
 import "./parcel.js";
 import { followKey } from "./path.js";
 import { ask, byId, count, element, fill, number } from "./show.js";
+import { drawUpkeep } from "./upkeep.js";
 
 const OTHERS_OFFERED = 3;
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -61,7 +62,7 @@ for (;;) {
   byId("lost").hidden = Boolean(picture);
   if (picture) {
     last = picture;
-    [drawHeading, drawFigures, drawFleet, drawHeat, followKey].forEach((draw) => draw(picture));
+    [drawHeading, drawFigures, drawFleet, drawHeat, drawUpkeep, followKey].forEach((draw) => draw(picture));
   }
   await pause(picture ? 100 : 1000);
 }

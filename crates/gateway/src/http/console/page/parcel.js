@@ -1,8 +1,6 @@
 // A parcel's scans at all depots, from the parcel index.
 
-import { ask, byId, element, fill } from "./show.js";
-
-const row = (...cells) => element("tr", ...cells.map((cell) => element("td", String(cell))));
+import { ask, byId, element, fill, row } from "./show.js";
 
 byId("find-parcel").onsubmit = async (event) => {
   event.preventDefault();
@@ -16,6 +14,6 @@ byId("find-parcel").onsubmit = async (event) => {
   fill("parcel-note", [element("span", note)]);
   fill(
     "scans",
-    scans.map(({ key, value }) => row(key, value)),
+    scans.map(({ key, value }) => row("td", [key, value])),
   );
 };

@@ -21,6 +21,8 @@ export function fill(id, children) {
   }
 }
 
+export const row = (selector, cells) => element("tr", ...cells.map((cell) => element(selector, cell)));
+
 export function bar(share) {
   const made = element("div.bar");
   made.style.setProperty("--share", `${100 * share}%`);
@@ -32,7 +34,11 @@ export const number = (n) => (n < 1e6 ? Math.round(n).toLocaleString("en") : com
 export const count = (n, one, many = `${one}s`) => `${number(n)} ${Math.round(n) === 1 ? one : many}`;
 export const percent = (share) => `${(100 * share).toFixed(share > 0 && share < 0.1 ? 1 : 0)}%`;
 export const millis = (micros) => `${(micros / 1000).toFixed(micros < 1000 ? 2 : micros < 10000 ? 1 : 0)} ms`;
-export const megabytes = (bytes) => `${number(bytes / 1e6)} MB`;
+
+export function size(bytes) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
+  return `${Number((bytes / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
 
 const RAMP = [
   [29, 47, 76],
