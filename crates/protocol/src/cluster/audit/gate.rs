@@ -127,7 +127,9 @@ impl Gate {
         self.pending.retain(|&id, pending| {
             let Some(verdict) = pending.advance(&partners, reach, env) else { return true };
             self.held -= pending.requests.len();
-            self.safe.extend(verdict.is_ok().then_some(id));
+            // A machine that was alone may not be so at the act's next step.
+            let is_safe = verdict.is_ok() && (pending.holders.len() > 1 || pending.entry.act.is_remedy());
+            self.safe.extend(is_safe.then_some(id));
             passages.extend(
                 pending.requests.drain(..).map(|(client, request)| (client, request, verdict.clone())),
             );
