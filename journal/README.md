@@ -70,6 +70,7 @@ that the work began from.
 | [expiry](expiry.md), [soak](soak.md) | Dropping old records, and an hour in which nothing may grow |
 | [late-commands](late-commands.md) | Deadlines on the cluster's clock and tickets, so that no command takes effect after a later one |
 | [expired-puts](expired-puts.md) | Refusing a put that retention would remove at once |
+| [audit-trail](audit-trail.md) | A record of who did what, which every machine keeps and which needs no group |
 | [right-to-erase](right-to-erase.md) | Range deletes as a right that the caller and its proxy must both have |
 | [status-out-of-reach](status-out-of-reach.md) | What `status` says when it gets the roster and reaches no machine |
 

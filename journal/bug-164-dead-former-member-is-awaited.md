@@ -20,9 +20,9 @@ We considered counting voters that have only a watermark as well. One of those m
 A cluster of two machines was sealed for its upgrade, and one of them lost its watermark. A sealed machine needs a majority's answers, and a bare computer does not count, so it waited. `status` asked for `vouch`, which ends the wait.
 The simulated operator gave that word only when every machine waited. It now also does when half of the machines are bare during an upgrade, and still only if `status` asks. The product did not change.
 
-## Two later seeds, not yet mended
+## Two later seeds
 
 Of 600 new seeds at `c71756c5`, two failed. Neither lost a write or gave a wrong answer.
 
-- **93000227.** A tenth machine was admitted just as the operator restarted the other nine with `--leave-cluster`, and the fork did not take place. `status` then names the nine, but gives no `fork` command, and says that their groups are electing.
-- **93000441.** A put was refused as overload just after a power cut, and `status` did not list an overload.
+- **93000227.** A tenth machine was admitted just as the operator restarted the other nine with `--leave-cluster`, and the fork did not take place. `status` then names the nine, but gives no `fork` command, and says that their groups are electing. That is [mended](bug-214-ready-before-enrolled.md#bug-215-no-fork-command-beside-a-newcomer).
+- **93000441.** A put was refused as overload just after a power cut, and `status` did not list an overload. That is open.

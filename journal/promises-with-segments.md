@@ -19,7 +19,9 @@ The table leaves out the runs of `steady-clock` and `twins` that served as contr
 Only that story has enough leaves to seal. So one build had `unsealed_nodes` at 8, `segment_leaves` at 32 and `cold_after` at one second, so that segments could meet recoveries, upgrades, backups, feeds and conditions.
 Nobody counted how many it sealed. That build is three numbers in `base/limits.rs`, and is worth making again.
 
-## Open: `twins` does not finish
+## `twins` did not finish
+
+This was mended later, as [bug 214](bug-214-ready-before-enrolled.md).
 
 With seeds 52711 and 2 it stops at the same step in every run, at `621e0d2b` too. No answer was wrong, and in the run that we read every group went on serving on two replicas.
 
