@@ -224,5 +224,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [165](bug-165-a-copy-waits-for-its-own-vote.md) | A copy waited for a leader that could not commit without it | fixed |
 | [170](bug-170-the-clusters-clock-gains.md) | The cluster's clock gained, so records could expire early | fixed |
 | [181](bug-181-a-group-is-founded-twice.md) | A founder that had left its group founded it again, and a fork counted it as intact | fixed |
+| [214, 215](bug-214-ready-before-enrolled.md) | A machine was ready before it was enrolled, and `status` gave no `fork` command beside a newcomer | fixed |
 | [130](bug-130-old-members-take-over-the-roster.md) | Old members can take over the roster's group | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

@@ -36,8 +36,8 @@ export const percent = (share) => `${(100 * share).toFixed(share > 0 && share < 
 export const millis = (micros) => `${(micros / 1000).toFixed(micros < 1000 ? 2 : micros < 10000 ? 1 : 0)} ms`;
 
 export function size(bytes) {
-  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
-  return `${Number((bytes / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
+  return `${Number((bytes / 1024 ** power).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
 const RAMP = [
