@@ -25,6 +25,9 @@ use crate::client::backoff::Overload;
 const SLACK: f64 = 8.0;
 /// A new window has this share of its largest size, but at least so many places.
 const FIRST_SIZE: (f64, f64) = (1.0 / 16.0, 256.0);
+/// That is divided by the number of windows in use, down to this share of it. A surge fills all the windows of all clients before
+/// any hears of the queues that they make.
+const LEAST_PART: f64 = 1.0 / 8.0;
 /// A window doubles for each such span in which answers are overdue.
 pub const SILENT_DOUBLING: Duration = Duration::from_millis(100);
 /// A window that has changed is remembered for this long after its last use.
@@ -36,6 +39,8 @@ pub struct Windows {
     windows: IndexMap<Flow, Window, FxBuildHasher>,
     /// How many of them have no room, unless silence has made some.
     full: usize,
+    /// How many have operations in flight.
+    in_use: usize,
     sweep_at: Time,
     /// The client has been taught a route, so it is not behind a proxy.
     knows_routes: bool,
@@ -44,6 +49,8 @@ pub struct Windows {
 #[derive(Default)]
 struct Window {
     size: f64,
+    /// The size from which it grows only while it is used.
+    first_size: f64,
     /// The places that are taken.
     taken: usize,
     /// How many have been given out in all, and how many had been when the latest that has been served was.
@@ -99,7 +106,9 @@ impl Windows {
                 places: (window.size_at(now, flow) as usize).saturating_sub(window.in_flight(flow)),
                 needs: window.time_needed(now),
             },
-            None => Room { places: self.new_size(flow) as usize, needs: Duration::ZERO },
+            None => {
+                Room { places: self.new_size(flow, self.first_size(flow)) as usize, needs: Duration::ZERO }
+            }
         }
     }
 
@@ -131,7 +140,7 @@ impl Windows {
             }
             match feedback {
                 Feedback::Served { .. } if flow.group.is_none() && place.number < window.served => {}
-                Feedback::Served { queued } => window.handle_served(now, flow, &place, queued),
+                Feedback::Served { queued } => window.handle_served(now, &place, queued),
                 Feedback::QueueIsFull => window.size = window.size.min((window.taken as f64).max(SLACK)),
                 Feedback::Retried | Feedback::Other => {}
             }
@@ -143,14 +152,19 @@ impl Windows {
     pub fn handle_route(&mut self, now: Time) {
         if !std::mem::replace(&mut self.knows_routes, true) {
             for flow in self.windows.keys().copied().collect::<Vec<_>>() {
-                self.update(now, flow, |window| window.size = window.size.min(first_size(flow)));
+                self.update(now, flow, |window| window.size = window.size.min(window.first_size));
             }
         }
     }
 
     /// Behind a proxy, requests that get no answer may be for one range among many, and must not hold the others back.
-    fn new_size(&self, flow: Flow) -> f64 {
-        if self.knows_routes { first_size(flow) } else { largest(flow) }
+    fn new_size(&self, flow: Flow, first_size: f64) -> f64 {
+        if self.knows_routes { first_size } else { largest(flow) }
+    }
+
+    fn first_size(&self, flow: Flow) -> f64 {
+        let ((share, least), part) = (FIRST_SIZE, (1.0 + self.in_use as f64).recip().max(LEAST_PART));
+        ((share * largest(flow)).max(least) * part).min(largest(flow))
     }
 
     /// Returns what the flow's leader has lately refused.
@@ -164,14 +178,22 @@ impl Windows {
     }
 
     fn update<R>(&mut self, now: Time, flow: Flow, change: impl FnOnce(&mut Window) -> R) -> R {
-        let size = self.new_size(flow);
-        let entry = self.windows.entry(flow);
-        let index = entry.index();
-        let window = entry.or_insert_with(|| Window { size, ..Window::default() });
+        let index = self.windows.get_index_of(&flow).unwrap_or_else(|| {
+            let first_size = self.first_size(flow);
+            let window = Window { size: self.new_size(flow, first_size), first_size, ..Window::default() };
+            self.windows.insert_full(flow, window).0
+        });
+        let window = &mut self.windows[index];
         self.full -= usize::from(window.places(flow) == 0);
+        self.in_use -= usize::from(window.taken > 0);
         let result = change(window);
         self.full += usize::from(window.places(flow) == 0);
-        if window.taken == 0 && window.size == size && window.overload.is_calm(now) {
+        self.in_use += usize::from(window.taken > 0);
+        let window = &self.windows[index];
+        if window.taken == 0
+            && window.size == self.new_size(flow, window.first_size)
+            && window.overload.is_calm(now)
+        {
             self.windows.swap_remove_index(index);
         }
         result
@@ -180,11 +202,6 @@ impl Windows {
 
 fn largest(flow: Flow) -> f64 {
     flow.lane.max_in_flight.max(1).into()
-}
-
-fn first_size(flow: Flow) -> f64 {
-    let (share, least) = FIRST_SIZE;
-    (share * largest(flow)).max(least).min(largest(flow))
 }
 
 impl Window {
@@ -219,7 +236,7 @@ impl Window {
     }
 
     /// A window at most doubles in a round trip, and grows by only one while the leader refuses.
-    fn handle_served(&mut self, now: Time, flow: Flow, place: &Place, queued: Duration) {
+    fn handle_served(&mut self, now: Time, place: &Place, queued: Duration) {
         let delay = now - place.sent;
         if now - self.served_at > delay / 2 {
             self.resumed_at = now;
@@ -229,7 +246,7 @@ impl Window {
         let longest = place.timeout - place.timeout / 4;
         let mut allowed = longest;
         // A request that was alone has made no queue, and says nothing of how many would fit.
-        if place.in_flight == place.weight && self.size >= first_size(flow) {
+        if place.in_flight == place.weight && self.size >= self.first_size {
             return;
         }
         if !queued.is_zero() {
@@ -249,7 +266,18 @@ impl Window {
             self.size.min(self.used as f64) - weight
         };
         let grown = self.size + if self.overload.is_calm(now) { weight } else { weight / self.size };
-        let usable = first_size(flow).max(2.0 * self.used as f64);
+        let usable = self.first_size.max(2.0 * self.used as f64);
         self.size = fits.min(grown).min(usable).max(least);
     }
+}
+
+#[test]
+fn a_surge_on_many_groups_begins_with_small_windows() {
+    let (mut windows, now) = (Windows::default(), Time::ZERO);
+    windows.handle_route(now);
+    let flow = |group| Flow { lane: super::Lane::default(), group: Some(rightlink_tree::GroupId(group)) };
+    let places: Vec<_> = (0..24).map(|group| (group, windows.occupy(now, flow(group), 1, MEMORY))).collect();
+    assert_eq!([0, 1, 23].map(|group| 1 + windows.room(now, flow(group)).places), [1024, 512, 128]);
+    places.into_iter().for_each(|(group, place)| windows.release(now, flow(group), place, Feedback::Other));
+    assert_eq!(windows.room(now, flow(23)).places, 1024);
 }
