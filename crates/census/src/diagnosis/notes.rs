@@ -40,8 +40,19 @@ pub fn notes(census: &Census) -> Vec<String> {
         .chain(super::remains::note(census))
         .chain(super::remains::set_aside_note(census))
         .chain(crowded_zones(census))
+        .chain(overload(census))
         .chain(health::probations(census));
     distinct(notes)
+}
+
+/// Refusing is how a cluster slows a bulk load down, so this is no problem by itself.
+fn overload(census: &Census) -> Option<String> {
+    let machines = census.up().filter(|status| status.ext.has_met_overload).map(|status| status.machine);
+    let names = Some(addresses(census, machines)).filter(|names| !names.is_empty())?;
+    Some(format!(
+        "Overload: requests to {names} were refused in the last half minute. If that goes on, send less, or look at the \
+         leaders' disks and processors."
+    ))
 }
 
 /// Names every range that may have lost writes in each of these recoveries. The latest is given last, and named first.

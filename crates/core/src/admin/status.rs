@@ -79,6 +79,8 @@ extension! {
         21 => pub awaits_enrolment: bool,
         /// Where this start looked for its mark, if it found none.
         30 => pub missing_mark: Option<String>,
+        /// Some of its clients' requests have been refused for overload in the last half minute.
+        31 => pub has_met_overload: bool,
     }
 }
 

@@ -405,7 +405,11 @@ impl Machine {
             effects.push(Effect::Disk(DiskRequest::ReleaseSetAside));
         }
         self.post_envelopes(effects);
-        let replies = self.env.replies.drain(..);
+        let replies = self
+            .env
+            .replies
+            .drain(..)
+            .inspect(|(_, response)| self.env.load.gauge.handle_reply(&response.outcome, now));
         effects
             .extend(replies.map(|(client, response)| Effect::Reply(client, self.intake.annotate(response))));
         let wake = self.env.wake.min(self.env.peers.next_due());

@@ -345,6 +345,7 @@ impl Machine {
                 missing_mark: self.env.health.missing_mark.clone(),
                 is_leaving: self.is_leaving(),
                 awaits_enrolment: self.awaits_enrolment(),
+                has_met_overload: self.env.load.gauge.has_refused(self.env.now),
                 elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),
             },
         }

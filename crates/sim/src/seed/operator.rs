@@ -12,10 +12,11 @@ use rightlink_census::diagnosis::{self, Advice, LostLeaves};
 use rightlink_census::{Census, Group};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::recovery::{Consent, Doubtful, Failure};
 use rightlink_protocol::roster::REPLICAS;
 use rightlink_tree::Fences;
-use rightlink_wire::{Op, Scan};
+use rightlink_wire::{FailureKind, Op, Scan};
 
 use super::probe::leaves;
 use super::workload::sequel;
@@ -142,7 +143,12 @@ impl<'a> Operator<'a> {
             return Ok(None);
         }
         let census = self.workload.status(self.world)?;
-        if admits_unserved_keys(&census) {
+        let is_overload = matches!(error, Error::Refused(Cause::Failed(failure)) if failure.kind == FailureKind::Overloaded);
+        // Only long keys are known to overrun a disk.
+        let is_listed_overload = is_overload
+            && self.workload.has_long_keys()
+            && census.up().any(|status| status.ext.has_met_overload);
+        if admits_unserved_keys(&census) || is_listed_overload {
             return Ok(None);
         }
         let problems = diagnosis::problems(&census);

@@ -69,6 +69,11 @@ fn a_backlog_that_lasts_is_refused_as_overload() -> Result<(), Violation> {
         _ => false,
     };
     assert!(errors.iter().filter(is_overload).count() >= 100, "{errors:?}");
+    for is_listed in [true, false] {
+        let notes = rightlink_census::diagnosis::notes(&world.status(World::run_for)?);
+        assert_eq!(notes.iter().any(|note| note.starts_with("Overload")), is_listed, "{notes:?}");
+        world.run_for(30 * SECOND)?;
+    }
     Ok(())
 }
 

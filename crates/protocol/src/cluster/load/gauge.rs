@@ -11,6 +11,8 @@
 
 use std::time::Duration;
 
+use rightlink_wire::{FailureKind, Outcome};
+
 use super::Loads;
 use crate::message::load::MachineLoad;
 use crate::{Limits, MachineId, RequestQueue, Time};
@@ -35,6 +37,8 @@ const GREATEST_RISE: f32 = 2.5;
 const GREATEST_SLOWNESS: f32 = 8.0;
 /// The slowness halves in six minutes of calm readings. Load that returns to a weak machine must leave it again.
 const FADE: f32 = 1.002;
+/// Operators are told of a refusal for overload for this long.
+const OVERLOAD_SHOWS: Duration = Duration::from_secs(30);
 /// One thread runs the machine, and keeps only so many others busy.
 const USEFUL_CORES: usize = 8;
 
@@ -53,6 +57,7 @@ pub struct LoadMeter {
     queued_since: Option<Time>,
     /// Until this time the machine counts as having more requests than it can take.
     backlog_until: Time,
+    overload_shows_until: Time,
 }
 
 impl LoadMeter {
@@ -86,6 +91,9 @@ impl LoadMeter {
     /// Takes in the state of the queue of clients' requests, once in each turn.
     pub fn handle_queue(&mut self, queue: RequestQueue, now: Time, limits: &Limits) {
         self.queued_since = queue.is_long().then(|| self.queued_since.unwrap_or(now));
+        if queue.is_full {
+            self.overload_shows_until = now + OVERLOAD_SHOWS;
+        }
         if queue.is_full || self.queued_since.is_some_and(|since| now - since >= limits.balance_window) {
             self.backlog_until = now + READING_SPAN;
         }
@@ -94,6 +102,19 @@ impl LoadMeter {
     /// Returns whether the queue has just been full, or has stood for a window. The machine's rate then says what it can serve, and not what it is asked for.
     pub fn has_backlog(&self, now: Time) -> bool {
         now < self.backlog_until
+    }
+
+    /// Takes in the outcome with which this machine answers a client, whichever machine it came from.
+    #[inline]
+    pub fn handle_reply(&mut self, outcome: &Outcome, now: Time) {
+        if matches!(outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded) {
+            self.overload_shows_until = now + OVERLOAD_SHOWS;
+        }
+    }
+
+    /// Returns whether any of this machine's clients has lately been refused for overload.
+    pub fn has_refused(&self, now: Time) -> bool {
+        now < self.overload_shows_until
     }
 
     /// Notes that a spot is coming or going. Neither its clients' new connections nor a rate in flux show the machine's capacity.
