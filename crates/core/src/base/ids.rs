@@ -46,6 +46,8 @@ pub struct Start(pub u64);
 pub struct ClientId(pub u64);
 
 impl ClientId {
+    /// The number of the callers at 127.0.0.1 that have no certificate. Without TLS, the process's own gateway is among them.
+    pub const LOCAL_PARTY: u16 = 1;
     /// The driver gives the connections of one party the same number in so many of the highest bits. With zero there, the
     /// connection is a party of its own.
     pub const PARTY_BITS: u32 = 16;

@@ -183,7 +183,13 @@ impl ProxyServer {
         self.departed.take_all(&mut departed);
         self.clients.receive(&mut self.requests);
         let taken = self.requests.len();
-        for (client, request) in self.requests.drain(..) {
+        for (client, mut request) in self.requests.drain(..) {
+            // With no certificate to show that it is a proxy, a client from elsewhere must not pose as many callers.
+            if self.sentry.is_none()
+                && client.party_number().is_none_or(|number| number.get() != ClientId::LOCAL_PARTY)
+            {
+                request.caller = None;
+            }
             if is_bound(client) {
                 self.proxy.handle_request(time, client, request);
             } else {

@@ -6,7 +6,8 @@
 //! forgotten for it, and the replicas need not agree on it. A new leader begins with a full reserve.
 //!
 //! A proxy or a gateway is one party, and names the caller of each write that it passes on. The party's share is divided
-//! among those callers. It does not grow with their number, so a stolen proxy gains nothing by inventing them.
+//! among those callers. It does not grow with their number, so a stolen proxy gains nothing by inventing more. But it speaks for
+//! many, so it gets a larger share, more finely divided, for as long as half of the reserve is left for all the others.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,10 @@ const FREE_PER_HELD: usize = 256;
 /// A named caller gets more only while so many bytes of its party's share are free for each that it holds. So one alone gets
 /// a quarter.
 const FREE_PER_CALLERS_BYTE: usize = 3;
+/// The same two figures for a named caller's draw on what is free beyond half of the reserve. The first caller then gets as
+/// much as a party, and the hundredth about thirty sessions.
+const SURPLUS_PER_HELD: usize = 4;
+const SURPLUS_PER_CALLERS_BYTE: usize = 40;
 /// Each leader in turn may give out a reserve, but none does beyond this many times [`Limits::session_bytes`].
 const CEILING: usize = 4;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -80,7 +85,11 @@ impl SessionReserve {
         let newest = grant.map_or(Stamp(0), |grant| grant.newest).max(attempt.id.stamp);
         let drawn_bytes = grant.map_or(0, |grant| grant.drawn_bytes) + cost;
         let free = (limits.session_bytes / 2).saturating_sub(self.drawn_bytes);
-        let has_share = account.map_or(0, |account| account.claim_of(caller)) * FREE_PER_HELD < free;
+        let surplus = if caller.is_some() { free.saturating_sub(limits.session_bytes / 4) } else { 0 };
+        let claim =
+            |per_callers_byte| account.map_or(0, |account| account.claim_of(caller, per_callers_byte));
+        let has_share = claim(FREE_PER_CALLERS_BYTE) * FREE_PER_HELD < free
+            || claim(SURPLUS_PER_CALLERS_BYTE) * SURPLUS_PER_HELD < surplus;
         if (cost > 0 && !has_share) || sessions.total_bytes() >= CEILING * limits.session_bytes {
             return false;
         }
@@ -112,9 +121,9 @@ impl SessionReserve {
 
 impl Account {
     /// How large the party's share must be for this caller to get more of it.
-    fn claim_of(&self, caller: Option<CallerNumber>) -> usize {
+    fn claim_of(&self, caller: Option<CallerNumber>, per_callers_byte: usize) -> usize {
         let own = caller.and_then(|caller| self.held_by.get(&caller)).copied().unwrap_or(0);
-        self.held_bytes + FREE_PER_CALLERS_BYTE * own
+        self.held_bytes + per_callers_byte * own
     }
 
     fn review(&mut self, sessions: &Sessions, limits: &Limits) {
@@ -133,9 +142,9 @@ impl Account {
             }
             true
         });
-        // No caller is given this much. What its sessions have beyond it from their depot's allowance must not leave less
+        // Without a surplus, no caller is given this much. What its sessions have beyond it from their depot's allowance must not leave less
         // for the party's other callers. What the reserve gave always counts, since a party can name one caller for all of it.
-        let most = limits.session_bytes / 2 / FREE_PER_HELD / FREE_PER_CALLERS_BYTE;
+        let most = limits.session_bytes / 4 / FREE_PER_HELD / FREE_PER_CALLERS_BYTE;
         let charge = |(caller, &bytes): (_, &usize)| bytes.min(most).max(drawn_by[caller]);
         self.held_bytes += self.held_by.iter().map(charge).sum::<usize>();
         self.drawn_bytes = self.drawn_bytes.min(self.held_bytes);
@@ -157,9 +166,18 @@ mod tests {
         now: Time,
         /// Whom the party names in its writes, unless this is zero.
         caller: u16,
+        /// What other parties have drawn.
+        others_bytes: usize,
     }
 
     impl Group {
+        /// Returns a group that has given out half of its reserve.
+        fn without_surplus() -> Group {
+            let mut group = Group { others_bytes: Limits::default().session_bytes / 4, ..Group::default() };
+            group.review();
+            group
+        }
+
         /// Whether the reserve admits the write. It is not applied.
         fn admits(&mut self, party: u64, id: &WriteId) -> bool {
             let party = ClientId(party << (u64::BITS - ClientId::PARTY_BITS)).party();
@@ -181,6 +199,7 @@ mod tests {
         fn review(&mut self) {
             self.now = self.now + REVIEW_EVERY;
             self.reserve.tick(&self.sessions, &self.limits, self.now);
+            self.reserve.drawn_bytes += self.others_bytes;
         }
     }
 
@@ -227,15 +246,15 @@ mod tests {
     }
 
     #[test]
-    fn ten_callers_that_flood_through_a_proxy_leave_room_for_another_to_go_on_writing() {
+    fn a_hundred_callers_that_flood_through_a_proxy_leave_room_for_another_to_go_on_writing() {
         let mut group = Group::default();
-        for caller in 1..=10 {
+        for caller in 1..=100 {
             group.caller = caller;
-            assert!(group.flood(1) >= 10);
+            assert!(group.flood(1) >= if caller <= 2 { 350 } else { 10 });
             group.review();
             assert_eq!(group.flood(1), 0);
         }
-        group.caller = 11;
+        group.caller = 101;
         for second in 0..10 {
             assert!((0..300).all(|number| group.writes(1, id(u64::MAX, 300 * second + number))));
             group.review();
@@ -243,8 +262,22 @@ mod tests {
     }
 
     #[test]
-    fn a_proxy_gains_nothing_by_inventing_callers() {
+    fn proxies_that_invent_callers_leave_nearly_half_of_the_reserve() {
         let (share, mut group) = (Group::default().flood(1), Group::default());
+        for proxy in 1..=20 {
+            for caller in 1..400 {
+                group.caller = caller;
+                group.flood(proxy);
+            }
+            assert!(proxy > 1 || group.sessions.total_bytes() <= group.limits.session_bytes / 19);
+        }
+        group.caller = 0;
+        assert!(group.flood(21) > share * 9 / 20);
+    }
+
+    #[test]
+    fn a_proxy_gains_nothing_by_inventing_callers() {
+        let (share, mut group) = (Group::without_surplus().flood(1), Group::without_surplus());
         for caller in (1..2000).chain([0]) {
             group.caller = caller;
             group.flood(1);
@@ -256,8 +289,8 @@ mod tests {
     /// A session is counted for its last writer, so a proxy can put all that it was given under one caller.
     #[test]
     fn a_proxy_gains_nothing_by_moving_its_sessions_among_callers() {
-        let share = Limits::default().session_bytes / 2 / FREE_PER_HELD;
-        let (mut group, mut session) = (Group::default(), 0);
+        let share = Limits::default().session_bytes / 4 / FREE_PER_HELD;
+        let (mut group, mut session) = (Group::without_surplus(), 0);
         for _ in 0..100 {
             // The second attempt costs nothing, since the first is not applied yet.
             while [2, 1].into_iter().all(|caller| {
@@ -271,7 +304,7 @@ mod tests {
         }
         assert!(group.sessions.total_bytes() <= share, "{session} new sessions");
 
-        let (mut group, mut block) = (Group::default(), 0);
+        let (mut group, mut block) = (Group::without_surplus(), 0);
         for caller in 1..100 {
             group.caller = caller;
             while group.writes(1, WriteId { settled_below: 0, ..id(7, 64 * block) }) {
@@ -285,7 +318,7 @@ mod tests {
     /// Each caller's session grows within its depot's allowance, and then draws on the reserve for one more write.
     #[test]
     fn callers_with_long_sessions_cost_their_proxy_a_third_each_and_other_parties_one_share() {
-        let mut group = Group::default();
+        let mut group = Group::without_surplus();
         let unsettled = |session, block: u64| WriteId { settled_below: 0, ..id(session, 64 * block) };
         for caller in 1..=3 {
             group.caller = caller;
@@ -303,7 +336,9 @@ mod tests {
                 group.review();
             }
         }
-        assert!(group.reserve.drawn_bytes <= group.limits.session_bytes / 2 / FREE_PER_HELD);
+        assert!(
+            group.reserve.drawn_bytes - group.others_bytes <= group.limits.session_bytes / 4 / FREE_PER_HELD
+        );
     }
 
     /// Writes that come without an id are numbered under the proxy's own session.

@@ -8,6 +8,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fmt, io};
 
+use rightlink_protocol::ClientId;
+
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
 
@@ -126,7 +128,10 @@ impl Quota {
         if self.accounts.len() > 2 * clients {
             self.accounts.retain(|_, account| Arc::strong_count(account) > 1);
         }
-        let number = (self.accounts.hasher().hash_one(&party) as u16).max(1);
+        let number = match party {
+            Party::At(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST)) => ClientId::LOCAL_PARTY,
+            _ => (self.accounts.hasher().hash_one(&party) as u16).max(ClientId::LOCAL_PARTY + 1),
+        };
         let account = self.accounts.entry(party).or_insert_with_key(|party| {
             let ((idle_bytes, work_bytes, connections, usage), party) = (Default::default(), party.clone());
             let all_work_bytes = self.work_bytes.clone();

@@ -10,10 +10,10 @@ All write text keys in depots above 65,535, which share one allowance.
 In the control the other depot's client goes straight to the machine.
 """
 
-# fails always: many
-# fails always: long
-# fails always: plain
-# fails always: busy
+# passes: many
+# passes: long
+# passes: plain
+# passes: busy
 # passes: many control
 # passes: busy control
 
