@@ -141,3 +141,22 @@ fn a_flood_on_six_new_machines_fails_nothing() -> Result<(), Violation> {
     assert!(flood.failed + after.failed == 0 && after.p99 < SECOND / 4, "{flood:?}, then {after:?}");
     world.check_history()
 }
+
+/// No edge is known when the flood begins, and the samples are full of other writes, which have just stopped.
+#[test]
+fn a_flood_that_follows_other_work_is_spread_in_its_first_second() -> Result<(), Violation> {
+    let mut world = cluster(6, None)?;
+    world.hold(Chore::Balance, 3 * SECOND);
+    Load::new(&mut world, 4).with_depots(8).offer(&mut world, 12_000, 3 * SECOND)?;
+    let mut load = Load::of_depots(&mut world, 4, 20);
+    load.offer(&mut world, 12_000, SECOND)?;
+    let writes = |world: &World| -> Vec<u64> {
+        world.machines().into_iter().map(|id| world.machine(id).unwrap().status().counters.writes).collect()
+    };
+    let before = writes(&world);
+    assert_eq!(load.offer(&mut world, 12_000, SECOND / 4)?.failed, 0);
+    let growth: Vec<u64> = writes(&world).iter().zip(before).map(|(now, before)| now - before).collect();
+    // The busiest depot has 28% of them.
+    assert!(growth.iter().all(|&writes| writes < growth.iter().sum::<u64>() * 2 / 5), "{growth:?}");
+    world.check_history()
+}
