@@ -1,0 +1,274 @@
+//! An operation's next step, and the attempt that it makes.
+
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+use rightlink_wire::{Op, Outcome, Receipt, Request, Route, Validity};
+
+use super::Router;
+use crate::Time;
+use crate::client::agenda::{Event, Slot};
+use crate::client::connections::{Choice, Peer};
+use crate::client::flow::Feedback;
+use crate::client::operation::{Attempt, Charge, Operation, Purpose, Step};
+use crate::client::routes::Members;
+use crate::client::{Completion, Effect, Error, not_after};
+
+/// How long writes wait for the stamp that another is fetching. That one's range may be down, and theirs not.
+const STAMP_WAIT: Duration = Duration::from_millis(50);
+
+/// What came with a successful answer, besides its outcome.
+type Extras = (Option<Box<Route>>, Option<Receipt>);
+
+impl<T> Router<T> {
+    pub(super) fn announce(&mut self, now: Time, event: Event) {
+        self.advance_all(now, self.agenda.awaiting(event).collect());
+    }
+
+    pub(in crate::client) fn advance_all(&mut self, now: Time, mut slots: Vec<Slot>) {
+        // An operation can have two attempts on one connection, and may be gone after its first turn.
+        slots.sort_unstable();
+        slots.dedup();
+        for slot in slots {
+            self.advance(now, slot);
+        }
+    }
+
+    /// Leaves the operation finished, or with an appointment that is later than `now`.
+    pub(in crate::client) fn advance(&mut self, now: Time, slot: Slot) {
+        self.operations[slot.0].allow_for_transfers(&self.connections);
+        self.operations[slot.0].allow_for_slowness(self.at_work);
+        self.heed_overload(now, slot);
+        self.set_aside_if_stuck(now, slot);
+        let operation = &self.operations[slot.0];
+        let lacks_stamp = matches!(operation.op, Op::Write { id: None, .. }) && !self.session.has_stamp(now);
+        let hold_until = self.fetching_stamp_until.min(operation.submitted + STAMP_WAIT);
+        match operation.next_step(now, &self.connections) {
+            Step::GiveUp => self.give_up(now, slot),
+            Step::WaitUntil(at) => self.schedule(now, slot, at, None),
+            Step::Try if self.expects_answer(now, slot) => self.wait_or_hedge(now, slot),
+            Step::Try if matches!(&operation.purpose, Purpose::Caller(tag) if (self.is_abandoned)(tag)) => {
+                self.give_up(now, slot)
+            }
+            Step::Try if lacks_stamp && operation.hops == 0 && now < hold_until => {
+                self.schedule(now, slot, hold_until, Some(Event::Stamp));
+            }
+            Step::Try if operation.charge == Charge::Due && operation.first_choice.is_none() => {
+                self.retry(now, slot)
+            }
+            Step::Try => self.try_somewhere(now, slot),
+        }
+    }
+
+    /// Frees the place of an operation whose range seems to be down. If too many are stuck already, one machine's word
+    /// that it is down ends the operation.
+    fn set_aside_if_stuck(&mut self, now: Time, slot: Slot) {
+        let operation = &mut self.operations[slot.0];
+        if now < operation.stuck_at(&self.connections) {
+            return;
+        }
+        operation.is_set_aside = self.stuck.admit(&operation.op);
+        if !operation.is_set_aside {
+            operation.accept_outage();
+        }
+        self.release_place(now, slot, Feedback::Other);
+    }
+
+    pub(super) fn try_somewhere(&mut self, now: Time, slot: Slot) {
+        let operation = &self.operations[slot.0];
+        let route = operation.op.point().and_then(|point| self.routes.find(point));
+        if let Some((group, members)) = route.filter(|_| operation.appointment.is_none())
+            && let Some(peer) =
+                self.connections.go_between(now, self.last_request, members.leader, &mut self.effects)
+        {
+            return self.send(now, slot, peer, Some((group, members.leader)), false);
+        }
+        if let Some((group, members)) = route.filter(|_| operation.is_fresh_read()) {
+            match self.connections.follower_for_read(now, self.last_request, members, &mut self.effects) {
+                Choice::Ask(peer) => return self.send(now, slot, peer, Some((group, members.leader)), true),
+                Choice::Await(peer) => {
+                    return self.schedule(now, slot, Time::NEVER, Some(Event::Dialed(peer)));
+                }
+                Choice::Nobody => {}
+            }
+        }
+        let preferred = operation.first_choice.filter(|_| operation.hops == 0);
+        let preferred = preferred.map(|leader| Members { leader, replicas: Default::default() });
+        let members = route.map(|(_, members)| members).or(preferred.as_ref());
+        let may_ask = |peer| operation.may_ask(now, peer);
+        // The machines that have failed it are let back in one by one, until there is somebody to ask. With a route, only
+        // the last is passed over, since the others would forward to the same leader.
+        let failed = operation.rotate_from();
+        let first = if members.is_some() { failed.len().saturating_sub(1) } else { 0 };
+        let mut choices = (first..=failed.len()).map(|forgiven| {
+            let is_new = |peer| may_ask(peer) && !failed[forgiven..].contains(&peer);
+            self.connections.choose(now, members, is_new, &mut self.effects)
+        });
+        let mut choice = choices.find(|choice| !matches!(choice, Choice::Nobody)).unwrap_or(Choice::Nobody);
+        if matches!(choice, Choice::Nobody) && operation.live(now).next().is_none() {
+            choice = self.connections.last_resort(may_ask).map_or(Choice::Nobody, Choice::Ask);
+        }
+        let route = route.map(|(group, members)| (group, members.leader));
+        match choice {
+            Choice::Ask(peer) => self.send(now, slot, peer, route, false),
+            Choice::Await(peer) => self.schedule(now, slot, Time::NEVER, Some(Event::Dialed(peer))),
+            Choice::Nobody => self.strand(now, slot),
+        }
+    }
+
+    /// There is nobody to ask. The cluster may be restarting, so that alone is no reason to give up.
+    fn strand(&mut self, now: Time, slot: Slot) {
+        let operation = &self.operations[slot.0];
+        let until = match operation.dials_due(now, &self.connections) {
+            Some(by) if operation.live(now).next().is_none() => by,
+            _ => operation.next_overdue(now),
+        };
+        if until <= now {
+            self.give_up(now, slot)
+        } else {
+            self.schedule(now, slot, until, Some(Event::Reachable))
+        }
+    }
+
+    fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>, any_replica: bool) {
+        let operation = &mut self.operations[slot.0];
+        let connection = self.connections.id(peer);
+        if let Op::Write { id, .. } = &mut operation.op
+            && !operation.has_foreign_id
+        {
+            self.session.identify(now, id);
+        }
+        let op = match &operation.op {
+            Op::Write { id: None, write } => {
+                self.fetching_stamp_until = now + STAMP_WAIT;
+                Op::Locate { key: write.key().clone() }
+            }
+            Op::Write { write, .. } if operation.must_locate_first(now) => {
+                Op::Locate { key: write.key().clone() }
+            }
+            Op::Scan(scan) => {
+                let mut scan = scan.clone();
+                self.connections.transfer(peer).fit(&mut scan);
+                Op::Scan(scan)
+            }
+            Op::Changes(changes) => {
+                let mut changes = changes.clone();
+                self.connections.transfer(peer).fit(&mut changes.scan);
+                Op::Changes(changes)
+            }
+            op => op.clone(),
+        };
+        self.last_request += 1;
+        let request = self.last_request;
+        let detour = route.filter(|&(_, leader)| leader != peer && !any_replica).map(|(group, _)| group);
+        let led = route.filter(|&(_, leader)| leader == peer).map(|(group, _)| group);
+        let (writes, is_charged) = (matches!(op, Op::Write { .. }), operation.charge == Charge::Paid);
+        let group = route.map(|(group, _)| group);
+        let passed = match &operation.purpose {
+            Purpose::Caller(tag) => (self.seen_by)(tag),
+            Purpose::Probe(_) => None,
+        };
+        let seen = self.receipts.present(operation.doubted.or(group), connection, passed);
+        let attempt = Attempt {
+            request,
+            peer,
+            awaited_since: now,
+            writes,
+            detour,
+            led,
+            is_first: operation.hops == 0,
+            is_charged,
+            seen: seen.clone(),
+        };
+        if let Some(dropped) = operation.begin(attempt) {
+            self.connections.forget(dropped.peer, dropped.request);
+        }
+        self.connections.sent(now, peer, request, operation.deadline, slot);
+        operation.group = group;
+        // A tenth is kept back, so that a refusal arrives while the caller can still be told of it.
+        let time_left = operation.deadline.time_left(now).map(|left| left - left / 10);
+        let caller = match &operation.purpose {
+            Purpose::Caller(tag) if writes => (self.caller_of)(tag),
+            _ => None,
+        };
+        let not_after = match (&operation.purpose, self.not_after_of) {
+            _ if !writes => None,
+            (Purpose::Caller(tag), Some(not_after_of)) => not_after_of(tag),
+            _ => self.clock_sample.map(|(stamp, at)| not_after(stamp, now - at, operation.deadline - now)),
+        };
+        let validity = Validity { not_after, ticket: None };
+        let request = Request { id: request, group, any_replica, caller, time_left, validity, seen, op };
+        self.effects.push(Effect::Send(connection, request));
+        self.await_answer(now, slot, peer);
+    }
+
+    /// Waits for the attempt that was just sent to `peer`.
+    fn await_answer(&mut self, now: Time, slot: Slot, peer: Peer) {
+        if self.expects_answer(now, slot) {
+            let operation = &self.operations[slot.0];
+            let review_at = operation.next_review(now);
+            if review_at == operation.hedge_at()
+                && review_at <= operation.deadline.min(operation.refuse_at(now))
+            {
+                self.cancel_appointment(slot);
+                self.operations[slot.0].appointment = Some(self.agenda.add_routine(slot, review_at));
+            } else {
+                self.schedule(now, slot, review_at, None);
+            }
+            if !self.connections.is_open(peer) {
+                self.probe_for(now, slot, peer);
+            }
+        } else {
+            // The connection cannot fall silent a second time, so this request needs a timer of its own.
+            self.schedule(now, slot, now + self.connections.patience(peer), None);
+        }
+    }
+
+    fn give_up(&mut self, now: Time, slot: Slot) {
+        let error = self.operations[slot.0].verdict();
+        self.finish(now, slot, Err(error), None);
+    }
+
+    pub(super) fn finish(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        result: Result<Outcome, Error>,
+        extras: Option<Extras>,
+    ) {
+        let (route, receipt) = extras.unwrap_or_default();
+        self.cancel_appointment(slot);
+        self.release_place(now, slot, Feedback::Other);
+        let operation = self.operations.remove(slot.0);
+        if let Some(flow) = operation.flow {
+            self.count_end(now, flow, result.is_ok());
+        }
+        if operation.is_set_aside {
+            self.stuck.release(&operation.op);
+        }
+        for attempt in &operation.open {
+            self.connections.forget(attempt.peer, attempt.request);
+        }
+        if let Op::Write { id: Some(id), .. } = operation.op
+            && !operation.has_foreign_id
+        {
+            self.session.settle(id);
+        }
+        let tag = match operation.purpose {
+            Purpose::Caller(tag) => tag,
+            Purpose::Probe(probe) => {
+                return self.finish_probe(
+                    now,
+                    probe,
+                    operation.submitted,
+                    result,
+                    route.map(|route| route.group),
+                );
+            }
+        };
+        let group = route.as_ref().map(|route| route.group).or(operation.group);
+        let Operation { hops, root_restarts, .. } = operation;
+        let completion = Completion { result, hops, root_restarts, route, group, receipt };
+        self.effects.push(Effect::Done(tag, completion));
+    }
+}
