@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use rightlink_tree::GroupId;
+
 use super::connections::Peer;
 use super::numbered::Numbered;
 use crate::Time;
@@ -20,6 +22,8 @@ pub enum Event {
     Reachable,
     /// Its turn comes in the [`RetryQueue`](super::retry_queue::RetryQueue).
     Budget,
+    /// A [scout](super::detours) for this group is answered, or the group has a new leader.
+    Scouted(GroupId),
 }
 
 /// An operation is looked at again at this time, or at the event if that comes first.

@@ -9,6 +9,7 @@
 //! | `routes` | which group has a key, and who leads that group |
 //! | `connections` | which machine to ask, which have gone silent, and which answer too late |
 //! | `probing` | what becomes of the requests that wait for a silent machine |
+//! | `detours` | how many requests are forwarded while a group's next leader is unknown |
 //! | `demand` | which machines are worth a connection |
 //! | `operation` | whether to try again, and whether a failure is *refused* or *unknown* |
 //! | `backoff` | how soon it is fair to try again |
@@ -25,6 +26,7 @@ mod clock_sample;
 mod completion;
 mod connections;
 mod demand;
+mod detours;
 pub mod feed;
 mod flow;
 mod numbered;

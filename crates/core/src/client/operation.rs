@@ -154,6 +154,10 @@ pub struct Operation<T> {
     pub root_restarts: u32,
     /// The group that its latest attempt named.
     pub group: Option<GroupId>,
+    /// The machine that was then taken for that group's leader.
+    pub leader: Option<Peer>,
+    /// It has been forwarded for want of its leader, so others may be [waiting for it](super::detours).
+    pub is_scout: bool,
     /// The group that has answered it without being shown the client's receipt. Later attempts present that.
     pub doubted: Option<GroupId>,
     /// Sent and not yet answered, oldest first.
@@ -185,6 +189,8 @@ impl<T> Operation<T> {
             hops: 0,
             root_restarts: 0,
             group: None,
+            leader: None,
+            is_scout: false,
             doubted: None,
             open: SmallVec::new(),
             uncertain: false,

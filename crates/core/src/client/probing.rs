@@ -105,7 +105,8 @@ impl<T> Router<T> {
             self.connections.demand_pong(probe.suspect, grace_ends);
         }
         self.connections.bypass_from(probe.suspect, grace_ends);
-        self.release_if_deposed(probe.suspect).into_iter().for_each(|slot| self.wake_by(slot, now));
+        let released = self.release_if_deposed(probe.suspect);
+        self.wake_all(released);
         // If the key has left the group, the question who leads that is still open for the group's other keys.
         if probe.group.zip(found).is_some_and(|(asked, found)| asked != found) {
             self.connections.allow_probe(probe.suspect, probe.group);

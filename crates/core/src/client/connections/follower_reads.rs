@@ -48,7 +48,8 @@ impl Connections {
             && leader.demand.share(request) >= HOT_SHARE
             && owed() >= BURST_QUEUE;
         let is_asked = percent > 0 && now - heard_at < REQUEST_LIFE && leader.demand.is_high(now, request);
-        if !is_burst && !is_asked {
+        // A follower serves no read without its leader's word, and would have to forward them all.
+        if !leader.is_open() || (!is_burst && !is_asked) {
             return Choice::Nobody;
         }
         if is_burst || owed() >= DEEP_QUEUE {

@@ -404,6 +404,11 @@ impl Connections {
         }
     }
 
+    /// Returns when the machine last said anything.
+    pub fn heard_at(&self, peer: Peer) -> Time {
+        self.machine(peer).heard_at
+    }
+
     pub fn patience(&self, peer: Peer) -> Duration {
         self.machine(peer).patience
     }

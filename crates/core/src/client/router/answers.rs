@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rightlink_tree::GroupId;
 use rightlink_wire::{Failure, FailureKind, Op, Outcome, Response, Route};
 
 use super::Router;
@@ -73,9 +74,14 @@ impl<T> Router<T> {
                     && self.overload_of(slot).has_refused_since(attempt.awaited_since);
                 self.refund(now, slot, if is_overloaded { 1 } else { REFUNDED_RETRIES });
             }
-            // A new leader that is asked for the right group sees nothing to correct, and sends no route.
-            if let Some(group) = attempt.detour.filter(|_| led) {
-                self.routes.set_leader(group, peer);
+            if let Some(group) = attempt.detour {
+                self.detours.handle_answer(group);
+                self.wake_all(self.agenda.awaiting(Event::Scouted(group)).collect());
+                // A new leader that is asked for the right group sees nothing to correct, and sends no route.
+                if led && self.routes.leader(group) != Some(peer) {
+                    self.routes.set_leader(group, peer);
+                    self.follow_new_leader(group);
+                }
             }
             let point = self.operations[slot.0].op.point();
             if served && point.is_some() && self.operations[slot.0].group.is_none() {
@@ -118,8 +124,18 @@ impl<T> Router<T> {
         let replicas = route.replicas.iter().map(|address| self.connections.introduce(address)).collect();
         // A route for no keys only names more machines to ask. Its sender does not know who leads.
         if !route.fences.is_empty() {
+            let is_new = self.routes.leader(route.group).is_some_and(|known| known != leader);
             self.routes.learn(route.fences.clone(), route.group, Members { leader, replicas });
+            if is_new {
+                self.follow_new_leader(route.group);
+            }
         }
+    }
+
+    /// Wakes the operations that were waiting for a scout, or for a retry that is now free.
+    fn follow_new_leader(&mut self, group: GroupId) {
+        let retries = self.agenda.awaiting(Event::Budget).filter(|&slot| !self.must_pay(slot));
+        self.wake_all(retries.chain(self.agenda.awaiting(Event::Scouted(group))).collect());
     }
 
     /// If keys that `leader` had were the client's edge, it will want their new leader as much from now on.

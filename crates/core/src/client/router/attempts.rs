@@ -26,8 +26,9 @@ impl<T> Router<T> {
     }
 
     pub(in crate::client) fn advance_all(&mut self, now: Time, mut slots: Vec<Slot>) {
+        // The oldest go first, or a failover's longest wait would grow by the time that the new leader needs for them all.
+        slots.sort_by_cached_key(|&slot| (self.operations[slot.0].submitted, slot));
         // An operation can have two attempts on one connection, and may be gone after its first turn.
-        slots.sort_unstable();
         slots.dedup();
         for slot in slots {
             self.advance(now, slot);
@@ -53,9 +54,7 @@ impl<T> Router<T> {
             Step::Try if lacks_stamp && operation.hops == 0 && now < hold_until => {
                 self.schedule(now, slot, hold_until, Some(Event::Stamp));
             }
-            Step::Try if operation.charge == Charge::Due && operation.first_choice.is_none() => {
-                self.retry(now, slot)
-            }
+            Step::Try if self.must_pay(slot) => self.retry(now, slot),
             Step::Try => self.try_somewhere(now, slot),
         }
     }
@@ -110,10 +109,27 @@ impl<T> Router<T> {
         }
         let route = route.map(|(group, members)| (group, members.leader));
         match choice {
-            Choice::Ask(peer) => self.send(now, slot, peer, route, false),
+            Choice::Ask(peer) => self.send_unless_scouting(now, slot, peer, route),
             Choice::Await(peer) => self.schedule(now, slot, Time::NEVER, Some(Event::Dialed(peer))),
             Choice::Nobody => self.strand(now, slot),
         }
+    }
+
+    /// Sends an attempt to `peer`, unless it would be forwarded for want of a leader whom others are already looking for.
+    fn send_unless_scouting(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>) {
+        let operation = &mut self.operations[slot.0];
+        if let Some((group, leader)) = route
+            && peer != leader
+            && !self.connections.is_reachable(leader)
+            && !operation.is_scout
+            && matches!(operation.purpose, Purpose::Caller(_))
+        {
+            match self.detours.admit(now, group, (leader, self.connections.heard_at(leader))) {
+                Ok(()) => operation.is_scout = true,
+                Err(until) => return self.schedule(now, slot, until, Some(Event::Scouted(group))),
+            }
+        }
+        self.send(now, slot, peer, route, false);
     }
 
     /// There is nobody to ask. The cluster may be restarting, so that alone is no reason to give up.
@@ -184,7 +200,7 @@ impl<T> Router<T> {
             self.connections.forget(dropped.peer, dropped.request);
         }
         self.connections.sent(now, peer, request, operation.deadline, slot);
-        operation.group = group;
+        (operation.group, operation.leader) = route.unzip();
         // A tenth is kept back, so that a refusal arrives while the caller can still be told of it.
         let time_left = operation.deadline.time_left(now).map(|left| left - left / 10);
         let caller = match &operation.purpose {

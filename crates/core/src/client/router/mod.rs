@@ -13,6 +13,7 @@ use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Slot};
 use super::connections::{ConnectionId, Connections, Lapse, Transfer};
+use super::detours::Detours;
 use super::flow::{Admission, Call, Lane};
 use super::operation::{Operation, Purpose};
 use super::probing::Probe;
@@ -34,6 +35,7 @@ pub struct Router<T> {
     pub(super) routes: Routes,
     /// The probes that are under way. Each is one of the operations.
     pub(super) probes: BTreeSet<Probe>,
+    detours: Detours,
     session: Session,
     receipts: Receipts,
     budget: RetryBudget,
@@ -79,6 +81,7 @@ impl<T> Router<T> {
             session: Session::new(SessionId(rng.u64(..))),
             receipts: Receipts::default(),
             probes: BTreeSet::new(),
+            detours: Detours::default(),
             budget: RetryBudget::new(),
             retries: RetryQueue::default(),
             stuck: Stuck::default(),
@@ -323,11 +326,16 @@ impl<T> Router<T> {
         self.set_appointment(slot, appointment);
     }
 
-    /// Brings the operation's appointment forward to `at`, which may be the present.
+    /// Brings the operation's appointment forward to `at`, which may have passed.
     pub(super) fn wake_by(&mut self, slot: Slot, at: Time) {
         if self.operations[slot.0].appointment.is_none_or(|entry| at < entry.appointment.at) {
             self.set_appointment(slot, Appointment { at, event: None });
         }
+    }
+
+    /// Has the next poll look at these operations, the oldest first.
+    pub(super) fn wake_all(&mut self, slots: Vec<Slot>) {
+        slots.into_iter().for_each(|slot| self.wake_by(slot, self.operations[slot.0].submitted));
     }
 
     fn set_appointment(&mut self, slot: Slot, appointment: Appointment) {

@@ -25,6 +25,14 @@ impl<T> Router<T> {
         self.schedule(now, slot, review_at, None);
     }
 
+    /// Whether the operation's next attempt is charged to the budget. One that goes to a new leader repeats no work.
+    pub(super) fn must_pay(&self, slot: Slot) -> bool {
+        let operation = &self.operations[slot.0];
+        operation.charge == Charge::Due
+            && operation.first_choice.is_none()
+            && operation.group.and_then(|group| self.routes.leader(group)) == operation.leader
+    }
+
     /// Pays for another attempt and makes it, or waits for its turn.
     pub(super) fn retry(&mut self, now: Time, slot: Slot) {
         let (priority, review_at) = self.operations[slot.0].priority(now);

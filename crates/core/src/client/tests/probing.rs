@@ -59,6 +59,39 @@ fn one_probe_moves_the_queue_straight_to_a_new_leader() {
     }
 }
 
+/// The other machines hold what they are sent until the election is over.
+#[test]
+fn a_dead_leaders_queue_waits_for_a_few_scouts_and_then_goes_straight_to_its_heir_in_order() {
+    let mut world = World::warm(3);
+    // Operations that have ended leave their slots to be used again in reverse.
+    let earlier = queue_writes(&mut world);
+    slowest_ms(&mut world, earlier);
+    (world.moods, world.leader) = (vec![Mood::Frozen, Mood::Serves(30), Mood::Serves(30)], 2);
+    let mut tags = Vec::new();
+    for _ in 0..100 {
+        tags.push(world.submit(put("a")));
+        world.pass(1);
+    }
+    world.sent.clear();
+    world.kill(0);
+    world.pass(25);
+    assert_eq!(world.sent.len(), 4);
+    assert!(slowest_ms(&mut world, tags) < 165);
+    assert!(world.sent.len() == 100 && world.sent[4..].iter().all(|sent| sent.to == 2));
+    assert!(world.sent.is_sorted_by_key(|sent| write_id(sent).unwrap().number));
+}
+
+#[test]
+fn retries_that_wait_for_the_budget_go_to_a_new_leader_at_once() {
+    let mut world = World::warm(3);
+    world.moods = vec![Mood::Fails(Busy, 1); 3];
+    let tags = queue_writes(&mut world);
+    world.pass(200);
+    (world.moods, world.leader) = (vec![Mood::Serves(50); 3], 2);
+    let slowest = slowest_ms(&mut world, tags);
+    assert!(slowest < 400, "{slowest}");
+}
+
 #[test]
 fn the_queue_of_a_leader_that_only_others_can_reach_goes_by_way_of_them() {
     let mut world = World::warm(3);
