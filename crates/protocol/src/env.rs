@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Address, FailureKind, Outcome, Response, Route};
@@ -132,6 +131,7 @@ impl Env {
     /// Returns whether a leader was known.
     pub fn send_to_leader(&mut self, group: GroupId, message: Message) -> bool {
         let Target::Leader(leader) = self.leader_of(group) else { return false };
+        self.rely_on(leader);
         self.send(leader, message);
         true
     }
@@ -149,12 +149,10 @@ impl Env {
         self.leader_cache.doubt(group, self.now);
     }
 
-    pub fn doubt_if_silent(&mut self, group: GroupId, span: Duration) {
-        if let Target::Leader(leader) = self.leader_of(group)
-            && leader != self.me
-            && !self.peers.heard_within(span, self.now, leader)
-        {
-            self.doubt(group);
+    /// Has the failure detector watch a machine for which something is waiting.
+    pub fn rely_on(&mut self, machine: MachineId) {
+        if machine != self.me {
+            self.peers.rely_on(self.now, machine);
         }
     }
 

@@ -6,7 +6,7 @@
 //! - While it does not run it hears nothing, and its peers, if they share its cores, say nothing. So silence is measured
 //!   in [running time](Lateness::running_time), which stands still while the process is overdue.
 //! - Its heartbeats go out late. So it derives a *slack* from its recent delays, and names it in every envelope. Whoever
-//!   waits for it adds that slack, or their own if it is greater.
+//!   waits for it allows for that slack, and for their own.
 //!
 //! A machine that runs on time has no slack, so its failure is noticed as quickly as fixed timeouts would allow.
 
@@ -30,7 +30,7 @@ const FADE_DIVISOR: u32 = 64;
 pub const CALM_SLACK: Duration = Duration::from_millis(20);
 
 /// Returns the most to which one more delay can raise a machine's `slack`.
-pub fn greatest_slack_after(slack: Duration) -> Duration {
+fn greatest_slack_after(slack: Duration) -> Duration {
     (MAX_GROWTH * slack + FIRST_STEP).min(MAX_SLACK)
 }
 
@@ -70,6 +70,15 @@ impl Lateness {
     /// Converts the present time to a clock that has stood still whenever the process was overdue.
     pub fn running_time(&self, now: Time) -> Time {
         Time::from_micros(now.as_micros().saturating_sub(self.lost.as_micros() as u64))
+    }
+
+    /// Returns how much longer requests should wait for a silent machine that has `named` this slack, before it is replaced.
+    ///
+    /// If both run late, they are short of cores, and an election would only add to the work. If only the other does, this one
+    /// would serve better, so it allows for twice that one's worst delay and not for a long tail.
+    pub fn allowance(&self, named: Duration) -> Duration {
+        let shared = named.max(self.slack).min(greatest_slack_after(named.min(self.slack)));
+        shared.max(2 * named / SLACK_PER_DELAY)
     }
 
     /// Returns how much longer than usual a heartbeat from this machine may take.

@@ -80,7 +80,7 @@ impl LeaderCache {
         let members = roster.members_of(group);
         if !self.seeking.contains_key(&group) {
             let guess = self.leaders.get(&group).map(|&(leader, _)| leader).or(members.first().copied());
-            if let Some(leader) = guess.filter(|&leader| !peers.is_closed(leader)) {
+            if let Some(leader) = guess.filter(|&leader| !peers.is_unresponsive(now, leader)) {
                 return Target::Leader(leader);
             }
         }

@@ -1,11 +1,15 @@
 //! The other machines: which start of each is the present one, whether it is alive, and what is to go to it.
+//!
+//! This is the machine's one failure detector. A machine that shares a group with this one sends heartbeats, and is
+//! [alive](Peers::is_alive) while they come. Any other speaks only when spoken to. So whoever waits for one says that it
+//! [relies on it](Peers::rely_on), and the detector pings it and finds out whether it is [unresponsive](Peers::is_unresponsive).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_wire::Address;
 
-use crate::cluster::lateness::{Lateness, greatest_slack_after, longest_delay};
+use crate::cluster::lateness::{Lateness, longest_delay};
 use crate::cluster::outbox::Outbox;
 use crate::message::Message;
 use crate::message::identity::Seniority;
@@ -19,6 +23,10 @@ const SILENCE: Duration = Duration::from_millis(300);
 const LEAST_PATIENCE: Duration = Duration::from_millis(160);
 const MOST_PATIENCE: Duration = Duration::from_millis(450);
 const LATELY: Duration = Duration::from_secs(2);
+/// A machine that is relied on is pinged once it has answered nothing for this long, and has as long again to answer, besides
+/// two round trips. A client asks who leads after 120 ms of silence, and an election may be over after 170.
+const PING_TIMEOUT: Duration = Duration::from_millis(50);
+const PING_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A machine that was removed is answered for this long, so that it can finish its searches and hear the news.
 const FAREWELL: Duration = Duration::from_secs(5);
 
@@ -57,6 +65,12 @@ struct Peer {
     longest_gap: (Duration, Time),
     /// Its connection has closed since.
     closed: bool,
+    /// When it last showed that it hears this machine, in running time.
+    responded_at: Option<Time>,
+    /// When it was first and last pinged since then.
+    pinged: Option<(Time, Time)>,
+    /// How long it took to respond after the last ping that it did not miss.
+    round_trip: Duration,
     /// When a group that this machine leads last had its majority before this follower had answered.
     lost_race_at: Time,
 }
@@ -105,11 +119,39 @@ impl Peers {
     pub fn patience_with(&self, machine: MachineId) -> Duration {
         let (gap, named) =
             self.by_id.get(&machine).map(|peer| (peer.longest_gap.0, peer.slack)).unwrap_or_default();
-        // This machine's own slack stands in for a delay that the leader has had no time to name. It says no more than
-        // that about a leader which has run on time, and so does not share its cores.
-        let slack = self.slack_with(machine).min(greatest_slack_after(named));
         // A crowded computer shows in both measures.
-        (LEAST_PATIENCE + gap * 3 / 2).min(MOST_PATIENCE).max(LEAST_PATIENCE + slack)
+        (LEAST_PATIENCE + gap * 3 / 2).min(MOST_PATIENCE).max(LEAST_PATIENCE + self.lateness.allowance(named))
+    }
+
+    /// Says that something is waiting for `machine`. Call it again for as long as that is so.
+    pub fn rely_on(&mut self, now: Time, machine: MachineId) {
+        let (now, peer) = (self.lateness.running_time(now), self.by_id.entry(machine).or_default());
+        let is_due = match peer.pinged {
+            Some((_, last)) => now - last >= PING_AGAIN_AFTER,
+            None => peer.responded_at.is_none_or(|at| now - at >= PING_TIMEOUT),
+        };
+        if is_due {
+            peer.pinged = Some((peer.pinged.map_or(now, |(first, _)| first), now));
+            self.send(machine, Message::Ping);
+        }
+    }
+
+    /// Notes a message that answers one from this machine. Any other may come from a machine that can send and not receive.
+    pub fn handle_response(&mut self, now: Time, from: MachineId) {
+        let (now, peer) = (self.lateness.running_time(now), self.by_id.entry(from).or_default());
+        peer.responded_at = Some(now);
+        if let Some((first, _)) = peer.pinged.take() {
+            peer.round_trip = (now - first).min(MOST_PATIENCE / 2);
+        }
+    }
+
+    /// Whether `machine` has closed its connection, or has missed a ping and answered nothing since.
+    pub fn is_unresponsive(&self, now: Time, machine: MachineId) -> bool {
+        self.by_id.get(&machine).is_some_and(|peer| {
+            let timeout = || PING_TIMEOUT + 2 * peer.round_trip + self.lateness.allowance(peer.slack);
+            peer.closed
+                || peer.pinged.is_some_and(|(first, _)| self.lateness.running_time(now) - first >= timeout())
+        })
     }
 
     pub fn known(&self) -> impl Iterator<Item = MachineId> {

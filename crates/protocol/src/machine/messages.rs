@@ -22,6 +22,9 @@ use crate::roster::Change;
 use crate::storage::LogSeq;
 use crate::{Format, MachineId, Moment, Start, Time};
 
+/// A ping usually comes with a query, so its answer can wait this long to share an envelope with that one's.
+const PONG_DEFERRAL: Duration = Duration::from_millis(10);
+
 impl Machine {
     /// Says when the next envelope was read, if that may be later than the `now` that comes with it.
     pub fn note_arrival(&mut self, at: Time) {
@@ -103,6 +106,9 @@ impl Machine {
         let env = &mut self.env;
         if !message.is_routine() {
             self.beat.stir(env.now);
+        }
+        if message.is_response() {
+            env.peers.handle_response(env.now, from);
         }
         match message {
             Message::Challenge(_) | Message::Echo(..) | Message::Refused => {}
@@ -186,8 +192,8 @@ impl Machine {
                     replica.handle_orders(*orders);
                 }
             }
-            Message::Ping => env.send(from, Message::Here),
-            Message::Here => env.overlay.handle_here(from),
+            Message::Ping => env.peers.send_by(from, Message::Here, env.now + PONG_DEFERRAL),
+            Message::Here => {}
             Message::Survey(message) => {
                 self.survey.handle(from, message, &self.replicas.current_states(env), env)
             }

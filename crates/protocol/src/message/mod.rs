@@ -85,7 +85,7 @@ pub(crate) enum Message {
     },
     WhoLeads(GroupId),
     LeaderStatus(GroupId, LeaderStatus),
-    /// To an elder in the overlay, which answers `Here`.
+    /// From the failure detector, to a machine that is relied on. That answers `Here`.
     Ping,
     Here,
     Survey(SurveyMessage),
@@ -157,6 +157,11 @@ impl Message {
                 | Message::Receipts(..)
                 | Message::Audit(AuditMessage::Digest(_))
         )
+    }
+
+    /// Whether it shows that its sender hears the receiver.
+    pub fn is_response(&self) -> bool {
+        matches!(self, Message::Here | Message::Answer { .. } | Message::LeaderStatus(..))
     }
 
     /// Returns the encoded size, or for a page of rows a little more.

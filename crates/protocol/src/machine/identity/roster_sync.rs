@@ -63,7 +63,6 @@ impl RosterSync {
                 || env.roster.settings.retention.is_some()
                 || env.identity.elector.is_ahead_of(&env.roster);
             if env.identity.confirmed_edition.is_none() && is_wanted {
-                env.doubt_if_silent(env.roster.home(), 2 * REPEAT);
                 env.send_to_leader(env.roster.home(), Message::WhichEdition(env.start));
             }
         }

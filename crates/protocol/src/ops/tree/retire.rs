@@ -118,7 +118,6 @@ impl Retirement {
     fn close(&mut self, empty_since: Time, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
         let owing: Vec<_> = state.ledger.handoffs.uncleared(&self.cleared).collect();
         for &giver in &owing {
-            env.doubt_if_silent(giver, 2 * REPEAT);
             handoff::send(state.group(), giver, HandoffMessage::Closing, env);
         }
         if owing.is_empty()
@@ -143,7 +142,7 @@ impl Retirement {
             if env.now - since < OFFER_PATIENCE {
                 return self.offered = Some((run, since));
             }
-            self.heir.take().into_iter().for_each(|(heir, _)| env.doubt_if_silent(heir, OFFER_PATIENCE));
+            self.heir = None;
         }
         if env.now < self.offer_at {
             return env.wake_at(self.offer_at);

@@ -47,8 +47,6 @@ use crate::{Format, MachineId, Time};
 const SAMPLED_WINDOWS: u32 = 10;
 /// For so many windows a member that is away may only be restarting. Its group neither takes edges nor is relieved of them.
 const RESTART_WINDOWS: u32 = 20;
-/// The planner is looked for again if it has acknowledged no demand for so many windows.
-const PLANNER_SILENCE: u32 = 4;
 /// A group is short of room once its machines are fuller than the mean by this share of the disk's free space.
 const SHARE_OF_FREE_SPACE: f32 = 0.25;
 /// What a group takes in one window, however many offer.
@@ -425,7 +423,6 @@ impl Balancer {
         };
         let home = env.roster.home();
         env.send_to_leader(home, Message::Demand(Box::new(demand)));
-        env.doubt_if_silent(home, PLANNER_SILENCE * env.limits.balance_window);
     }
 }
 

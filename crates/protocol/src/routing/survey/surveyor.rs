@@ -246,7 +246,6 @@ impl Surveyor {
     fn remind_leaders(&mut self, env: &mut Env) {
         self.stirred_at = env.now;
         for &group in &self.awaited {
-            env.doubt_if_silent(group, REMIND_EVERY);
             env.send_to_leader(group, Message::WhoLeads(group));
             env.send_to_leader(group, Message::Survey(self.reminder(group)));
         }

@@ -131,7 +131,6 @@ impl Giver {
                 Shipment::Sending(stream) => stream.poll(outgoing, state, env),
                 Shipment::AwaitingReceipt(ask_at) if env.now >= *ask_at => {
                     *ask_at = env.now + PROBE_AFTER;
-                    env.doubt_if_silent(outgoing.forwarding.group, 2 * PROBE_AFTER);
                     send(state.group(), outgoing.forwarding.group, HandoffMessage::WantReceipt, env);
                 }
                 Shipment::AwaitingReceipt(_) | Shipment::Taken => {}
