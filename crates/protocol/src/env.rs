@@ -72,6 +72,8 @@ pub struct Env {
     pub petitions: LivenessReports,
     /// Something has changed that this machine's mates should hear before the next tick.
     pub heartbeat_now: bool,
+    /// Some part, or some mate, needs the next tick at its usual time, even if the machine is otherwise quiescent.
+    pub wants_tick: bool,
     /// The earliest time at which some part wants to be polled.
     pub wake: Time,
 }

@@ -86,6 +86,7 @@ impl Gossiper {
 
     pub fn announce_roster(&mut self, env: &mut Env) {
         (self.asked_for_roster, self.has_new_roster) = (None, true);
+        env.wants_tick = true;
         self.announce_if_due(env);
     }
 
@@ -95,6 +96,7 @@ impl Gossiper {
             self.may_announce_at = env.now + ANNOUNCEMENT * neighbours.len() as u32;
             neighbours.into_iter().for_each(|neighbour| Gossiper::tell_edition(neighbour, env));
         }
+        env.wants_tick |= self.has_new_roster;
     }
 
     pub fn tell_edition(to: MachineId, env: &mut Env) {

@@ -26,6 +26,9 @@ const FIRST_STEP: Duration = Duration::from_millis(100);
 /// The slack loses one part in this many at each tick, which halves it in about two seconds.
 const FADE_DIVISOR: u32 = 64;
 
+/// The running time of a [quiescent](crate::machine::beat) machine passes so many times more slowly.
+pub const QUIESCENT_SLOWDOWN: u32 = 4;
+
 /// With less slack than this, a machine has not been kept from a core lately.
 pub const CALM_SLACK: Duration = Duration::from_millis(20);
 
@@ -44,8 +47,10 @@ pub fn longest_delay(slack: Duration) -> Duration {
 pub struct Lateness {
     /// When the machine has asked to be polled, until that time has come.
     due_at: Option<Time>,
-    /// The sum of all delays, beyond what is tolerated of each.
+    /// The sum of all delays, beyond what is tolerated of each, and of the time that past spells of quiescence left out.
     lost: Duration,
+    /// The running time at which the present spell began.
+    quiescent_since: Option<Time>,
     slack: Duration,
 }
 
@@ -69,7 +74,23 @@ impl Lateness {
 
     /// Converts the present time to a clock that has stood still whenever the process was overdue.
     pub fn running_time(&self, now: Time) -> Time {
-        Time::from_micros(now.as_micros().saturating_sub(self.lost.as_micros() as u64))
+        let time = Time::from_micros(now.as_micros().saturating_sub(self.lost.as_micros() as u64));
+        self.quiescent_since.map_or(time, |since| since + (time - since) / QUIESCENT_SLOWDOWN)
+    }
+
+    /// Returns how long so much running time will take.
+    pub fn real_span(&self, running: Duration) -> Duration {
+        if self.quiescent_since.is_some() { QUIESCENT_SLOWDOWN * running } else { running }
+    }
+
+    /// Sets the pace of the running time from `now` on.
+    pub fn set_quiescent(&mut self, now: Time, is_quiescent: bool) {
+        let running = self.running_time(now);
+        (self.lost, self.quiescent_since) = (now - running, is_quiescent.then_some(running));
+    }
+
+    pub fn is_quiescent(&self) -> bool {
+        self.quiescent_since.is_some()
     }
 
     /// Returns how much longer requests should wait for a silent machine that has `named` this slack, before it is replaced.

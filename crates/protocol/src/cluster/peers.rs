@@ -52,7 +52,7 @@ pub enum Fit {
 struct Peer {
     /// The present start: the one process of that machine whose replicas this machine listens to.
     start: Option<Start>,
-    /// When the present start was last heard, unless its connection has closed since.
+    /// When the present start was last heard, in running time, unless its connection has closed since.
     answered_at: Option<Time>,
     /// The number that another start must echo to be considered.
     challenge: Option<u64>,
@@ -101,11 +101,10 @@ pub struct Verdict {
 
 impl Peers {
     pub fn hear(&mut self, now: Time, from: MachineId, start: Start, slack: Duration) {
-        let peer = self.by_id.entry(from).or_default();
+        let (now, peer) = (self.lateness.running_time(now), self.by_id.entry(from).or_default());
         if peer.start == Some(start) {
             peer.answered_at = Some(now);
         }
-        let now = self.lateness.running_time(now);
         // A silence that was too long to wait out is an outage, and says nothing about the next.
         let gap = peer.heard_at.map(|at| now - at).filter(|&gap| gap < MOST_PATIENCE && !peer.closed);
         let (longest, ended) = peer.longest_gap;
@@ -236,7 +235,7 @@ impl Peers {
         echo: Echo,
         rng: &mut fastrand::Rng,
     ) -> Verdict {
-        let silence = self.silence();
+        let (now, silence) = (self.lateness.running_time(now), self.silence());
         let peer = self.by_id.entry(from).or_default();
         if peer.start == Some(echo.start) {
             let Some(contender) = peer.contender.take_if(|contender| contender.probe == echo.number) else {

@@ -1,38 +1,56 @@
 //! The beat of pulses, posts and all other background work.
 //!
-//! Waking up is nearly all that an idle machine pays for, so one that has nothing to do halves its beat.
+//! Waking up is nearly all that an idle machine pays for, so one that has nothing to do halves its beat. If that lasts, and its
+//! groups are well, it becomes *quiescent*. It says so in its heartbeats, and lets its [running time](crate::cluster::lateness)
+//! pass more slowly, so that it waits longer for everyone. A machine whose mates have all said so slows its beat by as much.
+//!
+//! Any request ends that. The machine then ticks at once, its mates answer that heartbeat with their own, and one that has died
+//! meanwhile is missed within the usual time.
 
 use std::time::Duration;
 
 use crate::Time;
+use crate::cluster::lateness::QUIESCENT_SLOWDOWN;
 
 const TICK: Duration = Duration::from_millis(50);
 /// Three pulses still fit into the silence after which a machine is taken for dead.
 const IDLE_TICK: Duration = Duration::from_millis(95);
 const IDLE_AFTER: Duration = Duration::from_secs(1);
+const QUIESCE_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Ticker {
     ticked_at: Option<Time>,
-    idle_at: Time,
+    stirred_at: Time,
 }
 
 impl Ticker {
     pub fn new(now: Time) -> Ticker {
-        Ticker { ticked_at: None, idle_at: now + IDLE_AFTER }
+        Ticker { ticked_at: None, stirred_at: now }
     }
 
     /// Something has arrived that is not routine.
     pub fn stir(&mut self, now: Time) {
-        self.idle_at = now + IDLE_AFTER;
+        self.stirred_at = now;
     }
 
-    pub fn due_at(&self) -> Time {
-        self.ticked_at.map_or(Time::ZERO, |last| last + if last < self.idle_at { TICK } else { IDLE_TICK })
+    /// Whether the machine has had nothing to do for long enough to be quiescent.
+    pub fn has_rested(&self, now: Time) -> bool {
+        now - self.stirred_at >= QUIESCE_AFTER
+    }
+
+    /// Returns the time of the next tick. For `is_wanted`, see [`Env::wants_tick`](crate::env::Env::wants_tick).
+    pub fn due_at(&self, is_wanted: bool) -> Time {
+        match self.ticked_at {
+            None => Time::ZERO,
+            Some(last) if last - self.stirred_at < IDLE_AFTER => last + TICK,
+            Some(last) if is_wanted => last + IDLE_TICK,
+            Some(last) => last + QUIESCENT_SLOWDOWN * IDLE_TICK,
+        }
     }
 
     /// Returns whether a tick is due, and if so counts it as done.
-    pub fn take_tick(&mut self, now: Time) -> bool {
-        let is_due = now >= self.due_at();
+    pub fn take_tick(&mut self, now: Time, is_wanted: bool) -> bool {
+        let is_due = now >= self.due_at(is_wanted);
         if is_due {
             self.ticked_at = Some(now);
         }

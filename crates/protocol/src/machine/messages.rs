@@ -82,6 +82,7 @@ impl Machine {
             }
         }
         if must_challenge && self.env.peers.start_of(from) != Some(from_start) {
+            self.beat.stir(now);
             self.env.peers.challenge(from, from_start, &mut self.env.rng);
         }
     }
@@ -117,6 +118,7 @@ impl Machine {
             Message::Heartbeat(standings) => self.replicas.handle_pulse(from, standings, env),
             Message::MachineHeartbeat(vitals) => {
                 env.load.session_memory.handle_report(from, vitals.ext.session_bytes, env.now);
+                env.wants_tick |= !vitals.ext.is_quiescent;
                 env.health.handle_vitals(from, vitals, env.now)
             }
             Message::Replica(group, digest, message) => match self.replicas.active_mut(group) {
@@ -195,6 +197,7 @@ impl Machine {
             Message::Ping => env.peers.send_by(from, Message::Here, env.now + PONG_DEFERRAL),
             Message::Here => {}
             Message::Survey(message) => {
+                env.wants_tick = true;
                 self.survey.handle(from, message, &self.replicas.current_states(env), env)
             }
             Message::Relay(_) if env.is_held(Chore::Relays) => {}

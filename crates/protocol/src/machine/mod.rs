@@ -5,7 +5,7 @@
 //! operators by [`operator`].
 
 mod acts;
-mod beat;
+pub(crate) mod beat;
 mod identity;
 mod inspection;
 mod messages;
@@ -193,6 +193,7 @@ impl Machine {
             errands: Vec::new(),
             petitions: LivenessReports::default(),
             heartbeat_now: true,
+            wants_tick: true,
             wake: now,
         };
         env.health.watermark = watermark;
@@ -389,7 +390,7 @@ impl Machine {
         self.env.set_time(now);
         self.env.polls += 1;
         self.reported_bytes.clear();
-        if self.beat.take_tick(now) {
+        if self.beat.take_tick(now, self.env.wants_tick) {
             self.tick();
         }
         self.poll_audit();
@@ -423,7 +424,7 @@ impl Machine {
             for message in std::mem::take(&mut self.to_self) {
                 self.handle_message(self.env.me, self.env.clock.read(self.env.now), message);
             }
-            self.env.wake = self.beat.due_at();
+            self.env.wake = self.beat.due_at(self.env.wants_tick);
             self.poll_parts();
             self.to_self = self.env.peers.take_queued(self.env.me);
             if self.to_self.is_empty() && self.env.answered.is_empty() {
@@ -437,6 +438,13 @@ impl Machine {
         let env = &mut self.env;
         env.heartbeat_now = true;
         env.peers.lateness.tick();
+        let is_quiescent = self.beat.has_rested(env.now)
+            && env.format() >= Format::V8
+            && env.health.is_prompt(env.now)
+            && !env.identity.roster_check.is_pending()
+            && self.replicas.iter().all(|replica| replica.is_at_rest(env));
+        env.peers.lateness.set_quiescent(env.now, is_quiescent);
+        env.wants_tick = !is_quiescent;
         env.storage.pages.tick(env.now);
         env.load.throttle.tick(env.now, env.storage.pages.is_store_busy());
         env.counters.pages_damaged += env.storage.pages.give_up_stuck_reads();

@@ -17,8 +17,8 @@ impl Machine {
     /// Every request gets exactly one reply.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.set_time(now);
-        self.beat.stir(now);
         if request.op.needs_author() {
+            self.beat.stir(now);
             self.record_and_serve(client, request)
         } else {
             self.serve(client, request)
@@ -38,8 +38,11 @@ impl Machine {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
         if let Op::Admin(request) = op {
+            // Being watched leaves a machine quiescent. A request that gives it work does so by a message.
+            self.env.wants_tick = true;
             return self.handle_admin(client, id, validity, &request);
         }
+        self.beat.stir(now);
         if let Op::Ping = op {
             return self.env.reply(client, id, Outcome::Pong);
         }

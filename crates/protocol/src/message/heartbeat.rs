@@ -94,6 +94,8 @@ extension! {
     pub struct MachineHeartbeatExt for MachineHeartbeat {
         /// The size of the sessions of all the sender's groups, or zero if that is small.
         60 => pub session_bytes: usize,
+        /// The sender is [quiescent](crate::machine::beat), and so is content with fewer heartbeats.
+        61 => pub is_quiescent: bool,
     }
 }
 

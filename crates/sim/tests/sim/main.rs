@@ -42,6 +42,7 @@ mod segments;
 mod sessions;
 mod settling;
 mod shards;
+mod silence;
 mod slow_handoffs;
 mod slow_machines;
 mod small_zones;

@@ -212,7 +212,11 @@ impl<T> Router<T> {
             (Purpose::Caller(tag), Some(not_after_of)) => not_after_of(tag),
             _ => self.clock_sample.map(|(stamp, at)| not_after(stamp, now - at, operation.deadline - now)),
         };
-        let validity = Validity { not_after, ticket: None };
+        let attribution = match &operation.purpose {
+            Purpose::Caller(tag) if op.needs_author() => (self.attribution_of)(tag),
+            _ => None,
+        };
+        let validity = Validity { not_after, ticket: None, attribution };
         let request = Request { id: request, group, any_replica, caller, time_left, validity, seen, op };
         self.effects.push(Effect::Send(connection, request));
         self.await_answer(now, slot, peer);

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use fastrand::Rng;
-use rightlink_wire::{Address, Caller, Op, Seen, SessionId, Stamp};
+use rightlink_wire::{Address, Attribution, Caller, Op, Seen, SessionId, Stamp};
 use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Slot};
@@ -59,6 +59,8 @@ pub struct Router<T> {
     not_after_of: Option<fn(&T) -> Option<Stamp>>,
     /// See [`Router::naming_callers`].
     caller_of: fn(&T) -> Option<Caller>,
+    /// See [`Router::naming_authors`].
+    attribution_of: fn(&T) -> Option<Box<Attribution>>,
     /// See [`Router::presenting`].
     seen_by: fn(&T) -> Option<&Seen>,
 }
@@ -93,6 +95,7 @@ impl<T> Router<T> {
             effects: Vec::new(),
             is_abandoned: |_| false,
             caller_of: |_| None,
+            attribution_of: |_| None,
             seen_by: |_| None,
             clock_sample: None,
             not_after_of: None,
@@ -114,6 +117,11 @@ impl<T> Router<T> {
     /// Asks this of a write's tag, and names that caller in each attempt. See [`Request::caller`].
     pub fn naming_callers(self, caller_of: fn(&T) -> Option<Caller>) -> Router<T> {
         Router { caller_of, ..self }
+    }
+
+    /// Asks this of the tag of an operation that [needs an author](Op::needs_author), and says so in each attempt.
+    pub fn naming_authors(self, attribution_of: fn(&T) -> Option<Box<Attribution>>) -> Router<T> {
+        Router { attribution_of, ..self }
     }
 
     /// Asks this of an operation's tag, and presents what its caller has seen in each attempt, beside the router's own.

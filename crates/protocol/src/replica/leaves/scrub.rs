@@ -41,6 +41,7 @@ impl Scrub {
 
     /// Returns the keys whose pages have been read since the last call.
     pub fn tick(&mut self, core: &Core, env: &mut Env) -> Option<Fences> {
+        env.wants_tick |= self.began.is_some();
         // Clients' reads queue behind these, so a slow disk sets the pace.
         if self.reading.as_ref().is_some_and(|(_, last)| env.storage.pages.is_still(Unread::Reading(*last))) {
             return None;

@@ -166,7 +166,7 @@ impl Election {
                 env.running_time() + jittered(doubled(FIRST_RETRY, self.pre_votes, LONGEST_PRE_VOTE), env);
             self.pre_votes += 1;
         }
-        env.wake_at(env.now + (self.campaign_at - env.running_time()));
+        env.wake_at(env.now + env.peers.lateness.real_span(self.campaign_at - env.running_time()));
     }
 }
 

@@ -1,0 +1,81 @@
+//! How soon a leader that falls silent is replaced, and what an idle cluster pays for finding that out.
+
+use std::time::Duration;
+
+use rightlink_protocol::admin::Counters;
+use rightlink_protocol::roster::FIRST_GROUP;
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, ClientNo, Fault, Setup, World};
+use rightlink_wire::Op;
+
+const SECOND: Duration = Duration::from_secs(1);
+const MACHINES: u64 = 9;
+
+fn cluster(seed: u64) -> Result<(World, ClientNo), Violation> {
+    let mut world = World::new(Setup { seed, machines: MACHINES as _, ..Setup::default() });
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    look_up(&mut world, client)?;
+    Ok((world, client))
+}
+
+/// Returns how long a lookup takes.
+fn look_up(world: &mut World, client: ClientNo) -> Result<Duration, Violation> {
+    let ended = world.call(client, Op::Get { key: "key".into() }, 5 * SECOND)?;
+    assert!(ended.result.is_ok());
+    Ok(ended.took)
+}
+
+fn total(world: &World, counter: fn(Counters) -> u64) -> u64 {
+    world.machines().into_iter().map(|id| counter(world.machine(id).unwrap().status().counters)).sum()
+}
+
+#[test]
+fn a_leader_that_stuttered_before_it_froze_is_not_waited_for_much_longer() -> Result<(), Violation> {
+    let (mut world, client) = cluster(1)?;
+    let leader = world.leader_of(FIRST_GROUP).unwrap();
+    for _ in 0..3 {
+        look_up(&mut world, client)?;
+        world.inject(Fault::Pause(leader))?;
+        world.run_for(Duration::from_millis(150))?;
+        world.inject(Fault::Resume(leader))?;
+        world.run_for(Duration::from_millis(240))?;
+    }
+    assert_eq!(world.leader_of(FIRST_GROUP), Some(leader));
+    world.inject(Fault::Pause(leader))?;
+    let took = look_up(&mut world, client)?;
+    assert!(took < SECOND / 2, "{took:?}");
+    Ok(())
+}
+
+/// Without quiescence each machine sends 26 envelopes a second.
+#[test]
+fn an_idle_cluster_is_quiet_and_keeps_its_leaders() -> Result<(), Violation> {
+    let (mut world, _) = cluster(1)?;
+    world.run_for(10 * SECOND)?;
+    let upsets = |world: &World| total(world, |counters| counters.elections_won + counters.probations);
+    let before = (total(&world, |counters| counters.envelopes_sent), upsets(&world));
+    world.run_for(30 * SECOND)?;
+    let each_second = (total(&world, |counters| counters.envelopes_sent) - before.0) / MACHINES / 30;
+    assert!(each_second < 10, "{each_second}");
+    assert_eq!(upsets(&world), before.1);
+    Ok(())
+}
+
+#[test]
+fn a_quiescent_leader_is_replaced_soon_if_it_is_wanted_and_later_if_not() -> Result<(), Violation> {
+    for seed in 0..16 {
+        let (mut world, client) = cluster(seed)?;
+        world.run_for(10 * SECOND + Duration::from_millis(25 * seed))?;
+        let elections = total(&world, |counters| counters.elections_won);
+        world.inject(Fault::Pause(world.leader_of(FIRST_GROUP).unwrap()))?;
+        if seed % 2 == 0 {
+            let took = look_up(&mut world, client)?;
+            assert!(took < SECOND * 6 / 10, "seed {seed}: {took:?}");
+        } else {
+            world.run_for(SECOND * 3 / 2)?;
+            assert!(total(&world, |counters| counters.elections_won) > elections, "seed {seed}");
+        }
+    }
+    Ok(())
+}
