@@ -95,11 +95,10 @@ impl Lateness {
 
     /// Returns how much longer requests should wait for a silent machine that has `named` this slack, before it is replaced.
     ///
-    /// If both run late, they are short of cores, and an election would only add to the work. If only the other does, this one
-    /// would serve better, so it allows for twice that one's worst delay and not for a long tail.
+    /// This machine's own slack stands in for a delay that the other has had no time to name. It says no more than that about
+    /// one which has run on time, and so does not share its cores.
     pub fn allowance(&self, named: Duration) -> Duration {
-        let shared = named.max(self.slack).min(greatest_slack_after(named.min(self.slack)));
-        shared.max(2 * named / SLACK_PER_DELAY)
+        named.max(self.slack).min(greatest_slack_after(named))
     }
 
     /// Returns how much longer than usual a heartbeat from this machine may take.

@@ -146,11 +146,14 @@ impl Peers {
 
     /// Whether `machine` has closed its connection, or has missed a ping and answered nothing since.
     pub fn is_unresponsive(&self, now: Time, machine: MachineId) -> bool {
-        self.by_id.get(&machine).is_some_and(|peer| {
-            let timeout = || PING_TIMEOUT + 2 * peer.round_trip + self.lateness.allowance(peer.slack);
-            peer.closed
-                || peer.pinged.is_some_and(|(first, _)| self.lateness.running_time(now) - first >= timeout())
-        })
+        let Some(peer) = self.by_id.get(&machine) else { return false };
+        let is_missed = |(pinged_at, _): (Time, Time)| {
+            // A machine that dies keeps the slack that it last named, which spoke only of the time just after.
+            let named = peer.slack.saturating_sub(pinged_at - peer.heard_at.unwrap_or(Time::ZERO));
+            self.lateness.running_time(now) - pinged_at
+                >= PING_TIMEOUT + 2 * peer.round_trip + self.lateness.allowance(named)
+        };
+        peer.closed || peer.pinged.is_some_and(is_missed)
     }
 
     pub fn known(&self) -> impl Iterator<Item = MachineId> {

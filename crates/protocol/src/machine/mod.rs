@@ -440,7 +440,7 @@ impl Machine {
         env.peers.lateness.tick();
         let is_quiescent = self.beat.has_rested(env.now)
             && env.format() >= Format::V8
-            && env.health.is_prompt(env.now)
+            && env.health.is_at_rest(env.now)
             && !env.identity.roster_check.is_pending()
             && self.replicas.iter().all(|replica| replica.is_at_rest(env));
         env.peers.lateness.set_quiescent(env.now, is_quiescent);

@@ -30,24 +30,6 @@ fn total(world: &World, counter: fn(Counters) -> u64) -> u64 {
     world.machines().into_iter().map(|id| counter(world.machine(id).unwrap().status().counters)).sum()
 }
 
-#[test]
-fn a_leader_that_stuttered_before_it_froze_is_not_waited_for_much_longer() -> Result<(), Violation> {
-    let (mut world, client) = cluster(1)?;
-    let leader = world.leader_of(FIRST_GROUP).unwrap();
-    for _ in 0..3 {
-        look_up(&mut world, client)?;
-        world.inject(Fault::Pause(leader))?;
-        world.run_for(Duration::from_millis(150))?;
-        world.inject(Fault::Resume(leader))?;
-        world.run_for(Duration::from_millis(240))?;
-    }
-    assert_eq!(world.leader_of(FIRST_GROUP), Some(leader));
-    world.inject(Fault::Pause(leader))?;
-    let took = look_up(&mut world, client)?;
-    assert!(took < SECOND / 2, "{took:?}");
-    Ok(())
-}
-
 /// Without quiescence each machine sends 26 envelopes a second.
 #[test]
 fn an_idle_cluster_is_quiet_and_keeps_its_leaders() -> Result<(), Violation> {

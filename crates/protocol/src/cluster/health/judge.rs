@@ -169,6 +169,11 @@ impl Judge {
         accusers >= FEWEST_ACCUSERS && 2 * accusers > judges.count()
     }
 
+    /// Whether any peer has lately been an outlier.
+    pub fn has_suspect(&self) -> bool {
+        self.peers.values().any(|peer| !peer.evidence.is_zero())
+    }
+
     /// Compares each peer with the others, and adds to the evidence against it or takes some away.
     pub fn tick(&mut self, now: Time, own: SelfReport, detector: &Peers) {
         let running_time = detector.lateness.running_time(now);

@@ -114,6 +114,11 @@ impl Health {
         self.condition(now) < Condition::Slow && self.disk.is_prompt()
     }
 
+    /// Whether neither this machine nor any of its peers needs to be watched closely.
+    pub fn is_at_rest(&self, now: Time) -> bool {
+        self.is_prompt(now) && !self.judge.has_suspect()
+    }
+
     /// Whether the disk has stalled, or is the reason for which the peers find this machine slow.
     pub fn is_disk_slow(&self) -> bool {
         self.disk.is_stalled() || self.slowness == Some(Symptom::SlowDisk)

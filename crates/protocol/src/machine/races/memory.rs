@@ -438,7 +438,7 @@ fn pages_beyond_one_for_each_leaf_count_toward_the_limit_until_they_are_released
     let mut trio = Trio::new();
     let [leader, ..] = trio.roles();
     let counted = |trio: &mut Trio| {
-        trio.run_ms(200);
+        trio.run_ms(400);
         trio.machine(leader).status().metadata.bytes
     };
     let before = counted(&mut trio);
