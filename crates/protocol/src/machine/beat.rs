@@ -21,11 +21,12 @@ const QUIESCE_AFTER: Duration = Duration::from_secs(3);
 pub struct Ticker {
     ticked_at: Option<Time>,
     stirred_at: Time,
+    roused_at: Time,
 }
 
 impl Ticker {
     pub fn new(now: Time) -> Ticker {
-        Ticker { ticked_at: None, stirred_at: now }
+        Ticker { ticked_at: None, stirred_at: now, roused_at: now }
     }
 
     /// Something has arrived that is not routine.
@@ -33,9 +34,14 @@ impl Ticker {
         self.stirred_at = now;
     }
 
+    /// Something has arrived that ends quiescence, and leaves the machine idle.
+    pub fn rouse(&mut self, now: Time) {
+        self.roused_at = now;
+    }
+
     /// Whether the machine has had nothing to do for long enough to be quiescent.
     pub fn has_rested(&self, now: Time) -> bool {
-        now - self.stirred_at >= QUIESCE_AFTER
+        now - self.stirred_at.max(self.roused_at) >= QUIESCE_AFTER
     }
 
     /// Returns the time of the next tick. For `is_wanted`, see [`Env::wants_tick`](crate::env::Env::wants_tick).

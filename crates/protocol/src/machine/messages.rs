@@ -82,7 +82,7 @@ impl Machine {
             }
         }
         if must_challenge && self.env.peers.start_of(from) != Some(from_start) {
-            self.beat.stir(now);
+            self.beat.rouse(now);
             self.env.peers.challenge(from, from_start, &mut self.env.rng);
         }
     }

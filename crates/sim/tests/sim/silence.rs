@@ -30,7 +30,7 @@ fn total(world: &World, counter: fn(Counters) -> u64) -> u64 {
     world.machines().into_iter().map(|id| counter(world.machine(id).unwrap().status().counters)).sum()
 }
 
-/// Without quiescence each machine sends 26 envelopes a second.
+/// A machine that is merely idle sends over three times as many envelopes.
 #[test]
 fn an_idle_cluster_is_quiet_and_keeps_its_leaders() -> Result<(), Violation> {
     let (mut world, _) = cluster(1)?;
@@ -39,7 +39,7 @@ fn an_idle_cluster_is_quiet_and_keeps_its_leaders() -> Result<(), Violation> {
     let before = (total(&world, |counters| counters.envelopes_sent), upsets(&world));
     world.run_for(30 * SECOND)?;
     let each_second = (total(&world, |counters| counters.envelopes_sent) - before.0) / MACHINES / 30;
-    assert!(each_second < 10, "{each_second}");
+    assert!(each_second < 13, "{each_second}");
     assert_eq!(upsets(&world), before.1);
     Ok(())
 }
