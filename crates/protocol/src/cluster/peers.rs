@@ -148,10 +148,13 @@ impl Peers {
     pub fn is_unresponsive(&self, now: Time, machine: MachineId) -> bool {
         let Some(peer) = self.by_id.get(&machine) else { return false };
         let is_missed = |(pinged_at, _): (Time, Time)| {
+            let heard_at = peer.heard_at.unwrap_or(Time::ZERO);
+            // One that has spoken since is more likely busy than deaf.
+            let timeout = if heard_at > pinged_at + PING_TIMEOUT / 2 { SILENCE } else { PING_TIMEOUT };
             // A machine that dies keeps the slack that it last named, which spoke only of the time just after.
-            let named = peer.slack.saturating_sub(pinged_at - peer.heard_at.unwrap_or(Time::ZERO));
+            let named = peer.slack.saturating_sub(pinged_at - heard_at);
             self.lateness.running_time(now) - pinged_at
-                >= PING_TIMEOUT + 2 * peer.round_trip + self.lateness.allowance(named)
+                >= timeout + 2 * peer.round_trip + self.lateness.allowance(named)
         };
         peer.closed || peer.pinged.is_some_and(is_missed)
     }

@@ -87,8 +87,8 @@ pub struct GroupPeers {
 }
 
 impl GroupPeers {
-    pub fn hear(&mut self, from: MachineId, standing: ReplicaHeartbeat, env: &Env) {
-        self.standings.insert(from, (standing, env.running_time()));
+    pub fn hear(&mut self, from: MachineId, standing: ReplicaHeartbeat, now: Time) {
+        self.standings.insert(from, (standing, now));
     }
 
     pub fn forget(&mut self, machine: MachineId) {
@@ -96,9 +96,8 @@ impl GroupPeers {
     }
 
     pub fn expire(&mut self, env: &Env) {
-        self.standings.retain(|&mate, (_, heard_at)| {
-            env.running_time() - *heard_at < STANDING_LIFE + env.peers.slack_with(mate)
-        });
+        self.standings
+            .retain(|&mate, (_, heard_at)| env.now - *heard_at < STANDING_LIFE + env.peers.slack_with(mate));
     }
 
     /// The standing of a mate that is in touch.
