@@ -182,13 +182,12 @@ impl Machine {
                 self.replicas.roll_call.hear(group, outlook);
                 env.leader_cache.hear(group, from, outlook, env.now, &env.roster)
             }
-            Message::Demand(demand) => {
-                let home = env.roster.home();
-                env.send(from, Message::LeaderStatus(home, self.replicas.outlook_for_searches(home, env)));
-                if let Some(planner) = &mut self.planner {
-                    planner.handle_demand(*demand, env.now);
+            Message::Demand(demand) => match (&mut self.planner, env.roster.home()) {
+                (Some(planner), _) => planner.handle_demand(*demand, env.now),
+                (None, home) => {
+                    env.send(from, Message::LeaderStatus(home, self.replicas.outlook_for_searches(home, env)))
                 }
-            }
+            },
             Message::Orders(orders) => {
                 if let Some(replica) = self.replicas.active_mut(orders.group) {
                     replica.handle_orders(*orders);

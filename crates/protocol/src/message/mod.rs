@@ -116,7 +116,7 @@ pub(crate) enum Message {
     Quorum(Box<QuorumMessage>),
     /// Between a group and its outside witnesses.
     Receipts(GroupId, ReceiptMessage),
-    /// To the planner, which acknowledges it with the status of the roster's group.
+    /// To the planner. Any other machine answers with the status of the roster's group.
     Demand(Box<Demand>),
     Orders(Box<Orders>),
     Audit(AuditMessage),
