@@ -98,10 +98,17 @@ impl Probe<'_> {
         if failure.kind != FailureKind::Overloaded || !self.workload.has_long_keys() {
             return Ok(false);
         }
-        let node = self.world.node_at(Level::LEAF, &leaf.fences.low)?;
-        let leaders = [first_leader, node.and_then(|node| self.world.leader_of(node.fact.group))];
+        let group = self.world.node_at(Level::LEAF, &leaf.fences.low)?.map(|node| node.fact.group);
+        let leaders = [
+            first_leader.zip(Some(leaf.group)),
+            group.and_then(|group| self.world.leader_of(group)).zip(group),
+        ];
         let span = sent_at..sent_at + ended.took;
-        let overrun = leaders.into_iter().flatten().map(|id| self.world.time_overrun(id, &span)).max();
+        let overrun = leaders
+            .into_iter()
+            .flatten()
+            .map(|(id, group)| self.world.time_overrun(id, self.world.roster().members_of(group), &span))
+            .max();
         let overrun = overrun.unwrap_or_default();
         self.world.remark(format_args!(
             "a probe was refused in {:?}, with a disk overrun for {overrun:?}",

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rightlink_protocol::{Limits, MachineId, Time};
 
-use super::World;
+use super::{DiskHealth, World};
 
 /// The spells in which one disk was overrun. The last ends at [`Time::NEVER`] while it lasts.
 #[derive(Default)]
@@ -38,8 +38,11 @@ impl World {
         }
     }
 
-    /// Returns for how much of `span` the machine's disk was sound, at work, and yet further behind than its limit.
-    pub fn time_overrun(&self, id: MachineId, span: &Range<Time>) -> Duration {
-        self.hosts[&id].overruns.time_within(span)
+    /// Returns for how much of `span` a leader's disk was sound, at work, and yet further behind than its limit. If that disk
+    /// ails, a write needs those of all the other `members`, and so the worst of them counts.
+    pub fn time_overrun(&self, leader: MachineId, members: &[MachineId], span: &Range<Time>) -> Duration {
+        let others = members.iter().filter(|_| self.hosts[&leader].disk.health != DiskHealth::Sound);
+        let needed = others.chain([&leader]).filter_map(|id| self.hosts.get(id));
+        needed.map(|host| host.overruns.time_within(span)).max().unwrap_or_default()
     }
 }
