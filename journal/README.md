@@ -84,6 +84,8 @@ that the work began from.
 | [sixty-machines](sixty-machines.md), [three-hundred-nodes](three-hundred-nodes.md), [peak-on-separate-machines](peak-on-separate-machines.md) | The large runs on separate machines, and where their time went |
 | [disaster](disaster.md) | One survey for a thousand machines, and refusals by those that are cut off |
 | [failover](failover.md), [unkind-traffic](unkind-traffic.md) | What a failure costs, and traffic that is less kind than the standard |
+| [scouts](scouts.md) | Why a kill near the peak cost more than a freeze, and what a client forwards meanwhile |
+| [quiescence](quiescence.md) | A quarter of the heartbeats for idle machines, by a clock that runs slowly |
 | [probing](probing.md) | Why overload no longer feeds itself through retries and elections |
 | [proxy](proxy.md) | A proxy for each depot: what it saves, what it costs, and what it is trusted with |
 | [back-pressure](back-pressure.md) | Refusing an overload in the client, with batches kept whole |

@@ -26,6 +26,24 @@ Seeds 76002903 and 10579 had raised false alarms under other changes. Both passe
 ## What it costs, and what is left
 
 - A network delay of under 60 ms goes unnoticed at a busy leader. One of 100 ms is still convicted within two seconds.
-- An elder of the overlay is given 160 ms to answer, and not 100.
 - A machine under a quota that its own load exhausts runs for little of the time, and still counts as slow.
-- **Silence is timed in one place, but not by one timer.** Searches, the cache of leaders and follower reads keep deadlines of their own for an answer, each with the detector's slack added. The heartbeat's seven flags about the disk are part of format 7, and were not merged.
+- The heartbeat's seven flags about the disk are part of format 7, and were not merged.
+
+## Machines that send no heartbeats
+
+Only mates pulse. For any other machine, eight callers each had a timer: searches (three constants), the overlay's elders, the surveyor, the giver of a handoff, a retiring group (twice), the check of the roster's edition, and the report of demand.
+Each found out for one group at a time, so a dead machine cost a forwarder 100 ms for each group that it had led.
+
+Now a caller only says that it *relies on* a machine. The detector pings that one if it has answered nothing for 50 ms, and calls it *unresponsive* after 50 ms more, with two round trips and the usual slack.
+The cache of leaders then seeks the leader of any of its groups, and the overlay passes over it. A ping shares its envelope with the query, and the answer waits up to 10 ms to do the same. The eight timers are gone, and so is the acknowledgment of a demand.
+
+Three deadlines remain, since they concern a lost message and not a silent machine: a search repeats its query after 400 ms, a handoff's stream probes, and a follower leaves its reads to the leader after 50 ms.
+The restart check keeps its own choice of collectors.
+
+**A test that holds by luck.** With the pings, `overload_does_not_feed_itself_on_slow_cores` failed, and without the acknowledgments it passed again. Neither is the cause. Of twelve seeds, two or three break its bounds with the pings or without,
+when the planner moves 14 to 29 edges just as the overload begins.
+
+### Replaced tests
+
+Seed 76002095 took a new course, in which a leader's page store hung while a follower's sound disk was overrun by the workload. The leader rightly stayed, and refused a put as overload. The simulator excused such a refusal only if the
+leader's own disk was sound and overrun. If that disk ails, it now looks at those of the other members, which every write then needs. **That is weaker** in this one case. The put must still be served once the workload pauses, while the fault lasts.

@@ -76,7 +76,7 @@ These are single runs of `23a3ddfd`, which has the planner too, built without li
   and the generator's operations that reach the router's queue because it guessed another range.
 - The faults need five runs each on a quiet computer, after a warm-up. So do twenty kills at 700,000 a second.
 - The generator takes about 6 µs an operation on a busy computer, so 2,500,000 a second needs 15 threads or more. We moved the router's timers and unsettled writes out of search trees, which had 13% of that, and did not measure the gain.
-- Resending the oldest operations first after a failover gained nothing in the simulator, where the longest wait went from 492 to 502 ms. It is in [patches/oldest-first.patch](patches/oldest-first.patch), and might help where machines read their connections in turns.
+- Resending the oldest operations first after a failover gained nothing in the simulator, where the longest wait went from 492 to 502 ms. It might help where machines read their connections in turns, and [was taken later](scouts.md).
 
 ## What we got wrong
 
