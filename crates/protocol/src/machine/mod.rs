@@ -301,6 +301,13 @@ impl Machine {
         self.env.load.gauge.handle_core_wait(wait);
     }
 
+    /// The driver's measure, about once a second, of the share of its computer's processor time that a hypervisor has withheld.
+    pub fn handle_steal(&mut self, share: f32) {
+        if self.env.format() >= Format::V8 {
+            self.env.load.gauge.handle_steal(share);
+        }
+    }
+
     /// Takes the longest time that a client's request has spent in this machine since the last call. Copies are paced by it.
     pub fn handle_latency(&mut self, longest: std::time::Duration) {
         self.env.load.throttle.note_wait(longest);

@@ -63,6 +63,8 @@ extension! {
     pub struct ReplicaHeartbeatExt for ReplicaHeartbeat {
         /// How many reads clients have sent to this replica in place of its leader.
         70 => pub follower_reads: u64,
+        /// How much of its computer's processor time a hypervisor has lately withheld.
+        75 => pub steal_percent: u8,
     }
 }
 

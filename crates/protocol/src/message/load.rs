@@ -6,6 +6,7 @@ use rightlink_tree::{GroupId, High};
 use rightlink_wire::{Address, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::base::extension::extension;
 use crate::base::ids::MachineId;
 use crate::roster::identity::ancestry::Ancestry;
 
@@ -44,6 +45,7 @@ impl Default for MachineLoad {
 
 /// What a group's leader reports.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Load {
     pub group: GroupId,
     pub leader: MachineId,
@@ -71,6 +73,18 @@ pub struct Load {
     /// Whether it would take right edges.
     pub takes_edges: bool,
     pub stamp: Stamp,
+    #[serde(skip)]
+    pub ext: LoadExt,
+}
+
+extension! {
+    #[derive(Copy)]
+    pub struct LoadExt for Load {
+        /// How much processor time a hypervisor withholds from the leader's computer, and from that of the best follower which
+        /// is in touch. Every request waits for both.
+        1 => pub steal_percent: u8,
+        2 => pub follower_steal_percent: u8,
+    }
 }
 
 impl Load {

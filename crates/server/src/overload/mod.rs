@@ -3,3 +3,4 @@
 pub(crate) mod busy;
 pub(crate) mod queue_timer;
 pub(crate) mod saturation;
+pub(crate) mod steal;

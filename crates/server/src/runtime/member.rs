@@ -31,6 +31,7 @@ use crate::net::peers::{Dialler, Me, PeerEvent, Peers};
 use crate::net::stream::Stream;
 use crate::overload::busy::BusyMeter;
 use crate::overload::queue_timer::QueueTimer;
+use crate::overload::steal::StealMeter;
 use crate::runtime::driver::{Host, Node};
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::notice::{Caller, Notice};
@@ -77,6 +78,7 @@ pub struct Member {
     lonely_at: Option<Instant>,
     busy: BusyMeter,
     cpu_wait: BusyMeter,
+    steal: StealMeter,
     node: Arc<Node>,
     shard: usize,
     /// How many readings of the memory it has seen.
@@ -186,6 +188,7 @@ impl Member {
             lonely_at,
             busy: BusyMeter::new(epoch, BUSY_SPAN),
             cpu_wait: BusyMeter::new(epoch, CPU_WAIT_SPAN),
+            steal: StealMeter::default(),
             node,
             shard: host.shard,
             memory_readings: 0,
@@ -325,6 +328,7 @@ impl Member {
         if let Some(reading) = self.busy.read(now) {
             self.machine.handle_busy(reading.share);
             self.machine.handle_core_wait(reading.core_wait);
+            self.machine.handle_steal(self.steal.read().unwrap_or(0.0));
             if reading.is_starved {
                 self.ration.handle_starvation(now, self.machine.roster(), self.owner.machine);
             }

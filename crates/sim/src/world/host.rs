@@ -367,6 +367,13 @@ impl World {
         }
     }
 
+    /// Says what share of the last second's processor time a hypervisor has withheld from a machine.
+    pub fn tell_steal(&mut self, id: MachineId, share: f32) {
+        if let Some(process) = &mut self.host(id).process {
+            process.machine.handle_steal(share);
+        }
+    }
+
     /// Says how long clients' requests are waiting for a machine. Without a cost model, only the caller can.
     pub fn tell_queue(&mut self, id: MachineId, queue: RequestQueue) {
         if let Some(process) = &mut self.host(id).process {

@@ -133,6 +133,35 @@ fn dispersed_edges_leave_the_groups_of_a_dead_machine() -> Result<(), Violation>
     Ok(())
 }
 
+/// Returns the members of each group that has an edge, its leader first.
+fn homes(depots: &mut Depots) -> Result<Vec<Vec<MachineId>>, Violation> {
+    let mut homes = Vec::new();
+    for depot in 0..depots.count {
+        let key = depots.next_key(depot);
+        let Some(edge) = depots.world.node_at(Level::LEAF, &key)? else { continue };
+        let mut members = depots.world.roster().members_of(edge.fact.group).to_vec();
+        members.sort_by_key(|&member| Some(member) != depots.world.leader_of(edge.fact.group));
+        homes.push(members);
+    }
+    Ok(homes)
+}
+
+#[test]
+fn edges_soon_leave_a_group_whose_leader_or_both_followers_have_their_time_stolen() -> Result<(), Violation> {
+    for seats in [0..1, 1..3] {
+        let mut depots = Depots::new(12, 40)?;
+        depots.work(2000, 10)?;
+        let robbed = homes(&mut depots)?[0][seats.clone()].to_vec();
+        for _ in 0..6 {
+            robbed.iter().for_each(|&machine| depots.world.tell_steal(machine, 0.65));
+            depots.work(2000, 1)?;
+        }
+        let homes = homes(&mut depots)?;
+        assert!(homes.iter().all(|members| members[seats.clone()] != robbed), "{robbed:?} are in {homes:?}");
+    }
+    Ok(())
+}
+
 /// Gathered, these edges would stay for two minutes. A group that has only a few of them must not move on sooner.
 #[test]
 fn dispersed_edges_stay_as_long_as_gathered_ones() -> Result<(), Violation> {

@@ -41,6 +41,9 @@ const FADE: f32 = 1.002;
 const OVERLOAD_SHOWS: Duration = Duration::from_secs(30);
 /// One thread runs the machine, and keeps only so many others busy.
 const USEFUL_CORES: usize = 8;
+/// How far a reading raises and lowers the share of steal time. It comes in spells, so a lull says little.
+const STEAL_RISE: f32 = 0.4;
+const STEAL_FALL: f32 = 0.1;
 
 /// Keeps this machine's [`MachineLoad`] up to date, with one reading a second.
 #[derive(Default)]
@@ -49,6 +52,7 @@ pub struct LoadMeter {
     /// The time of the last reading, and the bytes that the machine then held.
     last_reading: Option<(Time, f32)>,
     core_wait: Duration,
+    steal: f32,
     quickest_round: Option<Duration>,
     /// The rounds of reads since the last reading that queued, less those that did not.
     queued_rounds: i32,
@@ -79,6 +83,16 @@ impl LoadMeter {
     /// Notes how long the thread has lately waited for a core, each time that it had work.
     pub fn handle_core_wait(&mut self, wait: Duration) {
         self.core_wait = wait;
+    }
+
+    /// Notes the share of its computer's processor time that was stolen in about the last second.
+    pub fn handle_steal(&mut self, share: f32) {
+        self.steal += (share - self.steal) * if share > self.steal { STEAL_RISE } else { STEAL_FALL };
+    }
+
+    /// Returns how much of its computer's processor time has lately been stolen.
+    pub fn steal_percent(&self) -> u8 {
+        (100.0 * self.steal) as u8
     }
 
     /// Notes how long a batch of reads waited for its quorum. That spans the network and two machines' queues.

@@ -161,6 +161,7 @@ pub mod tests {
             is_sound,
             takes_edges,
             stamp,
+            ext: Default::default(),
         }
     }
 

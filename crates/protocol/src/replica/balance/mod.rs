@@ -36,7 +36,7 @@ use crate::cluster::load::Fullness;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::leaves::Run;
-use crate::message::load::{Demand, Load, MoveProposal, Order, Orders, Reason, SpotDemand};
+use crate::message::load::{Demand, Load, LoadExt, MoveProposal, Order, Orders, Reason, SpotDemand};
 use crate::ops::tree::handoff::Giver;
 use crate::ops::{Command, Proposals};
 use crate::roster::is_roster_group;
@@ -363,6 +363,8 @@ impl Balancer {
             self.sound_at = env.now;
         }
         let is_steady = env.health.is_fit(env.now) && (is_sound || self.lacks_member(env));
+        let followers = members.iter().filter_map(|&member| core.mates.live(member, env));
+        let follower_steal_percent = followers.map(|mate| mate.ext.steal_percent).min().unwrap_or(0);
         let mut load = Load {
             group,
             leader: env.me,
@@ -381,6 +383,7 @@ impl Balancer {
             is_sound,
             takes_edges: is_open && is_steady && env.format() >= Format::V8,
             stamp: env.clock.read(env.now),
+            ext: LoadExt { steal_percent: env.load.gauge.steal_percent(), follower_steal_percent },
         };
         env.load.loads.put(load);
         env.load.gauge.burden.rate = env.load.loads.rate_of(env.me);

@@ -12,6 +12,7 @@
 //! | Group with edges | A constant | Batches are large |
 //! | Pair of nodes | The square of its excess share of the edges, and of their requests | Two failures stop few depots |
 //! | Group that lacks a member | Its edges and their rate | One more failure stops none |
+//! | Group whose hosts lose time to their hypervisors | Its edges and their rate, times that share | Scanners, which wait for each answer, keep up |
 //! | Group that has had its share of data | A constant, and the square of its edges' rate | Disks fill evenly |
 
 use std::collections::BTreeMap;
@@ -55,6 +56,10 @@ const NODES_PER_SHARE: f64 = 50.0;
 const UNSOUND_COST_PER_EDGE: f64 = 0.4;
 const UNSOUND_COST_PER_RATE: f64 = 3.5;
 const FILLED_COST: f64 = 0.5;
+/// Steal time costs nothing up to this share, of a leader's and a follower's together.
+const HARMLESS_STEAL: f64 = 0.25;
+const STEAL_COST_PER_EDGE: f64 = 0.15;
+const STEAL_COST_PER_RATE: f64 = 10.0;
 /// A machine counts as so much slower for each halving of its cores.
 const SLOWNESS_PER_HALVING: f64 = 0.1;
 /// Once so many machines have proved slow, all are taken to be as slow, up to a limit. Otherwise the load would try each in turn.
@@ -112,9 +117,11 @@ pub struct Group<'a> {
     pub takes_edges: bool,
     pub leader: usize,
     pub members: Vec<usize>,
-    /// How little it is wanted among groups that cost the same: by its fullness, and by whether its leader is congested.
+    /// How little it is wanted among groups that cost the same: by its fullness, its steal time, and whether its leader is congested.
     pub reluctance: f64,
     pairs: Vec<usize>,
+    /// The shares of steal time that its requests meet, beyond what is harmless.
+    steal: f64,
     is_sound: bool,
     lacks_member: bool,
     /// One of its machines has had its share of data. It is also *filled* unless its edges have yet to end their stay.
@@ -198,6 +205,8 @@ impl<'a> Layout<'a> {
             // Edges of which only gossip tells cannot be counted.
             let is_unheard = demand.is_none() && load.has_edges;
             let is_idle = |demand: &Demand| !demand.spots.iter().any(|spot| spot.is_edge);
+            let steal =
+                (f64::from(load.ext.steal_percent) + f64::from(load.ext.follower_steal_percent)) / 100.0;
             Group {
                 id: load.group,
                 demand,
@@ -205,7 +214,10 @@ impl<'a> Layout<'a> {
                 takes_edges: load.takes_edges && roster.is_open(load.group) && !is_outdated && !is_unheard,
                 leader: position(&mut machines, load.leader),
                 members: members.iter().map(|&member| position(&mut machines, member)).collect(),
-                reluctance: f64::from(fullness.relative(&load).ln_1p()) + f64::from(load.burden.is_congested),
+                reluctance: f64::from(fullness.relative(&load).ln_1p())
+                    + f64::from(load.burden.is_congested)
+                    + steal,
+                steal: (steal - HARMLESS_STEAL).max(0.0),
                 pairs: pairs_of.filter(|(a, b)| a < b).map(|pair| position(&mut pairs, pair)).collect(),
                 is_sound: load.is_sound,
                 lacks_member: demand.map_or(!load.is_sound, |demand| demand.lacks_member),
@@ -272,7 +284,8 @@ impl<'a> Layout<'a> {
         }
         let excess = |part: f64, whole: f64| (part / whole - *free_share).max(0.0).powi(2);
         let risk = |pair: Share| excess(pair.edges, whole.edges) + excess(pair.edge_rate, whole.edge_rate);
-        let mut harm = 0.0;
+        let mut harm =
+            group.steal * (STEAL_COST_PER_EDGE * share.edges + STEAL_COST_PER_RATE * share.edge_rate);
         for &pair in &group.pairs {
             let before = pairs[pair];
             pairs[pair] = before + share;

@@ -9,7 +9,7 @@ use rightlink_tree::High;
 use super::*;
 use crate::MachineId;
 use crate::cluster::load::tests::{HOSTS, load, roster, roster_of_shards};
-use crate::message::load::{MachineLoad, Order, SpotDemand};
+use crate::message::load::{LoadExt, MachineLoad, Order, SpotDemand};
 use crate::roster::{FIRST_GROUP, is_roster_group};
 
 const DEPOTS: usize = 200;
@@ -31,6 +31,7 @@ struct Cluster {
     peak: Totals,
     dead: Vec<MachineId>,
     slowness: BTreeMap<MachineId, f32>,
+    steal_percent: BTreeMap<MachineId, u8>,
     /// By machine number.
     bytes: Vec<f64>,
     /// What was written and when, oldest first.
@@ -72,6 +73,7 @@ impl Cluster {
             peak: Totals::default(),
             dead: Vec::new(),
             slowness: BTreeMap::new(),
+            steal_percent: BTreeMap::new(),
             bytes: vec![0.0; machines + 1],
             written: VecDeque::new(),
             moves: 0,
@@ -126,8 +128,13 @@ impl Cluster {
         let plain = load(id.0, rate, bytes.clone().sum::<f32>() / 3.0);
         let handicap = self.slowness.get(&group.leader).copied().unwrap_or(1.0);
         let lacks_member = members.iter().any(|member| self.dead.contains(member));
+        let steal_of = |machine| self.steal_percent.get(machine).copied().unwrap_or(0);
+        let followers =
+            members.iter().filter(|&member| *member != group.leader && !self.dead.contains(member));
+        let follower_steal_percent = followers.map(steal_of).min().unwrap_or(0);
         Demand {
             load: Load {
+                ext: LoadExt { steal_percent: steal_of(&group.leader), follower_steal_percent },
                 leader: group.leader,
                 has_edges: !spots.is_empty(),
                 burden: MachineLoad { handicap, ..plain.burden },
@@ -333,6 +340,23 @@ fn a_slow_machine_is_relieved_but_not_of_an_edge_that_would_overwhelm_any() {
     cluster.settle();
     assert!(cluster.rate_of(most_edges) < before[0] / 2.0);
     assert_eq!(cluster.rate_of(busiest), before[1]);
+}
+
+#[test]
+fn edges_leave_hosts_with_steal_time_unless_no_request_waits_for_those_or_all_hosts_have_it() {
+    let mut cluster = Cluster::new(90, 500_000.0).settled();
+    cluster.steal_percent = cluster.roster.machines.keys().map(|&machine| (machine, 60)).collect();
+    assert_eq!(cluster.settle(), 0);
+
+    cluster.steal_percent = cluster.active().map(|(members, _)| (members[1], 60)).collect();
+    cluster
+        .steal_percent
+        .retain(|machine, _| cluster.groups.values().all(|it| it.leader != *machine || it.edges.is_empty()));
+    assert!(!cluster.steal_percent.is_empty() && cluster.settle() == 0);
+
+    cluster.steal_percent = cluster.active().map(|(_, group)| (group.leader, 45)).collect();
+    cluster.settle();
+    assert!(cluster.active().all(|(_, group)| !cluster.steal_percent.contains_key(&group.leader)));
 }
 
 #[test]
