@@ -9,3 +9,4 @@ One box has no limit on a machine's network, shares its cores and its disk among
 3. Does a host's loss of power, or a zone that is cut off, fail a request on 300 nodes with 4 billion records ([bug 73](bug-73-large-clusters.md))? The 30 hosts rehearse it.
 4. The rehearsal refused requests at hosts with steal time, which one box cannot show. Does a planner that avoids those hosts, and that leaves the busiest depot in place, cure that and the refusals at the seasonal peak? This needs the 30 hosts again.
 5. Scans, handoffs and the generator's queues have changed since. What are the peaks now, and why does the planner still move the busiest depot? This needs the 30 hosts once more, with a log of the plans.
+6. The plans moved false edges inside the busiest depot. Does it help to leave those alone, or to have machines to spare? Is the peak of 30 machines bound by their network? This needs 72 hosts: 48 and 24 generators, or 30 and 42 generators.

@@ -66,6 +66,13 @@ pub struct Spot {
     pub is_edge: bool,
 }
 
+impl Spot {
+    /// Returns whether it lies in `depot`, short of its end.
+    pub fn is_inside(&self, depot: &Fences) -> bool {
+        self.fences.overlaps(depot) && self.fences.high < depot.high
+    }
+}
+
 /// A group's requests, sorted into those that are concentrated and the rest.
 #[derive(Default)]
 pub struct HeatMap {
@@ -292,6 +299,14 @@ impl Sample {
 }
 
 impl HeatMap {
+    /// Returns the keys of the depot that has most of the requests at spots, if any has.
+    pub fn dominant_depot(&self) -> Option<Fences> {
+        let busiest = self.spots.iter().max_by(|a, b| a.rate.total_cmp(&b.rate))?;
+        let depot = depot_around_scan(&busiest.fences.low)?;
+        let vote = |spot: &Spot| if spot.fences.overlaps(&depot) { spot.rate } else { -spot.rate };
+        (self.spots.iter().map(vote).sum::<f32>() > 0.0).then_some(depot)
+    }
+
     /// Returns whether any place outside the spots overlaps `fences`.
     pub fn has_diffuse_in(&self, fences: &Fences) -> bool {
         let first = self.diffuse.partition_point(|(place, _)| !place.high.is_above(&fences.low));
@@ -303,5 +318,33 @@ impl HeatMap {
         let first = self.diffuse.partition_point(|(place, _)| place.low < fences.low);
         let inside = self.diffuse[first..].iter().take_while(|(place, _)| fences.contains(&place.low));
         inside.map(|(_, rate)| rate).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns an edge from one time of a depot to another, or to its end.
+    fn edge(depot: u32, from: u64, to: Option<u64>, rate: f32) -> Spot {
+        let key = |micros: u64| [&depot.to_be_bytes()[..], &micros.to_be_bytes(), b"parcel"].concat();
+        let high = to.map_or((depot + 1).to_be_bytes().to_vec(), key);
+        Spot { fences: Fences::new(&key(from), Some(&high)), rate, is_edge: true }
+    }
+
+    #[test]
+    fn the_late_writes_of_a_depot_that_has_most_requests_are_told_from_its_end_and_from_other_depots() {
+        let inside = |other_rate| {
+            let spots = vec![
+                edge(1, 10, Some(20), 50.0),
+                edge(1, 30, None, 40.0),
+                edge(2, 10, Some(20), other_rate),
+                edge(3, 10, None, other_rate),
+            ];
+            let map = HeatMap { spots, diffuse: Vec::new() };
+            map.dominant_depot()
+                .map(|depot| Vec::from_iter(map.spots.iter().map(|spot| spot.is_inside(&depot))))
+        };
+        assert_eq!([inside(10.0), inside(48.0)], [Some(vec![true, false, false, false]), None]);
     }
 }

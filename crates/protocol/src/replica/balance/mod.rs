@@ -400,11 +400,16 @@ impl Balancer {
     fn send_demand(&mut self, load: Load, heat: &HeatMap, env: &mut Env) {
         // Only writes are a reason to move an edge.
         let has_writes = self.heat.has_writes();
+        // The requests that a depot's clients have had to hold back arrive behind its edge, and look like further edges. They are
+        // gone in a moment, and to move their leaves would only hold them up again.
+        let has_backlog = env.load.gauge.has_backlog(env.now);
+        let delayed = heat.dominant_depot().filter(|_| has_backlog);
         let settled = heat.spots.iter().map(|spot| SpotDemand {
             high: spot.fences.high.clone(),
             rate: spot.rate,
             is_edge: spot.is_edge,
-            may_move: has_writes || !spot.is_edge,
+            may_move: !spot.is_edge
+                || (has_writes && delayed.as_ref().is_none_or(|depot| !spot.is_inside(depot))),
         });
         let spots: Vec<SpotDemand> = settled.chain(self.arriving.iter().cloned()).collect();
         let is_giving = self.pending.iter().any(|pending| pending.offer.spot.is_some());
@@ -420,7 +425,7 @@ impl Balancer {
             spots,
             unchanged_for: env.now - self.changed_at,
             is_giving,
-            has_backlog: env.load.gauge.has_backlog(env.now),
+            has_backlog,
             lacks_member: self.lacks_member(env),
             is_short_of_room: room.is_some_and(|room| fullness(env).excess_bytes(&load) > room),
         };
