@@ -514,6 +514,12 @@ impl Connections {
         self.machine_mut(peer).shunned_until = now + if is_on_probation { SHUN_ON_PROBATION } else { SHUN };
     }
 
+    /// Stops avoiding a machine whose probation has ended, unless it has lately said that it may be cut off.
+    pub fn pardon(&mut self, peer: Peer) {
+        let machine = self.machine_mut(peer);
+        machine.shunned_until = machine.shunned_until.min(machine.cut_off_until);
+    }
+
     pub fn forget(&mut self, peer: Peer, request: u64) {
         self.machine_mut(peer).awaited.remove(&request);
     }

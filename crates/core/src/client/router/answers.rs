@@ -63,6 +63,8 @@ impl<T> Router<T> {
         }
         if response.on_probation || may_be_cut_off {
             self.connections.shun(now, peer, response.on_probation);
+        } else if served {
+            self.connections.pardon(peer);
         }
         if let Some(slot) = self.connections.answered(now, peer, &response) {
             let attempt = self.operations[slot.0].take_attempt(response.id);

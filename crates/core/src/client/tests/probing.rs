@@ -182,3 +182,37 @@ fn a_queue_that_was_told_to_wait_is_worked_off_soon_after_service_returns() {
     let slowest = slowest_ms(&mut world, tags);
     assert!(slowest < 500, "{slowest} ms");
 }
+
+/// Submits a burst of reads, and returns how many of them go to `machine` as a follower.
+fn follower_reads_of(machine: usize, world: &mut World) -> usize {
+    world.sent.clear();
+    (0..QUEUE).for_each(|_| _ = world.submit(get("a")));
+    world.pass(20);
+    world.sent.iter().filter(|sent| sent.to == machine && sent.request.any_replica).count()
+}
+
+#[test]
+fn a_follower_gets_no_reads_while_its_leader_is_gone() {
+    let mut world = World::warm(3);
+    world.moods = vec![Mood::Frozen, Mood::Serves(100), Mood::Serves(100)];
+    assert!(follower_reads_of(1, &mut world) > 0);
+    world.kill(0);
+    assert_eq!(follower_reads_of(1, &mut world), 0);
+}
+
+#[test]
+fn a_follower_gets_reads_again_once_it_has_answered_without_being_on_probation() {
+    let mut world = World::warm(3);
+    world.on_probation = Some(0);
+    assert!(world.run(get("a")).is_ok());
+    let reads_after_its_lead = |world: &mut World| {
+        for leader in [0, 1] {
+            world.leader = leader;
+            assert!((0..2).all(|_| world.run(put("a")).is_ok()));
+        }
+        follower_reads_of(0, world)
+    };
+    assert_eq!(reads_after_its_lead(&mut world), 0);
+    world.on_probation = None;
+    assert!(reads_after_its_lead(&mut world) > 0);
+}

@@ -52,6 +52,7 @@ pub struct World {
     pub group: GroupId,
     pub leader: usize,
     pub stamps: bool,
+    pub on_probation: Option<usize>,
     /// The machines that are proxies. While there are any, nobody sends a route.
     pub proxies: Vec<usize>,
     /// If set, every machine fails the requests for keys that end in `dead` so, at once.
@@ -115,6 +116,7 @@ impl World {
             group: GroupId(1),
             leader: 0,
             stamps: true,
+            on_probation: None,
             proxies: Vec::new(),
             dead_key: None,
             link_bytes: None,
@@ -300,6 +302,7 @@ impl World {
             (None, _) => Outcome::Value(None),
         };
         let mut response = Response::plain(request.id, outcome);
+        response.on_probation = self.on_probation == Some(machine);
         response.stamp = self.stamps.then_some(Stamp(clock));
         if failure.is_none() && self.proxies.is_empty() && (machine != self.leader || request.group.is_none())
         {
