@@ -16,8 +16,9 @@ That was one run on a busy computer. By reading, the difference had three causes
 - **A retry to a new leader is free,** whatever became of the last attempt.
 - **No read goes to a follower while its leader is silent or gone.**
 - **The oldest requests are resent first.** They used to go in the order of their places in a table.
+- **A client stops avoiding a machine once that answers without being on probation.** Silence counts as evidence, so a zone that returns from a cut serves ten seconds. Clients sent it no follower reads for two minutes.
 
-We did not measure these apart.
+We did not measure these apart. In the router's model, with answers that take 50 ms, the free retry alone shortens a wait of 752 ms to under 400.
 
 ## Figures
 
