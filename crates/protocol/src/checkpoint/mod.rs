@@ -35,6 +35,9 @@ use crate::{Format, Moment, Start, Time};
 const CHANGED_NODES: usize = 16_384;
 /// A group with this many waiting to be saved is in as much of a hurry as if the checkpoint were due.
 const CROWDED: f32 = 2048.0;
+/// Those beyond this many are gathered whether or not they are quiet, and as many at once. One entry of a bulk load can make
+/// thousands of tiny leaves.
+const MOST_UNSAVED: usize = 4096;
 /// Bounds the memory of a checkpoint, likewise.
 const ROWS: usize = 32_768;
 /// With so many waiting for the store, a machine takes on no more. Tiny leaves make far more rows than log.
@@ -320,7 +323,11 @@ impl Checkpoints {
         let entries = env.limits.quiet_entries as f32 * (1.0 + LEISURE * (1.0 - hurry));
         let is_wanted = |node: &Node| node.leaf().is_some() || progress >= NEARLY_DUE;
         let most = (nodes.unsaved_count() / 32).clamp(QUIET_NODES_A_POLL.0, QUIET_NODES_A_POLL.1);
-        nodes.take_quiet(entries as u64, most, is_wanted, |key, node| {
+        let (entries, most) = match nodes.unsaved_count().saturating_sub(MOST_UNSAVED) {
+            0 => (entries as u64, most),
+            excess => (0, excess.clamp(most, MOST_UNSAVED)),
+        };
+        nodes.take_quiet(entries, most, is_wanted, |key, node| {
             env.moments |= Moment::SavedEarly;
             if let Some(Node { body: Body::Leaf(leaf), .. }) = node {
                 leaf.tighten();
