@@ -171,6 +171,8 @@ pub enum DiskRequest {
     Store(StoreWrite),
     /// Reads may finish in any order, and must not wait behind writes. Only stored pages are asked for.
     Read(PageId),
+    /// A read for which no client is waiting. Others may overtake it, for a fraction of a second.
+    ReadInBackground(PageId),
     /// Reads only some leaves of a segment. Of any other page it reads all.
     ReadParts(PageId, Vec<PartRequest>),
     /// A read that the system's cache may not serve, so that it shows what a reboot would find.
@@ -178,7 +180,7 @@ pub enum DiskRequest {
     /// Reads the pages of these nodes as `Verify` does, and reports only on the nodes' contents. It must not hold up other reads.
     /// The caller has few of these open at once.
     Digest(DigestId, Vec<Stack<PageId>>),
-    /// Reads and checks a page without decoding it, so that [another disk can store it](StoreWrite::encoded).
+    /// Reads and checks a page in the background, without decoding it, so that [another disk can store it](StoreWrite::encoded).
     ReadEncoded(PageId),
     /// Makes the page of a segment, and neither reads nor writes. It must not hold up anything else.
     LayOut(PageId, Box<LayoutRequest>),

@@ -196,6 +196,9 @@ impl Disk {
             // A copy reads everything once, which would only empty the system's cache.
             DiskRequest::ReadEncoded(page) => self.readers.submit(page, Source::Device, Wanted::Encoded),
             DiskRequest::Read(page) => self.readers.submit(page, Source::Cache, Wanted::All),
+            DiskRequest::ReadInBackground(page) => {
+                self.readers.submit(page, Source::Cache, Wanted::AllInBackground)
+            }
             DiskRequest::ReadParts(page, parts) => {
                 self.readers.submit(page, Source::Cache, Wanted::Parts(parts))
             }

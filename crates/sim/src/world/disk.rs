@@ -420,6 +420,7 @@ impl Disk {
                 self.wanted_parts.insert(page, parts);
                 self.submit(DiskRequest::Read(page));
             }
+            DiskRequest::ReadInBackground(page) => self.submit(DiskRequest::Read(page)),
             DiskRequest::ReadEncoded(page) => {
                 self.wanted_encoded.insert(page);
                 self.submit(DiskRequest::Read(page));

@@ -544,7 +544,7 @@ impl World {
 fn summarise(request: &DiskRequest) -> String {
     match request {
         DiskRequest::Append(batch) => format!("append {} bytes, {:?}", batch.bytes.len(), batch.mark),
-        DiskRequest::Read(page) => format!("read {page:?}"),
+        DiskRequest::Read(page) | DiskRequest::ReadInBackground(page) => format!("read {page:?}"),
         DiskRequest::ReadParts(page, parts) => format!("read {parts:?} of {page:?}"),
         DiskRequest::Verify(page) => format!("verify {page:?}"),
         DiskRequest::Digest(_, nodes) => format!("digest {} nodes", nodes.len()),

@@ -44,6 +44,7 @@ impl Disk {
                 Some(DiskEvent::Read(page, self.pages.get(&page).cloned()))
             }
             DiskRequest::Digest(id, pages) => Some(DiskEvent::Digested(id, vec![None; pages.len()])),
+            DiskRequest::ReadInBackground(page) => self.submit(DiskRequest::Read(page)),
             DiskRequest::ReadEncoded(page) => {
                 Some(DiskEvent::Encoded(page, self.pages.get(&page).cloned().map(Into::into)))
             }

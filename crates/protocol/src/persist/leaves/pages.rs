@@ -263,6 +263,19 @@ impl Pages {
 
     /// Begins to read those of the pages that are not at hand, and says whether all are.
     pub fn request(&mut self, ids: impl Iterator<Item = PageId> + Clone) -> Result<(), Unread> {
+        self.request_by(DiskRequest::Read, ids)
+    }
+
+    /// Does the same for work that no client is waiting for.
+    pub fn request_in_background(&mut self, ids: impl Iterator<Item = PageId> + Clone) -> Result<(), Unread> {
+        self.request_by(DiskRequest::ReadInBackground, ids)
+    }
+
+    fn request_by(
+        &mut self,
+        read: fn(PageId) -> DiskRequest,
+        ids: impl Iterator<Item = PageId> + Clone,
+    ) -> Result<(), Unread> {
         let mut result = Ok(());
         for id in ids.clone() {
             if self.unstored.contains_key(&id) || self.arrived.contains_key(&id) {
@@ -271,7 +284,7 @@ impl Pages {
             if self.is_damaged(id) {
                 return Err(Unread::Damaged(id));
             }
-            self.begin_read(id, DiskRequest::Read);
+            self.begin_read(id, read);
             result = Err(Unread::Reading(id));
         }
         // Those at hand wait for the rest. If they lapsed in turn, there might never be all of them at once.

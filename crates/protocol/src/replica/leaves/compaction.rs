@@ -14,7 +14,7 @@ use crate::state::{Leaf, Node, NodeKey, Nodes, PendingLayout};
 /// Clients' reads queue behind the reads of so many leaves. This also bounds the work of one poll.
 const TIDIES_AT_ONCE: usize = 32;
 /// Laying out a segment counts as so many.
-const TIDIES_A_SEGMENT: usize = 8;
+const TIDIES_A_SEGMENT: usize = 16;
 const MAX_UNTIDY: usize = 1 << 16;
 /// Among how many leaves one tick looks for those that are missing from the queue.
 const LOOKS_A_TICK: usize = 4096;
@@ -122,7 +122,7 @@ fn begin_layout(low: &Key, nodes: &mut Nodes, env: &mut Env) -> Result<(Version,
     let (point, pages) = (Point::At(low), &mut env.storage.pages);
     let node = nodes.covering(Level::LEAF, point).expect("the segment is here");
     let (version, sealed, changed_at) = (node.header.version, node.ext.sealed, node.changed_at);
-    node.leaf().map_or(Ok(()), |leaf| leaf.request_pages(pages))?;
+    node.leaf().map_or(Ok(()), |leaf| pages.request_in_background(leaf.pages()))?;
     nodes.rearrange(point, |leaf| drop(leaf.save(changed_at, pages)));
     Ok((
         version,

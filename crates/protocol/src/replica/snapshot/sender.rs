@@ -327,12 +327,15 @@ impl Writer {
         let (pages, mut bytes) = (&mut env.storage.pages, 0);
         for leaf in changed.take(READ_AHEAD.0).filter_map(Node::leaf) {
             if leaf.is_only_amended_after(self.since) {
-                _ = pages.request(leaf.pages().skip(1));
+                _ = pages.request_in_background(leaf.pages().skip(1));
                 continue;
             }
             _ = match leaf.encoded_page(pages) {
-                Some(first) => pages.request_encoded(first).and(pages.request(leaf.pages().skip(1))),
-                None => leaf.request_pages(pages),
+                Some(first) => {
+                    pages.request_encoded(first).and(pages.request_in_background(leaf.pages().skip(1)))
+                }
+                None if leaf.image().is_some() => Ok(()),
+                None => pages.request_in_background(leaf.pages()),
             };
             bytes += leaf.size().bytes;
             if bytes >= READ_AHEAD.1 {
