@@ -136,7 +136,7 @@ impl Default for Limits {
             copy_batch_bytes: 16 << 20,
             nodes_a_step: 128,
             run_bytes: 2 << 20,
-            unsealed_nodes: 8192,
+            unsealed_nodes: 2048,
             segment_leaves: 256,
             segment_bytes: 2 << 20,
             cold_after: Duration::from_secs(30),
