@@ -28,8 +28,13 @@ struct Stage {
 
 impl Stage {
     fn filled(format: Format) -> Result<Stage> {
+        Stage::filled_within(format, Limits::default().metadata_bytes)
+    }
+
+    fn filled_within(format: Format, metadata_bytes: usize) -> Result<Stage> {
         let settings = Settings { leaf_records: 4, ..Settings::default() };
         let limits = Limits {
+            metadata_bytes,
             unsealed_nodes: 0,
             segment_leaves: SEGMENT_LEAVES,
             cold_after: 2 * SECOND,
@@ -121,6 +126,23 @@ fn leaves_are_sealed_only_after_the_upgrade_and_then_need_little_memory_even_aft
     stage.world.run_for(SECOND)?;
     assert!(stage.metadata_bytes() < unsealed_bytes / 20);
     stage.finish(RECORDS)
+}
+
+#[test]
+fn a_group_that_is_short_of_memory_seals_during_a_check_only_once_puts_come() -> Result {
+    let unsealed_bytes = Stage::filled(Format::V7)?.metadata_bytes();
+    let mut stage = Stage::filled_within(Format::V7, 2 * unsealed_bytes as usize)?;
+    stage.world.hold(Chore::Moves, 3600 * SECOND);
+    Finalizer::default().finish(&mut stage.world)?;
+    stage.world.hold(Chore::Sealing, 3600 * SECOND);
+    stage.world.hold(Chore::Moves, Duration::ZERO);
+    stage.world.run_for(10 * SECOND)?;
+    assert!(stage.metadata_bytes() > unsealed_bytes / 2);
+    let sealed = stage.count(Moment::SegmentSealed);
+    stage.put([1].into_iter())?;
+    stage.world.run_for(SECOND)?;
+    assert!(stage.count(Moment::SegmentSealed) > sealed);
+    Ok(())
 }
 
 #[test]

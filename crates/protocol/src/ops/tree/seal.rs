@@ -91,6 +91,8 @@ pub struct Sealer {
     left_before: Option<usize>,
     /// See [`Sealer::is_behind`].
     is_behind: bool,
+    /// While sealing is held, how many records the group had when that began.
+    records_when_held: Option<usize>,
 }
 
 /// What a node means for a run that has reached it.
@@ -117,12 +119,14 @@ impl Sealer {
         while self.edits.get(1).is_some_and(|&(at, _)| env.now - at >= env.limits.cold_after) {
             self.edits.pop_front();
         }
-        let is_hurried = has_room && is_hurried(nodes, env) && may_seal(nodes, env);
+        self.records_when_held =
+            is_held(env).then(|| self.records_when_held.unwrap_or(nodes.total().records));
+        let is_hurried = has_room && is_hurried(nodes, env) && self.may_seal(nodes, env);
         self.looks = usize::from(has_room) * if is_hurried { HURRIED_LOOKS_A_TICK } else { LOOKS_A_TICK };
         // What a new leader or an upgrade finds unsealed is no reason to refuse anything.
         let allowance = self.left_before.filter(|_| is_hurried).map(|left| left + MOST_LEAVES_BEHIND);
         self.is_behind = allowance.is_some_and(|most| nodes.unsealed_count() > most);
-        self.left_before.take_if(|_| !has_room || !may_seal(nodes, env));
+        self.left_before = self.left_before.filter(|_| has_room && self.may_seal(nodes, env));
     }
 
     /// Whether memory is short and puts make leaves faster than they are sealed, so that puts should wait.
@@ -156,12 +160,21 @@ impl Sealer {
         let crowded = nodes.crowded().iter().filter_map(|key| nodes.get(key)).find(is_due);
         if let Some(low) = crowded.map(|node| node.fences().low.clone()) {
             self.relieve(&low, nodes, env).map(|command| (low, command))
-        } else if nodes.leaf_count() > env.limits.unsealed_nodes && may_seal(nodes, env) {
+        } else if nodes.leaf_count() > env.limits.unsealed_nodes && self.may_seal(nodes, env) {
             self.next_run(nodes, env).map(|seal| (seal.fences.low.clone(), Command::SealSegment(seal)))
         } else {
             self.looks = 0;
             None
         }
+    }
+
+    /// A check cannot count the records of segments that are sealed while it reads. So they wait for it, unless memory is
+    /// nearly gone, or is short and puts keep coming.
+    fn may_seal(&self, nodes: &Nodes, env: &Env) -> bool {
+        let is_held_by_operator = env.holds.get(&Chore::Moves).is_some_and(|&until| env.now < until);
+        let cannot_wait = self.records_when_held.is_some_and(|records| nodes.total().records > records)
+            || env.storage.cache.metadata(&env.limits).is_near_limit();
+        !is_held(env) || (is_hurried(nodes, env) && cannot_wait && !is_held_by_operator)
     }
 
     fn is_pending(&self, node: &Node) -> bool {
@@ -254,11 +267,8 @@ fn is_hurried(nodes: &Nodes, env: &Env) -> bool {
         && nodes.unsealed_count() > env.limits.unsealed_nodes
 }
 
-/// A check would have to read new segments again, so they wait for it unless memory is short.
-fn may_seal(nodes: &Nodes, env: &Env) -> bool {
-    let is_held_by_operator = env.holds.get(&Chore::Moves).is_some_and(|&until| env.now < until);
-    !(env.is_held(Chore::Moves) || env.is_held(Chore::Sealing))
-        || (is_hurried(nodes, env) && !is_held_by_operator)
+fn is_held(env: &Env) -> bool {
+    env.is_held(Chore::Moves) || env.is_held(Chore::Sealing)
 }
 
 fn role(node: &Node, settled: Index, env: &Env) -> Role {
