@@ -32,6 +32,11 @@ pub fn node_address(address: &str) -> &str {
     split_shard(address).0
 }
 
+/// Returns the `HOST` of a node's or a shard's address.
+pub fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
 /// Says whether the text has the form of an IP address or of a host's name.
 pub fn is_host(text: &str) -> bool {
     if text.contains(':') {

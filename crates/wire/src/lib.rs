@@ -22,7 +22,7 @@ mod summary;
 mod validity;
 mod version;
 
-pub use address::{is_host, node_address, parse_address, shard_address, split_list, split_shard};
+pub use address::{host_of, is_host, node_address, parse_address, shard_address, split_list, split_shard};
 pub use attribution::{Attribution, Author};
 pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
 pub use changes::{ChangePage, Changes, Epoch};

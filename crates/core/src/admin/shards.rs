@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rightlink_wire::host_of;
 use serde::{Deserialize, Serialize};
 
 use crate::roster::{Applicant, MAX_SHARDS};
@@ -24,14 +25,11 @@ impl ShardOffer {
     /// Returns each founder's number of shards. A node's share of the data follows from that, so all that name no number get
     /// the same one. `journal/more-cores.md` has the measurements.
     pub fn settle(founders: &[(Applicant, ShardOffer)]) -> Vec<(Applicant, usize)> {
-        fn host(founder: &Applicant) -> Option<&str> {
-            founder.address.rsplit_once(':').map(|(host, _)| host)
-        }
         let mut nodes_on = BTreeMap::<_, usize>::new();
-        founders.iter().for_each(|(founder, _)| *nodes_on.entry(host(founder)).or_default() += 1);
+        founders.iter().for_each(|(founder, _)| *nodes_on.entry(host_of(&founder.address)).or_default() += 1);
         let affordable =
             founders.iter().filter(|(_, offer)| offer.wanted.is_none()).map(|(founder, offer)| {
-                let by_cores = offer.cores as usize * 3 / 4 / nodes_on[&host(founder)];
+                let by_cores = offer.cores as usize * 3 / 4 / nodes_on[&host_of(&founder.address)];
                 by_cores.min((offer.cache_mb / CACHE_MB_A_SHARD) as usize)
             });
         let usual = affordable.fold(MOST_SHARDS_IN_ALL / founders.len().max(1), usize::min);

@@ -8,8 +8,9 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::thread::{self, JoinHandle};
 
-use rightlink_protocol::roster::Roster;
+use rightlink_protocol::roster::{MachineEntry, Roster};
 use rightlink_protocol::{ClusterId, Format, MachineId};
+use rightlink_wire::host_of;
 
 use crate::ServerError;
 use crate::identity::directory::{Contents, Directory};
@@ -93,6 +94,10 @@ impl Shards {
                 .iter()
                 .filter_map(|(&group, entry)| Some((group, entry.holders().find_map(shard_of)?)));
             first.clients.exchange().set_homes(homes.collect());
+            let shares_host =
+                |(_, entry): &(_, &MachineEntry)| host_of(&entry.address) == host_of(&first.me.address);
+            let cores = thread::available_parallelism().map_or(1, usize::from);
+            first.clients.exchange().share_cores(cores / roster.nodes().filter(shares_host).count().max(1));
         }
         Ok(())
     }

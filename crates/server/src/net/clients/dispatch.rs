@@ -39,6 +39,10 @@ pub struct Exchange {
     homes: Mutex<Vec<(GroupId, usize)>>,
     /// Rises when a shard is added or `homes` changes.
     version: AtomicUsize,
+    /// The most I/O threads that each shard may use when it is busy, if there are several shards.
+    io_threads: AtomicUsize,
+    /// How many shards there are besides the first.
+    further_shards: AtomicUsize,
     /// The size of the large values in requests that wait for a shard.
     pub(super) value_bytes: AtomicUsize,
     /// The size of the large replies that are on their way to a room.
@@ -71,12 +75,28 @@ impl Exchange {
     ) {
         let queues = ShardQueues { requests, waiting: 0.into(), rooms, is_open: (shard == 0).into() };
         assert!(self.shards[shard].set(queues).is_ok(), "a process starts each shard once");
+        self.further_shards.fetch_add((shard > 0).into(), Relaxed);
         self.version.fetch_add(1, Release);
     }
 
     /// Gives a further shard its share of new clients, once it has read its disk.
     pub fn open(&self, shard: usize) {
         self.shard(shard).is_open.store(true, Relaxed);
+    }
+
+    pub fn further_shards(&self) -> usize {
+        self.further_shards.load(Relaxed)
+    }
+
+    /// Lets the shards have I/O threads only for those of the node's `cores` that their own threads leave. They already
+    /// divide the sockets among them, and a thread more would only make them wait for a core.
+    pub fn share_cores(&self, cores: usize) {
+        let shards = self.further_shards() + 1;
+        self.io_threads.store(cores.saturating_sub(shards).div_ceil(shards), Relaxed);
+    }
+
+    pub(super) fn most_io_threads(&self) -> usize {
+        if self.further_shards() == 0 { usize::MAX } else { self.io_threads.load(Relaxed) }
     }
 
     pub fn set_homes(&self, homes: Vec<(GroupId, usize)>) {

@@ -184,7 +184,10 @@ impl Clients {
     pub fn follow_load(&mut self, now: Instant, requests: usize) {
         let spent = IoTime { cpu: self.shared.cpu_time(), work: self.shared.work_time() };
         let threads = self.lending.threads_wanted(now, requests, spent);
-        self.lend_to(threads);
+        self.lend_to(match self.io_threads {
+            IoThreads::Fixed(_) => threads,
+            IoThreads::WhenBusy(_) => threads.min(self.exchange().most_io_threads()),
+        });
     }
 
     fn lend_to(&mut self, threads: usize) {
@@ -362,6 +365,19 @@ mod tests {
         let hog: Vec<_> = (0..HOG_CONNECTIONS).map(|_| put_as("hog")).collect();
         assert_eq!(hog[HOG_CONNECTIONS - 1].1, 0, "the hog has not filled the queue");
         assert_eq!(put_as("other").1, 4);
+    }
+
+    #[test]
+    fn shards_lend_their_rooms_only_if_the_node_has_cores_to_spare() {
+        let (driver, readings) = (EventLoop::new().unwrap(), Readings::default());
+        let mut first = Clients::new(IoThreads::WhenBusy(4), &driver, &readings).unwrap();
+        let _second = first.for_shard(1, &driver, &readings).unwrap();
+        let now = Instant::now();
+        for (cores, threads) in [(2, 0), (3, 1), (6, 2)] {
+            first.exchange().share_cores(cores);
+            first.follow_load(now, MAX_QUEUE);
+            assert_eq!(first.lent_to, threads);
+        }
     }
 
     #[test]

@@ -17,6 +17,8 @@ use super::budget::{Holding, Usage, is_within_share};
 
 /// Each may make us hold its handshake, which is 16 KiB at most.
 const MAX_STRANGERS: usize = 8192;
+/// About forty for its disk and its threads, and two for each link.
+const FILES_A_SHARD: usize = 128;
 /// A party gets another connection only while it has fewer than this many for each that is still free. So one
 /// alone can have seven eighths, and there is always some left for the next.
 const HELD_PER_FREE: usize = 7;
@@ -59,6 +61,8 @@ pub struct Quota {
     max_clients: usize,
     /// Clients and strangers together. Some room is always kept for strangers, who may turn out to be peers.
     max_callers: usize,
+    /// The files that have been taken off both of those.
+    kept_for_shards: usize,
     /// Each [`Share`] holds a clone of this and of its party's `connections`, which is how they are counted.
     clients: Arc<()>,
     accounts: HashMap<Party, Arc<Account>>,
@@ -111,11 +115,20 @@ impl Quota {
         Quota {
             max_clients: max_callers - reserve / 2,
             max_callers,
+            kept_for_shards: 0,
             clients: Arc::default(),
             accounts: HashMap::new(),
             usage: Arc::default(),
             work_bytes: Arc::default(),
         }
+    }
+
+    /// Keeps files for the disks and links of so many further shards, but leaves clients at least half of what they had.
+    pub fn reserve_for_shards(&mut self, further: usize) {
+        let earlier = self.kept_for_shards;
+        self.kept_for_shards = (further * FILES_A_SHARD).min((self.max_clients + earlier) / 2);
+        self.max_clients = self.max_clients + earlier - self.kept_for_shards;
+        self.max_callers = self.max_callers + earlier - self.kept_for_shards;
     }
 
     pub fn has_room_for_strangers(&self, strangers: usize) -> bool {
@@ -277,6 +290,16 @@ mod tests {
 
     fn named(name: &str) -> Party {
         Party::Named(name.into())
+    }
+
+    #[test]
+    fn further_shards_keep_files_from_clients() {
+        let mut quota = Quota::new(20_000);
+        let mut left_with = |further| {
+            quota.reserve_for_shards(further);
+            quota.max_clients
+        };
+        assert_eq!([0, 3, 3, 1000].map(&mut left_with), [18_464, 18_080, 18_080, 9_232]);
     }
 
     #[test]

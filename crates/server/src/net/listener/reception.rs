@@ -164,6 +164,7 @@ impl Reception {
 
     fn share_for(&mut self, pass: Option<&Pass>, source: IpAddr, bytes: usize) -> Option<Share> {
         let party = pass.map_or(Party::At(source), |pass| Party::Named(pass.identity().name.clone()));
+        self.quota.reserve_for_shards(self.rooms.clients.further_shards());
         let share = self.quota.share_for(party.clone(), bytes + pass.map_or(0, |_| TLS_BYTES));
         if share.is_none() && !std::mem::replace(&mut self.has_warned, true) {
             tracing::warn!(
