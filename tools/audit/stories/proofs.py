@@ -106,7 +106,7 @@ def lost_files(r):
     """Single files of a machine are removed while it runs, go back in time, or are garbled, while another member lags."""
 
     def path(i, name):
-        return glob.glob(f"n{i}/data-*/{name}")
+        return glob.glob(f"n{i}/**/data-*/{name}", recursive=True)
 
     def removed(a, b, c, names):
         """A member loses files while it runs. Whatever it acknowledges from then on must still be on two disks."""
@@ -121,7 +121,7 @@ def lost_files(r):
         r.kill(c)
         sleep(22)  # which is a checkpoint
         r.kill(a, b)
-        for old in (p for name in names for p in glob.glob(f"old{a}/data-*/{name}")):
+        for old in (p for name in names for p in glob.glob(f"old{a}/**/data-*/{name}", recursive=True)):
             sh(f"cp {old} n{a}/{old.partition('/')[2]}")
         r.start(a, c), sleep(2)
 
