@@ -6,7 +6,7 @@ import random
 import subprocess
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from time import time
+from time import sleep, time
 from typing import Any
 
 from rig import FIRST, HOUR, PROXY, Rig, key, now
@@ -127,8 +127,31 @@ def faults_of_lookup(found: list[str], is_whole: bool, stored: set[str], possibl
         yield "the scans are not in the order of their times"
 
 
-@story(100, safe="D131", volatile=True)
-def parcels(r: Rig) -> None:
+def index_homes(r: Rig) -> list[Line]:
+    """Where some places of the parcel index are."""
+    found = (r.run("locate", "--hex", "ff" * 8 + parcel.hex(), "--json", quiet=True) for parcel in (b"1", b"A5", b"D5", b"W"))
+    return [json.loads(place.stdout) for place in found]
+
+
+def move_the_index(r: Rig) -> None:
+    """Entries move away from a group that lacks a member, and are spread under a burst of inserts."""
+    homes = [index_homes(r)]
+    for rate in (2000, 2000, 2000, 2000, 25000):
+        r.fault("a member of the index's group is down under load", absent := r.index(random.choice(homes[-1][1]["replicas"])), rate)
+        bench = r.spawn(r.command("bench", f"--rate={rate}", "--connections=4", "--duration=10s", "--value-bytes=16", "--mix=100/0/0"), "bench.log")
+        r.kill(absent)
+        sleep(5)
+        while bench.poll() is None:
+            jolt(r, but=[absent], kinds=["kill", "pause", "cut"], seconds=0.5)
+        r.start(absent)
+        r.settle()
+        homes.append(index_homes(r))
+    groups = [[place["group"] for place in places] for places in homes]
+    r.notes.append(f"the index's groups: {groups}")
+    r.need(any(later != groups[0] for later in groups), "no entry moved")
+
+
+def parcels(r: Rig, disturb: Callable[[Rig], None]) -> None:
     forged = [key(2, 9, "P"), key(1, 8, "P")]
     r.need(len(list(faults_of_lookup(forged, True, {key(3, 1, "P")}, set()))) == 3, "the judge misses a forged fault")
     done, wholes = threading.Event(), []
@@ -159,7 +182,7 @@ def parcels(r: Rig) -> None:
     threads = [threading.Thread(target=track, args=[name], daemon=True) for name in "ABCD"]
     for thread in threads:
         thread.start()
-    jolt_after_each(r, (lambda: power_cut(r), lambda: join(r, 6), lambda: r.fill(parcel="more")))
+    disturb(r)
     r.need(all(thread.is_alive() for thread in threads), "a client failed")
     done.set()
     for thread in threads:
@@ -168,3 +191,11 @@ def parcels(r: Rig) -> None:
     r.need(sum(wholes) > 200, "too few lookups were whole")
     old = r.run("where", "old", "--timeout=30s", quiet=True)
     r.expect("D131", (old.returncode, old.stdout.count("\n")) == (0, 24000), "the scans from before the index are found")
+
+
+def grow_under_faults(r: Rig) -> None:
+    jolt_after_each(r, (lambda: power_cut(r), lambda: join(r, 6), lambda: r.fill(parcel="more")))
+
+
+story(100, safe="D131", name="parcels", volatile=True)(lambda r: parcels(r, grow_under_faults))
+story(120, safe="D18 D131", name="parcels-in-motion", cache_mb=64)(lambda r: parcels(r, move_the_index))
