@@ -7,6 +7,7 @@
 //! A machine that has only a draft has promised nothing. It counts as empty, and drops the draft if it enters another cluster.
 
 use std::sync::mpsc;
+use std::thread;
 
 use rightlink_disk::Disk;
 use rightlink_protocol::roster::Roster;
@@ -16,21 +17,22 @@ use rightlink_protocol::{Config, Effect, Machine, Start, Time};
 use crate::ServerError;
 use crate::identity::directory::Directory;
 use crate::identity::file::Identity;
-use crate::runtime::driver::Host;
+use crate::runtime::driver::{Host, Node};
 use crate::runtime::member::locate_marks;
 
 /// Blocks until each of the node's shards has synced its draft.
 pub fn write(roster: &Roster, host: &Host) -> Result<(), ServerError> {
-    roster.shards_at(&host.me.address).try_for_each(|(machine, entry)| {
-        let further =
-            (!entry.is_first_shard()).then(|| host.directory.lock_shard(entry.shard())).transpose()?;
-        let identity = Identity { machine, address: entry.address.clone(), roster: roster.clone() };
-        write_one(
-            identity,
-            host.me.shard(entry.shard()).start,
-            further.as_ref().unwrap_or(&host.directory),
-            host,
-        )
+    thread::scope(|scope| {
+        let mut writers = Vec::new();
+        for (machine, entry) in roster.shards_at(&host.me.address) {
+            let (first, node, start) = (&host.directory, &*host.node, host.me.shard(entry.shard()).start);
+            let further = (!entry.is_first_shard()).then(|| first.lock_shard(entry.shard())).transpose()?;
+            let identity = Identity { machine, address: entry.address.clone(), roster: roster.clone() };
+            writers.push(
+                scope.spawn(move || write_one(identity, start, further.as_ref().unwrap_or(first), node)),
+            );
+        }
+        writers.into_iter().try_for_each(|writer| writer.join().expect("no writer panics"))
     })
 }
 
@@ -39,11 +41,11 @@ fn write_one(
     identity: Identity,
     start: Start,
     directory: &Directory,
-    host: &Host,
+    node: &Node,
 ) -> Result<(), ServerError> {
     let folder = directory.begin_draft(identity.owner());
     let folder = folder.map_err(ServerError::while_trying_to("create the data folder"))?;
-    let (_mark_lock, options) = locate_marks(identity.owner(), &folder, &host.node)?;
+    let (_mark_lock, options) = locate_marks(identity.owner(), &folder, node)?;
     let (sender, events) = mpsc::channel();
     let (disk, recovered) = Disk::open(&folder, options, move |event| drop(sender.send(event)))?;
     disk.raise_format(identity.roster.format())?;
@@ -51,7 +53,7 @@ fn write_one(
         me: identity.machine,
         start,
         roster: identity.roster,
-        cache_bytes: host.node.memory.cache_bytes,
+        cache_bytes: node.memory.cache_bytes,
         limits: Default::default(),
     };
     let mut effects = Vec::new();
