@@ -188,7 +188,11 @@ impl Server {
         if let Some(identity) = driver.next_identity().filter(|_| result.is_ok()) {
             return driver.change_cluster(&identity).map(|()| Ending::Forked);
         }
-        clean_up(driver);
+        if matches!(result, Err(ServerError::Replaced { .. })) && driver.has_further_shards() {
+            driver.drop_marks();
+        } else {
+            clean_up(driver);
+        }
         result.map(|()| Ending::Stopped)
     }
 }

@@ -103,6 +103,26 @@ async fn a_replaced_machine_that_wakes_exits_and_says_why() {
 }
 
 #[tokio::test]
+async fn a_replaced_machine_exits_only_once_however_many_shards_it_has() {
+    const SHARDS: usize = 6;
+    let cluster = Cluster::up(3, &format!("--cache-mb 8 --shards {SHARDS}"));
+    cluster.at_rest(3).await;
+    cluster.local.signal(2, Signal::Pause);
+    let replacement = Twin::start(&cluster, &cluster.dir().join("replacement"));
+    let proven = || replacement.log().matches("replica_proven").count();
+    until("the replacement counts", || proven() > (GROUPS - 1) * SHARDS).await;
+    drop(replacement);
+    cluster.local.kill(&[2]).unwrap();
+    // It may exit before or after it is seen to have started.
+    let _ = cluster.local.start(&[2]);
+    until("the old process exits", || cluster.local.pid(2).is_none()).await;
+
+    cluster.local_command("up").succeeds();
+    cluster.at_rest(3).await;
+    assert_eq!(log_of(&cluster, 2).matches("was replaced while this process was away").count(), 1);
+}
+
+#[tokio::test]
 async fn two_machines_that_start_without_their_volumes_condemn_no_disk() {
     let cluster = Cluster::up(3, "--cache-mb 8");
     cluster.run(&format!("put {KEY} kept")).succeeds();

@@ -241,6 +241,19 @@ impl Driver {
         self.host.erase(member.close())
     }
 
+    pub fn has_further_shards(&self) -> bool {
+        !self.shards.is_empty()
+    }
+
+    /// Makes the next start count as a reboot. When one shard has been replaced, the others probably have too, and each that
+    /// took part on the strength of its mark would be fenced and stop the node again.
+    pub fn drop_marks(mut self) {
+        self.shards.end(true);
+        if let Phase::Member(member) = self.phase {
+            member.close();
+        }
+    }
+
     fn run_for(&mut self, span: Duration, goes_on: impl Fn(&Driver) -> bool) -> Result<(), ServerError> {
         let deadline = Instant::now() + span;
         while goes_on(self) && Instant::now() < deadline {

@@ -451,7 +451,7 @@ impl Member {
     pub fn close(self) -> Owner {
         let Member { disk, owner, mark_lock, .. } = self;
         drop(disk);
-        // A mark that stays is never read again, since no machine will have this number.
+        // A mark that stays is still true of this disk.
         let _ = mark_lock.map(|lock| std::fs::remove_file(lock.path()));
         owner
     }

@@ -35,7 +35,7 @@ pub struct ShardState {
 pub enum Order {
     /// If the node `has_left` its cluster, its erasure has begun, and the shard may say farewell.
     HandOver { has_left: bool },
-    /// Stop at once. A machine that will never run in this cluster again `drops_mark`.
+    /// Stop at once. A machine that has left its cluster or been replaced `drops_mark`.
     End { drops_mark: bool },
 }
 
@@ -142,6 +142,10 @@ impl Shards {
 
     pub fn note(&mut self, number: usize, state: ShardState) {
         self.running.entry(number).and_modify(|shard| shard.state = state);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.running.is_empty()
     }
 
     pub fn all(&self, holds: impl Fn(ShardState) -> bool) -> bool {
