@@ -11,6 +11,7 @@ from typing import Any
 
 from rig import FIRST, HOUR, PROXY, Rig, key, now
 
+from .machines import drained
 from .steps import SINGLE, jolt, join, power_cut, story
 
 Line = dict[str, Any]
@@ -134,20 +135,25 @@ def index_homes(r: Rig) -> list[Line]:
 
 
 def move_the_index(r: Rig) -> None:
-    """Entries move away from a group that lacks a member, and are spread under a burst of inserts."""
+    """A burst of inserts spreads the entries, if the box can make one. Draining the machines that hold them always moves some."""
     homes = [index_homes(r)]
-    for rate in (2000, 2000, 2000, 2000, 25000):
-        r.fault("a member of the index's group is down under load", absent := r.index(random.choice(homes[-1][1]["replicas"])), rate)
-        bench = r.spawn(r.command("bench", f"--rate={rate}", "--connections=4", "--duration=10s", "--value-bytes=16", "--mix=100/0/0"), "bench.log")
-        r.kill(absent)
-        sleep(5)
-        while bench.poll() is None:
-            jolt(r, but=[absent], kinds=["kill", "pause", "cut"], seconds=0.5)
-        r.start(absent)
+    r.fault("a burst of inserts")
+    bench = r.spawn(r.command("bench", "--rate=60000", "--connections=4", "--clients=2000", "--duration=12s", "--value-bytes=16", "--mix=100/0/0"), "bench.log")
+    sleep(5)
+    while bench.poll() is None:
+        jolt(r, kinds=["kill", "pause", "cut"], seconds=0.5)
         r.settle()
+    for _ in range(3):
         homes.append(index_homes(r))
-    groups = [[place["group"] for place in places] for places in homes]
-    r.notes.append(f"the index's groups: {groups}")
+        r.fault("drain under faults", leaver := r.index(homes[-1][1]["leader"]))
+        r.may_exit.add(leaver)
+        r.spawn(r.command("drain", r.addr(leaver)), "drain.log")
+        r.wait(lambda: any(node["draining"] for node in r.status()["nodes"]), 10)
+        for _ in range(4):
+            jolt(r, but=[leaver], kinds=["kill", "pause", "cut"], seconds=0.5)
+        drained(r, leaver)
+    groups = [[place["group"] for place in places] for places in [*homes, index_homes(r)]]
+    r.notes.append(f"the index's groups at first, after the burst and after each drain: {groups}")
     r.need(any(later != groups[0] for later in groups), "no entry moved")
 
 

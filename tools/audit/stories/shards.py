@@ -154,3 +154,27 @@ def shard_counts(r: Rig) -> None:
     has(d, 2, "a drained machine joins with fewer")
     r.shards = 0
     power_cut(r)
+
+
+@story(50, safe="B2 D134", shards=3)
+def former_shards(r: Rig) -> None:
+    """A machine is drained and joins again. Then one shard's files go back to before the drain, when it was another machine."""
+    r.found(range(4))
+    r.fill(6000)
+    r.load(ways=LIGHT)
+    r.photograph(a := anyone(r))
+    r.may_exit.add(a)
+    r.need(r.run("drain", r.addr(a)).returncode == 0, "the drain failed")
+    drained(r, a)
+    join(r, a)
+    r.until("D41", "a new machine is given seats", lambda: r.seats(a) >= 9)
+    for shard in (1, 0):
+        r.settle()
+        r.fault("a shard's files are a former machine's", a, shard)
+        r.kill(a)
+        sh(f"rm -r {files_of(f'n{a}', shard)}; cp -a {files_of(f'old{a}', shard)} n{a}")
+        r.start(a)
+        r.until("D134", "the node catches up, or exits with 2", lambda: r.nodes[a].poll() == 2 or r.whole(), 30)
+        r.kill(a)
+        sh(f"rm -rf {files_of(f'n{a}', shard)}")
+        r.start(a)

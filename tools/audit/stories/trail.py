@@ -57,7 +57,7 @@ def trail(r: Rig) -> None:
         r.expect("D136", not faults, "the trail is true " + when, (collections.Counter(what for what, _ in faults), faults[:5]))
 
     r.found(range(5))
-    r.start_proxy(PROXY)
+    r.start_proxy(PROXY, role="proxy+erase")
     r.need(r.run("import", input="".join(f"{depot},1798761600000000,x,v\n" for depot in depots)).returncode == 0, "the import failed")
     load, done = r.load(ways=["native"] * 4), threading.Event()
     denied = r.run("delete", "--from=1999", "--to=2001", "--yes", "--tls=" + r.issue("visitor", "reader"))
