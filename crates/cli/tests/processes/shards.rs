@@ -123,12 +123,22 @@ async fn a_newcomer_gets_as_many_shards_as_the_others_and_a_drain_takes_them_all
     let records = fill(&cluster).await;
     start_with_flag(&mut cluster, None, "start --node 3");
     at_rest(&cluster, &[2; 4]).await;
+    let identity = cluster.local.data_dir(1).join("shard-1/identity");
+    let former = fs::read(&identity).unwrap();
     cluster.run(&format!("drain {}", cluster.local.address(1))).succeeds();
     until("it has stopped", || cluster.local.pid(1).is_none()).await;
     assert!(fs::read_dir(cluster.local.data_dir(1)).unwrap().next().is_none());
     at_rest(&cluster, &[2; 3]).await;
     cluster.run(&format!("drain {}", cluster.local.address(2))).fails(3, "2 working machines would be left");
     assert_eq!(cluster.run("scan --json").succeeds(), records);
+
+    start_with_flag(&mut cluster, None, "start --node 1");
+    at_rest(&cluster, &[2; 4]).await;
+    cluster.local.kill(&[1]).unwrap();
+    let folder = identity.parent().unwrap();
+    fs::remove_dir_all(folder).and_then(|()| fs::create_dir(folder)).unwrap();
+    fs::write(&identity, former).unwrap();
+    cluster.local_command("start --node 1").fails(3, "shard-1 holds data that is not this node's");
 }
 
 #[tokio::test]

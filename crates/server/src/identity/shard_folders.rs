@@ -35,7 +35,14 @@ pub fn reconcile(node: &Directory, address: &Address, mut first: Contents) -> Re
     for (_, directory, contents) in further {
         let Some((ours, theirs)) = first.owner().zip(contents.owner()) else { continue };
         match (first.identity(), contents) {
-            _ if ours.cluster == theirs.cluster => {}
+            (_, contents) if ours.cluster == theirs.cluster => {
+                // A node that was drained and has joined again is other machines, with higher numbers.
+                let their_first = contents.identity().and_then(|own| own.roster.machine_at(address));
+                if let Some(other) = their_first.filter(|&other| other != ours.machine) {
+                    let former = if other < ours.machine { &directory } else { node };
+                    return Err(ServerError::ForeignShard { path: former.path().into(), ours: ours.cluster });
+                }
+            }
             (Some(first), Contents::Member(own)) if is_forking => directory
                 .save(&Identity { roster: first.roster.clone(), ..*own })
                 .map_err(ServerError::while_trying_to("save the identity file"))?,
