@@ -8,7 +8,8 @@
 //! - **Three quarters of the timeout.** This bounds a queue that no machine sees, such as one in the network.
 //!
 //! A window begins small, and doubles in each round trip in which it is used, as in TCP's slow start. It also doubles while no
-//! answer comes at all. That is no sign of a queue, and a link that has become slow must be filled before the calls expire.
+//! answer comes at all, since a link that has become slow must be filled before the calls expire. But while other answers tell of
+//! long queues, silence is taken for one more.
 
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ const FIRST_SIZE: (f64, f64) = (1.0 / 16.0, 256.0);
 const LEAST_PART: f64 = 1.0 / 8.0;
 /// A window doubles for each such span in which answers are overdue.
 pub const SILENT_DOUBLING: Duration = Duration::from_millis(100);
+/// None does for this long after an answer has told of a long queue.
+const QUEUES_LAST: Duration = Duration::from_millis(500);
 /// A window that has changed is remembered for this long after its last use.
 const MEMORY: Duration = Duration::from_secs(60);
 
@@ -42,6 +45,8 @@ pub struct Windows {
     /// How many have operations in flight.
     in_use: usize,
     sweep_at: Time,
+    /// Silence counts only from this time.
+    queues_until: Time,
     /// The client has been taught a route, so it is not behind a proxy.
     knows_routes: bool,
 }
@@ -103,7 +108,8 @@ impl Windows {
     pub fn room(&self, now: Time, flow: Flow) -> Room {
         match self.windows.get(&flow) {
             Some(window) => Room {
-                places: (window.size_at(now, flow) as usize).saturating_sub(window.in_flight(flow)),
+                places: (window.size_at(now, flow, self.queues_until) as usize)
+                    .saturating_sub(window.in_flight(flow)),
                 needs: window.time_needed(now),
             },
             None => {
@@ -131,11 +137,16 @@ impl Windows {
     }
 
     pub fn release(&mut self, now: Time, flow: Flow, place: Place, feedback: Feedback) {
+        if matches!(feedback, Feedback::Served { queued } if queued >= 2 * QUEUE_TARGET) {
+            self.queues_until = now + QUEUES_LAST;
+        }
+        let queues_until = self.queues_until;
         self.update(now, flow, |window| {
             window.taken -= place.weight;
             if matches!(feedback, Feedback::Served { .. } | Feedback::Retried) {
                 // What was sent in a silence may be what the link now needs.
-                window.size = window.size.max(window.size_at(now, flow).min(window.used as f64));
+                window.size =
+                    window.size.max(window.size_at(now, flow, queues_until).min(window.used as f64));
                 window.quiet_since = now;
             }
             match feedback {
@@ -216,8 +227,8 @@ impl Window {
     }
 
     /// Returns the size with what a silence has added.
-    fn size_at(&self, now: Time, flow: Flow) -> f64 {
-        let overdue = now - (self.quiet_since + 2 * self.delay);
+    fn size_at(&self, now: Time, flow: Flow, queues_until: Time) -> f64 {
+        let overdue = now - (self.quiet_since + 2 * self.delay).max(queues_until);
         if overdue < SILENT_DOUBLING || self.taken == 0 {
             return self.size;
         }
