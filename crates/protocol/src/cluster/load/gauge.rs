@@ -57,8 +57,8 @@ pub struct LoadMeter {
     /// The rounds of reads since the last reading that queued, less those that did not.
     queued_rounds: i32,
     congested_readings: u32,
-    /// Since when the queue of requests has been long in every turn.
-    queued_since: Option<Time>,
+    /// The time of the last turn, and for how much longer the queue of requests had lately been long than short.
+    queued: (Time, Duration),
     /// Until this time the machine counts as having more requests than it can take.
     backlog_until: Time,
     overload_shows_until: Time,
@@ -104,16 +104,20 @@ impl LoadMeter {
 
     /// Takes in the state of the queue of clients' requests, once in each turn.
     pub fn handle_queue(&mut self, queue: RequestQueue, now: Time, limits: &Limits) {
-        self.queued_since = queue.is_long().then(|| self.queued_since.unwrap_or(now));
+        let (standing, (before, excess)) = (limits.balance_window / 2, self.queued);
+        // One stall is no backlog.
+        let turn = (now - before).min(standing / 2);
+        let excess = if queue.is_long() { excess + turn } else { excess.saturating_sub(turn) };
+        self.queued = (now, excess.min(standing));
         if queue.is_full {
             self.overload_shows_until = now + OVERLOAD_SHOWS;
         }
-        if queue.is_full || self.queued_since.is_some_and(|since| now - since >= limits.balance_window) {
+        if queue.is_full || excess > standing {
             self.backlog_until = now + READING_SPAN;
         }
     }
 
-    /// Returns whether the queue has just been full, or has stood for a window. The machine's rate then says what it can serve, and not what it is asked for.
+    /// Returns whether the queue has just been full, or has mostly been long. The machine's rate then says what it can serve, and not what it is asked for.
     pub fn has_backlog(&self, now: Time) -> bool {
         now < self.backlog_until
     }
@@ -221,6 +225,17 @@ mod tests {
             gauge.has_backlog(now)
         };
         assert_eq!([[20; 4], [90, 90, 1, 90]].map(has_backlog), [true, false]);
+    }
+
+    /// Answers leave in batches, and so do the requests that take their places in the clients' windows.
+    #[test]
+    fn a_queue_that_is_short_for_a_moment_now_and_then_is_a_backlog() {
+        let (mut gauge, mut now) = (LoadMeter::default(), Time::ZERO);
+        for delay in [30, 30, 30, 30, 0].repeat(5).into_iter().map(Duration::from_millis) {
+            now = now + Duration::from_millis(10);
+            gauge.handle_queue(RequestQueue { delay, is_full: false }, now, &Limits::default());
+        }
+        assert!(gauge.has_backlog(now));
     }
 
     #[test]

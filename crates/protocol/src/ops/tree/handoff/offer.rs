@@ -27,7 +27,10 @@ pub const READY_LIFE: Duration = Duration::from_millis(250);
 /// No more runs than this are on their way to one receiver, however small they are.
 pub const MOST_IN_TRANSIT: usize = 32;
 
-/// The bytes that each receiver has yet to take. They are those of one run, or else fit into one piece.
+/// Together they may be as large as so many pieces.
+const PIECES_IN_TRANSIT: usize = 4;
+
+/// The bytes that each receiver has yet to take. A run that may need several pieces travels alone, since those are pulled.
 #[derive(Default)]
 pub struct InTransit(BTreeMap<GroupId, usize>);
 
@@ -37,12 +40,15 @@ impl InTransit {
     }
 
     fn has_room(&self, run: &Run, receiver: GroupId, nodes: &Nodes, limits: &Limits) -> bool {
-        self.0.get(&receiver).is_none_or(|ahead| ahead + weight(run, nodes, limits) <= limits.piece_bytes)
+        self.0
+            .get(&receiver)
+            .is_none_or(|ahead| ahead + weight(run, nodes, limits) <= PIECES_IN_TRANSIT * limits.piece_bytes)
     }
 }
 
 fn weight(run: &Run, nodes: &Nodes, limits: &Limits) -> usize {
-    run.bytes_in(nodes).max(limits.piece_bytes.div_ceil(MOST_IN_TRANSIT))
+    let (bytes, all) = (run.bytes_in(nodes), PIECES_IN_TRANSIT * limits.piece_bytes);
+    if bytes > limits.piece_bytes { all } else { bytes.max(all.div_ceil(MOST_IN_TRANSIT)) }
 }
 
 pub struct Offer {
