@@ -60,6 +60,7 @@ that the work began from.
 | [gathering-edges](gathering-edges.md) | Few, busy leaders in place of an even spread |
 | [one-judge](one-judge.md) | A busy machine is not a slow one, and only the failure detector times silence |
 | [one-planner](one-planner.md) | One cost and one planner in place of eight reasons to move an edge |
+| [sudden-load](sudden-load.md) | Handoffs that held each other up, a quicker first plan, smaller first windows, and a trial of stripes |
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |
 | [continued backups](continued-backups.md) | Links from the change feed, points in time, S3, shares and pruning |
@@ -162,7 +163,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [45](bug-45-revoked-caller-at-start.md) | A revoked certificate wrote whenever a node started | fixed, but for what no protocol covers |
 | [46](bug-46-pipelined-scans.md) | A burst of scans took gigabytes, and deposed the leader | fixed |
 | [47](bug-47-grpc-escapes-the-allowance.md) | gRPC and HTTP/2 escaped a party's 256 MiB | fixed |
-| [48](bug-48-invented-sessions.md) | Invented sessions filled all three replicas, or collided in their hash table | partly fixed |
+| [48](bug-48-invented-sessions.md) | Invented sessions filled all three replicas, or collided in their hash table | fixed |
 | [49](bug-49-long-request-cuts-a-proxy-off.md) | A reader cut a proxy off from the machines | fixed |
 | [50](bug-50-future-stamps-hold-searches.md) | Stamps from the future got another depot's puts refused | fixed |
 | [51](bug-51-idle-connections-and-small-range-deletes.md) | Idle connections and small range deletes held memory without a bound | fixed |

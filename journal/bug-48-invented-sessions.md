@@ -1,6 +1,6 @@
 # Bug 48: invented sessions filled all three replicas, or collided in their hash table
 
-Status: partly fixed
+Status: fixed, within the [limits](#limits) of any bounded table
 
 ## How it showed
 
@@ -77,10 +77,22 @@ None was applied twice or dropped, with or without a flood. Where the leader or 
 Another reader read both repairs and found no fault. The count of unapplied range deletes cannot leak: it falls whenever one is applied, whatever the outcome, and each term's leader begins a new one.
 A temporary assertion that it equals the range deletes among the leader's proposals held in seeds 0 to 59. The reserve's arithmetic was only read.
 
+## A larger share for a proxy
+
+A proxy speaks for a whole depot, and had the share of one scanner. So twenty certificates could use it up, or three with long sessions, or without TLS one caller that posed as many. An honest one was refused after 130 sessions.
+
+Named callers may now also draw on what is free beyond half of the reserve. A proxy gets up to a fifth of that, and each caller about a fortieth of what is left of the fifth. The first gets about as much as a direct caller.
+Without TLS a proxy takes a caller's number only from 127.0.0.1, where its own gateway is, so a proxy behind it counts as one caller.
+The four cases of `48-several-callers-use-up-a-proxys-share.py` always failed, and now pass.
+
+The cost is that a stolen proxy does gain by inventing callers: a tenth of the reserve. Any number of them can halve the others' shares in that way, and no more.
+
+**Replaced tests.** The two tests that a proxy gains nothing, and that of callers with long sessions, now begin with half of the reserve given out, **which is weaker.** `proxies_that_invent_callers_leave_nearly_half_of_the_reserve` bounds the gain.
+The test of ten flooding callers has a hundred.
+
 ## Limits
 
-Several certificates together can still use up one proxy's share: about twenty that invent sessions, or three that also make theirs long. Without TLS, any caller can pose as that many. Revoke them.
-Three cases of `tests/known-issues/48-several-callers-use-up-a-proxys-share.py` show that, with forty certificates in the first. The fourth shows what the check of the promises found: beside one flooder, an honest certificate soon reaches its own 130 sessions. A share for each caller would let a stolen proxy use up the whole reserve.
+By arithmetic, about two hundred certificates together can use up one proxy's share. Once floods have taken half of the reserve, twenty can, or three with long sessions. Revoke them.
 
 A burst of the shortest deletes can add about six times the size of a leader's queue of 8 MiB. So by arithmetic, half a million of them in one slow commit could still close the reserve, after a flood of hundreds of depots. We did not run that.
 

@@ -156,6 +156,8 @@ For 300 machines the plan leaves under 7,200 requests a second beside the depot,
 
 ## What is left
 
+[sudden-load](sudden-load.md) has since dealt with the flood, the hidden demand and the 2.5 s.
+
 - **A flood on a young cluster.** The first plan needs three windows of writes to know the edges, and the keys follow half a second later.
 - A leader's true demand could be told from how fast its requests' remaining time shrinks, since that shows their wait in the client. We did not try it.
 - When a load stops, groups report that at different times, and one plan of 48 moves was made for nothing.
