@@ -292,3 +292,16 @@ fn a_surge_on_many_groups_begins_with_small_windows() {
     places.into_iter().for_each(|(group, place)| windows.release(now, flow(group), place, Feedback::Other));
     assert_eq!(windows.room(now, flow(23)).places, 1024);
 }
+
+#[test]
+fn silence_doubles_a_window_only_while_no_other_meets_a_queue() {
+    let room_after = |queued| {
+        let (mut windows, now) = (Windows::default(), Time::ZERO);
+        windows.handle_route(now);
+        let flow = |group| Flow { lane: super::Lane::default(), group: Some(rightlink_tree::GroupId(group)) };
+        let [_, place] = [1, 2].map(|group| windows.occupy(now, flow(group), 1, MEMORY));
+        windows.release(now + queued, flow(2), place, Feedback::Served { queued });
+        1 + windows.room(now + 2 * SILENT_DOUBLING, flow(1)).places
+    };
+    assert_eq!([Duration::ZERO, 3 * QUEUE_TARGET].map(room_after), [4096, 1024]);
+}
