@@ -105,6 +105,11 @@ That seed no longer takes the same course, so `a_backlog_that_lasts_is_refused_a
 Two seeds failed with the first change alone, and took other courses after the second. In sharded seed 54 the roster's group logged entries for ever, which was a fault of shards and is mended.
 In 76002095 a leader with a hung store refused a put while a follower seems to have been overrun. The simulator's check has since come to count such followers.
 
+## Tests
+
+`many_runs_for_one_receiver_…` stalls for 208 ms without the turns. In `a_flood_that_follows_other_work_…` one machine still has every write after a second, without the first two changes to the samples.
+`overload_does_not_feed_itself_on_slow_cores` passes with 10 of the seeds 0 to 11. With 3 and 5, up to 25 handoffs fall into the start of the overload, and the goodput is then 76 and 82% of the peak. That is open.
+
 ## Replaced tests
 
 | Test | Change |
