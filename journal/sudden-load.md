@@ -71,10 +71,11 @@ The generator also queued an operation by a guess at its key, which is mostly wr
 | Or first windows of 128 | 348 | | |
 | Or both; with 256 | 449; 332 | | |
 | Or the first size divided by the windows in use, **kept** | 528 | 1,024 | 1,114, 1,958, 1,589 |
-| With that, no doubling for 0.5 s after any answer tells of a wait of 40 ms, **kept** | | 461, 590 | not run |
+| With that, no doubling for 0.5 s after any answer tells of a wait of 40 ms, **kept** | | 461, 590, **2,671, 2,802** | not run |
 
 First windows of 128 that doubled in 200 ms failed four of the client's tests, such as that of a link which slows to 3 s. The two rules that we kept change little for a client of one leader.
-The quiet runs served 346,000 to 397,000 a second, and were normal 0.4 s after the overload. **The p99 is about at its limit of 500 ms, and not safely under it.**
+The quiet runs served 346,000 to 397,000 a second, and were normal 0.4 s after the overload. The last two runs of the final code served only 135,000, while the computer had a load of 180.
+**The limit of 500 ms is not shown to be met,** and the final code needs a quiet run.
 Even in the steady state the slowest answers take 400 ms, of which the machine reports a quarter. A turn of 2,048 requests is long on a sixth of a core, and a request needs several. Bounding turns by time is the next thing to try.
 
 ## Shards
