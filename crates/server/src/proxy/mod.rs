@@ -33,6 +33,7 @@ use crate::net::naming::Naming;
 use crate::net::{address, listener};
 use crate::runtime::mailbox::{EventLoop, Mailbox, Worker};
 use crate::runtime::notice::Notice;
+use crate::runtime::pacer::Pacer;
 use crate::{ServerError, Stopper, Web};
 
 /// How long a proxy that was told to stop goes on for the requests that are under way.
@@ -75,6 +76,7 @@ pub struct ProxyServer {
     sentry: Option<Sentry>,
     monitor: ProxyMonitor,
     events: EventLoop,
+    pacer: Pacer,
     notices: Mailbox<Notice>,
     /// The instant that the proxy knows as [`Time::ZERO`].
     epoch: Instant,
@@ -144,6 +146,7 @@ impl ProxyServer {
             sentry,
             monitor,
             events,
+            pacer: Pacer::new(1),
             notices,
             epoch,
             due: epoch,
@@ -166,7 +169,13 @@ impl ProxyServer {
         }
     }
 
+    /// A proxy has no sync or round that a wait would hold up. So when requests gather, answers do too, and one turn takes both.
     fn wait(&mut self) {
+        if let Some(remaining) = self.pacer.remaining(Instant::now())
+            && !self.upstream.is_busy()
+        {
+            std::thread::sleep(remaining);
+        }
         let due = self.stop_at.map_or(self.due, |at| at.min(self.due));
         let due = if self.upstream.is_busy() { Instant::now() } else { due };
         self.clients.wait(&mut self.events, Some(due));
@@ -183,6 +192,7 @@ impl ProxyServer {
         self.departed.take_all(&mut departed);
         self.clients.receive(&mut self.requests);
         let taken = self.requests.len();
+        self.pacer.note_read(now, taken, self.clients.connections());
         for (client, mut request) in self.requests.drain(..) {
             // With no certificate to show that it is a proxy, a client from elsewhere must not pose as many callers.
             if self.sentry.is_none()
