@@ -22,6 +22,7 @@ use crate::cluster::identity::witness::Witness;
 use crate::cluster::leader_cache::{LeaderCache, Target};
 use crate::cluster::liveness_reports::LivenessReports;
 use crate::cluster::load::offload::Offload;
+use crate::cluster::load::phases::Phases;
 use crate::cluster::load::session_memory::SessionMemory;
 use crate::cluster::load::{LoadMeter, Loads};
 use crate::cluster::overlay::Overlay;
@@ -99,6 +100,7 @@ pub struct Load {
     pub loads: Loads,
     pub gauge: LoadMeter,
     pub offload: Offload,
+    pub phases: Phases,
     pub throttle: Throttle,
     /// The values of the writes that this machine's leaders have taken on and not answered.
     pub held_by_leaders: HeldBytes,

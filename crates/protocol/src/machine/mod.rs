@@ -182,6 +182,7 @@ impl Machine {
                 loads: Default::default(),
                 gauge: Default::default(),
                 offload: Default::default(),
+                phases: Default::default(),
                 throttle: Default::default(),
                 held_by_leaders: Default::default(),
                 session_memory: Default::default(),
@@ -420,9 +421,20 @@ impl Machine {
             .inspect(|(_, response)| self.env.load.gauge.handle_reply(&response.outcome, now));
         effects
             .extend(replies.map(|(client, response)| Effect::Reply(client, self.intake.annotate(response))));
+        self.env.load.phases.end_poll(&self.env.limits);
         let wake = self.env.wake.min(self.env.peers.next_due());
         self.env.peers.lateness.expect(wake.max(now));
         wake
+    }
+
+    /// Has a busy machine poll for all that need not wait for its long work, and returns whether it did. The caller must then
+    /// carry out the effects, and call [`Machine::poll`] at once.
+    pub fn poll_messages(&mut self, now: Time, effects: &mut Vec<Effect>) -> bool {
+        let is_divided = self.env.load.phases.divide_turn();
+        if is_divided {
+            self.poll(now, effects);
+        }
+        is_divided
     }
 
     /// Polls the parts and delivers what they have for each other, until they have nothing more or the rounds are used up.

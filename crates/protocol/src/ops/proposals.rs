@@ -117,9 +117,10 @@ impl Proposals {
     /// Proposes what has gathered. Commands go on gathering while `window` entries are in flight, so the busier a
     /// group, the larger its batches.
     pub fn flush(&mut self, window: usize, consensus: &mut Consensus, log: &mut Log) {
+        let committed = self.sent.partition_point(|(index, ..)| *index <= consensus.committed());
         while !consensus.is_handing_over()
             && self.unsent.front().is_some_and(|next| {
-                (self.sent.len() < window || next.commands.len() >= self.entry_bytes)
+                (self.sent.len() - committed < window || next.commands.len() >= self.entry_bytes)
                     && log.room.claim(next.commands.len(), Purpose::Writes)
             })
         {

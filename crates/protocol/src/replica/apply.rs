@@ -32,6 +32,7 @@ pub fn committed(
         match payload {
             Payload::Commands(encoded) => {
                 entry(index, &encoded, core, leader.as_deref_mut(), env);
+                env.load.phases.note_applied(encoded.len());
                 bytes += encoded.len();
                 untrimmed_bytes += encoded.len();
             }

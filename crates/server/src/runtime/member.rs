@@ -342,8 +342,24 @@ impl Member {
             self.machine.handle_memory(bytes);
         }
         self.machine.handle_latency(self.readings.take_slowest());
+        if self.machine.poll_messages(self.time(now), &mut self.effects) {
+            self.carry_out_effects(now, clients)?;
+        }
         self.machine.handle_congestion(self.peers.congested());
         let due = self.machine.poll(self.time(now), &mut self.effects);
+        let peers_due = self.carry_out_effects(now, clients)?;
+        self.seeds.iter_mut().for_each(|seeds| seeds.poll(now, &self.machine));
+        self.chronicle.look(now, &self.machine);
+        let machine_due = (due != Time::NEVER).then(|| self.epoch + Duration::from_micros(due.as_micros()));
+        Ok(machine_due.into_iter().chain(peers_due).min())
+    }
+
+    /// Returns when the links to the peers next need attention.
+    fn carry_out_effects(
+        &mut self,
+        now: Instant,
+        clients: &mut Clients,
+    ) -> Result<Option<Instant>, ServerError> {
         self.follow_format(now)?;
         self.node.naming.learn(self.machine.roster().requires_cluster_id());
         let mut effects = self.effects.drain(..);
@@ -369,10 +385,7 @@ impl Member {
             note_stage("answered", client, response.id);
             clients.reply(client, response);
         }
-        self.seeds.iter_mut().for_each(|seeds| seeds.poll(now, &self.machine));
-        self.chronicle.look(now, &self.machine);
-        let machine_due = (due != Time::NEVER).then(|| self.epoch + Duration::from_micros(due.as_micros()));
-        Ok(machine_due.into_iter().chain(peers_due).min())
+        Ok(peers_due)
     }
 
     /// Seals the directory and greets peers anew if the format has risen. That blocks for a few syncs, once in an upgrade.

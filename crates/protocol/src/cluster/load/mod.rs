@@ -7,6 +7,7 @@
 mod fullness;
 pub(crate) mod gauge;
 pub(crate) mod offload;
+pub mod phases;
 pub(crate) mod planner;
 pub(crate) mod session_memory;
 

@@ -10,6 +10,7 @@ use super::read_queue::ReadQueue;
 use crate::base::identity::history::Prefix;
 use crate::base::planted::planted;
 use crate::base::raft::Position;
+use crate::cluster::load::phases::Phase;
 use crate::env::Env;
 use crate::message::query::{Answer, Query};
 use crate::message::replica::{ReplicaMessage, Round};
@@ -71,7 +72,7 @@ impl Proxy {
     /// `leader` is the one that this replica follows, if it is fit to vouch for its term.
     pub fn poll(&mut self, leader: Option<MachineId>, core: &mut Core, env: &mut Env) {
         let timeout = PATIENCE + leader.map_or(Duration::ZERO, |leader| env.peers.slack_with(leader));
-        while let Some(question) = self.oldest() {
+        while let Some(question) = self.oldest().filter(|_| env.load.phases.present() != Phase::Messages) {
             if leader.is_some() && question.is_settled(core) {
                 serve::each_read(self.queue.end_oldest(), core, |query, core| {
                     read(query, &mut self.budget, core, env)
@@ -126,6 +127,7 @@ fn read(query: Query, budget: &mut AnswerBudget, core: &mut Core, env: &mut Env)
     match serve::read(&query, false, &mut core.state, env) {
         Ok(outcome) => {
             env.counters.reads += 1;
+            env.load.phases.note_read();
             budget.spend(&outcome, env);
             env.moments |= Moment::ReadByFollower;
             env.answer(query, Answer::served(outcome, None, core.receipt(env)));
