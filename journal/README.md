@@ -35,6 +35,8 @@ that the work began from.
 | [gateway-threads](gateway-threads.md) | A gRPC connection stays on one thread, which has its own client |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
 | [short-turns](short-turns.md), [more-cores](more-cores.md) | Naps, long turns and pinning, and shards: several protocol threads in one node |
+| [short-turns](short-turns.md), [more-cores](more-cores.md) | Naps, long turns and pinning, and a design for several protocol threads in one node |
+| [machine-thread](machine-thread.md) | Messages before long work, lent rows, and what limits TLS scanners and proxies |
 | [reconnection](reconnection.md) | Why thousands of TLS clients that dialled at once dialled again and again |
 | [tls](tls.md), [damaged-tls-record](damaged-tls-record.md) | What TLS costs, a default that made it collapse, and a record that stopped a node |
 | [client-retries](client-retries.md) | When a client asks a second machine |

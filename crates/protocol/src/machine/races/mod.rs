@@ -17,6 +17,7 @@ mod late_commands;
 mod memory;
 mod mending;
 mod page_stacks;
+mod phases;
 mod reads;
 mod recovery;
 mod set_aside;
