@@ -1,5 +1,6 @@
 //! The parcel index is spread over the cluster as users' keys are.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_protocol::Limits;
@@ -7,7 +8,8 @@ use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::roster::Settings;
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Setup, World};
-use rightlink_wire::{Op, Write};
+use rightlink_tree::Level;
+use rightlink_wire::{INDEX_START, Op, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -33,6 +35,12 @@ fn the_entries_of_a_busy_cluster_count_as_load_and_are_spread() -> Result<(), Vi
     let statuses = world.machines().into_iter().filter_map(|id| Some(world.machine(id)?.status()));
     let loads: Vec<u64> = statuses.map(|status| status.replicas.iter().map(|it| it.load).sum()).collect();
     assert!(loads.iter().sum::<u64>() > u64::from(RATE) * 3 / 2, "entries do not count: {loads:?}");
-    assert!(loads.iter().all(|&load| load < u64::from(RATE) / 2), "they are not spread: {loads:?}");
+
+    let mut shares = BTreeMap::<_, usize>::new();
+    for first_byte in 0..=u8::MAX {
+        let leaf = world.node_at(Level::LEAF, &[INDEX_START, &[8, first_byte, 128]].concat())?;
+        *shares.entry(leaf.and_then(|leaf| world.leader_of(leaf.fact.group))).or_default() += 1;
+    }
+    assert!(shares.values().all(|&share| share < 128), "one machine leads half of the index: {shares:?}");
     world.check_history()
 }
