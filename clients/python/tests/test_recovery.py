@@ -11,6 +11,8 @@ from rightlink import store_pb2 as pb
 
 
 def lose_two_disks_and_recover(cluster: Cluster) -> None:
+    # Group 0 is the roster's, which `status` does not count.
+    every_group = ",".join(map(str, range(cluster.json("status")["groups"] + 1)))
     for node in (0, 1):
         cluster.kill(node)
     for node in (0, 1):
@@ -18,7 +20,7 @@ def lose_two_disks_and_recover(cluster: Cluster) -> None:
         cluster.local("start", "--node", node)
 
     def advice() -> list[str]:
-        return re.findall(r"`rightlink (vouch --accept-loss 0,1,2,3,4,5,6 [^`]*)`", cluster.run("status"))
+        return re.findall(rf"`rightlink (vouch --accept-loss {every_group} [^`]*)`", cluster.run("status"))
 
     until("status gives the command", lambda: cluster.json("status")["nodes_up"] == 3 and advice())
     rightlink(*advice()[0].split(), "--timeout", "60s")
