@@ -80,12 +80,12 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Returns the limits of one of so many shards, which has this `share` of the memory that its buffers would need.
-    pub fn for_shard(self, shards: usize, share: f64) -> Limits {
-        let part = |bytes: usize| (bytes as f64 * share.min(1.0)) as usize;
+    /// Returns the limits of one of so many shards, given the `part` of each buffer that it can afford.
+    pub fn for_shard(self, shards: usize, part: impl Fn(usize) -> usize) -> Limits {
         Limits {
             metadata_bytes: self.metadata_bytes / shards,
             tail_bytes: part(self.tail_bytes),
+            queue_bytes: part(self.queue_bytes),
             checkpoint_bytes: part(self.checkpoint_bytes),
             session_bytes: part(self.session_bytes),
             ..self

@@ -369,7 +369,8 @@ impl Checkpoints {
     /// Returns how far the log may get ahead of the store. That much waits in memory, both now and after a restart,
     /// beside the entries and buffers through which it passes.
     fn backlog_limit(env: &Env) -> usize {
-        env.limits.backlog_bytes.min((env.storage.cache.room() / 3).max(LEAST_BACKLOG_BYTES))
+        let cache = &env.storage.cache;
+        env.limits.backlog_bytes.min((cache.room() / 3).max(cache.buffer_of(LEAST_BACKLOG_BYTES)))
     }
 
     /// A leader should give way before it has to refuse anything.

@@ -143,7 +143,7 @@ impl Searches {
         }
         let budget =
             if guide.env.storage.cache.is_squeezed() { VALUE_BYTES_WHEN_SHORT } else { VALUE_BUDGET_BYTES };
-        let group = newcomer.first_group(guide);
+        let (budget, group) = (guide.env.storage.cache.buffer_of(budget), newcomer.first_group(guide));
         let Owner::Client(client, ..) = newcomer.owner else { return true };
         let party = self.crowds_of.get(&client.party());
         let (of_group, total) = (self.crowds.value_bytes_of(group), self.crowds.value_bytes());

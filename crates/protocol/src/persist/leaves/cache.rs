@@ -73,8 +73,18 @@ impl Cache {
     pub fn divide(&mut self, shards: usize, node: Limits) -> Limits {
         self.shards = shards;
         self.limit = self.limit.min(self.size());
+        node.for_shard(shards, |bytes| self.buffer_of(bytes))
+    }
+
+    /// Returns the size of a buffer that has so many `bytes` in a node of one shard. Buffers shrink as far as this shard's
+    /// overhead, with all that its cache can give up, falls short of such a node's overhead.
+    pub fn buffer_of(&self, bytes: usize) -> usize {
         let most = self.overhead() + self.size() - self.size() / LEAST_SHARE;
-        node.for_shard(shards, most as f64 / OVERHEAD_BYTES as f64)
+        if most >= OVERHEAD_BYTES {
+            bytes
+        } else {
+            (bytes as f64 * most as f64 / OVERHEAD_BYTES as f64) as usize
+        }
     }
 
     fn size(&self) -> usize {
@@ -202,6 +212,18 @@ mod tests {
             (0..400).for_each(|_| cache.admit(GroupId(1), Key::first(), MIB));
             cache.trim(|_, _| None);
             assert_eq!(cache.bytes(), 400 * MIB, "it takes the room back");
+        }
+    }
+
+    #[test]
+    fn shards_divide_the_limit_on_leaves_and_shrink_their_buffers_only_if_the_cache_is_small() {
+        let node = Limits::default();
+        for (size, shards, buffer_mib) in [(0, 1, 32), (1024, 4, 32), (0, 4, 8)] {
+            let mut cache = Cache::new(size * MIB);
+            let whole = cache.metadata(&node).limit_bytes;
+            let limits = cache.divide(shards, node);
+            assert_eq!(cache.metadata(&limits).limit_bytes * shards as u64, whole);
+            assert_eq!(cache.buffer_of(32 * MIB), buffer_mib * MIB);
         }
     }
 
