@@ -72,6 +72,24 @@ The host withheld 83 processor-seconds during those five runs, and the generator
   Now shards get I/O threads only for the cores that their own threads leave, which on 8 cores among three nodes is none. On a busy machine, 4,000 scanners with TLS at 100,000 a second then had a median of 7.1 ms and a p99 of 32 on two shards, against 17 and 303 on one.
 - **Pinning is not built.** It took a fifth off the median on 8 cores, did nothing for the tail, and lost 30% of the peak on 18. Those runs pinned only the protocol threads, from outside.
 
+## Memory
+
+Each shard answers for its own cache and an equal part of all other memory. If its part of the cache is too small to give way to its buffers, those shrink too. These are the peaks of three nodes with `--cache-mb 64`, whose bound is 320 MiB,
+in 12 to 14 s of overload on a busy machine:
+
+| What shrinks | 1 shard | 4 | 8 |
+|---|---|---|---|
+| Log tails, checkpoints and sessions | 249 | 309 | **376** |
+| Also the least backlog of the log, leaders' queues and the values in searches | | 283 | 305 |
+
+The second row served only about half to two thirds as much. Most of that seems to have been the machine: in turns, four shards served 556,000 and 433,000 without the change and 504,000 with it. Under the default number of shards no buffer shrinks.
+The 16 MiB of large values that wait with leaders are still for each shard.
+
+## What is left
+
+- Clients keep a machine's wish for follower reads by its address, so the other shards' replies overwrite that of a busy one.
+- The tail at 900,000 a second was not measured apart from the first second, in which a new cluster serves about half of what is offered.
+
 ## The default
 
 `init` gives three shards for every four cores of a node's share of its host: 2 and 4 in the cases above. On 8 cores, three shards lost 12% against two, since the logs' threads need cores too.
@@ -85,3 +103,8 @@ A tenth of the simulator's seeds run one more cluster, of up to five nodes with 
 `rightlink-torture --shards N` and `processes/shards.rs` cover the threads and the folders.
 
 The simulator found one fault. Further shards asked to become electors, the roster ignored them, and they asked again four times a second for ever. Some hundreds of runs passed all the same, because the log was quiet for long enough between those entries.
+
+### Replaced tests
+
+- After an incident that loses two disks, a cluster with shards now has its operator save unsalvaged replicas, as `status` says to. In seed 8554 another shard of a dead node came back with writes that the recovery had not read. It rightly kept them, and the run demanded that they be gone.
+- The bound on replies between threads is now 64 MiB for a node, where it was 32 MiB for each of up to four I/O threads. Its unit test moved to `dispatch.rs` with that number.

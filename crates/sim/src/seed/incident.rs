@@ -68,6 +68,11 @@ pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Resul
     world.replace_left_behind()?;
     // Even a machine that was given up may come back after all.
     world.heal();
+    if world.setup().shards > 1 && matches!(incident, Incident::TwoDisksLost) {
+        // The other shards of a lost node return with their disks, and keep what the recovery has not read.
+        workload.run_for(Duration::from_secs(3), world)?;
+        world.save_remains()?;
+    }
     Ok(())
 }
 
