@@ -21,6 +21,7 @@ Relays, surveys, news of the roster and a pass of the scrub ask for the usual ti
 ## Figures
 
 On a quiet 32-core EPYC, 1,000 empty nodes used 2.4 cores from the fourth to the ninth second after their start, while 152 leads were still going home. The median node used 0.19% of a core, and sent 8.4 envelopes a second.
+After a bulk load they [went on moving data](crowded-box.md) for longer than we watched.
 
 ## What it costs
 

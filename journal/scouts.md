@@ -28,8 +28,33 @@ A quiet 32-core EPYC, built with 16 code generation units. Six nodes on 12 cores
 |---|---|
 | Before | 46, 41, 36, 51 |
 | After | 17, 24, 26, 24 |
+| `c39fcb38`, after 2 s of load. Time ran out after 18 of 20 | 31, 25, 23, 30, 27, 23, 27, 20, 22, 20, 26, 30, 33, 25, 23, 22, **248**, 25 |
 
 The [517 ms](short-turns.md#the-second-sitting) of an earlier run was the longest stall of the whole run, with no warm-up, and we did not see its like.
+The 248 is unexplained. Two other runs had waits of 155 and 66 ms before their kills.
+
+Twelve nodes had one core for each zone, and their files in memory. Three such clusters ran side by side, each at 70% of the peak that a search had just found. A cell is **one run:** the slowest answer during the fault, and after its end, in ms.
+
+| `c39fcb38`; faults of 5 s; none failed | Scanners, 51,000/s | Pipelined, 280,000/s | Proxies, 184,000/s |
+|---|---|---|---|
+| The busiest leader is killed | 70; 39 | 79; 255 | 69; 97 |
+| Frozen | 310; 189 | 390; 301 | 300; 160 |
+| Cut off | 312; 253 | 617; 93 | 349; 58 |
+| Its zone is killed | 237; 51 | 209; 201 | 85; 220 |
+| Frozen | 476; 146 | 343; 227 | 289; 155 |
+| Cut off | 508; 142 | 334; 321 | 380; 258 |
+
+Each zone's fault had a fresh cluster. **An earlier sitting was much worse.** Its search found higher peaks, and its three faults of 4 s struck one cluster in turn.
+
+| Before the change → after it | Scanners, 56,000/s | Pipelined, 330,000/s | Proxies, 223,000/s |
+|---|---|---|---|
+| The leader is cut off | 2,534; 145 → 371; 173 | 1,221; 857 → 490; 113 | 380; 239 → 278; 408 |
+| A zone is killed | 1,032; 4,521 → 185; 63 | 1,480; 1,606 → 194; **1,316** | 435; 535 → 134; 241 |
+| A zone is cut off | 5,042; 3,657 → **1,312**; 517 | 2,801; 4,934 → **3,096; 4,449** | 979; 887 → **1,261; 4,036** |
+| Failed in the whole run | 301 → none | 10,502 → **96,337** | none → none |
+
+So the loss of a zone at 70% is on the edge. Two thirds of the cores then carry the load, and afterwards also bring the third up to date. In similar runs on a busy computer, they served 70 to 90% of the rate for seconds on end, before and after the zone's return.
+We infer a shortage of cores, and not a wait, but have not shown it. The planner does not know that these nodes share cores, and the copies to a returning zone are the next thing to look at.
 
 ## What failed
 
