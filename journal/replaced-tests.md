@@ -931,3 +931,28 @@ A second reader compared every changed or removed test and judge with its old fo
 | The helper `verify` of the tests of damage | Stricter |
 | `a_check_reports_damage_on_any_replica…` | Slightly weaker. Its relay refuses the digests of runs, and no longer the copies that are read when those differ |
 | Python's lost answer, and the refusal of `s3://` | As strict |
+
+## The changes since `7f1aaccd`
+
+A reader who wrote none of them compared each with its old form, up to `c3876eb1`, and the last two rows before they were merged. None was run for this, and none was made strict again.
+
+| Test or judge | Verdict |
+|---|---|
+| The seeds' judge of `status` | Weaker. With long keys, a refusal for overload passes if *any* machine reports one. It should be a member of the key's group, or the machine that was asked |
+| The probe's excuse for an overrun disk | Weaker. While the leader's disk ails in any way, an overrun follower excuses a refusal too. It still needs long keys |
+| Three tests of proxies in `session_reserve.rs` | Weaker on purpose (bug 48). They now begin with half of the reserve gone. Before that point a proxy does gain by inventing callers, and a new test bounds the gain |
+| `ten_callers_that_flood_through_a_proxy…` | Stricter. There are a hundred |
+| `a_thread_that_is_behind_refuses_only…` | As strict, for a limit that is now 64 MiB for the node and was 32 MiB for each thread |
+| `pages_beyond_one_for_each_leaf_count…` | As strict. It waits 400 ms and not 200, since a quiescent machine ticks every 380 |
+| `a_digest_leaves_out_only_the_pages…` | Stricter. A page with deletions must now give the right digest |
+| `a_writer_that_has_fallen_behind_another…` | Stricter. It also runs without `latest` |
+| The simulator's crashes, losses and incidents | The same with one shard. With several, the ordinary crash takes the whole node, and two empty starts are never paired |
+| The simulator's checks of placement and of the audit trail | New, and so stricter |
+| The simulated disk's background reads | Kinder than the product, in which other reads may overtake them for 250 ms |
+| The frozen list of format 7's types | As strict. The fields of `Records` and `Rows` changed, but both are encoded as their packed bytes |
+| Python's interruptions | Slightly weaker. On Python 3.10 they skip the moments at which a coroutine resumes, and they ignore two kinds of warning |
+| Python's retry budget and forked sessions | As strict |
+| Torture's census, and the audit's searches for files | As strict. They now cover every shard |
+| The turns of the process tests | As strict. Only the scheduling changed |
+| Python's recovery | As strict. It still demands every group, and asks `status` how many there are |
+| `the_entries_of_a_busy_cluster_count_as_load_and_are_spread` | Weaker in one way. It bounded each machine's whole load, and now bounds only its share of the index's keys, to under half. That is what its name says |
