@@ -3,6 +3,8 @@
 **The problem** (bug 71). Thirty days at the brief's rate are 18 million leaves and 500 GB on each machine. A leaf cost about 450 bytes whether it was cached or not: its node, its fact in the parent, its page's place in the
 store's directory, and a row that every start read. With 9.45 million leaves a node had 4,738 MiB and took 51 s to restart. The targets at 18 million, with `--cache-mb 256`, were 512 MiB, 5 s, and no turn over 50 ms.
 
+[A later entry](segments-off-the-thread.md) has newer figures.
+
 ## The options
 
 1. **A directory of leaves on disk.** Each replica pages the rows of cold leaves out, and nothing is rewritten. [The prototype](patches/leaf-directory.patch) builds that directory for 18 million leaves:

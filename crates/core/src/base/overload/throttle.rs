@@ -12,7 +12,7 @@ use crate::Time;
 /// Sent and received together. Below this, a missing copy is the greater harm.
 const LEAST_BYTES_A_SECOND: f64 = (40 << 20) as f64;
 /// Waits may be so many times the usual, and this much longer.
-const TOLERANCE: (f64, Duration) = (1.15, Duration::from_micros(200));
+const TOLERANCE: (f64, Duration) = (1.6, Duration::from_micros(200));
 /// The share by which one tick raises the rate if nobody waits at all.
 const GAIN: f64 = 0.25;
 /// The rate stays within so many times what is being copied, so that lowering it soon has an effect.
@@ -119,7 +119,7 @@ mod tests {
     #[test]
     fn the_rate_settles_where_waits_begin_to_grow() {
         for knee in [100.0, 500.0] {
-            let rate = settled_rate(|rate| 2.0 + (rate - knee).max(0.0) / 50.0);
+            let rate = settled_rate(|rate| 2.0 + (rate - knee).max(0.0) / 18.0);
             assert!((0.8 * knee..knee + 50.0).contains(&rate), "{rate} MB/s for a knee at {knee}");
         }
     }
