@@ -106,6 +106,7 @@ that the work began from.
 | [bugs](bugs.md) | Every bug that was found up to `61b4a9f`. The later ones are [below](#the-numbered-bugs) |
 | [outside-checks](outside-checks.md), [promises-to-60e59e1e](promises-to-60e59e1e.md) | The earlier checks of the promises, from outside |
 | [promises-with-segments](promises-with-segments.md) | The check of segments, lagging watermarks, sorted imports and continued backups |
+| [promises-with-shards](promises-with-shards.md) | The check of shards, scouts, the audit trail and the asyncio client |
 | [promises-in-format-8](promises-in-format-8.md) | The check of quorums, forks, receipts, the upgrade and conditional writes |
 | [final-checks](final-checks.md) | The seeds, the torture and the reproductions, run on the last build |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of the numbered bugs cost |

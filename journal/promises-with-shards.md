@@ -1,0 +1,45 @@
+# Checking the promises with shards, scouts and the audit trail
+
+A checker who wrote none of that code gave [tools/audit](../tools/audit/README.md) the flag `--shards`, which runs any story on nodes of several shards, and seven new stories.
+D132 to D136 are new, and no promise was reworded. [docs/promises.md](../docs/promises.md#verdicts) has the verdicts, and has lost its column of sources.
+The programs were debug builds, with their assertions, on 16 of 32 cores whose load was 40 to 400. So most stories recorded only a few hundred operations a second.
+
+## The runs
+
+| Commit | Shards | Seed | Stories | Operations | Faults | What did not hold |
+|---|---|---|---|---|---|---|
+| `abba72ba` | 1 | 77213 | 12 | 306,949 | 264 | |
+| The same | 3 | 41903 | 40 | 700,489 | 567 | `twins`, `stale-proofs`, `interrupted-init`, `upgrade`, `proxies-tls`, `troubled-fork` |
+| `50cdc405` | 1 | 5113 | 6 new | 122,168 | 132 | The first forms of `trail` and `parcels-in-motion` |
+| The same | 3 | 41903 | 4 | 87,273 | 102 | The first form of `trail` |
+| `73e38de4` with two fixes | 1 | 60611, 5113 | 12 | 499,143 | 223 | `former-shards`, `split-storm` |
+| The same | 3 | 41903 | 22 | 303,047 | 174 | `rolled-back`, `segments` |
+| `cdb40943` with three fixes | 1 | 60611 | 16 | 314,289 | 389 | |
+| The same | 4 | 88651 | 20 | 400,918 | 358 | |
+| `e14c15c3` | 1 | 23977 | 18 | 480,523 | 390 | `one-fault` |
+| The same | 2 | 35419 | 14 | 308,632 | 302 | `segments` |
+
+Stories about shards name their own number. `tools/rolling-upgrade` from `53923e61` passed twice, at `73e38de4` without TLS and at `e14c15c3` with it, with one shard a node.
+The stories `upgrade` and `upgrade-tls` did the same with `--shards`, which takes effect when they finalize.
+
+## What was found
+
+None of these lost a write.
+
+1. **A replaced node exited with 2 once for each of its shards,** although its message says that one more start catches up (`twins`, `stale-proofs`). A fenced machine weakens its own mark, so that its next start asks before it takes part.
+   The other shards ended with their marks whole, and the next start was fenced in one of those. Now such a node removes all its marks, as a reboot would. Having each shard log a weaker mark would do as well, but needs an order and a wait for every disk.
+2. **`init` did not finish within ten seconds on a disk whose syncs take up to 300 ms** (`interrupted-init`), since a node wrote its shards' drafts one after another. They are now written side by side, and the unchanged story finishes. It is the only test of that.
+3. **A shard's folder from before a drain wedged the node** (`former-shards`). After a drain and a new join, the folder has the right address and cluster, but a former machine's number. It took the real shard's place, and `status` said that the running node did not answer.
+   The start now ends with 2, and names the older folder.
+4. **Open: a client that saw a lost write is served the older value once the range has moved** (`rolled-back`, in 3 runs of 9 with three shards). All three machines had gone back to images, so this is part of bug 5.
+   We first suspected that a shard dropped receipts when it forwarded. But `locate` showed the key in another group in just the runs that failed, and only a group checks its own receipts. `known-05-range-leaves-a-rolled-back-group.txt` shows it without shards, and passes without its move.
+   A client could ask the former group of a range about its receipt before it uses the new one. That costs a request for each move, and was not built.
+
+## Failures that we put down to the box or the story
+
+- `upgrade`, `proxies-tls` and `split-storm` each had requests that waited five to eight seconds, at a load of 100 to 200. Each held when it was run once more with its seed, on a later commit. That suggests starvation, and does not prove it.
+- In `one-fault` at `e14c15c3`, one put waited 5.5 s while a leader was frozen, and others over two seconds, at a load of over 75. We did not find out why.
+- `troubled-fork` once cut the power before a group had replaced the member that the fork left behind. The group then waited for a `vouch`, as the fault model says, which the story does not give. The story is unchanged.
+- `segments` stops with shards, having sealed 27 and 32 segments of the 40 that it needs. In a third run, without that demand, it sealed 80 and held. A quarter of the records had gone to a second group there, which probably explains the shortfall.
+- `trail` first expected a proxy's name in entries that had none. Its proxy lacked `+erase`, so the command had called the machines directly, as the manual says.
+- `parcels-in-motion` first tried to move the index by killing a member of its group, at up to 25,000 inserts a second. Nothing moved, so it now offers 60,000 and drains the index's leaders. Its four probes always found one group between them, so it shows entries that move, and not that they were spread.
