@@ -1,6 +1,6 @@
 # A reading of shards, lent rows, layouts, quiescence and the audit trail
 
-Someone who wrote none of it read the changes from `7f1aaccd` to `c3876eb1`, looking for lost data, wrong answers, hangs and races between threads.
+Someone who wrote none of it read the changes from `7f1aaccd` to `c4fff81e`, looking for lost data, wrong answers, hangs and races between threads.
 **It was a reading only. No suspicion below was put to a test,** so none has a bug's number, and "held" means only that the code has an answer to the question.
 
 Not read: the Python and Go clients, packaging, the console, the census, most commands of the CLI, and most of the planner and balancer.
@@ -38,6 +38,7 @@ The remedy is one store of receipts for all the threads. A test would write on o
 | Can a checkpoint name a page that is not stored? | A laid-out page is named only once stored, and a copied one goes with the same write at the latest |
 | Can a direct write's padding damage a neighbour? | Each write begins at a sector, and no older page shares its last one |
 | Can lent rows change? | A write copies a leaf that is shared |
+| Can a divided turn answer too early? | Its first poll only leaves out applying and reading. The conditions for an answer are unchanged |
 | Does quiescence make a read stale? | The slowed clock times elections and failure detection. Reads rest on a round of the quorum |
 | Can a writer of a backup miss a prune? | The prune is announced before anything is removed, and the writer looks after it has made its link |
 | Can a client name another author? | With TLS, only a proxy or a machine is believed, and its own name is kept beside the claim |

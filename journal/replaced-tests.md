@@ -934,7 +934,7 @@ A second reader compared every changed or removed test and judge with its old fo
 
 ## The changes since `7f1aaccd`
 
-A reader who wrote none of them compared each with its old form, up to `c3876eb1`, and the last two rows before they were merged. None was run for this, and none was made strict again.
+A reader who wrote none of them compared each with its old form, up to `c4fff81e`. None was run for this, and none was made strict again.
 
 | Test or judge | Verdict |
 |---|---|
@@ -956,3 +956,4 @@ A reader who wrote none of them compared each with its old form, up to `c3876eb1
 | The turns of the process tests | As strict. Only the scheduling changed |
 | Python's recovery | As strict. It still demands every group, and asks `status` how many there are |
 | `the_entries_of_a_busy_cluster_count_as_load_and_are_spread` | Weaker in one way. It bounded each machine's whole load, and now bounds only its share of the index's keys, to under half. That is what its name says |
+| The incident of two lost disks, with several shards (seed 8554) | Slightly weaker. The test now saves the unsalvaged replicas that the node's other shards bring back, as an operator would have to |
