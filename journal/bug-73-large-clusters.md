@@ -26,6 +26,8 @@ We cannot say that this was the only cause in the large runs, which we have not 
 
 ## What is left
 
+[Later runs on separate machines](peak-on-separate-machines.md) traced refusals at full load to hosts with steal time. The rest of this part is from before them.
+
 We tried to show the second and third in the simulator, and at first **could not**.
 
 - **First lookups.** A sixth of the machines were emptied, and 3 s later 600 old keys were looked up through them. None failed on 60, 120 or 300 machines: after a light load, on too few cores, or with syncs of a second.

@@ -57,7 +57,7 @@ Each of these runs offered 1,500,000 a second for 6 or 8 s, **of which none was 
 So **the peak was served without a refusal in one run of three** of the present design. Where we counted them by depot, nine in ten failures or more were the busiest one's.
 
 - **The price of a full spot lost.** The planner moved the busiest depot three times in 20 s. We priced such a move higher, and counted more work for its followers ([the patch](patches/price-of-a-full-spot.patch)). The depot moved as often, and the patch's test passes without it.
-- **False edges.** A log of the plans showed why. Requests that clients have held back arrive behind the edge, and made up to 20 spots of one group. Those were moved up to three times a second. They now stay while their machine has a backlog, if their depot has most of the group's requests.
+- **False edges.** A log of the plans showed why. Requests that clients have held back arrive behind the edge, and turned its two spots into 13. Those were moved up to three times a second. They now stay while their machine has a backlog, if their depot has most of the group's requests.
   The one pair of runs above is all the evidence for that. Its only test is of how such spots are told from others.
 - **What to try next** is to give that depot more than one group, or to make its reads cheaper. Ten percent to spare is less than these hosts lose to their neighbours.
 
