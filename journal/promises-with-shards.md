@@ -18,8 +18,12 @@ The programs were debug builds, with their assertions, on 16 of 32 cores whose l
 | The same | 4 | 88651 | 20 | 400,918 | 358 | |
 | `e14c15c3` | 1 | 23977 | 18 | 480,523 | 390 | `one-fault` |
 | The same | 2 | 35419 | 14 | 308,632 | 302 | `segments` |
+| `dd498552` | 1 | 23977 | 5 | 224,410 | 124 | |
+| The same | 3 | 64007 | 4 | 109,447 | 129 | |
+| `3c6677f3` | 1 | 71933 | 4 | 131,278 | 91 | |
+| The same | 3 | 71933 | 4 | 129,859 | 114 | |
 
-Stories about shards name their own number. `tools/rolling-upgrade` from `53923e61` passed twice, at `73e38de4` without TLS and at `e14c15c3` with it, with one shard a node.
+Stories about shards name their own number. In the last three rows `chaos` ran for 80 s, not 130, and the box was quieter. `tools/rolling-upgrade` from `53923e61` passed twice, at `73e38de4` without TLS and at `e14c15c3` with it, with one shard a node.
 The stories `upgrade` and `upgrade-tls` did the same with `--shards`, which takes effect when they finalize.
 
 ## What was found
@@ -38,7 +42,7 @@ None of these lost a write.
 ## Failures that we put down to the box or the story
 
 - `upgrade`, `proxies-tls` and `split-storm` each had requests that waited five to eight seconds, at a load of 100 to 200. Each held when it was run once more with its seed, on a later commit. That suggests starvation, and does not prove it.
-- In `one-fault` at `e14c15c3`, one put waited 5.5 s while a leader was frozen, and others over two seconds, at a load of over 75. We did not find out why.
+- In `one-fault` at `e14c15c3`, one put waited 5.5 s while a leader was frozen, and others over two seconds, at a load of over 75. We did not find out why. It held with the same seed at `dd498552`, on a quieter box.
 - `troubled-fork` once cut the power before a group had replaced the member that the fork left behind. The group then waited for a `vouch`, as the fault model says, which the story does not give. The story is unchanged.
 - `segments` stops with shards, having sealed 27 and 32 segments of the 40 that it needs. In a third run, without that demand, it sealed 80 and held. A quarter of the records had gone to a second group there, which probably explains the shortfall.
 - `trail` first expected a proxy's name in entries that had none. Its proxy lacked `+erase`, so the command had called the machines directly, as the manual says.
