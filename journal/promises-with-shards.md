@@ -47,3 +47,16 @@ None of these lost a write.
 - `segments` stops with shards, having sealed 27 and 32 segments of the 40 that it needs. In a third run, without that demand, it sealed 80 and held. A quarter of the records had gone to a second group there, which probably explains the shortfall.
 - `trail` first expected a proxy's name in entries that had none. Its proxy lacked `+erase`, so the command had called the machines directly, as the manual says.
 - `parcels-in-motion` first tried to move the index by killing a member of its group, at up to 25,000 inserts a second. Nothing moved, so it now offers 60,000 and drains the index's leaders. Its four probes always found one group between them, so it shows entries that move, and not that they were spread.
+
+## The process tests with three shards
+
+The tests in `crates/cli/tests/processes` run with one shard a node. They were run once with `RIGHTLINK_SHARDS=3`, at `cdb40943` and on an overloaded computer. Of 267, 19 failed and at least two had not ended after ten minutes.
+Two of the 19 passed after the mends above. Most of the others count groups, folders or watermarks, or rewrite addresses, as they are with one shard. Two are unexplained:
+`cold_data_spreads_in_long_extents_and_the_index_follows` did not end, and `an_identity_that_holds_every_connection_it_can_leaves_room_for_others` was answered without TLS.
+
+Python's tests use the default number of shards. Their test of a recovery listed groups 0 to 6, and now lists as many as the cluster has.
+
+## Open: seed 97000325
+
+It was the one failure in 500 new seeds at `dd498552`, and gave no wrong answer. Two machines of seven lose their disks, one of them during its drain. Group 6 then has two replicas of three and elects nobody for 50 s.
+`status` advises accepting the loss of group 3 alone, and that command refuses, saying to name group 6 too. Why that group elects nobody has not been traced.

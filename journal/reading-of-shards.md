@@ -10,9 +10,9 @@ Not read: the Python and Go clients, packaging, the console, the census, most co
 Each [gateway thread](gateway-threads.md) has a client of its own, and a client's router owns its receipts. So a machine no longer keeps one set of receipts for
 all its gRPC callers. A caller that sends none, and whose next connection falls to another thread, is not protected by the receipt of its earlier write.
 That matters only if the group has gone back to images and no witness knows better (bug 5). The Python client keeps its own receipts, and a proxy passes all its
-threads' calls through one router. `docs/grpc.md` now says what is true.
+threads' calls through one router.
 
-The remedy is one store of receipts for all the threads. A test would write on one connection, restore every image, and read on eight others.
+The threads have since been given one store of receipts, and the old sentence is back. Only that store has a test. None writes on one connection and reads on others after a rollback.
 
 ## Suspicions, most likely first
 

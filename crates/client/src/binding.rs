@@ -12,6 +12,7 @@ use std::{fmt, io};
 use futures_util::{StreamExt, stream};
 use rightlink_access::Credentials;
 use rightlink_core::ClusterId;
+use rightlink_core::client::SharedReceipts;
 use rightlink_wire::{Address, Hello};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
@@ -50,6 +51,8 @@ pub struct Binding {
     /// The result of [`Binding::compare`], which runs only once.
     comparison: Arc<OnceCell<Result<(), Error>>>,
     host: Option<Arc<dyn Host>>,
+    /// Those of all the clients inside a host, which serve its callers as one.
+    receipts: Option<Arc<SharedReceipts>>,
 }
 
 /// A machine or a proxy inside whose process a client runs.
@@ -80,7 +83,12 @@ impl Binding {
     /// Has every client with this binding reach `host` without the network.
     #[doc(hidden)]
     pub fn inside(self, host: Arc<dyn Host>) -> Binding {
-        Binding { host: Some(host), ..self }
+        Binding { host: Some(host), receipts: Some(Arc::default()), ..self }
+    }
+
+    /// Returns the receipts for a new client.
+    pub(crate) fn receipts(&self) -> SharedReceipts {
+        self.receipts.as_deref().cloned().unwrap_or_default()
     }
 
     pub(crate) fn connect_within_process(&self, address: &str) -> Option<io::Result<TcpStream>> {

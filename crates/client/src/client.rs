@@ -86,7 +86,7 @@ impl Client {
         let addresses = address.hosts;
         binding.compare(&addresses, timeout, tls.as_ref()).await?;
         let seed = getrandom::u64().expect("the operating system has a source of randomness");
-        let router = Router::new(seed, &addresses);
+        let router = Router::new(seed, &addresses).sharing(binding.receipts());
         let (calls, inbox) = mpsc::unbounded_channel();
         tokio::spawn(Driver::new(router, inbox, binding.clone(), tls.clone()).run());
         let lane = new_lane(max_in_flight);

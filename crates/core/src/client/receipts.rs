@@ -7,6 +7,9 @@
 //! with a new hash although the receipt of its group was not presented. Such a read is made again, with the receipt. Such a
 //! write has been made, so both receipts are kept and presented until the group has accepted the older.
 
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+
 use indexmap::IndexMap;
 use rightlink_tree::GroupId;
 use rightlink_wire::{Receipt, Seen};
@@ -20,9 +23,44 @@ const MAX_GROUPS: usize = 4096;
 /// How many receipts of earlier leaders are kept for one group.
 const MAX_UNCHECKED: usize = 2;
 
+/// A connection, after the number of its router among those that share their receipts.
+type Source = (u32, ConnectionId);
+
+/// One router's handle on its receipts. A clone is for another router, which then presents what this one has seen.
+#[derive(Default)]
+pub struct SharedReceipts {
+    all: Arc<Mutex<Receipts>>,
+    router: u32,
+}
+
+impl SharedReceipts {
+    pub(super) fn lock(&self) -> MutexGuard<'_, Receipts> {
+        self.all.lock().expect("nothing panics while it holds the lock")
+    }
+
+    pub(super) fn source(&self, connection: ConnectionId) -> Source {
+        (self.router, connection)
+    }
+}
+
+impl Clone for SharedReceipts {
+    fn clone(&self) -> SharedReceipts {
+        let mut all = self.lock();
+        all.last_router += 1;
+        SharedReceipts { all: self.all.clone(), router: all.last_router }
+    }
+}
+
+impl fmt::Debug for SharedReceipts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("SharedReceipts").finish_non_exhaustive()
+    }
+}
+
 /// The latest receipt of each group, and the highest recovery number.
 #[derive(Default)]
-pub struct Receipts {
+pub(super) struct Receipts {
+    last_router: u32,
     groups: IndexMap<GroupId, Held, FxBuildHasher>,
     /// The group that answered last. It is the best guess for a request that has no route.
     last_group: Option<GroupId>,
@@ -35,7 +73,7 @@ struct Held {
     /// Receipts with other hashes, which the group has yet to accept. The oldest is first.
     unchecked: Vec<Receipt>,
     /// The last connections that gave the latest hash without asking another machine: a leader's and a follower's.
-    given_on: [Option<ConnectionId>; 2],
+    given_on: [Option<Source>; 2],
     /// The count of the client's answers when this group last gave one.
     answered_at: u64,
 }
@@ -44,7 +82,7 @@ impl Receipts {
     /// Returns what to present on `connection` with a request that `group` is expected to serve. A proxy's or a
     /// gateway's caller may have `passed` more, which is never kept, so that it can refuse only that caller's requests.
     #[inline]
-    pub fn present(&self, group: Option<GroupId>, connection: ConnectionId, passed: Option<&Seen>) -> Seen {
+    pub fn present(&self, group: Option<GroupId>, connection: Source, passed: Option<&Seen>) -> Seen {
         let held = group.or(self.last_group).and_then(|group| self.groups.get(&group));
         let due = held.filter(|held| !held.given_on.contains(&Some(connection)));
         let mut seen = passed.cloned().unwrap_or_default();
@@ -74,7 +112,7 @@ impl Receipts {
     /// Keeps the receipt of an answer to a request that had `presented` these. `source` is the connection on which it
     /// came, unless the machine there had to ask another.
     #[inline]
-    pub fn keep(&mut self, receipt: Receipt, presented: &Seen, source: Option<ConnectionId>) {
+    pub fn keep(&mut self, receipt: Receipt, presented: &Seen, source: Option<Source>) {
         self.answers += 1;
         self.recovery = self.recovery.max(receipt.recovery);
         self.last_group = Some(receipt.group);
@@ -130,13 +168,23 @@ mod tests {
 
     const GROUP: GroupId = GroupId(1);
 
-    fn connections() -> [ConnectionId; 2] {
+    fn connections() -> [Source; 2] {
         let mut all = Connections::new(fastrand::Rng::with_seed(0));
-        ["a", "b"].map(|address| all.introduce(&address.into())).map(|peer| all.id(peer))
+        ["a", "b"].map(|address| all.introduce(&address.into())).map(|peer| (0, all.id(peer)))
     }
 
     fn receipt(hash: u64, index: u64) -> Receipt {
         Receipt { group: GROUP, index, hash, recovery: 0 }
+    }
+
+    #[test]
+    fn a_router_presents_what_another_has_seen_although_their_connections_have_one_number() {
+        let (one, [(_, connection), _]) = (SharedReceipts::default(), connections());
+        let other = one.clone();
+        one.lock().keep(receipt(7, 20), &Seen::default(), Some(one.source(connection)));
+        assert!(one.lock().present(Some(GROUP), one.source(connection), None).is_empty());
+        let presented = other.lock().present(Some(GROUP), other.source(connection), None);
+        assert_eq!(presented.receipts(), [receipt(7, 20)]);
     }
 
     #[test]

@@ -169,13 +169,14 @@ impl<T> Router<T> {
         operation.root_restarts = operation.root_restarts.saturating_add(response.root_restarts);
         if let Some(receipt) = response.receipt {
             let may_repeat = !matches!(operation.op, Op::Write { .. });
-            if may_repeat && self.receipts.doubt(&receipt, &attempt.seen) {
+            if may_repeat && self.receipts.lock().doubt(&receipt, &attempt.seen) {
                 operation.doubted = Some(receipt.group);
                 operation.release();
                 return self.advance(now, slot);
             }
-            let source = (response.forwards == 0).then(|| self.connections.id(attempt.peer));
-            self.receipts.keep(receipt, &attempt.seen, source);
+            let source =
+                (response.forwards == 0).then(|| self.receipts.source(self.connections.id(attempt.peer)));
+            self.receipts.lock().keep(receipt, &attempt.seen, source);
         }
         let mut failure = match response.outcome {
             Outcome::Failed(failure) => failure,

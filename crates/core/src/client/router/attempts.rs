@@ -184,7 +184,8 @@ impl<T> Router<T> {
             Purpose::Caller(tag) => (self.seen_by)(tag),
             Purpose::Probe(_) => None,
         };
-        let seen = self.receipts.present(operation.doubted.or(group), connection, passed);
+        let source = self.receipts.source(connection);
+        let seen = self.receipts.lock().present(operation.doubted.or(group), source, passed);
         let attempt = Attempt {
             request,
             peer,

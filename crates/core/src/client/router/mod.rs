@@ -17,7 +17,7 @@ use super::detours::Detours;
 use super::flow::{Admission, Call, Lane};
 use super::operation::{Operation, Purpose};
 use super::probing::Probe;
-use super::receipts::Receipts;
+use super::receipts::SharedReceipts;
 use super::retry_queue::RetryQueue;
 use super::routes::Routes;
 use super::session::Session;
@@ -37,7 +37,7 @@ pub struct Router<T> {
     pub(super) probes: BTreeSet<Probe>,
     detours: Detours,
     session: Session,
-    receipts: Receipts,
+    receipts: SharedReceipts,
     budget: RetryBudget,
     /// The operations whose appointments wait for [`Event::Budget`].
     retries: RetryQueue,
@@ -81,7 +81,7 @@ impl<T> Router<T> {
             connections,
             routes: Routes::default(),
             session: Session::new(SessionId(rng.u64(..))),
-            receipts: Receipts::default(),
+            receipts: SharedReceipts::default(),
             probes: BTreeSet::new(),
             detours: Detours::default(),
             budget: RetryBudget::new(),
@@ -100,6 +100,11 @@ impl<T> Router<T> {
             clock_sample: None,
             not_after_of: None,
         }
+    }
+
+    /// Keeps its receipts together with those of other routers.
+    pub fn sharing(self, receipts: SharedReceipts) -> Router<T> {
+        Router { receipts, ..self }
     }
 
     /// Asks this of an operation's tag before every attempt, and gives up if it holds. Whoever passes on others' requests
