@@ -72,6 +72,24 @@ The host withheld 83 processor-seconds during those five runs, and the generator
   Now shards get I/O threads only for the cores that their own threads leave, which on 8 cores among three nodes is none. On a busy machine, 4,000 scanners with TLS at 100,000 a second then had a median of 7.1 ms and a p99 of 32 on two shards, against 17 and 303 on one.
 - **Pinning is not built.** It took a fifth off the median on 8 cores, did nothing for the tail, and lost 30% of the peak on 18. Those runs pinned only the protocol threads, from outside.
 
+### A second sitting
+
+This was at `708c557a`, with I/O threads only for spare cores, and otherwise as above. Runs took 8 s, and those at 900,000 took 20 s. Each figure is one run. No answer was wrong.
+
+| Cores, offered | `53923e61`, offered 1,100,000 | One shard | The default: 2 on 8 cores, 4 on 18 | Three shards |
+|---|---|---|---|---|
+| 8, 1,700,000: thousands served | 784, 847 | 1,181 | 1,259, 1,287 | |
+| 18, 2,200,000: thousands served | 763, 843 | | 1,744, 1,726 | **1,875** |
+| 8, 500,000: median; p99, ms | | 2.4; 5.8 | 2.3; 9.0 | |
+| 8, 900,000: median; p99 of each 10 s | | 6.8; 340, 20 | 4.3; 159, **1,098** | |
+| 8, 100,000 from 9,000 scanners with TLS | | 3.7; 50 | 3.8; 71 | |
+| 8, 150,000 from those | | 4.9; 103 | 6.9; 897 | |
+| 18, 850,000 on one depot | | 3.4; 11, at 7.7 µs | 4.4; 112, at 14.5 µs | |
+
+**The default is too high.** One shard had become faster since the first sitting, so two now gain only 8% at the peak on 8 cores, and have worse tails under every load but the first 10 s at 900,000. On 18 cores, three beat four.
+[A patch](patches/a-shard-for-two-cores.patch) gives one shard for every two cores, which is 1 and 3 here. It has not been compiled. The stall of a second in the later half of the run at 900,000 is not explained.
+The nodes had reached 1,214 MiB by then, which is where the cache must give way, so look there first.
+
 ## Memory
 
 Each shard answers for its own cache and an equal part of all other memory. If its part of the cache is too small to give way to its buffers, those shrink too. These are the peaks of three nodes with `--cache-mb 64`, whose bound is 320 MiB,
@@ -88,7 +106,6 @@ The 16 MiB of large values that wait with leaders are still for each shard.
 ## What is left
 
 - Clients keep a machine's wish for follower reads by its address, so the other shards' replies overwrite that of a busy one.
-- The tail at 900,000 a second was not measured apart from the first second, in which a new cluster serves about half of what is offered.
 
 ## The default
 
