@@ -87,7 +87,7 @@ This was at `708c557a`, with I/O threads only for spare cores, and otherwise as 
 | 18, 850,000 on one depot | | 3.4; 11, at 7.7 µs | 4.4; 112, at 14.5 µs | |
 
 **The default is too high.** One shard had become faster since the first sitting, so two now gain only 8% at the peak on 8 cores, and have worse tails under every load but the first 10 s at 900,000. On 18 cores, three beat four.
-[A patch](patches/a-shard-for-two-cores.patch) gives one shard for every two cores, which is 1 and 3 here. It has not been compiled. The stall of a second in the later half of the run at 900,000 is not explained.
+So the default is now one shard for every two cores, which is 1 and 3 here. The stall of a second in the later half of the run at 900,000 is not explained.
 The nodes had reached 1,214 MiB by then, which is where the cache must give way, so look there first.
 
 ## Memory
@@ -109,7 +109,7 @@ The 16 MiB of large values that wait with leaders are still for each shard.
 
 ## The default
 
-`init` gives three shards for every four cores of a node's share of its host: 2 and 4 in the cases above. On 8 cores, three shards lost 12% against two, since the logs' threads need cores too.
+`init` gives one shard for every two cores of a node's share of its host. In the sittings above it gave three for every four, which is 2 and 4. On 8 cores, three shards lost 12% against two, since the logs' threads need cores too.
 Each needs 256 MiB of the cache, so the small nodes of tests keep one. A cluster gets at most 32 in all, so 17 nodes or more have one each. That bound is reasoned and not measured: the busiest depot limits a cluster to about six times what one group serves.
 
 The repository's tests set `RIGHTLINK_SHARDS=1`, so that they do not depend on the computer's cores.

@@ -29,7 +29,7 @@ impl ShardOffer {
         founders.iter().for_each(|(founder, _)| *nodes_on.entry(host_of(&founder.address)).or_default() += 1);
         let affordable =
             founders.iter().filter(|(_, offer)| offer.wanted.is_none()).map(|(founder, offer)| {
-                let by_cores = offer.cores as usize * 3 / 4 / nodes_on[&host_of(&founder.address)];
+                let by_cores = offer.cores as usize / 2 / nodes_on[&host_of(&founder.address)];
                 by_cores.min((offer.cache_mb / CACHE_MB_A_SHARD) as usize)
             });
         let usual = affordable.fold(MOST_SHARDS_IN_ALL / founders.len().max(1), usize::min);
@@ -55,7 +55,8 @@ mod tests {
     #[test]
     fn only_few_nodes_with_cores_and_memory_to_spare_get_several_shards_unasked() {
         let offer = |cores, cache_mb| move |_| ShardOffer { wanted: None, cores, cache_mb };
-        assert_eq!(shards(1, 3, offer(8, 1024)), [2; 3]);
+        assert_eq!(shards(1, 3, offer(8, 1024)), [1; 3]);
+        assert_eq!(shards(1, 3, offer(18, 1024)), [3; 3]);
         assert_eq!(shards(3, 3, offer(8, 1024)), [4; 3]);
         assert_eq!(shards(3, 3, offer(32, 64)), [1; 3]);
         assert_eq!(shards(1, 15, offer(32, 1024)), [1; 15]);
@@ -67,6 +68,6 @@ mod tests {
         let offers = [(Some(7), 1), (None, 4), (None, 64)];
         let offer =
             |node: usize| ShardOffer { wanted: offers[node].0, cores: offers[node].1, cache_mb: 4096 };
-        assert_eq!(shards(3, 3, offer), [7, 3, 3]);
+        assert_eq!(shards(3, 3, offer), [7, 2, 2]);
     }
 }
