@@ -4,7 +4,7 @@
 1.2 ms longer, and the p99 at 700,000 a second was 22 to 942 ms. The worst stalls were 80 ms after a kill, 311 ms after a freeze and 552 ms after a silent cut.
 
 300 nodes that held 4 billion records served 500,000 operations a second from 9,000 scanners for ten minutes, with TLS and through proxies. The median was 7.4 ms and the p99 32 ms,
-on a network whose round trip is 1.7 ms, and 0.012% were refused. That was one run, with values of 16 bytes. [docs/performance.md](../docs/performance.md#three-hundred-nodes) has that run and the worse ones, and [the journal](many-light-nodes.md) has many nodes on one box, and overload.
+on a network whose round trip is 1.7 ms, and 0.012% were refused. That was one run, with values of 16 bytes. [A section below](#three-hundred-nodes) has that run and the worse ones, and [the journal](many-light-nodes.md) has many nodes on one box, and overload.
 
 The rest of this section is of three nodes. Measured on a 32-core AMD EPYC virtual machine that ran nothing else. Three replicas share 8 cores and one disk, and
 syncs are real. The load is open loop: 30% inserts, 50% lookups and 20% short scans over 200 depots, with every answer
@@ -239,3 +239,27 @@ Pipelined clients, ten equally busy depots for each machine, 12 s at each rate, 
 The more machines a client speaks to, the smaller its batches, and here a packet is dear. At their peak, three machines each received 7,000 packets a second, and thirty 40,000.
 **Beyond its peak a large cluster serves less**: 44 machines fell to 1.4 million, at 1.7 hops a request. In the earlier run, with generators on machines of their own and each
 node held to one core, 3, 6 and 11 machines served 641,000, 1,245,000 and 1,941,000, which is 97% and 83% of linear. We extrapolated from that to 5 million on 40 machines, and were wrong.
+
+## Three hundred nodes
+
+300 nodes held 4 billion records and served 9,000 scanners, with TLS and default settings. They ran on 78 virtual machines of four cores, three or four to each, in three zones.
+Values had 16 bytes. Every one of those hosts, and one more, also ran a load generator and a [proxy](../docs/proxies.md). All traffic went through a tunnel that uses the host's own cores.
+Under load a round trip took 1.7 ms at the median and 7 to 12 ms at the 99th percentile, and some hosts had up to 1.8 of their cores withheld. **Each figure is of one run,** and the rows are of two builds. No answer was wrong, but `check` was not run afterwards.
+[The journal](three-hundred-nodes.md) has every run and its commit.
+
+| Load | Served a second | Failed | Median, ms | p99, ms | Hops | Handoffs a second |
+|---|---|---|---|---|---|---|
+| Bulk load of 4 billion records | 14.4 million | 0 | | | | |
+| A bare echo on 17 hosts, 500,000 offered for 10 s | 499,204 | 0 | 2.9 | 22 | | |
+| Through proxies, 500,000 for 10 minutes | 499,937 | 0.012% | 7.4 | 32 | 1.00 | 5.2, or 1.4 once the bulk load's backlog had cleared |
+| Each scanner with its own connections, 250,000 for 10 minutes | 249,823 | 0.067% | 11 | 2,228 | 1.08 | 1.1 |
+| 79 pipelined clients, 5 million for 10 s | 1,469,773 | the rest, refused | | | 1.04 | 24 |
+
+Before right edges were [gathered](gathering-edges.md) and clients [probed](probing.md), an outside review got 100,000 a second from 300 nodes on 40 hosts of eight cores, without TLS, and the cluster collapsed at twice that.
+
+**What still falls short:**
+
+- **Some requests are refused.** A scanner sends one request at a time, and at 500,000 a second it has 18 ms for each. A depot whose mean latency stays above that falls behind, and its scanners refuse what they cannot send.
+  We saw it in the first seconds of a load, and in later spells whose cause we did not find. The p99 of 54 of the 60 ten-second windows through proxies was under 50 ms, and that of two was over 600. Two shorter runs at the same rate on the later build were much worse, with a p99 of 1.5 s, and we do not know why.
+- **Without proxies, the p99 is seconds.** We infer that the busiest depot fills one host's network: only 14 of the 79 generators had failures, which is about that depot's share of them. Its edge cannot be divided, and a leader sends readers to its followers only when its *processor* is saturated.
+- **A failure at this load costs requests.** In a run that was already failing about 100 a second, the host with the busiest edge lost power, and 99,000 failed over the next 25 s. When another such host was destroyed, 140,000 failed within 3 s.
