@@ -35,10 +35,11 @@ These are thousands of records a second from `tools/measure-bulk`: 3 million rec
 |---|---|---|---|
 | `53923e61`, quiet 32-core EPYC, one run | not kept | not kept | 645 |
 | `23a3ddfd`, the same sitting | not kept | not kept | 1,534 and 1,423 |
+| `f1e1af3d`, such a machine, one run | 1,016 | 668 | 1,491 |
 | The first build with batches, on a computer with a load of 17 to 42, one run | 556 | 480 | 1,110 |
 | The same build, with a load of 107 and its data in memory | 525 | 580 | 679 |
 
-A filter on the output dropped the quiet runs' figures for `import`, so its goals of 3 and 6 times are **not shown**. That first build also lacks the append without a search, which was 8% of the nodes' samples.
+A filter on the output dropped the quiet runs' figures for `import`, so the later run, at 3.4 and 8.4 times the rates at the top of this page, has no run of the release beside it. That first build also lacks the append without a search, which was 8% of the nodes' samples.
 A sorted import is half as fast as a restore. It reads its input through once before it sends anything, and parsing cost about 2 µs a record for the two passes.
 
 By hand, shuffled inputs with a tenth of their keys repeated were stored exactly: while two nodes were killed in turn, twice over, into nodes of `53923e61`, and with values of 4 and 60 KB. No input was long enough for a second section.

@@ -47,7 +47,7 @@ Of two prunes, the one that goes further keeps only parts that the other keeps t
 
 - Records that retention removes are never pruned, since the feed does not report expiry. Pruning could drop them by the retention's setting, but would then trust the clock of its computer with the only copy.
 - A pruning or a merging restore that is killed leaves its temporary directory.
-- The figures have not been taken. `tools/measure-backup` has run only with a debug build, 170,000 records and 6,000 inserts a second, where the backup was at most 5.1 s behind and restored exactly.
+- [The figures](../docs/backups.md#how-long-it-takes) are of single runs, at sizes only five times apart. The larger run was twice stopped by its time limit, and we feared that the restore hung. It was the tool's comparison: each `scan --json` took 45 s. On another computer, with a slightly earlier build, 12.7 million records were restored exactly in 8.2 s.
 - Amazon's S3 and HTTPS were never tried. CI uses SeaweedFS over HTTP.
 
 ## Replaced tests

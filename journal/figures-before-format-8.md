@@ -263,3 +263,37 @@ Before right edges were [gathered](gathering-edges.md) and clients [probed](prob
   We saw it in the first seconds of a load, and in later spells whose cause we did not find. The p99 of 54 of the 60 ten-second windows through proxies was under 50 ms, and that of two was over 600. Two shorter runs at the same rate on the later build were much worse, with a p99 of 1.5 s, and we do not know why.
 - **Without proxies, the p99 is seconds.** We infer that the busiest depot fills one host's network: only 14 of the 79 generators had failures, which is about that depot's share of them. Its edge cannot be divided, and a leader sends readers to its followers only when its *processor* is saturated.
 - **A failure at this load costs requests.** In a run that was already failing about 100 a second, the host with the busiest edge lost power, and 99,000 failed over the next 25 s. When another such host was destroyed, 140,000 failed within 3 s.
+
+## The release on one machine
+
+These figures are of `53923e61`, on a 32-core AMD EPYC virtual machine that ran nothing else, with one disk, real syncs and default settings.
+`rightlink bench` had the cores that the nodes did not. It offers an open-loop load of 30% inserts, 50% lookups and 20% scans of 20 rows
+over 200 depots, and checks every answer. None was wrong. Each run had a fresh cluster, a preload of a million records, and 6 to 15 s of load
+with no warm-up. *Pipelined* is `--clients 9000 --connections 14`. All three runs of each load are shown.
+
+| Nodes; cores | Operations offered each second | Result |
+|---|---|---|
+| 3; 8 | 300,000, pipelined | Median 3.9 to 4.1 ms; p99 12.5, 12.7 and 15 ms |
+| 3; 8 | 700,000, pipelined | Median 7.0 to 7.6 ms; p99 26, 73 and 165 ms |
+| 3; 8 | 1,600,000, pipelined | 915,000, 967,000 and 948,000 served |
+| 3; 8 | 500,000 on one depot, pipelined | p99 10.4, 11.1 and 9.2 ms |
+| 3; 8 | 250,000 from 9,000 scanners | p99 18, 15 and 11 ms |
+| 3; 8 | 100,000 from 9,000 scanners with TLS | p99 20, 185 and 11 ms |
+| 3; 8 | The same, and all reconnect once | 29,973, 36,780 and 28,617 requests failed, in a stall of 9 s |
+| 6; 12 | 700,000, and the busiest leader is killed | None failed; stalls of 110, 202 and 1,338 ms |
+| 300; 22 | 500,000, pipelined | None failed; median 14 to 19 ms; p99 24 to 30 ms |
+
+## Backups
+
+Ten million records (1.2 GiB), three nodes on eight cores and one disk, on a busy box, with a build from before the fixes that followed `61b4a9f` ([the account](backup.md)):
+
+| | `--parallel` | Records a second | Memory | p99 of 100,000 other operations a second |
+|---|---|---|---|---|
+| No backup | | | | 7 and 10 ms |
+| `backup` | 1 | 630,000 to 780,000 | 140 MiB | 10 ms |
+| `backup` | 8, the default | 3 to 5 million | 580 MiB | 14 ms |
+| `restore` | 2 | 290,000 | 140 MiB | not measured |
+| `restore` | 8, the default | 350,000 to 550,000 | 390 to 540 MiB | not measured |
+
+Memory goes with `--parallel`, and hardly with the data. At those rates 4 billion records would take about 20 minutes to back up and two or three hours to restore.
+**That is extrapolated** 400 times. All of it passes through one computer, and 520 GB take over an hour at 1 Gbit/s.

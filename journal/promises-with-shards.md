@@ -48,6 +48,11 @@ None of these lost a write.
 - `trail` first expected a proxy's name in entries that had none. Its proxy lacked `+erase`, so the command had called the machines directly, as the manual says.
 - `parcels-in-motion` first tried to move the index by killing a member of its group, at up to 25,000 inserts a second. Nothing moved, so it now offers 60,000 and drains the index's leaders. Its four probes always found one group between them, so it shows entries that move, and not that they were spread.
 
+## All the stories on one commit
+
+All but `thousand` and `old-stamps` were then run on a debug build of `f1e1af3d`, with seed 61877, no `--shards`, and nothing else on the computer. The author of the gateway's last change started them, and changed none.
+Of 128, 124 held, among them the four that had been in doubt. The judge reported both planted harms. `old-majority-cut-off` and `remains-of-a-running-majority` gave wrong answers, as the fault model says they must.
+
 ## The process tests with three shards
 
 The tests in `crates/cli/tests/processes` run with one shard a node. They were run once with `RIGHTLINK_SHARDS=3`, at `cdb40943` and on an overloaded computer. Of 267, 19 failed and at least two had not ended after ten minutes.
