@@ -1,5 +1,5 @@
 # From the top of the checkout: docker build -f deploy/Dockerfile -t rightlink:0.1.0 .
-# docs/installing.md says what a container must keep.
+# docs/operations.md says what a container must keep.
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

@@ -1,4 +1,15 @@
-# Three machines in the namespace `rightlink`. docs/installing.md says how to found the cluster.
+# Three machines in the namespace `rightlink`, which must allow a `hostPath` for /dev/shm. Set the image and the sizes, and run:
+#
+#     rightlink cert init
+#     rightlink cert issue machines --role machine --host '*.rightlink.rightlink.svc'
+#     kubectl create namespace rightlink
+#     kubectl -n rightlink create secret generic rightlink-tls --from-file rightlink-certs/machines
+#     kubectl apply -f deploy/kubernetes.yml
+#     kubectl -n rightlink exec rightlink-0 -- sh -c 'rightlink init --cluster "$RIGHTLINK_JOIN"'    # once all three run
+#
+# Put the address that `init` prints in RIGHTLINK_JOIN. The pods name no zones, and share one certificate, so none can be
+# revoked alone. To grow, raise `replicas`. To shrink, drain the last pod, lower `replicas`, and delete its two claims.
+# A pod that moves to another host has rebooted, so move one at a time, as the disruption budget does.
 
 apiVersion: v1
 kind: Service

@@ -1,4 +1,4 @@
-# A whole configuration for one cluster with TLS. See docs/monitoring.md.
+# A whole configuration for one cluster with TLS. See docs/reference/metrics.md.
 # Without TLS, write http for https and remove each tls_config.
 global:
   scrape_interval: 10s
@@ -23,7 +23,7 @@ scrape_configs:
       - url: https://10.0.0.2:7400/targets
         tls_config: *reader
 
-  # The cluster does not know its proxies, so list any here. See docs/proxies.md.
+  # The cluster does not know its proxies, so list any here. See docs/operations.md.
   # - job_name: rightlink-proxies
   #   scheme: https
   #   tls_config: *reader

@@ -113,6 +113,7 @@ that the work began from.
 | [simulator](simulator.md), [torture](torture.md), [model-checks](model-checks.md), [separate-machines](separate-machines.md) | The means |
 | [checking-histories](checking-histories.md), [checking-a-live-tree](checking-a-live-tree.md) | The two judges |
 | [tidying-the-protocol](tidying-the-protocol.md) | Moving code, with the traces as a check |
+| [the-manual](the-manual.md) | Halving the manual, and where each fact went |
 | [layers-and-ci](layers-and-ci.md) | Layers, a crate for clients, stages side by side, and the size of each family of mechanisms |
 | [planted-bugs](planted-bugs.md), [replaced-tests](replaced-tests.md) | Whether the tests can fail |
 

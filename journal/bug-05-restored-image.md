@@ -88,7 +88,7 @@ The same reader showed three runs with one image and a `vouch` that is true of i
 The last two are fixed: a disk that may be an image no longer uses a last report. Both scripts fail without that. The cost is a row of the table of reboots, which D23 promises: a machine that went down
 with no token and has rebooted now needs `vouch` while another member is stopped, however cleanly (`known-64-reboot-beside-a-stopped-member`).
 
-A further reader checked that [the promises conflict](../docs/design/identity.md#two-sound-disks-of-three-serve). The first of the two fixed runs does not prove that, since the operator's word there also attests, falsely, that the holder is down. The second does.
+A further reader checked that [the promises conflict](../docs/design/identity.md#proving-a-disk). The first of the two fixed runs does not prove that, since the operator's word there also attests, falsely, that the holder is down. The second does.
 One could keep the row and demand a second word, for the original, whenever a token's owner is vouched for. But `status` could not tell when that word is false and would ask for it in both runs, so whoever followed its advice would still lose the write.
 That was not built.
 

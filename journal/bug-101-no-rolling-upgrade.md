@@ -20,7 +20,7 @@ Really writing format 6 means doing without all that format 7 added, which inclu
 So a release in between would be one with those bugs back in it, and with a second encoding of each changed message. We chose the data over that: those directories are refused untouched ([bug 102](bug-102-upgrade-leaves-different-rosters.md)), and their records come over by backup and restore.
 A bridge from format 5 would also have to do without the fixes of format 6, and could serve only one build, such as `61b4a9f`, since those that wrote that format did not all encode it alike.
 
-[upgrading.md](../docs/upgrading.md#from-format-6-or-earlier) has the steps for both. From format 7 on, a cluster [upgrades a machine at a time](rolling-upgrade.md).
+[The manual](../docs/operations.md#upgrading) has the steps. From format 7 on, a cluster [upgrades a machine at a time](rolling-upgrade.md).
 
 ## Test
 

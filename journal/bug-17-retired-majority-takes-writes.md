@@ -24,7 +24,7 @@ A first fix also took the rosters of more than half for proof. They are none, si
 
 ## What is left
 
-No fix is possible for these, by [the arguments in the documents](../docs/design/recovery.md#after-a-loss-is-accepted-every-promise-holds-again). They give old values, and destroy no write.
+No fix is possible for these, by [the arguments in the documents](../docs/design/identity.md#recovery). They give old values, and destroy no write.
 
 - **The operator's word is false:** a majority runs on behind a partition, or a machine that has run on unaware gives its word to old members that restart, or they are vouched for.
 - **No machine that the old members list has any trace of the recovery:** the survivor's disk has gone back, and its watermark has too, or the recovery ran only on machines that they do not list. That is a power cut, bit for bit.
@@ -100,7 +100,7 @@ Another reader tried to break those fixes, and **found one limit**. The roster n
 another lost group drops its later copy as it returns (`rule11-older-leaf-is-found`). A member of a live group likewise drops what its group has given away (`rule11-laggard-of-a-live-group`).
 
 Neither breaks a promise. A giver lets go only once the receiver has the records on two disks, so what is dropped is a spare copy. The records are gone only if those two disks are, which is
-[not promised](../docs/guide.md#a-failure-takes-time-and-two-can-lose-data), and only in ranges that the recovery prints. Both scripts end by starting the owner's machines, whose records are kept and saved.
+[not promised](../docs/guide.md#what-is-promised), and only in ranges that the recovery prints. Both scripts end by starting the owner's machines, whose records are kept and saved.
 The same goes for a drained machine when no member is left: every disk of every group is then gone. Its copy stays on its disk, and it still counts as the replica of a live group, which `remains` does not save.
 
 By reading, the notes of two runs cannot replace each other, since each run has its own version, and a roll call with an old roster only waits.

@@ -45,7 +45,7 @@ A further reader read that change, and found no way to use up another depot's id
 A proxy sees the sessions of its clients, and can write under the numbers that they will use next. While its certificate is good, that gives it nothing new, since it may delete those keys anyway.
 But the ids stayed used up after it was revoked, and a client kept its session for life. Its puts through another proxy, or straight to a machine, were then acknowledged and not stored.
 
-The clients now follow [three rules](../docs/reference/protocol.md#sessions-and-proxies). Each connection to a proxy has a random session of its own. A write in doubt keeps its id, and its session gets no new writes once a retry has taken it elsewhere.
+The clients now follow [three rules](../docs/reference/protocol.md#safe-retries). Each connection to a proxy has a random session of its own. A write in doubt keeps its id, and its session gets no new writes once a retry has taken it elsewhere.
 A write that has only been refused moves to the session of the next connection, so that refusals cost no sessions. Nothing changes in the machines, the log or the format.
 
 - **At most once.** An id changes only if every attempt has been answered with a "No", after which even a write without an id may be sent again. A step of a range delete is a write like any other, so its retry finds its cursor.

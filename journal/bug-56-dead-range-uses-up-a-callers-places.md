@@ -19,7 +19,7 @@ waits 300 ms for a second opinion. A proxy's bounds were filled in the same way.
 
 If the first key is refused, one batch of lookups finds the keys that are served, and the stamp is fetched by way of one of those (`_fetch_stamp` in `_client.py`).
 
-The router sets aside an operation whose range seems to be down (`client/stuck.rs`, and [protocol.md](../docs/reference/protocol.md#when-a-range-is-down) for the rule). It gives up its place, and counts against a separate bound.
+The router sets aside an operation whose range seems to be down (`client/stuck.rs`, and [client-retries](client-retries.md#when-a-range-is-down) for the rule). It gives up its place, and counts against a separate bound.
 
 The budget is shared out by key (`client/retry_queue.rs`), since a client behind a proxy knows no ranges. Each fork in the trie of the waiting keys alternates between its sides, so a range gets no more for having
 more operations. What a successful retry earns goes to the nearest waiting keys, so a healthy range works its queue off by itself. Retries still add at most a tenth to the load.

@@ -7,7 +7,7 @@ Status: no fix is possible. It is part of the fault model, and [now includes a c
 One member is down, and a second loses power and returns. The group refuses until the first is back or an operator vouches.
 
 A later check of the promises met the same wait with no power cut: a member was stopped cleanly while all were up, and rebooted while another came back on an old disk. Such a stop leaves no token,
-and [no token could help](../docs/design/identity.md#two-sound-disks-of-three-serve).
+and [no token could help](../docs/design/identity.md#proving-a-disk).
 
 ## Cause
 

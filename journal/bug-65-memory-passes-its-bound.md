@@ -124,7 +124,7 @@ Only the party's allowance limited them, since the driver's queue, the searches 
 | A group's row in a checkpoint | 36, several times over | The row holds the entries that are not applied, and a slow follower took all that it was sent |
 | A merge of the index | 48 | It held such a row from each run |
 
-**Fix.** The three places in which a value waits [admit it by a budget in bytes](../docs/design/bounds.md#values-that-wait), whatever the last reading of memory said. A leader's count ends when the query is dropped, so no way of answering can miss it.
+**Fix.** The three places in which a value waits [admit it by a budget in bytes](../docs/design/load.md#memory), whatever the last reading of memory said. A leader's count ends when the query is dropped, so no way of answering can miss it.
 The copies are bounded as follows.
 - A link's frames are handed over after each read, and a forwarded value is dropped as it is refused.
 - A follower drops a group's appends while 8 MiB of that group's commands are unsynced, even those of a new leader. Only its own disk has to make progress for that to end.
@@ -189,7 +189,7 @@ Each party could make a node hold 256 MiB of half-sent requests and unread repli
 **An attempt that failed.** We gave the buffers of native connections one allowance of 96 MiB for the machine, and closed a connection that grew beyond its party's share.
 But 9 of the 16 slow readers lost their connections, and 33 of the 40, and the 40 still took the node to 299. The replies were charged only once they had been built.
 
-**Fix.** A request is charged for the likely size of its reply as it is read (`clients/forecast.rs`), against [a budget for the whole machine](../docs/design/bounds.md#what-connections-hold). Without room, the connection is not read.
+**Fix.** A request is charged for the likely size of its reply as it is read (`clients/forecast.rs`), against [a budget for the whole machine](../docs/design/load.md#memory). Without room, the connection is not read.
 It is held back only while it has a request in flight or a reply unsent, so it never waits for another caller. The forecast can be wrong, so a second budget counts the replies themselves, and beyond that reads lose their answers. No write does.
 
 | Test | Without the fix | With it |
@@ -207,7 +207,7 @@ and two such reads that wait for a dead group then delay the requests behind the
 
 Three callers that each began 160 requests of a megabyte took a node that may have 288 MiB to 506.
 
-**Fix.** What has been read and not yet decoded has [a budget](../docs/design/bounds.md#what-connections-hold) too. A request without room is dropped as it arrives, and then refused. It was never decoded, so it has changed nothing.
+**Fix.** What has been read and not yet decoded has [a budget](../docs/design/load.md#memory) too. A request without room is dropped as it arrives, and then refused. It was never decoded, so it has changed nothing.
 It does not wait for room, since those who hold the room may never finish. One whose rest is in the socket already is read whatever the budget says.
 
 | Test | Without the fix | With it |

@@ -43,7 +43,7 @@ Two tests of forks in `test_client.py` call `Session.identify` in its new form. 
 The new `identify` had a fault of its own. Interrupted before it had taken its number, it still settled that number, which another thread could have taken meanwhile. That thread's write could then be shut out while it was in flight.
 It now takes the number first. `test_an_interrupted_write_does_not_settle_that_of_another_thread` failed without this.
 
-The write that lands late beside another thread's older one is no open part of this bug. Its outcome is unknown, and [such a write may yet be made](../docs/grpc.md#python).
+The write that lands late beside another thread's older one is no open part of this bug. Its outcome is unknown, and [such a write may yet be made](../docs/guide.md#python).
 The two tests of forks are as strict as before: the process id changes at the same moment, and the same ids are compared.
 
 The last reader read the new order in `identify`, ran nothing against it, and found no hole. An interruption between its two lines only skips numbers, no write has the number 0, and no batch is empty.

@@ -13,7 +13,7 @@ The fix of [bug 17](bug-17-retired-majority-takes-writes.md). A restarted machin
 ## Fix
 
 None is possible. To the machines that restart, a dead machine is the same as one on which their loss was accepted. B7 has them serve in the first case, and B3 has them refuse in the second
-([the argument](../docs/design/recovery.md#after-a-loss-is-accepted-every-promise-holds-again)). A wrong answer is worse than a refusal. `status` names the machines that are waited for, and gives the one `vouch` that ends the wait.
+([the argument](../docs/design/identity.md#recovery)). A wrong answer is worse than a refusal. `status` names the machines that are waited for, and gives the one `vouch` that ends the wait.
 
 A machine that has neither a mark nor a watermark is waited for too, since it may have forgotten a recovery, even if it has data. One that has only just joined [can show that it is new](bug-82-founders-lose-power.md#a-machine-that-joins).
 

@@ -135,7 +135,7 @@ The second and third cases end when the link is fast again, which `what_a_slow_l
 left a third of a steady load refused two minutes later, and a quarter before the fix.
 
 The last case showed in one of 36 combinations of timeout, overload and load, with either client. If answers for the stalled range came after their deadlines, it showed once more, with the new client alone.
-A real machine should end it within seconds, since it then [refuses such a range at once](../docs/design/correctness.md#a-group-without-a-majority-refuses-and-the-others-keep-serving). We have not tried that.
+A real machine should end it within seconds, since it then [refuses such a range at once](../docs/design/replication.md#failover). We have not tried that.
 
 The reader also ran 288 combinations: timeouts from 0.2 to 5 s, round trips of 1 ms, 20 ms, 30% and 55% of the timeout, three overloads and four shapes of load. This is how many still had failures 44 s or more after the overload.
 

@@ -740,7 +740,7 @@ Two suspicions were left as they are:
 - **An unreadable sector of the log stops every start, even if it holds nothing that is needed.** A test now shows that, and that nothing is discarded. A watermark could say that the
   readable frames are enough. But one that had fallen behind would then let a passing error cut off confirmed batches, which is worse than one machine being down.
 - **A mark goes stale if one start keeps its mark elsewhere.** That start claims or renews an incarnation before it promises anything, which fences an old copy that the stale mark proves.
-  By reading, a gap remains if an operator vouched for that start and the copy meets only the voter that was silent. [correctness.md](../docs/design/correctness.md) now says so.
+  By reading, a gap remains if an operator vouched for that start and the copy meets only the voter that was silent. The manual then said so.
 
 ## Accepting a loss broke the tree
 
@@ -824,7 +824,7 @@ An independent reading proved each with a script.
 - **Two wrong disks in one group lost writes.** A machine left a token, rebooted, and ran without its volume while a copy replaced the hung holder of that token. The real disk and the hung process then gave a term a second leader.
   A stand-in withdraws the mark's proof when it witnesses a replacement, but after a reboot it found no mark, and so withdrew nothing. It now writes one (`rule12-stand-in-after-a-reboot-witnessed-the-holders-replacement`).
   One more reboot erases that mark too. We weighed having the holder log each deposit, so that its copy would refuse a stand-in as a witness. We did not build it, because the same loss needs no token at all:
-  two hung members that are both replaced by copies are a majority when they wake, and the third member cannot tell two copies from two reboots. [docs/design/identity.md](../docs/design/identity.md#only-one-process-counts-for-a-machine) states that limit.
+  two hung members that are both replaced by copies are a majority when they wake, and the third member cannot tell two copies from two reboots. [The manual](../docs/design/identity.md#one-process-for-each-machine) states that limit.
 - **Twins of equal seniority were both refused.** After a reboot, m2 heard the real disk first and m3 heard a copy first. Each peer kept the one that it had heard first, so both exited.
   Seniority now ends with the time at which a process started, and every peer makes the same choice (`rule12-equal-twins`).
 - **An abandoned replacement still evicts the rightful process.** With watermarks, an empty twin of m1 claims, tells only m3, and dies, as does m3. The real disk renews its incarnation and serves with m2. When m3 returns,
@@ -1037,7 +1037,7 @@ The simulator now also waits until a group's replicas know the same incarnations
 - **Found by** an independent reading.
 - **Cause.** A sole voter's witnesses are the members in its roster, and it was proven before it had heard a newer one. The others then recorded its incarnation, and took it for their leader.
 - **Fix.** A sole voter is not proven until its machine has compared rosters. A machine that is alone in its roster, and has no mark, waits a second for callers. One that it never admitted makes it stand aside,
-  since it may have committed entries of its own. `sim/tests/sim/sole_voters.rs` fails without any one of the three. A copy that nobody can reach still serves, as [correctness.md](../docs/design/correctness.md) now says.
+  since it may have committed entries of its own. `sim/tests/sim/sole_voters.rs` fails without any one of the three. A copy that nobody can reach still serves, as the manual then said.
 
 ## A founder's restart left a group stuck, and `status` blamed sound disks
 
@@ -1229,7 +1229,7 @@ Two more were shown and **left**:
 - **Found by** an independent reading (`a_copy_is_not_proven_by_a_machine_that_has_been_down_since_it_was_made`).
 - **Cause.** A sole voter waited for callers only if its roster listed nobody else. Here it listed a machine that had failed as it joined, and that returned together with the copy. Its answer ended the comparison of rosters,
   and its report proved the disk, before the machines that had joined since were heard.
-- **Fix.** Every unproven sole voter waits out the whole second. The limit that remains is in [correctness.md](../docs/design/correctness.md).
+- **Fix.** Every unproven sole voter waits out the whole second. The limit that remains was stated in the manual.
 
 ## Seed 11201462 was the judge's fault that seed 9904623 had shown
 

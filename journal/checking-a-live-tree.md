@@ -39,7 +39,7 @@ With slices of half that size, 160 million records on twelve machines of one cor
 
 **The problem.** The tool fetched a report of every node from every replica, and asked every replica about every slice. With 9.45 million leaves on each of
 three nodes that took 112 s and stalled clients for 520 ms. By arithmetic 300 machines with a month of data would take 18 hours, with moves held.
-[checking.md](../docs/design/checking.md) has the new design. Only the chosen option was built.
+[The manual](../docs/design/tree.md#checking-the-tree) has the new design. Only the chosen option was built.
 
 | Option | Verdict |
 |---|---|
@@ -96,3 +96,8 @@ A client's routes stay at 16,384. In a million reads of a month's extents, nine 
 |---|---|
 | The helper `verify` of the tests of damage | Stricter. Slices are judged a level at a time, and the summaries must find the same |
 | `a_check_reports_damage_on_any_replica…`, `a_check_is_not_complete_while_a_replica_has_none…` | As strict. Their relays spoil the new replies too |
+
+## The figures that the manual gave at `e06e3247`
+
+`tools/measure-check`, one run each. With 3.1 million leaves on each of three nodes and files in memory, a check took 5.3 s on 8 cores. On 16 busy cores and a disk, 9.45 million records in leaves of at most two took 27 s
+once most were sealed. 43,000 leaves took 1.5 s on 30 nodes, and 1.4 s on 450.

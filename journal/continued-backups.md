@@ -6,7 +6,7 @@ Backups were full, local and unencrypted, and passed through one computer. A mon
 
 ## The design
 
-[backups.md](../docs/backups.md) has what users see. These are the choices. Only the chosen one of each was built, so the reasons are arguments and not measurements.
+[The manual](../docs/operations.md#backups) has what users see. These are the choices. Only the chosen one of each was built, so the reasons are arguments and not measurements.
 
 **The full copy is still made by scans,** and a cursor of the change feed is taken just before. Reading the full copy from the feed would have been one mechanism less, but a cluster of format 7 has no feed, and `--partial` and resuming
 by gaps already worked. The cursor costs one pass that reads no records (`Client::present_cursor`). For a range that is down at that moment, it stands at the first revision, so the first link sends that range again.
@@ -47,7 +47,7 @@ Of two prunes, the one that goes further keeps only parts that the other keeps t
 
 - Records that retention removes are never pruned, since the feed does not report expiry. Pruning could drop them by the retention's setting, but would then trust the clock of its computer with the only copy.
 - A pruning or a merging restore that is killed leaves its temporary directory.
-- [The figures](../docs/backups.md#how-long-it-takes) are of single runs, at sizes only five times apart. The larger run was twice stopped by its time limit, and we feared that the restore hung. It was the tool's comparison: each `scan --json` took 45 s. On another computer, with a slightly earlier build, 12.7 million records were restored exactly in 8.2 s.
+- [The figures](../docs/operations.md#how-long-it-takes) are of single runs, at sizes only five times apart. The larger run was twice stopped by its time limit, and we feared that the restore hung. It was the tool's comparison: each `scan --json` took 45 s. On another computer, with a slightly earlier build, 12.7 million records were restored exactly in 8.2 s.
 - Amazon's S3 and HTTPS were never tried. CI uses SeaweedFS over HTTP.
 
 ## Replaced tests

@@ -104,7 +104,7 @@ After the loss of a zone, a third zone of one machine is not given a whole copy,
 
 ## Formats and interfaces
 
-- The machines' format is 7. It refuses the directories of format 6, which only builds between releases wrote (bug 102). **There is no rolling upgrade from `61b4a9f`**: its directories are refused untouched, and its data comes over by [backup and restore](../docs/upgrading.md#from-format-5-or-earlier).
+- The machines' format is 7. It refuses the directories of format 6, which only builds between releases wrote (bug 102). **There is no rolling upgrade from `61b4a9f`**: its directories are refused untouched, and its data comes over by [backup and restore](../docs/operations.md#upgrading).
 - Every node keeps a watermark outside its data directory, and mirrors of three small files inside it.
 - Messages and files changed several times under the numbers 6 and 7, so the other builds between `61b4a9f` and this one may not share a cluster or a directory with it.
 - A token's message repeats a nonce of its holder, which a new message gives out (bug 5). So a clean stop that leaves a token takes one more round trip, and waits up to six seconds for it.

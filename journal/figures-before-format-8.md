@@ -174,7 +174,7 @@ rightlink bench --merge *.json --timeline
 | The same, after the runs below | | 666 million | | 5,166 to 7,585 MB on 44 | 1 > 36 > 9,525 > 3,197,259 | 35 s |
 
 Each range is given to a group before it is filled, so only 50 to 76 MB had to move ([how](bulk-load.md)).
-The times of `check` are those of `53923e61`, whose tool read every node. [checking.md](../docs/design/checking.md) has the present ones.
+The times of `check` are those of `53923e61`, whose tool read every node. [The manual](../docs/design/tree.md#checking-the-tree) has the present ones.
 
 *Extrapolated:* at the third row's 89,000 records a second for each machine, 300 would take in 4 billion in two and a half minutes, from 40 generators.
 The tree would have 18.6 million leaves, 55,000 to 100,000 nodes on level 1, and depth 4.
@@ -243,7 +243,7 @@ node held to one core, 3, 6 and 11 machines served 641,000, 1,245,000 and 1,941,
 ## Three hundred nodes
 
 300 nodes held 4 billion records and served 9,000 scanners, with TLS and default settings. They ran on 78 virtual machines of four cores, three or four to each, in three zones.
-Values had 16 bytes. Every one of those hosts, and one more, also ran a load generator and a [proxy](../docs/proxies.md). All traffic went through a tunnel that uses the host's own cores.
+Values had 16 bytes. Every one of those hosts, and one more, also ran a load generator and a [proxy](../docs/operations.md#proxies). All traffic went through a tunnel that uses the host's own cores.
 Under load a round trip took 1.7 ms at the median and 7 to 12 ms at the 99th percentile, and some hosts had up to 1.8 of their cores withheld. **Each figure is of one run,** and the rows are of two builds. No answer was wrong, but `check` was not run afterwards.
 [The journal](three-hundred-nodes.md) has every run and its commit.
 
@@ -297,3 +297,41 @@ Ten million records (1.2 GiB), three nodes on eight cores and one disk, on a bus
 
 Memory goes with `--parallel`, and hardly with the data. At those rates 4 billion records would take about 20 minutes to back up and two or three hours to restore.
 **That is extrapolated** 400 times. All of it passes through one computer, and 520 GB take over an hour at 1 Gbit/s.
+
+## gRPC and YCSB
+
+About half as much server CPU again as the native protocol, and two to three times the p99. A call is decoded, and then passed on to the key's leader, which is usually
+another machine. The figures here and under YCSB are of `61b4a9f` or an earlier build, and the fixes since then cost some speed.
+
+| Offered | Server CPU for each, native | gRPC | p99, native | gRPC |
+|---|---|---|---|---|
+| 10,000/s | 224 µs | 373 µs | 1.6 ms (1.5 to 3.1) | 3.3 ms (1.9 to 4.6) |
+| 50,000/s | 76 µs | 115 µs | 4.0 ms (2.4 to 14) | 9.5 ms (4.8 to 188) |
+| 100,000/s | 42 µs | 62 µs | 3.5 ms (3.2 to 16) | 9.9 ms (7.3 to 502) |
+
+That is `tools/compare/run --only rightlink rightlink-grpc`: the standard workload, without TLS, from 12 native clients or 12 gRPC connections, one operation to a call.
+Three machines shared 8 cores and a real disk, and the load had 8 others. Figures are medians and ranges of three runs of 5 s. The rest of the box was busy, hence the
+ranges, and one gRPC run at 100,000/s served only 91,000. No call failed, and no answer was wrong.
+
+### YCSB
+
+`tools/ycsb/run` builds a small binding, starts three machines, and has YCSB 0.17.0's own jar run workloads A to E. It needs a JDK and Maven.
+The binding takes its machines from the property `rightlink.cluster`, and their cluster's id, if you want to give it, from `rightlink.clusterid`.
+
+| Workload | Operations a second | p50 / p99, ms |
+|---|---|---|
+| Load | 14,975 | insert 6.3 / 26.9 |
+| A: half updates | 29,554 | read 2.8 / 14.1, update 3.9 / 17.7 |
+| B: 5% updates | 33,091 | read 2.8 / 14.9, update 3.6 / 18.0 |
+| C: only reads | 31,851 | read 2.9 / 15.3 |
+| D: reads of the latest, 5% inserts | 30,072 | read 3.1 / 15.4, insert 4.1 / 19.0 |
+| E: scans of up to 100 records, 5% inserts | 14,665 | scan 7.1 / 27.6, insert 7.0 / 23.7 |
+
+One run, on the same cores of the same busy box: 128 threads, 100,000 records of ten 100-byte fields, and 300,000 operations for each workload, the JVM's warm-up included.
+Each field is a key of its own. No operation failed, and YCSB verified the contents of all 1,019,708 reads. It does not verify scans.
+
+## Sizing and one depot
+
+At `61b4a9f` or before, an operation took 26 to 40 µs of CPU over all replicas if clients waited for each answer, and 6 to 19 µs if they were pipelined. That is 0.08 cores on each of 300 machines.
+With ten times as much data as cache, p99 was 6 ms at 300,000 a second, though the system's file cache helped. At the lowest rate of repair, 5 GB took 140 s.
+With the whole standard workload on one depot, three machines on eight cores served 500,000 pipelined operations a second for 6 s, with a p99 of 9 to 12 ms.

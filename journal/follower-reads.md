@@ -10,7 +10,7 @@ that mostly in waiting for memory. Its followers were half idle. Moving the edge
 2. *Followers too* (`replica/reads/follower_reads.rs`). A follower asks the leader what is committed, once for a whole batch, applies
    that much and reads. The client does this only while it has a deep queue for one leader.
 
-Since then, clients do this only [when the leader asks](fewer-packets.md#reads-go-to-followers-when-the-leader-asks-offloadrs), and scanners do it too.
+Since then, clients do this only [when the leader asks](fewer-packets.md#reads-go-to-followers-when-the-leader-asks-clusterloadoffloadrs), and scanners do it too.
 
 ## Measurements
 

@@ -16,7 +16,7 @@ A loss could be accepted on any one machine and a spare. Three things followed f
 | Need a bare majority | One rollback breaks it. Three of five accept a loss, one of them is restored from an image, and with the two old members it is a majority that knows nothing. `rule11-bare-majority-accepts-no-loss` is that story |
 | Need ⌈n/2⌉ + 1, and offer nothing below that | The one survivor of three has every record, and no way to serve them |
 | Need ⌈n/2⌉ + 1, and let a flag force a recovery under the same id | It is the first option again, since a restart cannot know that nobody used the flag |
-| **Need ⌈n/2⌉ + 1, and give fewer survivors a new id** | Chosen. [recovery.md](../docs/design/recovery.md) describes it |
+| **Need ⌈n/2⌉ + 1, and give fewer survivors a new id** | Chosen. [The manual](../docs/design/identity.md#recovery) describes it |
 
 The cost is that two dead computers can be given up in place only in a cluster of six or more. In a smaller one, every client must be given a new id. These options were argued, and only the last was built.
 

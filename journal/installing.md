@@ -3,7 +3,7 @@
 ## The problem
 
 A trial as a new user found no package, image or dashboard. `cargo package` failed, since the crates beneath the client had no versions, and `protoc` refused the schema for Go.
-[The manual](../docs/installing.md#what-has-been-run) says what has been run since.
+[The manual](../docs/testing.md#what-has-not-been-run) says what has been run since.
 
 ## Packages
 

@@ -61,3 +61,37 @@ An idle node with 8 MiB of cache has 1.8 MiB of memory of its own, and had 6.9.
 **Still missed:** the last line of the table. It stayed at 256 above the cache for as long as the store was behind, and the peak came at the end of the run. We did not find what it held.
 
 A cache is now trimmed a few dozen leaves at a time. When it first filled, every leaf could have a second chance, and one poll would then go through them all. We saw that in the code, and did not measure it.
+
+## Every bound at `e06e3247`
+
+This survey was part of the manual.
+
+| What | Bound |
+|---|---|
+| Forwarding facts | the latest 512 of each group |
+| Write ids | only those in flight; a session goes after ten idle minutes, or after two and a half once a machine has 200,000 |
+| Handoff counters | two for each other group, dropped when that group is |
+| The log | released by each checkpoint, and its file is written round and round; 8 MB a group in memory, or up to 128 MB while a member takes a snapshot, if there is memory for that |
+| Pages | freed by the checkpoint after their last use; large holes go back to the file system |
+| The pages of one leaf | five. Each replica then merges the upper ones, and the leader holds a write to the leaf until it has done so (`replica/leaves/compaction.rs`). A follower whose reads are slower has more until it has caught up, and so has a leaf with a page that cannot be read |
+| The index | its runs are merged a little after each write (`disk/src/store/index/`). storage.md describes all the files |
+| Leaves in memory | `--cache-mb`. The entry of a dropped leaf counts against it until its turn comes |
+| All memory | `--cache-mb` and 256 MiB. The cache gives up as much as three quarters of itself (`persist/leaves/cache.rs`). Writes and repairs wait for a disk that is behind |
+| The nodes' metadata | about 450 bytes for each leaf that is not sealed, and at most 600 for each segment. Beyond three quarters of the cache and 136 MiB, the machine's groups refuse puts |
+| Copies | about 14 bytes for each run. An edge's move adds one, and expiry removes it. A month at two moves a second is 73 MB |
+| Leaders, peers and loads | one entry for each group or machine, dropped when it leaves or falls silent |
+| Requests that wait for a machine's thread | 65,536, and four more for each connection |
+| Values that wait for that thread, in searches, and with leaders | 16 MiB in each of those places, or at most twice that |
+| Operations that wait in a client | those of one timeout, and of 50 ms once an overload is being shed |
+| Operations that a client, a proxy or a thread of a gateway has set aside because their range is down | 32,768, with 32 MiB of values |
+| A client's routes | 16,384 ranges |
+| Connections | those between machines close after 30 idle seconds. A client's stays while the client lives, and closes two minutes after it dies |
+| Removed machines that have not said farewell | the latest 256. One that is not among them, and knows no machine that is left, says in its log what to do |
+| A leader's latest changes | 16 MiB, while the parcel index is on, and until five seconds after the last reader of the change feed has asked |
+| A leader's entries of the parcel index that are not stored yet | 65,536 |
+| The audit trail (`cluster/audit/`) | 4 MiB on each machine. Older entries are folded into one for each certificate and kind of act |
+| Marks | one small file for each machine, overwritten in place |
+| Incarnations | in each replica, one entry for each machine that has ever rejoined or joined its group |
+
+A client, and a server's table of addresses, keep one small entry for each machine that they have ever spoken to.
+`tools/soak` watches memory, disk, open files, nodes and latency under load.

@@ -104,4 +104,4 @@ copies that misled it. The parts stand in for each other, so each `tree-needs-` 
 
 `moves_right` used to count any search that ended to the right of the leaf that it had been sent to, at the group that answered, and a write could count twice. Nearly all of those crossed leaves inside one
 group, which costs no message. They are now `moves_inside`, and `moves_right` is only the links between groups. The machine that searches counts both, and only for clients. Since a search is now sent to a run and
-not to a leaf, most searches move inside, and that share no longer says how stale the copies are. [performance.md](../docs/performance.md#a-split-storm) had given the old counter as the share that "moved right".
+not to a leaf, most searches move inside, and that share no longer says how stale the copies are. [figures-before-format-8](figures-before-format-8.md#a-split-storm) had given the old counter as the share that "moved right".

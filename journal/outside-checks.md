@@ -41,10 +41,10 @@ The stories of proxies and overload are new. They use the same client and judge,
 
 | Promise | What this check shows | What it does not test |
 |---|---|---|
-| Every promise holds [through a proxy](../docs/proxies.md#what-a-client-sees), and a write that is retried through another applies at most once | Held, by both protocols | TLS, the role `proxy` and revocation at a proxy. Keeping to one cluster, `BUSY` when cut off, a full proxy, the time to change proxies, and one write retried both through a proxy and directly |
+| Every promise holds [through a proxy](../docs/operations.md#proxies), and a write that is retried through another applies at most once | Held, by both protocols | TLS, the role `proxy` and revocation at a proxy. Keeping to one cluster, `BUSY` when cut off, a full proxy, the time to change proxies, and one write retried both through a proxy and directly |
 | A request that would miss its [deadline](../docs/reference/protocol.md#deadlines) is refused at once, and changes nothing | Next to nothing. Only the gRPC clients set deadlines. The machines' counters, where they were read, showed no `OVERLOADED` answer at `861a980` and a handful at `5cf4901` | That a machine's refusal for overload comes early, or changes nothing |
-| [An overload](../docs/guide.md#an-overload-is-refused-but-not-at-once) is refused in the Rust client, and the rest is served | Answers stayed right, and `bench` reported 5.1 million refusals in 8 million operations | That those refused writes took no effect, since `bench` is not recorded. Every time and rate, the retry budget, and probing |
-| A slow machine goes on [probation](../docs/design/tour.md#one-slow-machine), and gives up its leads | The logs of 24 stories show probations, 188 in all, and answers stayed right | Who is put on probation, how soon, for how long, and whether clients avoid it |
+| [An overload](../docs/guide.md#what-is-not-promised) is refused in the Rust client, and the rest is served | Answers stayed right, and `bench` reported 5.1 million refusals in 8 million operations | That those refused writes took no effect, since `bench` is not recorded. Every time and rate, the retry budget, and probing |
+| A slow machine goes on [probation](../docs/design/replication.md#slow-machines), and gives up its leads | The logs of 24 stories show probations, 188 in all, and answers stayed right | Who is put on probation, how soon, for how long, and whether clients avoid it |
 | A disk that hangs, fills or fails its reads is replaced after `repair-after` | Nothing. Such disks were put right before that time | The replacement. Only machines that were dead or revoked were repaired |
 | With three zones or more, no zone holds a majority of a group | Every group outlived the loss of each of three equal zones | Zones of unequal size, more than three, and a machine that changes its zone |
 
@@ -104,7 +104,7 @@ stayed away, or came back wiped or rolled back. Some recoveries had lost the ros
 | Promise | Attack and counts | Verdict |
 |---|---|---|
 | With `--watermark-dir`, any two members serve within 10 s of a power cut | Twelve cuts of all five separate machines. After nine, one machine stayed away, and mostly the one that had been away before returned, lagging. After one, a disk was wiped | Held. The last refused or slow request ended 1.6 to 2.7 s after the start. From 10 s on, none of 85,672 failed |
-| Clean stops and reboots with a member down serve as [the table](../docs/design/identity.md#two-sound-disks-of-three-serve) says | Six sequences from its rows, each twice without watermarks and once with. Nine times, a copy from a clean stop came back after the disk had run again | Held |
+| Clean stops and reboots with a member down serve as [the table](../docs/design/identity.md#proving-a-disk) says | Six sequences from its rows, each twice without watermarks and once with. Nine times, a copy from a clean stop came back after the disk had run again | Held |
 | Only one process counts for a machine | 30 twins, on empty and cloned disks: beside the original, in place of one that then woke, and in turns. Each peer reached a different one, and the peers could not hear each other. Six starts on an unmounted volume | Held |
 | A wiped, restored or damaged disk takes no part without proof | 30 times, while a lagging replica was up and the only good copy was down. 14 of them had a watermark | Held |
 | Keys of 1 KiB and values of 64 KiB survive repair and drain | Five runs, with 195,565 acknowledged writes of such keys. One put in 32 had such a value. They met two repairs, four drains, ten recoveries, twins and reboots | Held, but for finding 1 |
@@ -140,8 +140,8 @@ stayed away, or came back wiped or rolled back. Some recoveries had lost the ros
    before the fence. It happened in 9 of the 33 runs. In the three such ranges that we compared, all 401 keys had kept their values. But an operator who merges a backup there brings back deleted records.
 3. **The check was wrong in these ways**, and was corrected.
    - It blamed an "All is well" that came 0.6 s into a partition, when lookups were waiting but none had failed. A lookup now counts as failing once it has ended or waited for a second. That is weaker, and matches
-     [what a census cannot know](../docs/monitoring.md#what-all-is-well-means). It also blamed one for lookups that timed out because the recorder itself was paused.
-   - It blamed two gRPC writes that were refused for a stamp from before a recovery, as [grpc.md](../docs/grpc.md#writes-that-are-safe-to-send-again) allows. The judge now excuses those, and only if the record shows a recovery that the stamp preceded.
+     [what a census cannot know](../docs/reference/metrics.md#what-all-is-well-means). It also blamed one for lookups that timed out because the recorder itself was paused.
+   - It blamed two gRPC writes that were refused for a stamp from before a recovery, as [the manual](../docs/reference/protocol.md#safe-retries) allows. The judge now excuses those, and only if the record shows a recovery that the stamp preceded.
    - Its first runs were thrown away for faults of its own: it could not read the range "all keys", its twins' hosts answered for each other, and its simulated disk made nodes abort.
 4. **Fixed: reads could stop after a restart on full disks.** At `be020ca`, in the one run of `full`, two of three machines synced nothing after the restart, so no group elected a leader. All was served
    again 0.4 s after space was freed, and nothing was lost. The same story passed at `9a1fa0f`. We infer that deletes used up the room that the log keeps for elections before the leaders heard that it was

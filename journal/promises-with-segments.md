@@ -29,7 +29,7 @@ With seeds 52711 and 2 it stops at the same step in every run, at `621e0d2b` too
 2. Within a second, machine B is replaced by an empty disk on a new computer.
 3. B is not refilled in the 75 s that the story waits. `status` says that a restart needs two machines with their own watermarks, and that A and B are missing. It advises starting them, though both are up.
 
-We infer from the logs that the clone was enrolled in A's place, and that A had not been enrolled again. Two of three [electors](../docs/design/quorums.md) are then gone, which the fault model leaves to `fork`.
+We infer from the logs that the clone was enrolled in A's place, and that A had not been enrolled again. Two of three [electors](../docs/design/identity.md#restarts-and-quorums) are then gone, which the fault model leaves to `fork`.
 If so, the fault is that a machine is ready before it is enrolled, since an operator goes by that to replace the next. That is not proved, nor mended, and has no case in tests/known-issues. The story is unchanged.
 
 ## Replaced tests

@@ -5,7 +5,7 @@ servers' CPU for an operation from 9,000 such connections, and 52 to 60 µs with
 network was full at 100,000 to 160,000 TCP segments a second. The busiest depot alone has 85,000 requests a second, and they all go to one leader.
 
 **What we built.** `rightlink proxy` is a machine's listener, I/O threads and gateway in front of one `Router`. Its decisions are a state machine with no I/O
-(`protocol/src/proxy/`), which the simulator runs too. [docs/proxies.md](../docs/proxies.md) describes it for operators.
+(`protocol/src/proxy/`), which the simulator runs too. [The manual](../docs/operations.md#proxies) describes it for operators.
 
 ## Decisions
 
@@ -95,3 +95,15 @@ The first version of the test for a waking proxy could not fail: its two writes 
 
 Reading the code again found one fault before any test did. A connection to a machine was closed beyond 64 MiB unsent, and nothing kept the proxy from taking in more than that.
 A thousand large puts would have closed it at every retry. The proxy now refuses values beyond 64 MiB in flight.
+
+## Measuring it
+
+`rightlink bench --by-depot --cluster PROXY,PROXY…` starts each depot's scanners on one proxy, or on a few if the depot is busy. With `--shard I/N` it also
+deals whole depots to the generators, in equal loads. Its hops count the machines that were asked behind the proxy.
+
+```sh
+tools/measure --secure --proxies 8 --proxy-cores 8-19 --client-cores 20-31 -- --rate 500000 --clients 9000
+target/release/rightlink-torture --proxies 2 --secure
+```
+
+With TLS a proxy took 20 to 50 µs of CPU an operation, before the fixes that followed `61b4a9f`. Hence the advice of three cores for 85,000 a second.

@@ -4,7 +4,7 @@
 
 Two faults gave old values in silence. In [bug 5](bug-05-restored-image.md), both copies of a write go back to images, which is bit for bit a power cut before the write.
 In [bug 17](bug-17-retired-majority-takes-writes.md), two members run on after their loss was accepted. In both, the members must serve, because they cannot tell the run from a harmless one.
-Only someone outside the group can know better. [The design](../docs/design/receipts.md) gives that knowledge to clients and to three other machines.
+Only someone outside the group can know better. [The design](../docs/design/identity.md#receipts) gives that knowledge to clients and to three other machines.
 
 ## Options
 

@@ -267,7 +267,7 @@ This reader wrote none of these changes, and judged them from their diffs. Only 
 
 | Change | Verdict |
 |---|---|
-| "All is well" is blamed only once a lookup has failed or has waited for a second | It is **weaker**, and the old judge was not wrong by the documents as they stood. They excused a partition that no request had had to cross, and here requests were waiting to cross it. The system does need about half a second to give a group up, so [monitoring.md](../docs/monitoring.md#what-all-is-well-means) now says so. The promise was narrowed, and the system was not changed. Two forged records now pin the one second |
+| "All is well" is blamed only once a lookup has failed or has waited for a second | It is **weaker**, and the old judge was not wrong by the documents as they stood. They excused a partition that no request had had to cross, and here requests were waiting to cross it. The system does need about half a second to give a group up, so [the manual](../docs/reference/metrics.md#what-all-is-well-means) now says so. The promise was narrowed, and the system was not changed. Two forged records now pin the one second |
 | A gRPC write that is aborted for an old stamp is excused | The old judge was wrong, because grpc.md allows that answer after a recovery. But the excuse was **weaker** than it had to be, since it also held in stories that have no recovery. Now the record must show a recovery that had begun by the end of the write, and that was not over when the stamp was fetched. Three forged records in `TestAbortedWrites` fail without that |
 | An aborted write counts as refused, unless an earlier attempt was in doubt | It is stricter. It used to count as unknown, so it was allowed to take effect |
 | A key may go back once in a range that a recovery names | It is as strict for every story that existed, since none of them tells the judge of a loss. The range must also have been out of service before the recovery |
@@ -305,7 +305,7 @@ This reader wrote none of these changes.
 | A further cluster loses a majority among drains (`2b9a6f7`) | It only adds. The earlier clusters have no upkeep, and draw what they drew |
 | `check` compares sightings by place (`be6034c`) | The old judge was wrong. Every pair that it compared is still compared, and a node that one replica lacks is still found |
 | The operator of a lost majority starts a spare when asked (`2ed06aa`) | The old test was wrong. It is as strict, since `status` asks only when one machine is up, and the number of looks is the same |
-| Two scripts of known failures became scripts that expect what happens today (`96dff21`) | They are **weaker**, and the old ones were not wrong. An abandoned claim still makes a sound process exit, and a start without the volume still spends a token. The promise was narrowed, and the system was not changed. The new scripts do run in CI, and demand the newest value afterwards. The first limit was in no document, and [identity.md](../docs/design/identity.md#only-one-process-counts-for-a-machine) now states it |
+| Two scripts of known failures became scripts that expect what happens today (`96dff21`) | They are **weaker**, and the old ones were not wrong. An abandoned claim still makes a sound process exit, and a start without the volume still spends a token. The promise was narrowed, and the system was not changed. The new scripts do run in CI, and demand the newest value afterwards. The first limit was in no document, and [the manual](../docs/design/identity.md#one-process-for-each-machine) now states it |
 
 This reader changed one judge, and that is still to be checked by another: the simulator takes groups for whole only when their replicas know the same incarnations ([seed 9904623](bugs.md#what-the-last-runs-and-readings-left)).
 

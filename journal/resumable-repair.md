@@ -11,7 +11,7 @@ With a month of scans a machine holds 500 GB, and a group 83 GB. A replica was f
 
 ## Options
 
-[copying.md](../docs/design/copying.md) has the design. Only the chosen ones were built; the others were argued.
+[The manual](../docs/design/replication.md#copying-a-group) has the design. Only the chosen ones were built; the others were argued.
 
 | To resume | Verdict |
 |---|---|

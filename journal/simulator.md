@@ -186,3 +186,12 @@ Twins and missing volumes were later added to a cluster with reboots, in one see
   little. `tests/removal.rs` and `tests/restarts.rs` stage some of the bugs directly.
 - The disk is the contract of `storage.rs`, not the real files, and there are no sockets or threads. Torture covers those.
 - Work takes no time, so overload shows only where a limit was shrunk.
+
+## The further clusters of a seed at `e06e3247`
+
+A disk that is harmed often loses its watermark too, or goes back together with it. One seed in four has a further cluster whose machines are stopped, rebooted and moved between computers (`--only Reboots`).
+One seed in twelve has a further cluster in which twins and missing volumes meet reboots, clean stops and watermarks (`--only MixUps`).
+One seed in four has a further cluster whose electorate changes among partitions, and which may then restart on old disks (`--only Electorate`). In every cluster, no restart may pass its check without what a write quorum had synced.
+One seed in five has a further cluster that loses a majority for good, and one in ten has another in which machines are also drained, added and replaced (`seed/loss.rs`). One in twenty has one in format 7.
+Unless a disk was wiped there, each value that a key was known to have at the loss must have been salvaged, or be saved by the operator from a replica that `status` lists.
+The operator accepts the loss or forks, as `status` advises, and is interrupted. The dead machines then return all at once, sometimes beside a survivor that was rolled back.

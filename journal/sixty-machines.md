@@ -1,6 +1,6 @@
 # Sixty machines
 
-[docs/performance.md](../docs/performance.md#sixty-machines) has the results, and says what the machines were. This is how we chose the runs, and what we learned. Each figure is of one run.
+[figures-before-format-8](figures-before-format-8.md#sixty-machines) has the results, and says what the machines were. This is how we chose the runs, and what we learned. Each figure is of one run.
 We asked for over 300 machines, and got 60 in several lots.
 
 ## Where the time goes

@@ -16,7 +16,7 @@ The signs were separate flags (`fit_to_lead`, `ailing`, `stopping`) with a fixed
 ## The design
 
 Peers compare each machine with the median of the others, a majority of them convicts it, and the result is one ordered `Condition`: fit, on probation, slow, faulty,
-stopping. A leader hands over to a member in a better condition. [tour.md](../docs/design/tour.md#one-slow-machine) has the steps. These are the choices.
+stopping. A leader hands over to a member in a better condition. [The manual](../docs/design/replication.md#slow-machines) has the steps. These are the choices.
 
 - **Round trips ride on heartbeats.** Each echoes one that came the other way, with the time for which it was held. An immediate reply would have doubled an idle machine's packets.
 - **The comparison is relative.** With a fixed limit in its place, machines were put on probation between regions 160 ms apart, and on disks that all take 60 ms.

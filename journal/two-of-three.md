@@ -4,7 +4,7 @@
 member down, even a clean reboot of a second stopped the group until an operator vouched. An outside review met this on separate machines, once
 without meaning to. The brief promises that two of three serve, and we did not want to buy that by believing old disks.
 
-[identity.md](../docs/design/identity.md#two-sound-disks-of-three-serve) says what was built and what it covers. This file has the options.
+[The manual](../docs/design/identity.md#proving-a-disk) says what was built and what it covers. This file has the options.
 
 ## A token for a clean stop
 

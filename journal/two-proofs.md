@@ -72,3 +72,37 @@ Each of these demanded service by a token or by a word for a copy. The harmful r
 | `vouch` for a lone machine whose watermark was deleted, in `reboots.rs` | It must be refused |
 | `machines_that_keep_no_watermark_are_noted` | No such machine starts. `a_reboot_that_would_need_a_word_is_announced` is new |
 | `reboots.rs` expected a file with the last cluster beside the watermark | It expects only the watermark, since no node writes that file any more |
+
+## The rare cases at `e06e3247`
+
+The manual gave these in full.
+
+The voters are those of the newest membership that any report shows. An old disk and a peer that lags could agree on one that is long past, so a machine whose replica is dropped or empty names the holders in its roster, and they must report too, unless a majority of those voters are proven and have no later membership in their logs.
+For a group that was removed it gives no report. A newcomer has never voted, so it needs only enough reports to meet every majority, and the leader's. A learner whose promotion is in some log is asked as a voter is, and its log counts if it holds that promotion.
+
+While it catches up, a replica acknowledges only what is committed already. It tells the leader separately how far its log goes, so that the leader sends the rest.
+
+A disk from when its machine was a group's only voter shows no witness at all, so with nothing to speak for it, it is never proven alone. With its watermark, it waits a second, in which it may be given a newer roster, and then needs the word of every
+member that its roster lists. If it is from when the machine was the whole cluster, it
+stands aside when a machine calls that it never admitted, or is in the roster of a `--join` seed. After a reboot it also waits until every seed has answered as a member of some cluster (`RosterCheck::may_have_missed_growth`).
+**A cluster of one admits no machine** (`Roster::check_admission`), so only a cluster that grew in format 7 can have such an image, and one machine in format 8 waits for no seed.
+
+| The watermark is | What happens |
+|---|---|
+| missing or damaged, or its volume is not mounted | A new one is begun. This start has no proof from it or from the mark, so it claims an incarnation that every voter records. That gives away a copy of the disk that fits the old watermark |
+| stale, because some start ran with another | The data directory has disowned it, and it is ignored |
+| newer than a restored data directory, which names none or another | It proves nothing, but still shows that the disk has gone back |
+| restored by itself, from an earlier start | It is ignored. A copy from the latest start is believed, and is right about a disk that was left alone |
+| copied to a new file, as by a restore from a backup of files | It proves nothing, but still shows that a disk has gone back. A watermark holds the second in which its file was created, if that is on ext4, XFS or tmpfs. Elsewhere a power cut may change that time, so the copy is taken for the original |
+| unreadable, unwritable or inside the data directory | The node does not start, or stops. Nothing is discarded, so a later start finds its proofs |
+| on the data's file system | It works, and `status` notes that one snapshot would hold both |
+
+A watermark cannot show that it has gone back together with the data. That is a *rollback*. It also happens if the data has gone back by only what the watermark lost, at a power cut or with its newer slot.
+
+A replica that first returns after its group was removed is compared with the roster, which keeps the hashes of the last terms of the log that was handed over or salvaged (`roster/identity/endings.rs`).
+It keeps 32 terms of each. The groups that were retired last share 4,096 more, up to 512 in all for one group. Unless those show that its committed entries
+were in that log, it is unsalvaged. So is one that has missed more terms than that, or whose group the roster has forgotten, since it remembers only as many as the cluster has groups, and 64 more.
+
+**Nor does a higher edition prove a later roster.** Each edition is signed with that hash of the roster's log, and a roster lists the signatures of the editions before it, for the last 256 terms that made any (`roster/identity/ancestry.rs`).
+The roster's leader makes an edition whenever a member of its group has claimed an incarnation, so a group that has gone back soon has one that differs. Two rosters that differ in an edition which both have never replace each other. They are
+rivals, and the machine that started later stands aside. If a replica of the roster's group makes an edition that differs from the one that its machine has heard of, the replica has lost data.

@@ -14,7 +14,7 @@ The simulator's clients had no backlog, which lived in the drivers. The queues a
 
 ## The design
 
-[The protocol's page](../docs/reference/protocol.md#when-the-cluster-is-overloaded) has the rules, and `client/flow/` in the core crate has the code. These are the reasons.
+[The protocol's page](client-retries.md#when-the-cluster-is-overloaded) has the rules, and `client/flow/` in the core crate has the code. These are the reasons.
 
 **The machine says how long its queue is.** [An earlier window](back-pressure.md) went by the client's own measure of delay, and [refused two requests in five on a slow disk](bug-60-window-and-slow-disks.md).
 A latency that climbs looks exactly like a queue that builds. A machine reports a wait only when more than a turn's requests are waiting, so a cut cannot shrink its batches.

@@ -108,7 +108,7 @@ pub enum Command {
     /// 256 MiB is imported as it is read. Of lines with the same key, the last wins.
     #[command(after_help = import::FORMATS)]
     Import(import::Args),
-    /// Copy every record into a directory, while the cluster serves
+    /// Copy every record into a directory or a bucket, while the cluster serves
     ///
     /// The backup holds every record that was acknowledged before it began. Like a scan, it is no snapshot:
     /// later writes may or may not show. If it is interrupted, the same command goes on from where it was.

@@ -21,8 +21,8 @@ pub struct Args {
     /// The data directory, which is made if it does not exist
     #[arg(long, value_name = "D", value_parser = settings::directory())]
     dir: PathBuf,
-    /// Where to keep the watermark, which shows after a reboot that --dir is not an old copy. It is synced with each
-    /// batch of writes, and is best on another disk [default: ~/.local/state/rightlink]
+    /// Where to keep the watermark, which shows after a reboot that --dir is not an old copy. It is synced ten
+    /// times a second, and is best on another disk [default: ~/.local/state/rightlink]
     #[arg(long, value_name = "D", value_parser = settings::directory())]
     watermark_dir: Option<PathBuf>,
     /// You attest that this machine is never restored from an image or a snapshot that includes its watermark. It then
@@ -46,7 +46,7 @@ pub struct Args {
     /// A name shared by machines that may fail together, such as a rack. A group's replicas avoid sharing one
     #[arg(long, value_name = "Z", value_parser = settings::trimmed)]
     zone: Option<String>,
-    /// Memory for leaves, in MiB. The node takes up to 256 more. The data may be about 30 times larger
+    /// Memory for leaves, in MiB. The node takes up to 256 more. Give it 1024 for every 2 TB of records
     #[arg(long, value_name = "M", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     cache_mb: u32,
     /// How many protocol threads to run. Each holds an equal share of the cluster's data, so a restart can raise the number

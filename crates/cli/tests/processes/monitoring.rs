@@ -295,7 +295,7 @@ async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
 #[tokio::test]
 #[ignore = "needs jq"]
 async fn the_documented_wait_of_an_upgrade_ends_only_when_every_machine_is_up() {
-    let guide = fs::read_to_string(format!("{SHIPPED}/../docs/upgrading.md")).unwrap();
+    let guide = fs::read_to_string(format!("{SHIPPED}/../docs/operations.md")).unwrap();
     let (_, wait) = guide.split_once("until rightlink status").unwrap();
     let (condition, _) = wait.split_once("; do").unwrap();
     let cluster = Cluster::up(3, "");

@@ -1,4 +1,4 @@
-//! What an operator and a monitoring system see: docs/monitoring.md.
+//! What an operator and a monitoring system see: docs/reference/metrics.md.
 //!
 //! The gateway asks with the machine's own authority, so each route first checks that its caller could have
 //! asked the same over the native protocol.

@@ -46,7 +46,7 @@ impl Bucket {
         let settings = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
         if WAYS_IN.iter().all(|way| settings.get_config_value(way).is_none()) {
             return Err(unusable(
-                &"set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or see docs/backups.md for other credentials",
+                &"set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or see docs/operations.md for other credentials",
             ));
         }
         // It fails only if a provider is installed already.
