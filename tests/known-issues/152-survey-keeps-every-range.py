@@ -31,7 +31,7 @@ def scatter(low, high):
 with Cluster(PORT, 6, "--cache-mb", 8) as c:
 
     def held_bytes():
-        status = open(f"/proc/{int(open(c.dir + '/c/node-0.pid').read())}/status")
+        status = open(f"/proc/{c.pid(0)}/status")
         return next(int(line.split()[1]) << 10 for line in status if line.startswith("RssAnon"))
 
     time.sleep(2)
@@ -43,9 +43,9 @@ with Cluster(PORT, 6, "--cache-mb", 8) as c:
     c.cli("hold", "moves", "5m")
     time.sleep(8)
     # A start leaves the heap with little room that is free, in which the survey could grow unseen.
-    c.kill(0)
+    c.kill_one(0)
     time.sleep(1)
-    c.up()
+    c.restart()
     time.sleep(12)
 
     conn, sample = Conn(PORT), [key(depot, 10) for depot in range(0, DEPOTS, 200)]
@@ -56,7 +56,7 @@ with Cluster(PORT, 6, "--cache-mb", 8) as c:
     else:
         give_up("no range went to the other three machines")
     for node in [] if "control" in sys.argv else holders[1:]:
-        c.kill(node)
+        c.kill_one(node)
     before = held_bytes()
     for _ in range(4):
         conn.one(get(probe))

@@ -67,16 +67,16 @@ role, gets_in = {
     "machine": ("machine", takes_for_peer),
     "empty": ("reader", shows_metrics),
 }[WAY]
-with Cluster(PORT, 5 if WAY == "scanner" else 3, "--secure") as cluster:
-    admin = os.environ["RIGHTLINK_TLS"] = cluster.dir + "/c/certs/admin"
+with Cluster(PORT, 5 if WAY == "scanner" else 3, secure=True) as cluster:
+    admin = os.environ["RIGHTLINK_TLS"] = str(cluster.tls)
     stolen, cluster_id = issue(cluster, "stolen", role), json.loads(cluster.cli("status", "--json").stdout)["cluster"]
     hello = num(1, 1) + b"\x11" + struct.pack("<Q", int(cluster_id, 16)) + blob(6, Secure(PORT, admin).hello[6])
     unaware = [3] if WAY == "scanner" else []
     aware = [node for node in range(len(cluster.ports)) if node not in [2, *unaware]]
     if not IS_CONTROL:
-        cluster.kill(2)
+        cluster.kill_one(2)
         for node in unaware:
-            cluster.kill(node, signal.SIGSTOP)
+            cluster.send_signal(node, signal.SIGSTOP)
     # It fails while a machine has not confirmed, or if the roster's group is still choosing a leader.
     for _ in range(5):
         cluster.cli("cert", "revoke", "stolen", "--timeout", "3s")
@@ -86,14 +86,14 @@ with Cluster(PORT, 5 if WAY == "scanner" else 3, "--secure") as cluster:
         give_up("the name was not revoked")
     time.sleep(1)
     for node in aware + [2] * IS_CONTROL:
-        cluster.kill(node)
+        cluster.kill_one(node)
     time.sleep(0.5)
     for node in unaware:
-        cluster.kill(node, signal.SIGCONT)
+        cluster.send_signal(node, signal.SIGCONT)
     if WAY == "empty":
-        shutil.rmtree(cluster.dir + "/c/node-2")
-    thief = cluster.spawn("node", "--dir", cluster.dir + "/thief", "--listen", THIEF, "--tls", stolen)
-    cluster.cli("local", "start", "--dir", cluster.dir + "/c", "--node", 2)
+        shutil.rmtree(cluster.dir / "node-2")
+    thief = cluster.spawn("node", "--dir", cluster.dir / "thief", "--listen", THIEF, "--tls", stolen)
+    cluster.cli("local", "start", "--dir", cluster.dir, "--node", 2)
     verdict, deadline = None, time.time() + 30
     while verdict is None and time.time() < deadline:
         time.sleep(0.2)

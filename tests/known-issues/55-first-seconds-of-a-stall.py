@@ -44,9 +44,9 @@ with tempfile.TemporaryDirectory() as folder:
             give_up("the group does not serve")
         for node in {0, 1, 2} - {leader - PORT}:
             if IS_CONTROL:
-                cluster.kill(node)
+                cluster.kill_one(node)
             else:
-                flags.append(f"{folder}/" + open(f"{cluster.dir}/c/node-{node}.pid").read().strip())
+                flags.append(f"{folder}/{cluster.pid(node)}")
                 open(flags[-1], "w").close()
         began = time.monotonic()
         if not failure(conn.one(put(KEY, b"at once"))):

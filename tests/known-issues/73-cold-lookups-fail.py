@@ -21,11 +21,11 @@ with Cluster(14000, NODES, "--cache-mb", 4, "--leaf-records", 32) as cluster:
     # A group's members are neighbours in the roster, so every sixth machine takes no group's majority with it.
     emptied = range(5, NODES, 6)
     for node in emptied:
-        cluster.kill(node)
+        cluster.kill_one(node)
     time.sleep(1)
     for node in emptied:
-        shutil.rmtree(f"{cluster.dir}/c/node-{node}")
-    cluster.up().check_returncode()
+        shutil.rmtree(f"{cluster.dir}/node-{node}")
+    cluster.restart().check_returncode()
     time.sleep(3)
     lookups = ["--mix", "0/100/0", "--old-reads", 1, "--preloaded", RECORDS, "--no-routes", "--rate", 200]
     through = ["--clients", len(emptied), "--cluster", ",".join(f"127.0.0.1:{cluster.ports[node]}" for node in emptied)]

@@ -106,7 +106,20 @@ class LocalCluster:
         """Returns the processor time that the nodes have used between them."""
         return sum(name_and_seconds(Path(f"/proc/{self.pid(node)}"))[1] for node in range(len(self.addresses)))
 
+    def issue(self, name: str, role: str, *flags: object) -> Path:
+        """Returns the directory of a new certificate of the cluster's authority."""
+        words = ["cert", "issue", name, "--role", role, "--dir", self.dir / "certs", *flags]
+        return Path(output_of(pinned(None, self.program, *words)).strip())
+
+    def send_signal(self, node: int, how: signal.Signals) -> None:
+        os.kill(self.pid(node), how)
+
+    def kill_one(self, node: int) -> None:
+        """Kills a node, which must be running."""
+        self.send_signal(node, signal.SIGKILL)
+
     def kill(self, nodes: Iterable[int]) -> None:
+        """Kills those of the nodes that are running."""
         for node in nodes:
             with suppress(OSError):
-                os.kill(self.pid(node), signal.SIGKILL)
+                self.send_signal(node, signal.SIGKILL)

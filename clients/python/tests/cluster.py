@@ -1,18 +1,16 @@
 """A local cluster of real processes."""
 
 import json
-import os
 import random
-import shutil
-import signal
 import socket
 import subprocess
-import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+
+from rig import LocalCluster, output_of, pinned
 
 from rightlink import AsyncClient, Client, Incomplete, Key, Refused
 
@@ -29,9 +27,7 @@ def until(what: str, holds: Callable[[], object]) -> None:
 
 
 def rightlink(*words: object) -> str:
-    ran = subprocess.run([PROGRAM, *map(str, words)], capture_output=True, text=True)
-    assert ran.returncode == 0, ran.stderr
-    return ran.stdout
+    return output_of(pinned(None, PROGRAM, *words))
 
 
 def insist(client: Client, records: dict[Key, bytes]) -> None:
@@ -55,25 +51,20 @@ def lease_ports(count: int) -> socket.socket:
             return claim
 
 
-class Cluster:
+class Cluster(LocalCluster):
     def __init__(self, nodes: int = 3) -> None:
-        self.dir = Path(tempfile.mkdtemp(prefix="rightlink-python-"))
-        self.tls: Path | None = None
-        self.id: str | None = None
         self._lease = lease_ports(nodes)
-        self.base_port: int = self._lease.getsockname()[1] + 1
-        self.addresses = [f"127.0.0.1:{self.base_port + node}" for node in range(nodes)]
+        super().__init__(PROGRAM, nodes, self._lease.getsockname()[1] + 1)
 
     def secure(self) -> None:
-        self.up("--secure")
+        self.tls = self.dir / "certs/admin"
+        self.up()
         self.tls = self.issue("operator", "admin")
-        self.id = self.json("status")["cluster"]
 
-    def issue(self, name: str, role: str) -> Path:
-        return Path(rightlink("cert", "issue", name, "--role", role, "--dir", self.dir / "certs").strip())
-
-    def up(self, *options: object) -> None:
-        self.local("up", "--nodes", len(self.addresses), "--base-port", self.base_port, *options)
+    @property
+    def needed_id(self) -> str | None:
+        """The id that a client must be given. Without TLS, the tests leave it to find that out."""
+        return self.id if self.tls else None
 
     def start_waiting(self, node: int) -> None:
         """A machine on which nobody has founded a cluster."""
@@ -81,29 +72,22 @@ class Cluster:
         words += ["--watermark-dir", str(self.dir / "watermarks" / f"node-{node}")]
         (self.dir / f"node-{node}.pid").write_text(str(subprocess.Popen([PROGRAM, *words]).pid))
 
-    def local(self, *words: object) -> None:
-        rightlink("local", *words, "--dir", self.dir)
-
     def client(self) -> Client:
-        return Client(self.addresses, timeout=PATIENCE_S, tls=self.tls, cluster_id=self.id)
+        return Client(self.addresses, timeout=PATIENCE_S, tls=self.tls, cluster_id=self.needed_id)
 
     def serving(self, client: Client | AsyncClient) -> int:
         """The machine that the client is keeping to."""
         machines = client._machines
         return self.addresses.index(machines._all[machines._current].address)
 
-    def run(self, *words: object) -> str:
-        tls = ["--tls", self.tls] if self.tls else []
-        return rightlink(*words, "--cluster", ",".join(self.addresses), "--timeout", "60s", "--cluster-id", self.id or "", *tls)
+    def reach(self, nodes: Iterable[int] | None = None) -> list[str]:
+        return [*super().reach(nodes), "--timeout", "60s"]
 
     def json(self, *words: object) -> Any:
         return json.loads(self.run(*words, "--json"))
 
-    def signal(self, node: int, signal: signal.Signals) -> None:
-        os.kill(int((self.dir / f"node-{node}.pid").read_text()), signal)
-
-    def kill(self, node: int) -> None:
-        self.signal(node, signal.SIGKILL)
+    def kill_one(self, node: int) -> None:
+        super().kill_one(node)
         until("its port is closed", lambda: not self._listens(node))
         (self.dir / f"node-{node}.pid").unlink()
 
@@ -116,14 +100,9 @@ class Cluster:
         self.local("up")
         until("every group is whole", lambda: self.json("status")["groups_under_replicated"] == 0)
 
-    def __enter__(self) -> "Cluster":
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        for node in range(len(self.addresses)):
-            with suppress(OSError):
-                self.signal(node, signal.SIGKILL)
+    def remove(self) -> None:
+        self.kill(range(len(self.addresses)))
         logs = "".join(log.read_text() for log in self.dir.glob("*.log"))
-        shutil.rmtree(self.dir, ignore_errors=True)
+        super().remove()
         self._lease.close()
         assert "panicked" not in logs, logs

@@ -64,7 +64,7 @@ def test_the_calls_give_the_answers_and_errors_of_the_blocking_client(shared: Cl
 def test_a_certificate_is_presented_and_its_role_holds() -> None:
     async def main(cluster: Cluster) -> None:
         tls = cluster.issue("gate", "scanner:17")
-        async with AsyncClient(cluster.addresses, timeout=PATIENCE_S, tls=tls, cluster_id=cluster.id) as own:
+        async with AsyncClient(cluster.addresses, timeout=PATIENCE_S, tls=tls, cluster_id=cluster.needed_id) as own:
             await own.put(Key(17, 1, "P"), b"")
             with pytest.raises(Denied):
                 await own.put(Key(18, 1, "P"), b"")
@@ -84,7 +84,7 @@ def test_a_write_that_loses_its_machine_takes_effect_once(cluster: Cluster) -> N
             await asyncio.to_thread(until, "the first put is applied", lambda: other.get(key) == first)
             other.put(key, b"the second value")
             assert taps.caught is not None and not put.done()
-            cluster.kill(taps.caught)
+            cluster.kill_one(taps.caught)
             taps.release()
             await put
 
@@ -100,7 +100,7 @@ def test_a_scan_keeps_its_place_through_cancellations_and_a_frozen_machine(clust
         async with client_of(cluster) as own:
             scan, cancelled = own.scan(), 0
             rows = [await anext(scan)]
-            cluster.signal(victim := cluster.serving(own), signal.SIGSTOP)
+            cluster.send_signal(victim := cluster.serving(own), signal.SIGSTOP)
             with suppress(StopAsyncIteration):
                 while True:
                     step = asyncio.ensure_future(anext(scan))

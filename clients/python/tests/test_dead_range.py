@@ -51,7 +51,7 @@ def test_a_dead_range_is_refused_while_the_others_serve() -> None:
         healthy = [key for key in sample if key not in dead]
         assert healthy
         for victim in victims:
-            cluster.kill(cluster.addresses.index(victim))
+            cluster.kill_one(cluster.addresses.index(victim))
 
         # Lookups come first. Until a leader has missed its followers, a write to it is rightly unknown.
         callers = [plain(address) for address in cluster.addresses if address not in victims]

@@ -27,7 +27,7 @@ def test_a_retry_through_another_machine_does_not_undo_a_newer_write(cluster: Cl
         other.put_many({Key(1, time, "neighbour"): b"" for time in range(1000)})
         until("the leaf has split", lambda: cluster.json("check")["leaves"] > 10)
         assert taps.caught is not None and not put.done()
-        cluster.kill(taps.caught)
+        cluster.kill_one(taps.caught)
         taps.release()
         put.result()
     assert len(taps.sightings) > 1, "the put was sent to a second machine"
@@ -68,11 +68,11 @@ def test_no_write_is_lost_or_repeated_while_machines_die_and_freeze(cluster: Clu
             for depot, freezes in zip(depots, itertools.cycle([False, True])):
                 victim = cluster.serving(writers[depot])
                 if freezes:
-                    cluster.signal(victim, signal.SIGSTOP)
+                    cluster.send_signal(victim, signal.SIGSTOP)
                     await_progress()
-                    cluster.signal(victim, signal.SIGCONT)
+                    cluster.send_signal(victim, signal.SIGCONT)
                 else:
-                    cluster.kill(victim)
+                    cluster.kill_one(victim)
                 await_progress()
                 cluster.heal()
         finally:
@@ -90,7 +90,7 @@ def test_a_scan_carries_on_through_another_machine(cluster: Cluster, reverse: bo
     scan = client.scan(reverse=reverse, limit=590)
     rows = list(itertools.islice(scan, 10))
     victim = cluster.serving(client)
-    cluster.signal(victim, fault)
+    cluster.send_signal(victim, fault)
     assert rows + list(scan) == sorted(records.items(), reverse=reverse)[:590]
     assert cluster.serving(client) != victim, "the first machine had not sent everything"
 
@@ -104,7 +104,7 @@ def test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place(cluster
     scan, pages = client.scan(), caller.call("Scan")
     rows, last_page = [next(scan)], next(pages)
     for node in {0, 1, 2} - {survivor}:
-        cluster.kill(node)
+        cluster.kill_one(node)
 
     with pytest.raises(Refused):
         rows.extend(scan)
@@ -131,7 +131,7 @@ def test_a_write_is_unknown_only_if_it_may_have_been_sent(cluster: Cluster) -> N
     until("it shows that the write was made", lambda: cluster.client().get(key) == value)
 
     for node in range(3):
-        cluster.kill(node)
+        cluster.kill_one(node)
     with pytest.raises(Refused, match="no machine could be reached"):
         Client(cluster.addresses, timeout=1).put(key, value)
 
@@ -143,5 +143,5 @@ def test_a_call_leaves_a_frozen_machine_without_waiting_for_its_deadline(
     monkeypatch.setattr("rightlink._machines.FIRST_PATIENCE_S", PATIENCE_S)
     client, key = Client(cluster.addresses, timeout=PATIENCE_S), Key(1, 1, "P")
     client.put(key, b"value")
-    cluster.signal(cluster.serving(client), signal.SIGSTOP)
+    cluster.send_signal(cluster.serving(client), signal.SIGSTOP)
     assert client.get(key) == b"value"

@@ -20,7 +20,7 @@ def test_a_client_does_not_follow_its_address_into_another_cluster() -> None:
         client = Client(cluster.addresses, timeout=3)
         client.put(KEY, b"old")
         assert client.cluster_id == cluster.json("status")["cluster"]
-        cluster.kill(0)
+        cluster.kill_one(0)
         shutil.rmtree(cluster.dir / "node-0")
         cluster.local("up")
 

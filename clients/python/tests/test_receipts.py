@@ -22,14 +22,14 @@ def test_callers_that_saw_a_write_are_refused_after_a_rollback(cluster: Cluster,
     nodes, cluster_id = range(3), cluster.json("status")["cluster"]
     cluster.run("put", "k", "old")
     for node in nodes:
-        cluster.kill(node)
+        cluster.kill_one(node)
     shutil.copytree(cluster.dir, tmp_path, dirs_exist_ok=True)
     cluster.heal()
     with cluster.client() as client:
         client.put(b"lost", b"new")
         seen = plain(cluster.addresses[0]).call("Get", key=b"lost").receipt
         for node in nodes:
-            cluster.kill(node)
+            cluster.kill_one(node)
             shutil.rmtree(cluster.dir / f"node-{node}")
         shutil.copytree(tmp_path, cluster.dir, dirs_exist_ok=True)
         for mark in Path(f"/dev/shm/rightlink-{os.geteuid()}").glob(f"{cluster_id}-*.mark"):

@@ -14,7 +14,7 @@ def lose_two_disks_and_recover(cluster: Cluster) -> None:
     # Group 0 is the roster's, which `status` does not count.
     every_group = ",".join(map(str, range(cluster.json("status")["groups"] + 1)))
     for node in (0, 1):
-        cluster.kill(node)
+        cluster.kill_one(node)
     for node in (0, 1):
         shutil.rmtree(cluster.dir / f"node-{node}")
         cluster.local("start", "--node", node)

@@ -116,7 +116,7 @@ def test_a_secured_client_outlasts_its_machine() -> None:
         cluster.secure()
         client = cluster.client()
         client.put(OWN, b"before")
-        cluster.kill(cluster.serving(client))
+        cluster.kill_one(cluster.serving(client))
         client.put(OWN, b"after")
         assert client.get(OWN) == b"after"
 

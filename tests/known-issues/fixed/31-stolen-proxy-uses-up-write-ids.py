@@ -24,7 +24,7 @@ PORT, SESSION, PUTS = 14210, 7, 300
 # What any proxy makes of the session of `gate-4` before it passes a write on.
 PASSED_ON = int.from_bytes(hashlib.sha256(struct.pack(">Q", SESSION) + b"gate-4").digest()[:8], "big")
 
-with Cluster(PORT, 1, "--secure") as cluster:
+with Cluster(PORT, 1, secure=True) as cluster:
     thief = Secure(PORT, issue(cluster, "proxy-17a", "proxy:17"))
     stamp = thief.one(locate(key(17)))[2]
     puts = {n: put(key(17, n), b"scanned") for n in range(1, PUTS + 1)}
@@ -33,7 +33,7 @@ with Cluster(PORT, 1, "--secure") as cluster:
     thief.many([delete(key(17, n)) for n in puts])
     if all(map(failure, answers)):
         give_up(f"the proxy could not write: {failure(answers[0])}")
-    if cluster.cli("cert", "revoke", "proxy-17a", "--tls", cluster.dir + "/c/certs/admin").returncode:
+    if cluster.cli("cert", "revoke", "proxy-17a", "--tls", cluster.tls).returncode:
         give_up("the proxy could not be revoked")
 
     scanner = Secure(PORT, issue(cluster, "gate-4", "scanner:17"))

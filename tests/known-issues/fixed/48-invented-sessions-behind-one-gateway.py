@@ -39,7 +39,7 @@ def failure_of_one(response):
     return parse(result[1])[2].decode() if 1 in result else None
 
 
-with Cluster(PORT, 1, "--secure") as cluster:
+with Cluster(PORT, 1, secure=True) as cluster:
     flooders, victims = issue(cluster, "gate-4", "scanner:70000"), issue(cluster, "gate-9", "scanner:70001")
     port = PROXY_PORT if "proxy" in sys.argv else PORT
     proxy = start_proxy(cluster, PROXY_PORT, issue(cluster, "proxy-1", "proxy"))

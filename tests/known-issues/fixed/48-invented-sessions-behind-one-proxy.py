@@ -26,7 +26,7 @@ def caller(n):
     return num(14, 1 + n) if "posing" in sys.argv else b""
 
 
-with Cluster(PORT, 1, "--secure") as cluster:
+with Cluster(PORT, 1, secure=True) as cluster:
     proxy = start_proxy(cluster, PROXY_PORT, issue(cluster, "proxy-1", "proxy"))
     try:
         flooder = Secure(PROXY_PORT, issue(cluster, "gate-4", "scanner:70000"))

@@ -25,7 +25,7 @@ else:
     depots, keys, deletes = "70000", [struct.pack(">I", 70000) + b"text"], 280_000
     other, others_key = 70001, struct.pack(">I", 70001) + b"text"
 
-with Cluster(PORT, 1, "--secure") as cluster:
+with Cluster(PORT, 1, secure=True) as cluster:
     flooder = Secure(PORT, issue(cluster, "gate-4", f"scanner:{depots}"))
     victim = Secure(PORT, issue(cluster, "gate-9", f"scanner:{other}"))
 

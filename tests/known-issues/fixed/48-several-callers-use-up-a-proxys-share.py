@@ -46,7 +46,7 @@ def flood(connection, first, batch, posing=False):
     give_up("a flood was never refused")
 
 
-with Cluster(PORT, 1, *([] if IS_PLAIN else ["--secure"])) as cluster:
+with Cluster(PORT, 1, secure=not IS_PLAIN) as cluster:
 
     def connect(port, name, depot):
         if IS_PLAIN:

@@ -21,7 +21,7 @@ SLOW_LINK = [
     f"filter add dev lo parent 1: protocol ip u32 match ip dport {PORT} 0xffff flowid 1:1",
 ]
 
-with Cluster(PORT, 1, "--secure") as cluster:
+with Cluster(PORT, 1, secure=True) as cluster:
     proxy = start_proxy(cluster, PROXY_PORT, issue(cluster, "proxy-1", "proxy"))
     try:
         if not shutil.which("tc") or any(subprocess.call(["tc", *line.split()]) for line in SLOW_LINK):

@@ -47,7 +47,7 @@ with Cluster(P, 12, "--cache-mb", 32) as c:
     ]
     victims = sorted(next(m for m in others if not m & spread[0][0]) if "control" in sys.argv else spread[0][0])[:2]
     for i in victims:
-        c.kill(i)
+        c.kill_one(i)
     time.sleep(5)
     conn = Conn(P + min(set(range(12)) - set(victims)))
     refused = sum(bool(failure(reply)) for reply in conn.many([put(key, b"v") for key in edges]))

@@ -39,7 +39,7 @@ with Cluster(P, 12, "--cache-mb", 32) as c:
     print("depots by the machines that hold their edge:", [(sorted(machines), n) for machines, n in spread])
     victims = sorted(spread[0][0])[:2]
     for i in victims:
-        c.kill(i)
+        c.kill_one(i)
     time.sleep(5)
     conn = Conn(P + min(set(range(12)) - set(victims)))
     refused = sum(bool(failure(reply)) for reply in conn.many([put(next_key(depot), b"v") for depot in DEPOTS]))

@@ -19,10 +19,10 @@ with Cluster(PORT, 6, "--trust-watermarks") as c:
     members = {int(address.rpartition(":")[2]) - PORT for address in replicas}
     others = sorted(set(range(6)) - members)
     for node in range(6):
-        c.kill(node)
+        c.kill_one(node)
     time.sleep(0.5)
     for node in [*members, *others[:2]]:
-        c.cli("local", "start", "--dir", c.dir + "/c", "--node", node)
+        c.cli("local", "start", "--dir", c.dir, "--node", node)
     until = time.time() + 20
     while (got := c.cli("get", "17/1/p")).returncode and time.time() < until:
         time.sleep(1)

@@ -104,13 +104,11 @@ def write_id(session, number, stamp, settled_below=0):
 
 def issue(cluster, name, role):
     host = ["--host", "localhost,127.0.0.1"] if role.startswith(("proxy", "machine")) else []
-    return cluster.cli(
-        "cert", "issue", name, "--role", role, "--dir", cluster.dir + "/c/certs", *host, check=True
-    ).stdout.strip()
+    return str(cluster.issue(name, role, *host))
 
 
 def start_proxy(cluster, port, certs):
-    log, machines = f"{cluster.dir}/proxy-{port}.log", ",".join(f"127.0.0.1:{p}" for p in cluster.ports)
+    log, machines = f"{cluster.dir}/proxy-{port}.log", ",".join(cluster.addresses)
     tls = ["--tls", certs] if certs else []
     process = subprocess.Popen(
         [BIN, "proxy", "--listen", f"127.0.0.1:{port}", "--cluster", machines, *tls], stderr=open(log, "w")
@@ -120,10 +118,6 @@ def start_proxy(cluster, port, certs):
             break
         time.sleep(0.1)
     return process
-
-
-def pid_of(cluster, node):
-    return int(open(f"{cluster.dir}/c/node-{node}.pid").read())
 
 
 def memory(pid, field="VmRSS"):

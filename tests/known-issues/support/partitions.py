@@ -8,21 +8,20 @@ in a network namespace of their own.
 import json
 import os
 import re
-import shutil
-import signal
 import subprocess
-import tempfile
 import time
 
+from nodes import Nodes
 from rawclient import BIN
 from verdict import give_up
 
 OPERATOR = "operator"
 
 
-class Site:
+class Site(Nodes):
     def __init__(self, port=13400):
-        self.dir, self.port, self.running, self.cuts = tempfile.mkdtemp(), port, {}, []
+        super().__init__(timeout=40)
+        self.port, self.cuts = port, []
 
     def address(self, i):
         return f"127.0.0.1:{self.port + i}"
@@ -49,15 +48,6 @@ class Site:
             self.running[i] = subprocess.Popen(
                 command, stderr=open(self.data(i) + ".log", "a"), group=5000 + i, env=os.environ | env
             )
-
-    def kill(self, *nodes, how=signal.SIGKILL):
-        for i in nodes:
-            self.running[i].send_signal(how)
-        for i in nodes:
-            self.running.pop(i).wait()
-
-    def stop(self, *nodes):
-        self.kill(*nodes, how=signal.SIGTERM)
 
     def cut(self, these, those):
         """No packet passes between the two sets. OPERATOR stands for this script and the commands that it runs."""
@@ -92,14 +82,6 @@ class Site:
 
     def cli(self, *args, at=None, **options):
         return subprocess.run(self.command(*args, at=at), capture_output=True, text=True, **options)
-
-    def until(self, holds, complaint, seconds=40):
-        deadline = time.time() + seconds
-        while not (result := holds()):
-            if time.time() > deadline:
-                give_up(complaint)
-            time.sleep(0.2)
-        return result
 
     def found(self, count, *shape, **options):
         self.start(*range(count), **options)
@@ -142,13 +124,9 @@ class Site:
             time.sleep(0.5)
         return len(done.stdout.splitlines())
 
-    def __enter__(self):
-        return self
-
     def __exit__(self, *_):
-        self.kill(*self.running)
+        super().__exit__()
         self.heal()
-        shutil.rmtree(self.dir)
 
 
 def show(done):

@@ -4,13 +4,12 @@ The program is $RIGHTLINK. Data goes to a fresh directory under $TMPDIR.
 """
 
 import os
-import shutil
-import signal
 import socket
 import struct
 import subprocess
-import tempfile
 import urllib.request
+
+from rig import LocalCluster
 
 BIN = os.environ["RIGHTLINK"]
 KINDS = "UNKNOWN INVALID UNAVAILABLE BUSY OVERLOADED DISK_FULL FORGOTTEN DENIED".split()
@@ -118,33 +117,27 @@ class Conn:
         return self.many([op])[0]
 
 
-class Cluster:
-    def __init__(self, port, nodes, *flags):
-        self.dir, self.ports = tempfile.mkdtemp(), list(range(port, port + nodes))
-        shape = "--nodes", nodes, "--base-port", port
-        up = self.cli("local", "up", "--dir", self.dir + "/c", *shape, *flags, check=True)
-        if "--secure" in flags:
+class Cluster(LocalCluster):
+    def __init__(self, port, nodes, *flags, secure=False):
+        super().__init__(BIN, nodes, port, secure=secure)
+        self.ports = list(range(port, port + nodes))
+        self.up(*flags)
+        if secure:
             # Commands, proxies and the callers of certclient.py all take the id from here.
-            os.environ["RIGHTLINK_CLUSTER_ID"] = up.stdout.partition("=")[2].partition("@")[0]
+            os.environ["RIGHTLINK_CLUSTER_ID"] = self.id
 
     def cli(self, *args, **kw):
-        env = dict(os.environ, RIGHTLINK_CLUSTER=",".join(f"127.0.0.1:{p}" for p in self.ports))
+        env = dict(os.environ, RIGHTLINK_CLUSTER=",".join(self.addresses))
         return subprocess.run([BIN, *map(str, args)], env=env, capture_output=True, text=True, **kw)
 
     def spawn(self, *args):
-        env = dict(os.environ, RIGHTLINK_CLUSTER=",".join(f"127.0.0.1:{p}" for p in self.ports))
+        env = dict(os.environ, RIGHTLINK_CLUSTER=",".join(self.addresses))
         return subprocess.Popen(
             [BIN, *map(str, args)], env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         )
 
-    def kill(self, i, how=signal.SIGKILL):
-        os.kill(int(open(f"{self.dir}/c/node-{i}.pid").read()), how)
-
-    def up(self):
-        return self.cli("local", "up", "--dir", self.dir + "/c")
-
-    def logs(self):
-        return [l for i in range(len(self.ports)) for l in open(f"{self.dir}/c/node-{i}.log", errors="replace")]
+    def restart(self):
+        return self.cli("local", "up", "--dir", self.dir)
 
     def counters(self):
         sums = {}
@@ -156,10 +149,3 @@ class Cluster:
             for name, _, n in (l.partition("_total ") for l in text.splitlines() if "_total " in l and l[0] != "#"):
                 sums[name[10:]] = sums.get(name[10:], 0) + int(n)
         return sums
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        self.cli("local", "down", "--dir", self.dir + "/c")
-        shutil.rmtree(self.dir)

@@ -3,32 +3,11 @@
 import glob, os, socket, struct
 from time import sleep, time
 
+from .commands import field, fields
 from .steps import story
 
 MIB, BLOCK = 1 << 20, 4096
 SERVED, DISK_FULL = 0, 5
-
-
-def varint(n):
-    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
-
-
-def field(number, data):
-    return varint(number << 3 | 2) + varint(len(data)) + data
-
-
-def fields(data):
-    """The fields of a protobuf message, by number."""
-    found, rest = {}, iter(data)
-
-    def number(byte):
-        return byte if byte < 128 else byte & 127 | number(next(rest)) << 7
-
-    for byte in rest:
-        tag = number(byte)
-        size = {1: 8, 5: 4}.get(tag & 7) or number(next(rest))
-        found[tag >> 3] = size if tag & 7 == 0 else bytes(next(rest) for _ in range(size))
-    return found
 
 
 class Client:

@@ -1,0 +1,39 @@
+"""What the sites that start each node by itself have in common."""
+
+import shutil
+import signal
+import tempfile
+import time
+
+from verdict import give_up
+
+
+class Nodes:
+    """`running` has the process of each node, whose log is in `dir`."""
+
+    def __init__(self, timeout):
+        self.dir, self.running, self.timeout = tempfile.mkdtemp(), {}, timeout
+
+    def kill(self, *nodes, how=signal.SIGKILL):
+        for node in nodes:
+            self.running[node].send_signal(how)
+        for node in nodes:
+            self.running.pop(node).wait()
+
+    def stop(self, *nodes):
+        self.kill(*nodes, how=signal.SIGTERM)
+
+    def until(self, holds, complaint, seconds=None):
+        deadline = time.time() + (self.timeout if seconds is None else seconds)
+        while not (result := holds()):
+            if time.time() > deadline:
+                give_up(complaint)
+            time.sleep(0.2)
+        return result
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.kill(*self.running)
+        shutil.rmtree(self.dir)
