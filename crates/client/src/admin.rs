@@ -234,16 +234,7 @@ impl AdminConnection {
             );
             return Err(Error::Refused { reason, kind: Some(FailureKind::Invalid) });
         }
-        let request = Request {
-            id: 1,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity,
-            op: request.into(),
-        };
+        let request = Request { validity, ..Request::new(1, request.into()) };
         let response = within(deadline, connection.call(&request))
             .await
             .map_err(|error| Error::lost(writes, format!("{address} did not answer ({error})")))?;

@@ -210,16 +210,7 @@ mod tests {
 
     fn lookup(id: u64, depot: u32) -> Request {
         let op = Op::Get { key: depot.to_be_bytes().to_vec().into() };
-        Request {
-            id,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op,
-        }
+        Request::new(id, op)
     }
 
     fn reply(id: u64, forwards: u32) -> Response {

@@ -31,6 +31,14 @@ pub struct Request {
     pub op: Op,
 }
 
+impl Request {
+    /// Returns a request that names no group, has no deadline and presents no receipt.
+    pub fn new(id: u64, op: Op) -> Request {
+        let (seen, validity) = Default::default();
+        Request { id, group: None, any_replica: false, caller: None, time_left: None, seen, validity, op }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
     Get {

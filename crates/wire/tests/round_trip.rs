@@ -271,17 +271,7 @@ fn an_overlong_frame_fails_before_its_body_arrives() {
 fn the_bytes_of_version_one_do_not_change() {
     let mut out = Vec::new();
     Hello::new(None).encode_frame(&mut out);
-    Request {
-        id: 1,
-        group: None,
-        any_replica: false,
-        caller: None,
-        time_left: None,
-        seen: Default::default(),
-        validity: Default::default(),
-        op: Op::Get { key: "k".into() },
-    }
-    .encode_frame(&mut out);
+    Request::new(1, Op::Get { key: "k".into() }).encode_frame(&mut out);
     Response::plain(1, Outcome::Value(Some("v".into()))).encode_frame(&mut out);
     assert_eq!(out, b"\0\0\0\x02\x08\x01\0\0\0\x05\x08\x01\x22\x01k\0\0\0\x07\x08\x01\x42\x03\x0a\x01v");
 }

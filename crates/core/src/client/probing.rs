@@ -44,16 +44,7 @@ impl<T> Router<T> {
     pub(super) fn handle_silence(&mut self, now: Time, peer: Peer) {
         if let Some(connection) = self.connections.begin_check(now, peer, self.last_request + 1) {
             self.last_request += 1;
-            let ping = Request {
-                id: self.last_request,
-                group: None,
-                any_replica: false,
-                caller: None,
-                time_left: None,
-                seen: Default::default(),
-                validity: Default::default(),
-                op: Op::Ping,
-            };
+            let ping = Request::new(self.last_request, Op::Ping);
             self.effects.push(Effect::Send(connection, ping));
         }
         let mut retries = self.release_if_deposed(peer);

@@ -51,20 +51,7 @@ impl Alone {
 
     fn order(&mut self, request: &AdminRequest) {
         let op = Op::Admin(codec::encode(request).into());
-        self.0.handle_request(
-            self.0.env.now,
-            ClientId(1),
-            Request {
-                id: 1,
-                group: None,
-                any_replica: false,
-                caller: None,
-                time_left: None,
-                seen: Default::default(),
-                validity: Default::default(),
-                op,
-            },
-        );
+        self.0.handle_request(self.0.env.now, ClientId(1), Request::new(1, op));
         self.run_ms(100);
     }
 

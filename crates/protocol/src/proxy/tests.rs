@@ -36,16 +36,7 @@ fn fail_write_after(mut lost: u32, kind: FailureKind) -> Response {
                     proxy.handle_response(now, connection, Response::plain(id, reply.into()));
                 }
                 Effect::Revoked(_) => {
-                    let request = Request {
-                        id: 1,
-                        group: None,
-                        any_replica: false,
-                        caller: None,
-                        time_left: None,
-                        seen: Default::default(),
-                        validity: Default::default(),
-                        op: write.clone(),
-                    };
+                    let request = Request::new(1, write.clone());
                     proxy.handle_request(now, ClientId(1), request);
                 }
                 Effect::Send(connection, _) if lost > 0 => {
@@ -98,16 +89,7 @@ fn a_refusal_is_passed_on_only_if_no_other_attempt_can_have_applied() {
 fn nothing_is_passed_on_once_the_list_of_revoked_names_is_five_seconds_old() {
     let (mut proxy, mut effects, mut has_answered) = (Proxy::new(1, &["a".into()]), Vec::new(), false);
     let op = Op::Get { key: "k".into() };
-    let request = Request {
-        id: 1,
-        group: None,
-        any_replica: false,
-        caller: None,
-        time_left: None,
-        seen: Default::default(),
-        validity: Default::default(),
-        op,
-    };
+    let request = Request::new(1, op);
     for ms in 0..20_000 {
         let now = Time::ZERO + Duration::from_millis(ms);
         proxy.poll(now, &mut effects);
@@ -135,16 +117,7 @@ fn nothing_more_is_sent_for_a_client_that_has_been_shut_out() {
     let (mut proxy, mut now, mut effects) = (stalled_proxy(), Time::ZERO, Vec::new());
     let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
     let op = Op::Write { id, write: Write::Delete { key: "k".into() } };
-    let request = Request {
-        id: 1,
-        group: None,
-        any_replica: false,
-        caller: None,
-        time_left: None,
-        seen: Default::default(),
-        validity: Default::default(),
-        op,
-    };
+    let request = Request::new(1, op);
     proxy.handle_request(now, ClientId(1), request);
     let mut attempts = 0;
     while !effects.iter().any(|effect| matches!(effect, Effect::Reply(..))) {
@@ -176,16 +149,7 @@ fn a_padded_request_for_the_roster_is_not_passed_on() {
     let bound = [b'k'; MAX_KEY_BYTES + 1];
     let longest = AdminRequest::Scatter(rightlink_tree::Fences::new(&bound, Some(&bound)));
     for (op, in_flight) in [(Op::Admin(padded.into()), 0), (Op::from(&longest), 1)] {
-        let request = Request {
-            id: 1,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op,
-        };
+        let request = Request::new(1, op);
         proxy.handle_request(Time::ZERO, ClientId(1), request);
         assert_eq!(proxy.in_flight(), in_flight);
     }
@@ -195,16 +159,7 @@ fn a_padded_request_for_the_roster_is_not_passed_on() {
 fn values_that_no_machine_takes_do_not_pile_up() {
     let mut proxy = stalled_proxy();
     let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
-    let request = Request {
-        id: 1,
-        group: None,
-        any_replica: false,
-        caller: None,
-        time_left: None,
-        seen: Default::default(),
-        validity: Default::default(),
-        op: Op::Write { id: None, write },
-    };
+    let request = Request::new(1, Op::Write { id: None, write });
     let room = MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES;
     // The second flood finds room again, since the first has timed out.
     for now in [Time::ZERO, Time::ZERO + REQUEST_TIMEOUT] {
@@ -221,16 +176,7 @@ fn a_short_deadline_does_not_let_a_client_send_more_values_that_no_machine_reads
     let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
     let op = Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
     let time_left = Some(Duration::from_millis(2));
-    let request = Request {
-        id: 1,
-        group: None,
-        any_replica: false,
-        caller: None,
-        time_left,
-        seen: Default::default(),
-        validity: Default::default(),
-        op,
-    };
+    let request = Request { time_left, ..Request::new(1, op) };
     for now in (0..1000).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
         (0..4).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
         proxy.poll(now, &mut effects);
@@ -252,16 +198,7 @@ fn puts_for_a_range_that_is_down_leave_room_for_others() {
     let (mut proxy, mut effects) = (stalled_proxy(), Vec::new());
     let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
     let op = Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
-    let request = Request {
-        id: 1,
-        group: None,
-        any_replica: false,
-        caller: None,
-        time_left: None,
-        seen: Default::default(),
-        validity: Default::default(),
-        op,
-    };
+    let request = Request::new(1, op);
     for _ in 0..2 * MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES {
         proxy.handle_request(Time::ZERO, ClientId(1), request.clone());
         assert!(proxy.own_replies.is_empty(), "refused with {} in flight", proxy.in_flight());

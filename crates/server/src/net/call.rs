@@ -58,16 +58,7 @@ impl Call {
     }
 
     pub fn ask(&mut self, request: &AdminRequest) -> io::Result<AdminReply> {
-        let request = Request {
-            id: 1,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op: Op::Admin(codec::encode(request).into()),
-        };
+        let request = Request::new(1, Op::Admin(codec::encode(request).into()));
         let answer = self.exchange(|out| request.encode_frame(out))?;
         match Response::decode(answer).map_err(io::Error::other)?.outcome {
             Outcome::Admin(reply) => codec::decode(&reply).map_err(io::Error::other),

@@ -365,14 +365,8 @@ mod tests {
         let (mut upstream, connection, mut machine) = connected(&events);
         let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
         let put = |id, millis| Request {
-            id,
-            group: None,
-            any_replica: false,
-            caller: None,
             time_left: Some(Duration::from_millis(millis)),
-            seen: Default::default(),
-            validity: Default::default(),
-            op: Op::Write { id: None, write: write.clone() },
+            ..Request::new(id, Op::Write { id: None, write: write.clone() })
         };
         let mut now = Instant::now();
         for (id, millis) in [(0, 5); 5000].into_iter().chain((1..=LIVE).map(|id| (id, 2000))) {

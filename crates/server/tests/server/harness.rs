@@ -163,16 +163,7 @@ pub fn roster_of_strangers() -> Box<Roster> {
 }
 
 pub fn get(id: u64) -> Request {
-    Request {
-        id,
-        group: None,
-        any_replica: false,
-        caller: None,
-        time_left: None,
-        validity: Default::default(),
-        seen: Default::default(),
-        op: Op::Get { key: Bytes::from_static(b"key") },
-    }
+    Request::new(id, Op::Get { key: Bytes::from_static(b"key") })
 }
 
 /// A blocking connection that sends whatever it is told to.
@@ -240,19 +231,7 @@ impl Wire {
     }
 
     pub fn ask(&mut self, op: Op) -> Outcome {
-        self.send(|out| {
-            Request {
-                id: 1,
-                group: None,
-                any_replica: false,
-                caller: None,
-                time_left: None,
-                seen: Default::default(),
-                validity: Default::default(),
-                op,
-            }
-            .encode_frame(out)
-        });
+        self.send(|out| Request::new(1, op).encode_frame(out));
         self.response().outcome
     }
 

@@ -105,19 +105,7 @@ impl World {
 
     pub(super) fn send_as_operator(&mut self, machine: MachineId, request: &AdminRequest) -> u64 {
         let (id, op) = (self.operator.next_id(), Op::from(request));
-        self.deliver(
-            machine,
-            Input::FromOperator(Request {
-                id,
-                group: None,
-                any_replica: false,
-                caller: None,
-                time_left: None,
-                seen: Default::default(),
-                validity: Default::default(),
-                op,
-            }),
-        );
+        self.deliver(machine, Input::FromOperator(Request::new(id, op)));
         id
     }
 

@@ -116,15 +116,9 @@ impl Line {
     /// Does the same as a proxy would for `caller`.
     pub fn send_for(&mut self, caller: Option<CallerNumber>, op: &Op, times: u64) -> io::Result<()> {
         let request = |id| Request {
-            id,
-            group: None,
-            any_replica: false,
             caller: caller
                 .map(|number| rightlink_wire::Caller { number: Some(number), ..Default::default() }),
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op: op.clone(),
+            ..Request::new(id, op.clone())
         };
         self.write(|out| (0..times).for_each(|id| request(id).encode_frame(out)))
     }

@@ -25,20 +25,7 @@ impl RawConnection {
 
     /// One attempt.
     pub fn call(&mut self, op: Op) -> Response {
-        Response::decode(self.exchange(|out| {
-            Request {
-                id: 1,
-                group: None,
-                any_replica: false,
-                caller: None,
-                time_left: None,
-                seen: Default::default(),
-                validity: Default::default(),
-                op,
-            }
-            .encode_frame(out)
-        }))
-        .unwrap()
+        Response::decode(self.exchange(|out| Request::new(1, op).encode_frame(out))).unwrap()
     }
 
     /// Sends a request exactly as it is.

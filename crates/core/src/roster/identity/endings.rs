@@ -203,17 +203,7 @@ mod tests {
 
     fn fits_a_frame(request: RecoveryRequest) -> bool {
         let (op, mut frame) = (Op::from(&AdminRequest::Recover(request)), Vec::new());
-        Request {
-            id: u64::MAX,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op,
-        }
-        .encode_frame(&mut frame);
+        Request::new(u64::MAX, op).encode_frame(&mut frame);
         frame.len() <= MAX_CLIENT_FRAME
     }
 

@@ -128,17 +128,7 @@ fn is_refusal(response: &Response) -> bool {
 
 fn encode(id: u64, op: Op) -> Vec<u8> {
     let mut bytes = Vec::new();
-    Request {
-        id,
-        group: None,
-        any_replica: false,
-        time_left: None,
-        seen: Default::default(),
-        validity: Default::default(),
-        caller: None,
-        op,
-    }
-    .encode_frame(&mut bytes);
+    Request::new(id, op).encode_frame(&mut bytes);
     bytes
 }
 
