@@ -20,23 +20,40 @@ The lift left the roster's pinned effects behind in the old crate, and their tes
 
 ## The size of each family
 
-Lines leave out tests, and a family is the folders of that name in `core`, `protocol`, `server` and `disk`. The other rows count `core` and `protocol`.
+Lines leave out tests, and count `core`, `protocol`, `server` and `disk`. The old files are counted where the move put them. A *timer* is a constant whose type has a `Duration`.
 
-| | After the move | At `0fd94a70` |
-|---|---|---|
-| Identity | 5,966 | 7,275 |
-| Recovery | 2,173 | 2,639 |
-| Liveness and health | 1,229 | 1,237 |
-| Admission and pacing on a machine (`overload/`) | 1,076 | 1,146 |
-| The client's routing and brakes, now with the feed's reader | 3,486 | 4,067 |
-| Placement (`replica/balance`, `cluster/load`) | 2,746 | 2,793 |
-| All lines | 35,116 | 41,762 |
-| Constants; those that are durations | 540; 189 | 588; 204 |
-| Fields of `Env` | 37 | 27, by grouping and not by removal |
-| Files in the largest cycle | 25 | 27 |
+| Family | Its files | Lines at `53923e61`; `c352bc91` | Timers | What changed |
+|---|---|---|---|---|
+| Identity | the other `identity` files, receipts and quorums | 4,518; 6,204 | 21; 27 | Tokens and renewals went. The electorate and receipts came, and format 7's restart check stays |
+| Recovery | `recovery/`, `ops/identity/`, and the roster's and the machine's parts of it | 3,265; 4,261 | 6; 6 | `fork` came. `endings`, `remains` and `roll_call` were not merged |
+| Liveness and health | `health/`, `peers`, `overlay`, `leader_cache`, `lateness`, `liveness_reports`, `stall`, `group_peers`, `failure_reporter`, `beat` | 1,894; 1,885 | 47; 46 | There is still no single detector |
+| How busy a machine is | the server's `overload/`, `pacer`, `ration`, `gauge`, `phases` | 462; 536 | 9; 13 | Stolen time and phases came. The inputs were not merged |
+| Admission on a machine | the budgets, quotas and reserves of the listener, the machine and its replicas | 1,121; 1,443 | 4; 5 | The budgets were not merged |
+| Brakes in the client | `flow/` and what it replaced, `backoff`, `pipeline`, `stuck`, `detours`, the retry budget | 764; 1,412 | 12; 14 | `backlog` and `trend` went, for [a window and a queue for each leader](windows.md) |
+| Placement | `replica/balance/`, the rest of `cluster/load/`, and their messages | 2,624; 2,838 | 6; 8 | `trickle` and `exposure` went, for [one planner](one-planner.md) |
+| Old formats | `compat/`, `extension/`, the roster's encoding, and the steps of an upgrade | 54; 945 | 0; 0 | [The rolling upgrade](rolling-upgrade.md) came |
 
-We expected the new identity design to shrink its family. It grew by 1,300 lines: tokens and renewals went, but the electorate and receipts came, and format 7's restart check must stay for the rolling upgrade.
-The replacements of [the brakes](windows.md) and of [placement](one-planner.md) were still patches then.
+| In `core` and `protocol` | `53923e61` | After the move | `0fd94a70` | `c352bc91` |
+|---|---|---|---|---|
+| Lines | 34,772 | 35,116 | 41,762 | 49,253 |
+| Constants; timers among them | 539; 193 | 540; 189 | 588; 204 | 717; 232 |
+| Fields of `Env` | 37 | 37 | 27 | 29 |
+| Files that name `Env` | 76 | | | 97 |
+| Files in the largest cycle | 142 of 210 | 25 | 27 | 28 of 331 |
+| Assertions | 18 | | | 45 |
+
+**We expected the merges to remove 3,000 to 4,000 lines, and no family shrank to speak of.** Three had mechanisms replaced, each by something larger that does more. The merges in the others were not tried.
+`Env` has fewer fields by grouping, and not by removal. Only the cycle really fell.
+
+A search for public names that nothing uses found no dead code. What is left of tokens, renewals, `trickle` and the old reasons to move is their places in the encodings of format 7, which must stay, and the reading of a token on an old disk.
+`replica/apply.rs` still pairs replies with commands by their order, but asserts that each pair has one write id, and that neither is left over.
+
+## Rigs and copies
+
+The measuring tools, YCSB, the Python client's tests and the known issues start their local clusters with `tools/rig`. Two kinds of rig stay apart. Some known issues start each node by hand, in a mount namespace or under a group id of its own.
+`tools/audit` gives each node a network too, and is copied out of the checkout to run.
+
+A search for runs of six equal lines found one real copy in the product: a request's six defaults, spelt out over twenty times, which are now `Request::new`. The rest were in tests, or were lists of constants, variants and arguments.
 
 ## CI
 
