@@ -200,6 +200,7 @@ fn seat_scanners(workload: &Workload, args: &Args) -> Vec<Vec<Seat>> {
     let highest_rate = args.traffic.cool_down.map_or(args.rate, |later| later.rate.max(args.rate));
     let wanted = highest_rate.div_ceil(per_thread * u64::from(shard.count)) as usize;
     let clients_per_thread = if args.has_tls { TLS_CLIENTS_PER_THREAD } else { CLIENTS_PER_THREAD };
+    let wanted = if args.connections.is_some() { threads_for_whole_clients(wanted, clients) } else { wanted };
     let threads =
         thread_count(args, wanted.max(clients.div_ceil(clients_per_thread)).min(MAX_THREADS)).min(clients);
     let mut seating = vec![Vec::new(); threads];
@@ -209,6 +210,13 @@ fn seat_scanners(workload: &Workload, args: &Args) -> Vec<Vec<Seat>> {
         seating[client % threads].push(Seat { scanner, client: client / threads });
     }
     seating
+}
+
+/// Returns how many threads it takes for none to have more than one `wanted`th of the load, as far as there are clients.
+///
+/// A client has one thread. If 14 were dealt to 12 threads, two of those would be saturated, and their delay would pass for the store's.
+fn threads_for_whole_clients(wanted: usize, clients: usize) -> usize {
+    clients.div_ceil((clients / wanted.max(1)).max(1))
 }
 
 fn thread_count(args: &Args, wanted: usize) -> usize {
@@ -227,4 +235,17 @@ fn in_parallel<I: Send, O: Send>(
             .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
             .collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_thread_has_more_than_its_part_of_the_load() {
+        assert_eq!(
+            [1, 4, 7, 8, 12, 30].map(|wanted| threads_for_whole_clients(wanted, 14)),
+            [1, 5, 7, 14, 14, 14]
+        );
+    }
 }
