@@ -8,7 +8,6 @@ use std::time::Duration;
 use enumset::{EnumSet, enum_set};
 use rightlink_protocol::Moment;
 
-use crate::seed::Plan;
 use crate::world::{Coverage, Detail};
 use crate::{Violation, seed};
 
@@ -56,19 +55,19 @@ impl Batch {
         threads: usize,
         on_failure: impl FnMut(u64, &Violation),
     ) -> Batch {
-        Batch::run_chosen(seeds, threads, |_| true, on_failure)
+        Batch::run_with(seeds, threads, |seed| seed::run(seed, Detail::Nothing), on_failure)
     }
 
-    /// Like [`Batch::run`], but runs only the clusters whose plan is chosen.
-    pub fn run_chosen(
+    /// Like [`Batch::run`], but `run` says what a seed does.
+    pub fn run_with(
         seeds: impl Iterator<Item = u64> + Send,
         threads: usize,
-        is_chosen: impl Fn(&Plan) -> bool + Sync,
+        run: impl Fn(u64) -> seed::Run + Sync,
         mut on_failure: impl FnMut(u64, &Violation),
     ) -> Batch {
         let (seeds, mut batch) = (Mutex::new(seeds), Batch::default());
         let next = || seeds.lock().expect("no holder panics").next();
-        let run = |seed| (seed, seed::run_chosen(seed, Detail::Nothing, &is_chosen));
+        let run = |seed| (seed, run(seed));
         std::thread::scope(|scope| {
             let (sender, runs) = mpsc::sync_channel(threads);
             for sender in vec![sender; threads] {
