@@ -23,7 +23,7 @@ use rightlink_client::ScanKey;
 use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Stage, is_roster_group};
 use rightlink_protocol::{MachineId, RIVAL_HISTORIES};
-use rightlink_tree::Fences;
+use rightlink_tree::{Fences, RangeSet};
 
 pub use self::advice::{Advice, advice, stopped_groups};
 pub use self::lost_leaves::{Copies, LostLeaves};
@@ -50,7 +50,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(receipts::missed_recovery(census));
     problems.extend(forked_replicas(census));
     problems.extend(quorum::restarts(census));
-    problems.extend(stopped.iter().map(|group| outage(census, group)));
+    problems.extend(outages(census, &stopped));
     problems.extend(out_of_sight(census));
     problems.extend(anomalies::describe(census));
     problems.extend(missing_volumes(census));
@@ -80,13 +80,32 @@ fn addresses(census: &Census, machines: impl IntoIterator<Item = MachineId>) -> 
     list(census.addresses(machines))
 }
 
-fn outage(census: &Census, group: &Group) -> String {
-    let effect = if is_roster_group(group.id) {
-        "The roster's group is not serving, so machines cannot join or be replaced, and settings cannot change".into()
-    } else {
-        format!("Group {} is not serving, so requests for its keys are refused", group.id)
+/// Returns one line for all the groups that have stopped for the same cause, as those of a node's shards do.
+fn outages(census: &Census, stopped: &[&Group]) -> Vec<String> {
+    let causes: Vec<_> =
+        stopped.iter().map(|group| (is_roster_group(group.id), cause_of_outage(census, group))).collect();
+    let describe = |shared @ (is_roster, cause): &(bool, String)| {
+        let alike = stopped.iter().zip(&causes).filter(|(_, own)| *own == shared);
+        let groups: Vec<_> = alike.map(|(&group, _)| group).collect();
+        let ids = list(groups.iter().map(|group| group.id));
+        let effect = match groups.len() {
+            _ if *is_roster => "The roster's group is not serving, so machines cannot join or be replaced, and settings cannot change".into(),
+            1 => format!("Group {ids} is not serving, so requests for its keys are refused"),
+            many => format!("{} ({ids}) are not serving, so requests for their keys are refused", count(many, "group")),
+        };
+        format!(
+            "{effect}. {} {cause}{}",
+            if groups.len() == 1 { "It" } else { "Each" },
+            stranded_keys(&groups)
+        )
     };
-    let down: Vec<_> = group.voters().iter().copied().filter(|&member| !census.is_up(member)).collect();
+    distinct(&causes).into_iter().map(describe).collect()
+}
+
+/// Says why a group has stopped, and what to do. The first sentence lacks its subject.
+fn cause_of_outage(census: &Census, group: &Group) -> String {
+    let mut down: Vec<_> = group.voters().iter().copied().filter(|&member| !census.is_up(member)).collect();
+    down.sort_by_key(|&member| census.address(member));
     let has_restarted = group.sound().any(|(machine, _)| census.lacks_roster_proof(machine));
     let advice = if let Some(loss) = receipts::witnessed_loss(census, group, &down) {
         loss
@@ -103,14 +122,14 @@ fn outage(census: &Census, group: &Group) -> String {
     {
         partition
     } else if group.is_electing() {
-        "It is electing a leader. If this lasts, check that they can reach each other.".into()
+        "They are electing a leader. If this lasts, check that they can reach each other.".into()
     } else if down.is_empty() {
         "The others have yet to prove that their disks forgot nothing.".into()
     } else {
         format!("Bring back {}.", addresses(census, down))
     };
     let (sound, all) = (group.sound_members(), group.voters().len());
-    format!("{effect}. It has {sound} of {all} replicas. {advice}{}", stranded_keys(group))
+    format!("has {sound} of {all} replicas. {advice}")
 }
 
 fn out_of_sight(census: &Census) -> Option<String> {
@@ -139,15 +158,21 @@ fn seen_indirectly(IndirectView { address, refused, .. }: &IndirectView) -> Vec<
     outage.into_iter().chain([unreached]).collect()
 }
 
-fn stranded_keys(group: &Group) -> String {
-    let Some(known) = group.freshest().map(|replica| &replica.repair) else {
-        return if is_roster_group(group.id) { "" } else { " No replica is up to say which keys are its." }
-            .into();
-    };
-    if known.stranded_runs == 0 {
-        return String::new();
+fn stranded_keys(groups: &[&Group]) -> String {
+    let (its, whose) = if groups.len() == 1 { ("its", "Its") } else { ("theirs", "Their") };
+    let (mut keys, mut unnamed, mut said) = (RangeSet::default(), 0, String::new());
+    for known in groups.iter().filter_map(|group| Some(&group.freshest()?.repair)) {
+        known.stranded.iter().for_each(|range| keys.insert(range));
+        unnamed += known.stranded_runs - known.stranded.len() as u64;
     }
-    format!(" Its keys: {}.", some_ranges(&known.stranded, known.stranded_runs))
+    let ranges: Vec<_> = keys.iter().collect();
+    if !ranges.is_empty() {
+        said += &format!(" {whose} keys: {}.", some_ranges(&ranges, ranges.len() as u64 + unnamed));
+    }
+    if groups.iter().any(|group| group.freshest().is_none() && !is_roster_group(group.id)) {
+        said += &format!(" No replica is up to say which keys are {its}.");
+    }
+    said
 }
 
 /// Names the first few of so many ranges, and counts the rest.

@@ -398,3 +398,27 @@ fn a_voter_that_has_only_just_started_is_not_taken_to_be_cut_off() {
     }
     assert_eq!(advice(&census), []);
 }
+
+#[test]
+fn groups_that_have_stopped_for_one_cause_share_a_line() {
+    let Census { mut roster, mut machines, .. } = census([PROVEN, None, None], false);
+    let Some(Presence::Up(status)) = machines.get_mut(&MEMBERS[0]) else { unreachable!("it is up") };
+    let first = status.replicas.remove(0);
+    for number in 1..=24 {
+        let mut replica = ReplicaStatus { group: GroupId(number.into()), ..first.clone() };
+        (replica.repair.stranded, replica.repair.stranded_runs) =
+            (vec![Fences::new(&[number], Some(&[number + 1]))], 1);
+        replica.voters.truncate(if number == 24 { 2 } else { 3 });
+        roster.groups.insert(replica.group, roster.groups[&GroupId(1)].clone());
+        status.replicas.push(replica);
+    }
+    let problems = problems(&Census::new(roster, machines));
+    let keys = |low, high| ScanKey::show_range(&Fences::new(&[low], Some(&[high])));
+    let shared = "23 groups (1, 2, 3, 4, 5, 6, 7, 8 and 15 more) are not serving, so requests for their keys are refused. \
+                  Each has 1 of 3 replicas. Bring back m2:1 and m3:1.";
+    let own = "Group 24 is not serving, so requests for its keys are refused. It has 1 of 2 replicas. Bring back m2:1.";
+    assert_eq!(
+        problems[1..3],
+        [format!("{shared} Their keys: {}.", keys(1, 24)), format!("{own} Its keys: {}.", keys(24, 25))]
+    );
+}

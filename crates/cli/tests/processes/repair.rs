@@ -86,7 +86,7 @@ async fn a_group_without_a_majority_is_left_alone_and_status_names_its_keys() {
     cluster.run("set repair-after 1s").succeeds();
     cluster.run("put 17/1/A x").succeeds();
     cluster.local.kill(&[1, 2]).unwrap();
-    until("status names the keys", || says(&cluster, "Its keys: ")).await;
+    until("status names the keys", || says(&cluster, "Their keys: ")).await;
     cluster.run(&format!("drain {}", cluster.local.address(1))).fails(3, "Nothing was changed");
     assert_eq!(cluster.status()["groups_moving"], 0);
     cluster.local_command("start --node 1").succeeds();

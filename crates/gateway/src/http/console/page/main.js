@@ -31,7 +31,7 @@ function drawHeading(picture) {
   else if (problems.length > 0) setVerdict("warning", "Serving, but needs attention");
   else setVerdict("good", "All is well");
   // The keys of a stopped group are shown with the heat.
-  problems = problems.map((text) => text.split(" Its keys: ")[0]);
+  problems = problems.map((text) => text.split(/ (?:Its|Their) keys: /)[0]);
   fill("news", [
     ...problems.map((text) => element("li.problem", ...prose(text))),
     ...activities.map((text) => element("li", ...prose(text))),
