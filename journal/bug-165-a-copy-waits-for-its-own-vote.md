@@ -9,6 +9,6 @@ A follower now gives its copy up if the leader is unfit and the other replicas t
 Giving up whenever a leader is unfit would be simpler, but every new leader is so for a moment, and a copy may have taken many minutes.
 
 Giving up after 40 unfit answers, which take 2 s, was built too, and passes the same tests ([the patch](patches/count-unfit-leaders.patch)). It needs a threshold, and waits longer.
-The better cure would tell the leader that the state which the copy saw is committed. That keeps the copy, so a large group would serve much sooner, but it needs a new message and is not built.
+The better cure would tell the leader that the state which the copy saw is committed. That keeps the copy, so a large group would serve much sooner, but it needs a new message and was built only for [bug 280](bug-280-a-copy-tells-its-leader.md).
 
 Killing the leader during a copy under load is enough, as `a_copy_ends_although_it_has_seen_more_than_the_new_leader_knows_to_be_committed` shows. It fails without either change.

@@ -61,7 +61,7 @@ Two of the 19 passed after the mends above. Most of the others count groups, fol
 
 Python's tests use the default number of shards. Their test of a recovery listed groups 0 to 6, and now lists as many as the cluster has.
 
-## Open: seed 97000325
+## Seed 97000325
 
 It was the one failure in 500 new seeds at `dd498552`, and gave no wrong answer. Two machines of seven lose their disks, one of them during its drain. Group 6 then has two replicas of three and elects nobody for 50 s.
-`status` advises accepting the loss of group 3 alone, and that command refuses, saying to name group 6 too. Why that group elects nobody has not been traced.
+`status` advises accepting the loss of group 3 alone, and that command refuses, saying to name group 6 too. It turned out to be [bug 280](bug-280-a-copy-tells-its-leader.md), which is fixed.

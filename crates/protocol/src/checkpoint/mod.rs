@@ -299,9 +299,10 @@ impl Checkpoints {
         }
     }
 
-    /// Says whether copies have fetched so much that their progress should be saved now.
+    /// Says whether copies have fetched so much that their progress should be saved now. Behind a queue it gathers,
+    /// since nothing more is fetched until every queued write has had its syncs.
     pub fn are_copies_due(&self, env: &Env) -> bool {
-        self.staged_bytes >= env.limits.copy_batch_bytes
+        self.staged_bytes >= env.limits.copy_batch_bytes && !env.storage.pages.has_queued_write()
     }
 
     /// Saves the copies of these groups without a checkpoint, which would also write every busy leaf of the machine.

@@ -37,8 +37,17 @@ pub enum SnapshotMessage {
     Behind(Term, Position),
     Fetch(Request, Pull),
     Piece(Request, Piece),
-    /// Asks for those nodes of a part that have changed since this entry. It needs format 8.
-    FetchPart(Request, Box<(Index, Part)>, Pull),
+    /// Asks for a part of a copy. It needs format 8.
+    FetchPart(Request, Box<WantedPart>, Pull),
+}
+
+/// Those nodes of a part that have changed since an entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WantedPart {
+    pub since: Index,
+    pub part: Part,
+    /// The newest state that the copy has read. Some replica has applied it, so it is committed.
+    pub newest: Prefix,
 }
 
 /// What one stream of a copy holds.

@@ -55,6 +55,11 @@ impl Progress {
         self.since.index.max(self.first.unwrap_or_default())
     }
 
+    /// Returns the newest state that the copy rests on.
+    pub fn newest(&self) -> Prefix {
+        self.seen.iter().copied().max_by_key(|seen| seen.index).expect("it has seen its base")
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

@@ -239,7 +239,11 @@ impl Image {
             return page.map_or_else(PartsRead::failed, |page| segment::parts(&page, limits, requests));
         };
         let records = Records::try_from(bytes.clone()).expect("it was written whole");
-        let lost = records.at(self.damaged_position % records.len()).key;
+        // A segment without records has one leaf, so that is the damaged one.
+        let Some(position) = self.damaged_position.checked_rem(records.len()) else {
+            return PartsRead::failed();
+        };
+        let lost = records.at(position).key;
         let (damaged, sound): (Vec<_>, _) = segment::parts(&records, limits, requests)
             .sound
             .into_iter()

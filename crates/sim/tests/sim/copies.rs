@@ -225,7 +225,7 @@ fn one_source_is_enough() -> Result {
     copying.finish()
 }
 
-/// Bug 165. The new leader cannot commit without the receiver, and so cannot reach the state that the copy has seen.
+/// Bugs 165 and 280. The new leader cannot commit without the receiver, so it must learn from the copy what is committed.
 #[test]
 fn a_copy_ends_although_it_has_seen_more_than_the_new_leader_knows_to_be_committed() -> Result {
     let mut copying = Copying::begin(7, Format::V8, None)?;
@@ -243,7 +243,15 @@ fn a_copy_ends_although_it_has_seen_more_than_the_new_leader_knows_to_be_committ
     assert!(applied(&copying, leader) > applied(&copying, helper));
     assert!(applied(&copying, helper) > applied(&copying, receiver));
     copying.world.inject(Fault::Crash(leader, Crash::Kill))?;
-    copying.world.run_for(10 * SECOND)?;
+    let deadline = copying.world.now() + 10 * SECOND;
+    let (fetched, ended) = (copying.fetched_bytes(), copying.count(Moment::SnapshotInMemory));
+    copying.run_until(|copying| {
+        let has_ended = copying.count(Moment::SnapshotInMemory) > ended;
+        assert!(has_ended || copying.fetched_bytes() >= fetched, "the copy was given up");
+        has_ended
+    })?;
+    assert!(copying.world.now() < deadline);
+    copying.world.run_for(deadline - copying.world.now())?;
     assert_eq!(applied(&copying, receiver), applied(&copying, helper));
     copying.write(0..1)?;
     copying.finish()

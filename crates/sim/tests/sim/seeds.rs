@@ -108,6 +108,12 @@ fn a_feed_with_a_planted_bug_is_caught_by_some_seed() {
     }
 }
 
+/// Its copies once queued a write of the store for every few leaves, and took 12 s for 11 MB.
+#[test]
+fn copies_that_save_their_progress_often_end_in_time_on_slow_disks() {
+    assert_eq!(seed::run_mirrored(98_000_105, Detail::Nothing).verdict, Ok(()));
+}
+
 /// The same with `INDEX_SEEDS`.
 #[test]
 fn parcels_are_found_through_faults_moves_losses_and_switches_of_the_index() {

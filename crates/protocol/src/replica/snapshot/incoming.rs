@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use super::{SnapshotHeader, SnapshotItem};
-use crate::base::identity::history::History;
+use crate::base::identity::history::{History, Prefix};
 use crate::base::raft::Position;
 use crate::env::Env;
-use crate::message::leaves::{Part, Request, SnapshotMessage};
+use crate::message::leaves::{Part, Request, SnapshotMessage, WantedPart};
 use crate::message::replica::ReplicaMessage;
 use crate::replica::Core;
 use crate::state::{Leaf, Node, Sessions, Span, Staged, Staging, everything, span_of};
@@ -20,6 +20,8 @@ pub struct Incoming {
     pub request: Request,
     pub receiver: Receiver,
     since: Index,
+    /// The newest state that the copy had read when this stream was opened.
+    newest: Prefix,
     decoder: Decoder,
     /// These have arrived and are not staged yet. No more is pulled until they are.
     pieces: VecDeque<Piece>,
@@ -50,6 +52,7 @@ impl Incoming {
             request: Request { id: env.rng.u64(..), since: core.consensus.applied_prefix() },
             receiver: Receiver::new(env.limits.piece_bytes, env.now),
             since,
+            newest: core.state.staged.progress().expect("a stream belongs to a copy").newest(),
             decoder: Decoder::default(),
             pieces: VecDeque::new(),
             items: VecDeque::new(),
@@ -85,7 +88,9 @@ impl Incoming {
             let fetch = match core.state.staged.is_volatile() {
                 true => SnapshotMessage::Fetch(self.request, pull),
                 false => {
-                    SnapshotMessage::FetchPart(self.request, Box::new((self.since, self.part.clone())), pull)
+                    let wanted =
+                        WantedPart { since: self.since, part: self.part.clone(), newest: self.newest };
+                    SnapshotMessage::FetchPart(self.request, Box::new(wanted), pull)
                 }
             };
             core.send(self.source, ReplicaMessage::Snapshot(fetch), env);
@@ -229,12 +234,13 @@ impl Incoming {
     /// Breaks unless a source that has applied this can serve the stream.
     fn judge_source(&self, applied: Position, history: &History, core: &Core) -> ControlFlow<End> {
         let progress = core.state.staged.progress().expect("a stream belongs to a copy");
-        let is_current_leader = !self.descends() && applied.term >= core.consensus.term();
         let is_fit = match self.part {
             Part::Snapshot => progress.may_finish_from(applied.index, history),
             Part::Ascending(_) | Part::Descending(_) => progress.may_continue_from(applied.index, history),
         };
-        if is_current_leader && !progress.is_of(history) {
+        let is_current_leader = !self.descends() && applied.term >= core.consensus.term();
+        // A leader answers only when it has applied what its log has of the copy's newest state, so waiting would not help.
+        if (is_current_leader && !progress.is_of(history)) || !(is_fit || self.descends()) {
             Break(End::Forked)
         } else if is_fit {
             Continue(())

@@ -157,12 +157,6 @@ impl Intake {
                 env.moments |= Moment::PassOver;
                 fetch.streams.clear();
             }
-            // The copy rests on entries that this leader has not applied, and it cannot commit them until the copy has ended.
-            Some((place, End::Unfit))
-                if !fetch.streams[place].descends() && is_needed_for_majority(core, env) =>
-            {
-                return self.abandon(core);
-            }
             Some((place, End::Unfit)) => {
                 fetch.streams.remove(place);
                 fetch.is_resting = true;
@@ -251,15 +245,6 @@ impl Fetch {
             self.streams.push(Incoming::new(helper, part, progress.since(), core, env));
         }
     }
-}
-
-/// Says whether the other replicas that take part are too few to commit without this one.
-fn is_needed_for_majority(core: &Core, env: &Env) -> bool {
-    let takes_part = |&mate: &MachineId| {
-        core.mates.live(mate, env).is_some_and(|mate| mate.ability == RejoinPhase::Proven)
-    };
-    let others = core.mates.all(core, env).into_iter().filter(takes_part).count();
-    2 * others <= env.roster.members_of(core.state.group()).len()
 }
 
 /// A full disk fetches a snapshot only if that will free room, and keeps enough for the checkpoint that installs it.

@@ -9,7 +9,7 @@ use rightlink_tree::{Fences, Level, Records};
 use super::{SnapshotHeader, SnapshotItem};
 use crate::base::planted::planted;
 use crate::env::Env;
-use crate::message::leaves::{Part, Request, SnapshotMessage};
+use crate::message::leaves::{Part, Request, SnapshotMessage, WantedPart};
 use crate::message::replica::ReplicaMessage;
 use crate::persist::Unread;
 use crate::replica::Core;
@@ -103,11 +103,11 @@ impl Snapshots {
         }
     }
 
-    /// Answers a pull. A request of format 7 names no `part`, and wants a snapshot of all that its sender has not applied.
+    /// Answers a pull. A request of format 7 names no part, and wants a snapshot of all that its sender has not applied.
     pub fn handle_fetch(
         &mut self,
         (from, request): (MachineId, Request),
-        part: Option<(Index, Part)>,
+        wanted: Option<WantedPart>,
         pull: Pull,
         core: &mut Core,
         env: &mut Env,
@@ -115,9 +115,16 @@ impl Snapshots {
         if let Some(stream) = self.outgoing.get_mut(&from).filter(|stream| stream.request == request) {
             return stream.writer.sender.handle_pull(pull, env.now);
         }
+        // Bugs 165 and 280: a new leader may be unable to commit as far as the copy has read, until that copy has ended.
+        // So it takes the copy's word, and answers the next pull, by when it has applied that much.
+        if core.consensus.leads()
+            && wanted.as_ref().is_some_and(|wanted| core.consensus.learn_applied(wanted.newest))
+        {
+            return;
+        }
         let shared = if core.consensus.has_applied(request.since) { request.since.index } else { Index(0) };
-        let (since, part) = part.unwrap_or((shared, Part::Snapshot));
-        let may_send = core.consensus.leads() || !matches!(part, Part::Snapshot);
+        let (since, part) = wanted.map_or((shared, Part::Snapshot), |wanted| (wanted.since, wanted.part));
+        let may_send = core.consensus.leads() || matches!(part, Part::Descending(_));
         // A replica with another history must empty itself first, if it may.
         if may_send && pull.stream.is_none() && !core.consensus.has_forked_from(request.since) {
             self.outgoing.insert(from, Outgoing::new(request, since, part, pull, core, env));
