@@ -48,6 +48,8 @@ mod hunt {
             Bug::ReceiptIgnoresHistory | Bug::FollowerIgnoresReceipt => "receipts-two-images",
             Bug::UnconfirmedLeaderJudgesReceipt => "receipts-at-a-deposed-leader",
             Bug::TrustUncheckedRead => "receipts-key-without-a-route",
+            Bug::ForeignReceiptIsCheckedOnce => "receipts-checked-before-the-range-came",
+            Bug::ForgetFormerGroup => "receipts-range-leaves-a-rolled-back-group",
             Bug::IgnoreRecoveryNumber => "receipts-majority-that-runs-on",
             Bug::TellRecoveryEarly => "receipts-live-group-before-its-fence",
             Bug::ProofIgnoresWitnesses | Bug::WitnessesAreIgnored | Bug::CheckpointLacksReceipts => {

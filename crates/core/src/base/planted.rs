@@ -43,6 +43,8 @@ mod switch {
         FollowerIgnoresReceipt,
         UnconfirmedLeaderJudgesReceipt,
         TrustUncheckedRead,
+        ForeignReceiptIsCheckedOnce,
+        ForgetFormerGroup,
         IgnoreRecoveryNumber,
         TellRecoveryEarly,
         ProofIgnoresWitnesses,

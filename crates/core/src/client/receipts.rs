@@ -6,31 +6,41 @@
 //! A client may not know which group will serve a request, or the connection may lead to a proxy. An answer can then come
 //! with a new hash although the receipt of its group was not presented. Such a read is made again, with the receipt. Such a
 //! write has been made, so both receipts are kept and presented until the group has accepted the older.
+//!
+//! A range may also leave a group after that has gone back. So when a route changes its group, the former group's receipts are
+//! presented to the new one, which has them checked. That costs a message, so it is left out if the former has just answered.
 
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use indexmap::IndexMap;
 use rightlink_tree::GroupId;
 use rightlink_wire::{Receipt, Seen};
 use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
 
 use super::connections::ConnectionId;
+use crate::Time;
 use crate::base::planted::planted;
 
 /// Twice the groups of the largest cluster. Beyond that, the group that answered longest ago is forgotten.
 const MAX_GROUPS: usize = 4096;
 /// How many receipts of earlier leaders are kept for one group.
 const MAX_UNCHECKED: usize = 2;
+/// How many former groups are remembered for one group. A request has room for all their receipts.
+const MAX_FORMERS: usize = 3;
+/// No group's machines are restored from images and started, elect a leader and give a range away within so long.
+const QUICKEST_ROLLBACK: Duration = Duration::from_secs(1);
 
 /// A connection, after the number of its router among those that share their receipts.
-type Source = (u32, ConnectionId);
+type Source = (usize, ConnectionId);
 
 /// One router's handle on its receipts. A clone is for another router, which then presents what this one has seen.
 #[derive(Default)]
 pub struct SharedReceipts {
     all: Arc<Mutex<Receipts>>,
-    router: u32,
+    router: usize,
 }
 
 impl SharedReceipts {
@@ -60,8 +70,10 @@ impl fmt::Debug for SharedReceipts {
 /// The latest receipt of each group, and the highest recovery number.
 #[derive(Default)]
 pub(super) struct Receipts {
-    last_router: u32,
+    last_router: usize,
     groups: IndexMap<GroupId, Held, FxBuildHasher>,
+    /// For a group, those that had some of its ranges before, and whose receipts it has yet to accept.
+    formers: IndexMap<GroupId, SmallVec<[GroupId; MAX_FORMERS]>, FxBuildHasher>,
     /// The group that answered last. It is the best guess for a request that has no route.
     last_group: Option<GroupId>,
     recovery: u16,
@@ -72,25 +84,82 @@ struct Held {
     latest: Receipt,
     /// Receipts with other hashes, which the group has yet to accept. The oldest is first.
     unchecked: Vec<Receipt>,
-    /// The last connections that gave the latest hash without asking another machine: a leader's and a follower's.
-    given_on: [Option<Source>; 2],
+    /// What each router has heard of the latest hash, by the router's number. It is empty while anything is in doubt.
+    heard: SmallVec<[Heard; 1]>,
     /// The count of the client's answers when this group last gave one.
     answered_at: u64,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Heard {
+    /// The last connections that gave it without asking another machine: a leader's and a follower's.
+    given_on: [Option<ConnectionId>; 2],
+    /// Until then, no range can have left the group after a rollback.
+    trusted_until: Time,
+}
+
+/// The group that a request is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Expected {
+    Group(GroupId),
+    /// It is not known, and a read can be made again once it is.
+    AnyForRead,
+    AnyForWrite,
+}
+
 impl Receipts {
-    /// Returns what to present on `connection` with a request that `group` is expected to serve. A proxy's or a
-    /// gateway's caller may have `passed` more, which is never kept, so that it can refuse only that caller's requests.
+    /// Returns what to present on a connection. A proxy's or a gateway's caller may have `passed` more, which is never
+    /// kept, so that it can refuse only that caller's requests.
     #[inline]
-    pub fn present(&self, group: Option<GroupId>, connection: Source, passed: Option<&Seen>) -> Seen {
-        let held = group.or(self.last_group).and_then(|group| self.groups.get(&group));
-        let due = held.filter(|held| !held.given_on.contains(&Some(connection)));
-        let mut seen = passed.cloned().unwrap_or_default();
-        if let Some(Held { latest, unchecked, .. }) = due {
-            seen = Seen::new(seen.recovery, [seen.receipts(), unchecked, &[*latest]].concat());
+    pub fn present(&self, now: Time, expected: Expected, source: Source, passed: Option<&Seen>) -> Seen {
+        let guess = if let Expected::Group(group) = expected { Some(group) } else { self.last_group };
+        let held = guess.and_then(|group| self.groups.get(&group)).filter(|held| !held.was_given_on(source));
+        let formers = guess.and_then(|group| self.formers.get(&group));
+        let recovery = passed.map_or(0, |passed| passed.recovery).max(self.recovery);
+        let passed = passed.map_or(&[][..], Seen::receipts);
+        if held.is_none() && formers.is_none() && passed.is_empty() {
+            return Seen::new(recovery, Vec::new());
         }
-        seen.recovery = seen.recovery.max(self.recovery);
-        seen
+        let formers = formers.into_iter().flatten().filter_map(|former| self.groups.get(former));
+        let own =
+            held.into_iter().chain(formers).flat_map(|held| held.unchecked.iter().chain([&held.latest]));
+        let is_due = |receipt: &&Receipt| {
+            [Expected::AnyForWrite, Expected::Group(receipt.group)].contains(&expected)
+                || self.trusted_hash(now, receipt.group, source) != Some(receipt.hash)
+        };
+        Seen::new(
+            recovery,
+            passed.iter().chain(own).filter(is_due).take(Seen::MAX_RECEIPTS).copied().collect(),
+        )
+    }
+
+    /// Returns the hash with which the group has just answered the router, if it has.
+    fn trusted_hash(&self, now: Time, group: GroupId, (router, _): Source) -> Option<u64> {
+        let held = self.groups.get(&group)?;
+        (now < held.heard.get(router)?.trusted_until).then_some(held.latest.hash)
+    }
+
+    /// Notes that keys for which the client had a route to `former` are now in `group`.
+    pub fn note_move(&mut self, former: GroupId, group: GroupId) {
+        let earlier = self.formers.get(&former).cloned().unwrap_or_default();
+        for former in earlier.into_iter().chain([former]) {
+            if former != group && self.groups.contains_key(&former) && !planted!(ForgetFormerGroup) {
+                let formers = self.formers.entry(group).or_default();
+                formers.extend((formers.len() < MAX_FORMERS && !formers.contains(&former)).then_some(former));
+            }
+        }
+    }
+
+    /// Forgets the former groups whose receipts `group` has accepted by serving a request, and says whether any are left.
+    #[inline]
+    pub fn settle_formers(&mut self, now: Time, group: GroupId, presented: &Seen, source: Source) -> bool {
+        let Some(mut formers) = self.formers.swap_remove(&group) else { return false };
+        formers.retain(|&mut former| {
+            self.groups.contains_key(&former)
+                && self.trusted_hash(now, former, source).is_none()
+                && !presented.receipts().iter().any(|receipt| receipt.group == former)
+        });
+        !formers.is_empty() && self.formers.insert(group, formers).is_none()
     }
 
     /// Says whether an answer with this receipt may lack something that the client has seen and has not `presented`. If
@@ -104,15 +173,23 @@ impl Receipts {
         };
         let is_doubtful = is_unchecked(&held.latest) || held.unchecked.iter().any(is_unchecked);
         if is_doubtful {
-            (held.given_on, self.last_group) = ([None; 2], Some(receipt.group));
+            held.heard.clear();
+            self.last_group = Some(receipt.group);
         }
         is_doubtful && !planted!(TrustUncheckedRead)
     }
 
-    /// Keeps the receipt of an answer to a request that had `presented` these. `source` is the connection on which it
-    /// came, unless the machine there had to ask another.
+    /// Keeps the receipt of an answer to a request that had `presented` these, and was made no sooner than `asked_at`. It
+    /// `is_direct` unless the machine at `source` had to ask another.
     #[inline]
-    pub fn keep(&mut self, receipt: Receipt, presented: &Seen, source: Option<Source>) {
+    pub fn keep(
+        &mut self,
+        receipt: Receipt,
+        presented: &Seen,
+        asked_at: Time,
+        source: Source,
+        is_direct: bool,
+    ) {
         self.answers += 1;
         self.recovery = self.recovery.max(receipt.recovery);
         self.last_group = Some(receipt.group);
@@ -123,8 +200,8 @@ impl Receipts {
             held.reconcile(receipt, presented);
         }
         held.latest.index = held.latest.index.max(receipt.index);
-        if source.is_some() && held.unchecked.is_empty() && !held.given_on.contains(&source) {
-            held.given_on = [source, held.given_on[0]];
+        if held.unchecked.is_empty() {
+            held.note_answer(asked_at, source, is_direct);
         }
     }
 
@@ -136,12 +213,29 @@ impl Receipts {
         {
             self.groups.swap_remove_index(stalest);
         }
-        let held = Held { latest, unchecked: Vec::new(), given_on: [None; 2], answered_at: 0 };
+        let held = Held { latest, unchecked: Vec::new(), heard: SmallVec::new(), answered_at: 0 };
         self.groups.insert_full(latest.group, held).0
     }
 }
 
 impl Held {
+    #[inline]
+    fn was_given_on(&self, (router, connection): Source) -> bool {
+        self.heard.get(router).is_some_and(|heard| heard.given_on.contains(&Some(connection)))
+    }
+
+    #[inline]
+    fn note_answer(&mut self, asked_at: Time, (router, connection): Source, is_direct: bool) {
+        if self.heard.len() <= router {
+            self.heard.resize(router + 1, Heard::default());
+        }
+        let Heard { given_on, trusted_until } = &mut self.heard[router];
+        *trusted_until = (asked_at + QUICKEST_ROLLBACK).max(*trusted_until);
+        if is_direct && !given_on.contains(&Some(connection)) {
+            *given_on = [Some(connection), given_on[0]];
+        }
+    }
+
     /// Makes the hash of `receipt` the latest, and drops the receipts that its group has just accepted.
     #[cold]
     fn reconcile(&mut self, receipt: Receipt, presented: &Seen) {
@@ -157,7 +251,7 @@ impl Held {
         if self.unchecked.len() > MAX_UNCHECKED {
             self.unchecked.remove(1);
         }
-        self.given_on = [None; 2];
+        self.heard.clear();
     }
 }
 
@@ -167,6 +261,7 @@ mod tests {
     use super::*;
 
     const GROUP: GroupId = GroupId(1);
+    const START: Time = Time::ZERO;
 
     fn connections() -> [Source; 2] {
         let mut all = Connections::new(fastrand::Rng::with_seed(0));
@@ -178,39 +273,70 @@ mod tests {
     }
 
     #[test]
+    fn routers_that_share_receipts_do_not_make_each_other_present_them_again() {
+        let (mut receipts, [(_, connection), _]) = (Receipts::default(), connections());
+        let sources = (0..8).map(|router| (router, connection));
+        sources
+            .clone()
+            .for_each(|source| receipts.keep(receipt(7, 20), &Seen::default(), START, source, true));
+        for source in sources {
+            assert!(receipts.present(START, Expected::Group(GROUP), source, None).is_empty());
+        }
+    }
+
+    #[test]
+    fn a_receipt_follows_its_range_until_it_is_accepted_but_not_while_its_group_has_just_answered() {
+        let (mut receipts, [source, _]) = (Receipts::default(), connections());
+        let (later, heir) = (START + QUICKEST_ROLLBACK, GroupId(3));
+        receipts.keep(receipt(7, 20), &Seen::default(), START, source, true);
+        receipts.note_move(GROUP, GroupId(2));
+        receipts.note_move(GroupId(2), heir);
+        let passed = Seen::new(0, vec![receipt(6, 10), receipt(7, 15)]);
+        let presented = receipts.present(START, Expected::Group(heir), source, Some(&passed));
+        assert_eq!(presented.receipts(), [receipt(6, 10)]);
+        let presented = receipts.present(later, Expected::Group(heir), source, None);
+        assert_eq!(presented.receipts(), [receipt(7, 20)]);
+        assert!(receipts.settle_formers(later, heir, &Seen::default(), source));
+        assert!(!receipts.settle_formers(later, heir, &presented, source));
+        assert!(receipts.present(later, Expected::Group(heir), source, None).is_empty());
+    }
+
+    #[test]
     fn a_router_presents_what_another_has_seen_although_their_connections_have_one_number() {
         let (one, [(_, connection), _]) = (SharedReceipts::default(), connections());
         let other = one.clone();
-        one.lock().keep(receipt(7, 20), &Seen::default(), Some(one.source(connection)));
-        assert!(one.lock().present(Some(GROUP), one.source(connection), None).is_empty());
-        let presented = other.lock().present(Some(GROUP), other.source(connection), None);
+        one.lock().keep(receipt(7, 20), &Seen::default(), START, one.source(connection), true);
+        assert!(one.lock().present(START, Expected::Group(GROUP), one.source(connection), None).is_empty());
+        let presented = other.lock().present(START, Expected::Group(GROUP), other.source(connection), None);
         assert_eq!(presented.receipts(), [receipt(7, 20)]);
     }
 
     #[test]
     fn a_receipt_is_presented_until_the_connection_has_itself_given_its_hash() {
         let (mut receipts, [first, second]) = (Receipts::default(), connections());
-        receipts.keep(receipt(7, 20), &Seen::default(), Some(first));
-        receipts.keep(receipt(7, 10), &Seen::default(), None);
-        assert!(receipts.present(Some(GROUP), first, None).is_empty());
-        let presented = receipts.present(Some(GROUP), second, None);
+        receipts.keep(receipt(7, 20), &Seen::default(), START, first, true);
+        receipts.keep(receipt(7, 10), &Seen::default(), START, first, false);
+        assert!(receipts.present(START, Expected::Group(GROUP), first, None).is_empty());
+        let presented = receipts.present(START, Expected::Group(GROUP), second, None);
         assert_eq!(presented.receipts(), [receipt(7, 20)]);
-        receipts.keep(receipt(8, 21), &presented, Some(second));
-        assert!(receipts.present(Some(GROUP), second, None).is_empty());
-        assert_eq!(receipts.present(None, first, None).receipts(), [receipt(8, 21)]);
+        receipts.keep(receipt(8, 21), &presented, START, second, true);
+        assert!(receipts.present(START, Expected::Group(GROUP), second, None).is_empty());
+        assert_eq!(receipts.present(START, Expected::AnyForWrite, first, None).receipts(), [receipt(8, 21)]);
     }
 
     #[test]
     fn a_new_leaders_receipt_replaces_no_receipt_that_it_was_not_shown() {
         let (mut receipts, [connection, _]) = (Receipts::default(), connections());
-        (1..10).for_each(|term| receipts.keep(receipt(term, 10 * term), &Seen::default(), Some(connection)));
-        let presented = receipts.present(Some(GROUP), connection, None);
+        (1..10).for_each(|term| {
+            receipts.keep(receipt(term, 10 * term), &Seen::default(), START, connection, true)
+        });
+        let presented = receipts.present(START, Expected::Group(GROUP), connection, None);
         assert_eq!(presented.receipts(), [receipt(1, 10), receipt(8, 80), receipt(9, 90)]);
         assert!(
             receipts.doubt(&receipt(9, 91), &Seen::default()) && !receipts.doubt(&receipt(9, 91), &presented)
         );
-        receipts.keep(receipt(9, 91), &presented, Some(connection));
-        assert!(receipts.present(Some(GROUP), connection, None).is_empty());
+        receipts.keep(receipt(9, 91), &presented, START, connection, true);
+        assert!(receipts.present(START, Expected::Group(GROUP), connection, None).is_empty());
     }
 
     #[test]
@@ -218,11 +344,23 @@ mod tests {
         let (mut receipts, [connection, _]) = (Receipts::default(), connections());
         for group in (2..2 * MAX_GROUPS as u32).map(GroupId) {
             let recovery = u16::from(group.0 == 2);
-            receipts.keep(Receipt { group, recovery, ..receipt(1, 1) }, &Seen::default(), None);
-            receipts.keep(receipt(1, 1), &Seen::default(), None);
+            receipts.keep(
+                Receipt { group, recovery, ..receipt(1, 1) },
+                &Seen::default(),
+                START,
+                connection,
+                false,
+            );
+            receipts.keep(receipt(1, 1), &Seen::default(), START, connection, false);
         }
         assert_eq!(receipts.groups.len(), MAX_GROUPS);
-        assert_eq!(receipts.present(Some(GROUP), connection, None), Seen::new(1, vec![receipt(1, 1)]));
-        assert_eq!(receipts.present(Some(GroupId(2)), connection, None), Seen::new(1, Vec::new()));
+        assert_eq!(
+            receipts.present(START, Expected::Group(GROUP), connection, None),
+            Seen::new(1, vec![receipt(1, 1)])
+        );
+        assert_eq!(
+            receipts.present(START, Expected::Group(GroupId(2)), connection, None),
+            Seen::new(1, Vec::new())
+        );
     }
 }

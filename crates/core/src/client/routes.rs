@@ -29,6 +29,11 @@ impl Routes {
         (!high.is_passed_by(point)).then(|| (*group, &self.groups[group]))
     }
 
+    /// Lists the group of each known range that overlaps these keys.
+    pub fn groups_in<'a>(&'a self, keys: &'a Fences) -> impl Iterator<Item = GroupId> {
+        self.ranges.overlapping(keys, |(high, _)| high).map(|(_, &(_, group))| group)
+    }
+
     /// Routes carry no version, so the latest wins. A stale one is corrected by the next reply.
     pub fn learn(&mut self, fences: Fences, group: GroupId, members: Members) {
         self.groups.insert(group, members);

@@ -99,6 +99,8 @@ pub enum Ask {
     /// An operation with what its client has presented. It has this form only between two machines: see [`Ask::unpack`].
     Presenting(Box<(Op, Seen)>),
     Index(Box<IndexAsk>),
+    /// Does the group of this receipt, which a client has presented to another, still have what it names?
+    CheckReceipt(Receipt),
 }
 
 /// A [`Point`] that owns its key.
@@ -171,10 +173,11 @@ impl Ask {
         }
     }
 
-    /// Undoes [`Ask::pack`].
+    /// Undoes [`Ask::pack`]. A question about a receipt presents that.
     pub fn unpack(self) -> (Ask, Seen) {
         match self {
             Ask::Presenting(packed) => (Ask::Op(packed.0), packed.1),
+            Ask::CheckReceipt(receipt) => (self, Seen::new(0, vec![receipt])),
             ask => (ask, Seen::default()),
         }
     }
@@ -205,7 +208,7 @@ impl Ask {
             Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
             Ask::Scatter(keys) => Some((Level::LEAF, Point::At(&keys.low))),
             Ask::Index(ask) => Some((Level::LEAF, ask.point()?)),
-            Ask::Roster(_) | Ask::Recover(..) | Ask::EmptyLeaving(..) => None,
+            Ask::Roster(_) | Ask::Recover(..) | Ask::EmptyLeaving(..) | Ask::CheckReceipt(_) => None,
         }
     }
 
@@ -213,6 +216,7 @@ impl Ask {
     pub fn addressee(&self, roster: &Roster) -> GroupId {
         match self {
             Ask::Recover(group, _) | Ask::EmptyLeaving(group, _) => *group,
+            Ask::CheckReceipt(receipt) => receipt.group,
             Ask::Index(ask) => {
                 if let IndexAsk::Backlog(group, _) = **ask {
                     group
@@ -232,7 +236,9 @@ impl Ask {
 
     /// Whether it may change something.
     pub fn is_change(&self) -> bool {
-        self.is_write() || !(matches!(self, Ask::Op(_) | Ask::Descend(..)) || self.listing().is_some())
+        self.is_write()
+            || !(matches!(self, Ask::Op(_) | Ask::Descend(..) | Ask::CheckReceipt(_))
+                || self.listing().is_some())
     }
 
     /// Whether it is a client's write, or a step of a recovery that is logged.

@@ -48,6 +48,7 @@ pub fn command(query: &Query, format: Format) -> Command<'_> {
         | Ask::Descend(..)
         | Ask::Move(_)
         | Ask::Index(_)
+        | Ask::CheckReceipt(_)
         | Ask::Scatter(_) => {
             unreachable!("it needs no log entry")
         }

@@ -31,6 +31,9 @@ pub struct Handoffs {
     /// The latest run of a recovery to have fenced this group, and whether it still keeps the group from giving.
     fenced_by: RecoveryNumber,
     is_paused: bool,
+    /// No run has arrived since [`Handoffs::take_arrivals`], whether by a handoff or with a snapshot.
+    #[serde(skip)]
+    has_no_arrivals: bool,
 }
 
 /// A run of nodes that the group has let go of, and that the receiver has not confirmed.
@@ -60,8 +63,14 @@ impl Handoffs {
         let is_next = !self.sealed && !self.is_barred(giver) && number == self.taken_from(giver).next();
         if is_next {
             self.tally.taken.insert(giver, number);
+            self.has_no_arrivals = false;
         }
         is_next
+    }
+
+    /// Says whether the group may have taken over a run since the last call.
+    pub fn take_arrivals(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_no_arrivals, true)
     }
 
     pub fn taken_from(&self, giver: GroupId) -> HandoffNumber {

@@ -127,6 +127,9 @@ impl<T> Router<T> {
         // A route for no keys only names more machines to ask. Its sender does not know who leads.
         if !route.fences.is_empty() {
             let is_new = self.routes.leader(route.group).is_some_and(|known| known != leader);
+            for former in self.routes.groups_in(&route.fences).filter(|&former| former != route.group) {
+                self.receipts.lock().note_move(former, route.group);
+            }
             self.routes.learn(route.fences.clone(), route.group, Members { leader, replicas });
             if is_new {
                 self.follow_new_leader(route.group);
@@ -169,14 +172,17 @@ impl<T> Router<T> {
         operation.root_restarts = operation.root_restarts.saturating_add(response.root_restarts);
         if let Some(receipt) = response.receipt {
             let may_repeat = !matches!(operation.op, Op::Write { .. });
-            if may_repeat && self.receipts.lock().doubt(&receipt, &attempt.seen) {
+            let source = self.receipts.source(self.connections.id(attempt.peer));
+            let mut receipts = self.receipts.lock();
+            let may_have_moved = receipts.settle_formers(now, receipt.group, &attempt.seen, source)
+                && operation.doubted.or(operation.group) != Some(receipt.group);
+            if may_repeat && (receipts.doubt(&receipt, &attempt.seen) || may_have_moved) {
+                drop(receipts);
                 operation.doubted = Some(receipt.group);
                 operation.release();
                 return self.advance(now, slot);
             }
-            let source =
-                (response.forwards == 0).then(|| self.receipts.source(self.connections.id(attempt.peer)));
-            self.receipts.lock().keep(receipt, &attempt.seen, source);
+            receipts.keep(receipt, &attempt.seen, operation.submitted, source, response.forwards == 0);
         }
         let mut failure = match response.outcome {
             Outcome::Failed(failure) => failure,

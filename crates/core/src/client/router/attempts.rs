@@ -11,6 +11,7 @@ use crate::client::agenda::{Event, Slot};
 use crate::client::connections::{Choice, Peer};
 use crate::client::flow::Feedback;
 use crate::client::operation::{Attempt, Charge, Operation, Purpose, Step};
+use crate::client::receipts::Expected;
 use crate::client::routes::Members;
 use crate::client::{Completion, Effect, Error, not_after};
 
@@ -185,7 +186,9 @@ impl<T> Router<T> {
             Purpose::Probe(_) => None,
         };
         let source = self.receipts.source(connection);
-        let seen = self.receipts.lock().present(operation.doubted.or(group), source, passed);
+        let unknown = if writes { Expected::AnyForWrite } else { Expected::AnyForRead };
+        let expected = operation.doubted.or(group).map_or(unknown, Expected::Group);
+        let seen = self.receipts.lock().present(now, expected, source, passed);
         let attempt = Attempt {
             request,
             peer,

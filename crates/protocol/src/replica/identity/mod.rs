@@ -1,6 +1,7 @@
 //! Whether a replica may take part after a restart.
 
 mod clearance;
+pub(crate) mod foreign_receipts;
 pub(crate) mod fork;
 mod halt;
 pub(crate) mod incarnation;

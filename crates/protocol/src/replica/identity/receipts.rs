@@ -8,6 +8,7 @@
 //! - A majority runs on behind a partition after its loss was accepted. It has then not heard of that recovery, whereas
 //!   every live group has logged it before any client is told its number.
 
+use rightlink_tree::GroupId;
 use rightlink_wire::{Failure, FailureKind, Outcome, Receipt, Seen};
 
 use crate::Index;
@@ -60,9 +61,8 @@ impl Core {
     }
 }
 
-/// Refuses a request whose receipt a confirmed leader lacks, and raises the alarm.
-pub fn refuse_as_rolled_back(query: Query, core: &Core, env: &mut Env) {
-    let group = core.state.group();
+/// Refuses a request whose receipt a confirmed leader of `group` lacks, and raises the alarm.
+pub fn refuse_as_rolled_back(query: Query, group: GroupId, env: &mut Env) {
     env.counters.refusals += 1;
     env.identity.alarms.raise_rollback(group, env.now);
     let reason =

@@ -111,7 +111,7 @@ impl Admission {
                 // Entries give way before the group's own writes would be refused.
                 proposals.pending_bytes() > env.limits.queue_bytes / 4 || Checkpoints::is_backlog(env)
             }
-            Ask::Op(_) | Ask::Index(_) => rounds.is_full(),
+            Ask::Op(_) | Ask::Index(_) | Ask::CheckReceipt(_) => rounds.is_full(),
             // A descent needs no entry, and the key below may be in a healthy group.
             Ask::Descend(..) => false,
             Ask::Post(_) | Ask::Relink(_) | Ask::Roster(_) if core.has_stalled() => {

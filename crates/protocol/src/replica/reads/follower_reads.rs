@@ -15,6 +15,7 @@ use crate::env::Env;
 use crate::message::query::{Answer, Query};
 use crate::message::replica::{ReplicaMessage, Round};
 use crate::ops::records::read::Miss;
+use crate::replica::identity::foreign_receipts::Verdict;
 use crate::replica::overload::read_backlog::AnswerBudget;
 use crate::replica::{Core, serve};
 use crate::{MachineId, Moment, Term, Time};
@@ -120,7 +121,9 @@ pub fn tell_committed(follower: MachineId, term: Term, round: Round, core: &Core
 /// Rule 1: the fences are checked only now. A read whose leaf has left, or is on disk, becomes a search. So does one
 /// that this poll has no room to answer, or whose client has seen more than this replica, which the leader then judges.
 fn read(query: Query, budget: &mut AnswerBudget, core: &mut Core, env: &mut Env) {
-    let is_behind = core.lacks_receipt(&query.seen) || core.has_missed_recovery(&query.seen, env);
+    let is_behind = core.lacks_receipt(&query.seen)
+        || core.has_missed_recovery(&query.seen, env)
+        || core.judge_foreign_receipts(&query.seen, env) != Verdict::Serve;
     if (is_behind && !planted!(FollowerIgnoresReceipt)) || !budget.allows(&query, env) {
         return env.answer(query, Answer::NotHere);
     }
