@@ -62,7 +62,8 @@ struct Pending {
     /// The batch by which this machine's own disk has it.
     logged_in: Option<LogSeq>,
     holders: Vec<MachineId>,
-    requests: Vec<(ClientId, Request)>,
+    /// Each with the time at which it began to wait.
+    requests: Vec<(ClientId, Request, Time)>,
 }
 
 impl Gate {
@@ -106,7 +107,7 @@ impl Gate {
         }
         let (id, since) = (entry.id, env.now);
         let new = Pending { entry, since, offers: 0, logged_in, holders: Vec::new(), requests: Vec::new() };
-        self.pending.entry(id).or_insert(new).requests.push((client, request));
+        self.pending.entry(id).or_insert(new).requests.push((client, request, env.now));
         self.held += 1;
         None
     }
@@ -130,9 +131,10 @@ impl Gate {
             // A machine that was alone may not be so at the act's next step.
             let is_safe = verdict.is_ok() && (pending.holders.len() > 1 || pending.entry.act.is_remedy());
             self.safe.extend(is_safe.then_some(id));
-            passages.extend(
-                pending.requests.drain(..).map(|(client, request)| (client, request, verdict.clone())),
-            );
+            passages.extend(pending.requests.drain(..).map(|(client, mut request, since)| {
+                request.time_left = request.time_left.map(|left| left.saturating_sub(env.now - since));
+                (client, request, verdict.clone())
+            }));
             false
         });
         while self.safe.len() > SAFE_KEPT {

@@ -75,3 +75,17 @@ fn a_range_delete_that_is_held_up_between_machines_spares_a_later_put() {
     trio.run_ms(100);
     assert_eq!(trio.call(leader, get()), found("later"));
 }
+
+#[test]
+fn a_range_delete_whose_time_runs_out_while_it_waits_for_the_audit_trail_is_refused() {
+    let mut trio = Trio::new();
+    let [leader, ..] = trio.roles();
+    trio.hold(|packet| matches!(packet.message(), Message::Audit(_)));
+    let clear = Op::Write { id: None, write: Write::Clear { from: "a".into(), to: Some("z".into()) } };
+    let clear = trio.submit_within(Duration::from_secs(1), leader, clear);
+    trio.run_ms(2000);
+    trio.write(leader, "later");
+    trio.hold(|_| false);
+    assert!(matches!(trio.wait(clear), Outcome::Failed(_)));
+    assert_eq!(trio.call(leader, get()), found("later"));
+}
