@@ -363,6 +363,10 @@ impl Connection {
         Response::plain(id, Outcome::failed(FailureKind::Invalid, message))
     }
 
+    pub fn replies_owed(&self) -> usize {
+        self.in_flight
+    }
+
     pub fn reply(&mut self, mut response: Response) {
         self.forecast.note_reply(&response.outcome, self.in_flight);
         self.in_flight -= 1;

@@ -1,6 +1,6 @@
 //! The client connections of one thread.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::time::Instant;
 use std::{io, mem};
 
@@ -27,6 +27,7 @@ const PARTY_SHIFT: u32 = u64::BITS - ClientId::PARTY_BITS;
 const UNBOUND: u64 = 1 << (PARTY_SHIFT - 1);
 const ROOM_BITS: u32 = MAX_ROOMS.ilog2();
 const SLOT_BITS: u32 = 20;
+const SERIALS: u64 = UNBOUND >> (SLOT_BITS + ROOM_BITS);
 /// A shard's rooms are numbered from its own number times this.
 pub const ROOMS_A_SHARD: usize = 16;
 const MAX_ROOMS: usize = (MAX_SHARDS * ROOMS_A_SHARD).next_power_of_two();
@@ -56,6 +57,8 @@ pub struct Room {
     just_departed: VecDeque<ClientId>,
     seats: Slab<Seat>,
     last_serial: u64,
+    /// How many replies are still to come for each client that has gone. Until then, nobody else gets its id.
+    owed_to_departed: HashMap<ClientId, usize>,
     meter: Meter,
     to_read: Vec<usize>,
     to_write: Vec<usize>,
@@ -82,6 +85,7 @@ impl Room {
             just_departed: VecDeque::new(),
             seats: Slab::new(),
             last_serial: 0,
+            owed_to_departed: HashMap::new(),
             meter: Meter::new(readings, Instant::now()),
             to_read: Vec::new(),
             to_write: Vec::new(),
@@ -147,6 +151,10 @@ impl Room {
                 seat.connection.reply(response)
             }
             self.list(slot);
+        } else if !response.is_progress()
+            && let Some(owed) = self.owed_to_departed.remove(&client).filter(|&owed| owed > 1)
+        {
+            self.owed_to_departed.insert(client, owed - 1);
         }
     }
 
@@ -187,12 +195,8 @@ impl Room {
             if slot >= MAX_SLOTS || arrival.stream.watch(&self.registry, Token(slot)).is_err() {
                 continue;
             }
-            self.last_serial += 1;
-            let id = (self.last_serial << SLOT_BITS | slot as u64) << ROOM_BITS | self.number as u64;
-            let party = arrival.stream.share().map_or(0, Share::party_number);
-            let id = u64::from(party) << PARTY_SHIFT | (id % UNBOUND);
-            let id = if arrival.future_cluster.is_some() { id | UNBOUND } else { id };
-            let (client, named_shard, connection) = (ClientId(id), arrival.shard, Connection::new(arrival));
+            let Some(client) = self.new_id(slot, &arrival) else { continue };
+            let (named_shard, connection) = (arrival.shard, Connection::new(arrival));
             self.seats.insert(Seat {
                 client,
                 named_shard,
@@ -204,6 +208,17 @@ impl Room {
         }
     }
 
+    fn new_id(&mut self, slot: usize, arrival: &Arrival) -> Option<ClientId> {
+        let party = u64::from(arrival.stream.share().map_or(0, Share::party_number));
+        let flag = if arrival.future_cluster.is_some() { UNBOUND } else { 0 };
+        (0..SERIALS).find_map(|_| {
+            self.last_serial += 1;
+            let seat = (self.last_serial << SLOT_BITS | slot as u64) << ROOM_BITS | self.number as u64;
+            let id = ClientId(party << PARTY_SHIFT | flag | (seat % UNBOUND));
+            (!self.owed_to_departed.contains_key(&id)).then_some(id)
+        })
+    }
+
     fn settle(&mut self, slot: usize, result: io::Result<()>) {
         if result.is_err() || self.seats[slot].connection.is_finished() {
             self.unseat(slot);
@@ -213,7 +228,8 @@ impl Room {
     }
 
     fn unseat(&mut self, slot: usize) {
-        let client = self.seats.remove(slot).client;
+        let Seat { client, connection, .. } = self.seats.remove(slot);
+        self.owed_to_departed.extend(Some((client, connection.replies_owed())).filter(|&(_, owed)| owed > 0));
         self.just_departed.extend(self.departed.is_some().then_some(client));
     }
 
@@ -296,6 +312,8 @@ mod tests {
         let mut room = Room::new(0, &events, Readings::default()).unwrap();
         let (_gone, first) = ask(&mut room, &mut events);
         room.settle(slot_of(first), Err(io::ErrorKind::ConnectionReset.into()));
+        // So many connections have come and gone that the serial number has come round.
+        room.last_serial += SERIALS - 1;
         let (mut socket, second) = ask(&mut room, &mut events);
         assert_eq!(slot_of(first), slot_of(second));
 
@@ -309,7 +327,7 @@ mod tests {
         let mut received = BytesMut::from(&received[..]);
         let reply = frame::split(&mut received, MAX_CLIENT_FRAME).unwrap().unwrap();
         assert_eq!(Response::decode(reply).unwrap(), answer("for the second"));
-        assert!(received.is_empty());
+        assert!(received.is_empty() && room.owed_to_departed.is_empty());
     }
 
     /// A new connection is read only until it has a few dozen requests in flight.
