@@ -150,7 +150,8 @@ impl Quota {
             let all_work_bytes = self.work_bytes.clone();
             Arc::new(Account { party, number, idle_bytes, work_bytes, all_work_bytes, connections, usage })
         });
-        let (held, free) = (Arc::strong_count(&account.connections) - 1, self.max_clients - clients);
+        let (held, free) =
+            (Arc::strong_count(&account.connections) - 1, self.max_clients.saturating_sub(clients));
         if held / HELD_PER_FREE >= free || held * idle_bytes >= MAX_CONNECTION_BYTES {
             return None;
         }
@@ -290,6 +291,14 @@ mod tests {
 
     fn named(name: &str) -> Party {
         Party::Named(name.into())
+    }
+
+    #[test]
+    fn clients_are_refused_when_new_shards_leave_fewer_places_than_are_taken() {
+        let (mut quota, party) = (Quota::new(256), |name: &str| Party::Named(name.into()));
+        let _held = Vec::from_iter(std::iter::from_fn(|| quota.share_for(party("first"), 0)));
+        quota.reserve_for_shards(2);
+        assert!(quota.share_for(party("second"), 0).is_none());
     }
 
     #[test]
