@@ -568,6 +568,10 @@ impl Machine {
         self.env.identity.twins.eviction(self.env.storage.log.synced())
     }
 
+    pub fn is_on_probation(&self) -> bool {
+        self.env.health.probation(self.env.now).is_some()
+    }
+
     /// What clients have lately shown this machine's groups to lack.
     pub fn receipt_alarms(&self) -> ReceiptAlarms {
         self.env.identity.alarms.report()

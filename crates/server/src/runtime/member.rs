@@ -380,8 +380,10 @@ impl Member {
         if let Some(revocations) = &mut self.revocations {
             revocations.follow(now, &self.machine);
         }
+        let is_on_probation = clients.share_probation(self.machine.is_on_probation());
         for effect in effects {
-            let Effect::Reply(client, response) = effect else { unreachable!("replies come last") };
+            let Effect::Reply(client, mut response) = effect else { unreachable!("replies come last") };
+            response.on_probation |= is_on_probation;
             note_stage("answered", client, response.id);
             clients.reply(client, response);
         }

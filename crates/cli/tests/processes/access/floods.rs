@@ -170,6 +170,30 @@ async fn a_flood_of_requests_is_refused_and_a_modest_client_is_not() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_on_all_of_a_gateways_threads_do_not_fill_the_machines_queue() {
+    let cluster = Cluster::up(1, "--secure");
+    let [hog, other] =
+        ["hog", "other"].map(|name| Intruder::new(&cluster, 0, Some(&issue(&cluster, name, "scanner:1"))));
+    let request = Some(operation::Request::Get(proto::GetRequest { key: key(1), ..Default::default() }));
+    let batch =
+        proto::BatchRequest { operations: vec![proto::Operation { request }; 1000], ..Default::default() };
+    let mut lines = Vec::new();
+    for _ in 0..16 {
+        lines.push(hog.connect_to_web().await.unwrap());
+    }
+    // It has too many requests in flight to be served as a modest client.
+    let bystander = Siege::lay(1, move || {
+        let mut line = other.connect().unwrap();
+        line.send(&get(&key(1)), 100).unwrap();
+        (0..100).for_each(|_| assert_eq!(failure(&Response::decode(line.frame().unwrap()).unwrap()), None));
+    });
+    let calls = lines.iter().cycle().take(128).map(|line| line.call("Batch", &batch));
+    let ended = futures::future::join_all(calls).await;
+    assert!(ended.into_iter().filter(|call| matches!(call, Ok((0, _)))).count() >= 32);
+    bystander.lift();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_flood_of_health_checks_uses_up_no_files() {
     let cluster = cramped_cluster(256).await;
     let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));

@@ -47,6 +47,7 @@ pub struct Exchange {
     pub(super) value_bytes: AtomicUsize,
     /// The size of the large replies that are on their way to a room.
     unwritten_bytes: AtomicUsize,
+    shards_on_probation: AtomicUsize,
 }
 
 struct ShardQueues {
@@ -54,9 +55,12 @@ struct ShardQueues {
     requests: Mailbox<(ClientId, Request)>,
     /// Counts those too that the shard has taken from its mailbox and not yet looked at.
     waiting: AtomicUsize,
+    /// Its part of [`Exchange::value_bytes`].
+    value_bytes: AtomicUsize,
     rooms: Vec<RoomQueues>,
     /// Whether new clients are seated in its rooms.
     is_open: AtomicBool,
+    is_on_probation: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -73,7 +77,14 @@ impl Exchange {
         requests: Mailbox<(ClientId, Request)>,
         rooms: Vec<RoomQueues>,
     ) {
-        let queues = ShardQueues { requests, waiting: 0.into(), rooms, is_open: (shard == 0).into() };
+        let queues = ShardQueues {
+            requests,
+            waiting: 0.into(),
+            value_bytes: 0.into(),
+            rooms,
+            is_open: (shard == 0).into(),
+            is_on_probation: false.into(),
+        };
         assert!(self.shards[shard].set(queues).is_ok(), "a process starts each shard once");
         self.further_shards.fetch_add((shard > 0).into(), Relaxed);
         self.version.fetch_add(1, Release);
@@ -117,7 +128,20 @@ impl Exchange {
     /// Notes that the shard has dealt with so many requests, which had so many bytes of large values.
     pub(super) fn note_served(&self, shard: usize, requests: usize, value_bytes: usize) {
         subtract(&self.shard(shard).waiting, requests);
+        subtract(&self.shard(shard).value_bytes, value_bytes);
         subtract(&self.value_bytes, value_bytes);
+    }
+
+    /// Notes whether the shard is on probation, and returns whether any is. A client knows only the node, so a healthy
+    /// shard's answer would otherwise send it back to the slow one.
+    pub(super) fn share_probation(&self, shard: usize, is_on_probation: bool) -> bool {
+        let noted = &self.shard(shard).is_on_probation;
+        if noted.load(Relaxed) != is_on_probation {
+            noted.store(is_on_probation, Relaxed);
+            let change = if is_on_probation { AtomicUsize::fetch_add } else { AtomicUsize::fetch_sub };
+            change(&self.shards_on_probation, 1, Relaxed);
+        }
+        self.shards_on_probation.load(Relaxed) > 0
     }
 
     pub(super) fn note_written(&self, bytes: usize) {
@@ -226,8 +250,12 @@ impl Dispatcher {
                 Appetite::ModestConnection => largest_share(VALUE_BUDGET_BYTES),
                 Appetite::ModestParty => 2 * VALUE_BUDGET_BYTES,
             };
-            let add = |bytes| (bytes < budget).then_some(bytes + value_bytes);
+            // Only a shard gives back what waits for it, so one that is stuck must not be able to take everything.
+            let of_shard = &self.exchange.shard(shard).value_bytes;
+            let is_reserved = of_shard.load(Relaxed) < budget / 2 / self.batches.len();
+            let add = |bytes| (bytes < budget || is_reserved).then_some(bytes + value_bytes);
             self.exchange.value_bytes.fetch_update(Relaxed, Relaxed, add).ok()?;
+            of_shard.fetch_add(value_bytes, Relaxed);
         }
         Some(shard)
     }
@@ -310,6 +338,41 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::runtime::mailbox::EventLoop;
+
+    #[test]
+    fn a_node_is_on_probation_for_as_long_as_any_of_its_shards() {
+        let (exchange, events) = (Exchange::default(), EventLoop::new().unwrap());
+        (0..3).for_each(|shard| exchange.add_shard(shard, events.mailbox(), Vec::new()));
+        let turns = [(0, false), (1, true), (1, true), (0, false), (2, true), (1, false), (2, false)];
+        let said = turns.map(|(shard, is_on_probation)| exchange.share_probation(shard, is_on_probation));
+        assert_eq!(said, [false, true, true, true, true, true, false]);
+    }
+
+    #[test]
+    fn a_shard_that_serves_nothing_leaves_the_others_room_for_large_values() {
+        let (exchange, events) = (Arc::new(Exchange::default()), EventLoop::new().unwrap());
+        (0..3).for_each(|shard| exchange.add_shard(shard, events.mailbox(), Vec::new()));
+        let write = rightlink_wire::Write::Put { key: "key".into(), value: vec![7; 1 << 16].into() };
+        let (seen, validity, op) = (Default::default(), Default::default(), Op::Write { id: None, write });
+        let put = Request {
+            id: 1,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left: None,
+            seen,
+            validity,
+            op,
+        };
+        let admitted_bytes = |shard, appetite| {
+            let mut dispatcher = Dispatcher::new(exchange.clone(), shard);
+            dispatcher.refresh();
+            std::iter::from_fn(|| dispatcher.admit(&put, 0, appetite)).count() << 16
+        };
+        assert_eq!(admitted_bytes(0, Appetite::ModestParty), 2 * VALUE_BUDGET_BYTES);
+        assert!((1 << 20..3 << 20).contains(&admitted_bytes(1, Appetite::Large)));
+    }
 
     #[test]
     fn threads_that_are_behind_refuse_only_the_party_that_has_been_given_much() {

@@ -173,6 +173,11 @@ impl Clients {
         }
     }
 
+    /// Notes whether this shard is on probation, and returns whether its clients are to be told that the node is.
+    pub fn share_probation(&self, is_on_probation: bool) -> bool {
+        self.shared.exchange.share_probation(self.shared.shard, is_on_probation)
+    }
+
     /// Sends the replies on their way.
     pub fn flush(&mut self) {
         self.outbox.flush();

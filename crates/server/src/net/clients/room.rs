@@ -12,7 +12,7 @@ use rightlink_tree::{prefetch, prefetch_bytes};
 use rightlink_wire::{Outcome, Response};
 use slab::Slab;
 
-use super::connection::Connection;
+use super::connection::{Arrival, Connection};
 use super::dispatch::{Dispatcher, RoomQueues};
 use crate::meter::{Meter, Readings};
 use crate::net::listener::Share;
@@ -256,7 +256,6 @@ mod tests {
     use rightlink_wire::{MAX_CLIENT_FRAME, Op, Request, frame};
 
     use super::*;
-    use crate::net::clients::Arrival;
     use crate::net::clients::dispatch::{Exchange, Requests};
     use crate::net::stream::Stream;
 
