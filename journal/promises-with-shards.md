@@ -35,9 +35,9 @@ None of these lost a write.
 2. **`init` did not finish within ten seconds on a disk whose syncs take up to 300 ms** (`interrupted-init`), since a node wrote its shards' drafts one after another. They are now written side by side, and the unchanged story finishes. It is the only test of that.
 3. **A shard's folder from before a drain wedged the node** (`former-shards`). After a drain and a new join, the folder has the right address and cluster, but a former machine's number. It took the real shard's place, and `status` said that the running node did not answer.
    The start now ends with 2, and names the older folder.
-4. **Open: a client that saw a lost write is served the older value once the range has moved** (`rolled-back`, in 3 runs of 9 with three shards). All three machines had gone back to images, so this is part of bug 5.
-   We first suspected that a shard dropped receipts when it forwarded. But `locate` showed the key in another group in just the runs that failed, and only a group checks its own receipts. `known-05-range-leaves-a-rolled-back-group.txt` shows it without shards, and passes without its move.
-   A client could ask the former group of a range about its receipt before it uses the new one. That costs a request for each move, and was not built.
+4. **A client that saw a lost write is served the older value once the range has moved** (`rolled-back`, in 3 runs of 9 with three shards). All three machines had gone back to images, so this is part of bug 5.
+   We first suspected that a shard dropped receipts when it forwarded. But `locate` showed the key in another group in just the runs that failed, and only a group checks its own receipts. A script showed it without shards, and passed without its move.
+   [The new group now asks the former one](receipts.md#a-range-that-leaves-a-rolled-back-group).
 
 ## Failures that we put down to the box or the story
 

@@ -1,7 +1,7 @@
 # A reading of shards, lent rows, layouts, quiescence and the audit trail
 
 Someone who wrote none of it read the changes from `7f1aaccd` to `c4fff81e`, looking for lost data, wrong answers, hangs and races between threads.
-**It was a reading only. No suspicion below was put to a test,** so none has a bug's number, and "held" means only that the code has an answer to the question.
+**It was a reading only. The suspicions were [tested later](#what-became-of-them),** and "held" means only that the code has an answer to the question.
 
 Not read: the Python and Go clients, packaging, the console, the census, most commands of the CLI, and most of the planner and balancer.
 
@@ -24,6 +24,20 @@ The threads have since been given one store of receipts, and the old sentence is
 | `net/clients/room.rs` | Rooms now take 9 bits of a client's id, which leaves 18 for the serial number where there were 23. A reply that is late by exactly 262,144 connections to one room could reach another connection of the same party | Start a room's serial number near the end |
 | `core/src/client/router/answers.rs` | A client knows a node as one peer. A healthy shard's answer now pardons it, although another shard may be on probation | Slow down one shard, and count the reads that it gets as a follower |
 | `cluster/audit/trail.rs` | All callers of one proxy share a shelf. One that may erase can have the others' deletes, and its own earlier ones, folded into a summary that names only the proxy | 12,000 deletes through a proxy |
+
+## What became of them
+
+| Suspicion | Verdict | Mend | Test |
+|---|---|---|---|
+| A stuck shard takes the budget of values | Real. The other shards took no large value at all | Each shard may always have its part of half the budget. At worst the node holds up to 16 MiB more | `a_shard_that_serves_nothing_leaves_the_others_room_for_large_values` failed |
+| A party has 8 × 2,048 places | True, but that is a quarter of the queue at which a machine refuses | None | `batches_on_all_of_a_gateways_threads_do_not_fill_the_machines_queue` passes. It does not time the other party |
+| A range delete's time begins afresh | Real. One with a second left was carried out after two, and after a later put | The wait counts against its time | `a_range_delete_whose_time_runs_out_while_it_waits_for_the_audit_trail_is_refused` failed |
+| The serial number comes round | Real | A room gives out no id to which a reply is still owed | `a_late_reply_does_not_reach_the_next_connection_in_its_slot` failed once it advanced the number |
+| A healthy shard pardons the node | Real, by reading: each shard stated only its own probation, and the client's test shows that one answer pardons | Each reply says whether any shard is on probation. Clients then read from no follower on that node | `a_node_is_on_probation_for_as_long_as_any_of_its_shards` covers the sharing. No test slows one shard of a process |
+| A flood through a proxy folds its callers' entries | True, deliberate and documented: a stolen proxy could invent a name for each entry | None | `a_flood_displaces_only_its_own_kind_and_leaves_a_summary` showed it already |
+
+A second reader found no wrong answer in the shared store of receipts. But it remembered only two connections for each group, among all eight threads. So the threads displaced each other's, and
+their requests presented receipts needlessly, which costs an allocation and the slow encoding. Each thread now has its own two. The gain was not measured, and every call still takes the one lock twice.
 
 ## What held
 

@@ -33,6 +33,32 @@ Witnesses get the receipt of the last entry that has commands. With the last ent
 
 The learner's test passed without its fix in its first two forms. In the second, the image had heard of a longer log before it was vouched for, and waited for that.
 
+## A range that leaves a rolled-back group
+
+[The check of the promises](promises-with-shards.md) found that a client which had seen a lost write was served the older value once the balancer had moved the key, because a group ignored all receipts but its own.
+
+| Option | Verdict |
+|---|---|
+| A handoff carries the giver's history, and the receiver compares | Not built. A range may pass through many groups, so each would keep the history of every other. And a receipt from beyond the end of that history may be a lost one or merely a later one |
+| The client asks the former group itself | Not built. It needs a new request in three clients, and the Python client has no routes from which to see a move |
+| A group that has raised the alert gives nothing away | Not built. The range may leave before any client has come back, and one client's lie would stop a group's moves |
+| **Whichever group serves a request has all its receipts checked by their groups** | Chosen. It needs no change to the clients' protocol, and so covers gRPC callers and the cursors of the change feed too |
+
+A replica keeps each answer until it next takes over a range or installs a snapshot. An answer about the other group's present term covers all receipts of that term, so a caller whose index rises with each request causes one question.
+Requests wait for at most 250 ms, and are then served, since a dead group must not stop another.
+
+The Rust client notes the former group when a reply changes a route, and repeats a read that was served without that group's receipt. Done for every move, that would cost each scanner of a depot a question whenever its edge moved.
+Each gRPC call presents three groups' receipts, too, so scattered reads would have made every leader connect to every other. A router therefore leaves out another group's receipt if that group has answered it with the same hash in the last second.
+**That assumes that two machines cannot be restored from images, start, elect a leader and give a range away within one second.** We did not measure the cost with or without that rule.
+
+| Test | Fails with |
+|---|---|
+| `receipts-range-leaves-a-rolled-back-group`, in which the range moves twice. Its bare request was the known issue's test | `ForgetFormerGroup`: the old value is read |
+| `receipts-checked-before-the-range-came`, which also shows that a silent group refuses nobody | `ForeignReceiptIsCheckedOnce` |
+
+The older value is still served if the former group is silent or has been removed, if a Rust client has no route for the key any more, or if a Python client has been answered by three other groups since. A client behind a proxy that has restarted presents only its last group's receipt.
+In return for the check, a caller that presents a lost receipt with every request, as the Python client may, is now refused by every group until it is restarted.
+
 ## What the tests show
 
 | Case of the fault model | Who notices | Simulator | Real processes |

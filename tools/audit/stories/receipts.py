@@ -26,7 +26,7 @@ def witnesses(r):
     for copies in (2, 3):
         members = random.sample(r.busiest(), 3)
         restored, lagging = members[:copies], members[copies:]
-        r.run("hold", "moves", "60s")  # Receipts do not cover a range that moves meanwhile.
+        r.run("hold", "moves", "60s")  # Witnesses do not cover a range that moves meanwhile.
         r.fault("images are restored", restored, "lagging", lagging)
         r.kill(*lagging)
         for i in restored:
