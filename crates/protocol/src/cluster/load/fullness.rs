@@ -63,6 +63,11 @@ impl Fullness {
         load.fullest > FILLED * self.mean + self.slack_bytes
     }
 
+    /// Returns the size of the largest run that even empty machines should be offered. They would refuse one above the mean.
+    pub fn largest_copy(&self) -> f32 {
+        UNDERFULL * self.mean
+    }
+
     /// Returns whether `receiver` should take so many bytes of cold data from `giver`.
     pub fn calls_for_copy(&self, giver: &Load, receiver: &Load, bytes: f32) -> bool {
         let (slack, after) = (self.slack_bytes + self.passing_bytes, receiver.fullness + bytes);

@@ -68,7 +68,7 @@ impl Offers<'_> {
     /// Gives a run of cold data to the group that has the next one if that is empty enough, or else to the emptiest.
     pub fn give_cold_run(&mut self, heat: &HeatMap, fullness: &Fullness) {
         let gap = self.own.fullness - self.emptier_group(0, fullness).unwrap_or(self.own).fullness;
-        let max_bytes = self.run_bytes().min((gap / 8.0) as usize);
+        let max_bytes = self.run_bytes().min((gap / 8.0).min(fullness.largest_copy()) as usize);
         // A slow edge may not show as a spot, so a group that has edges gives no leaf that has been sampled.
         let max_rate = if self.own.has_edges { 0.0 } else { f32::INFINITY };
         let candidates =
