@@ -56,8 +56,21 @@ Of 128, 124 held, among them the four that had been in doubt. The judge reported
 ## The process tests with three shards
 
 The tests in `crates/cli/tests/processes` run with one shard a node. They were run once with `RIGHTLINK_SHARDS=3`, at `cdb40943` and on an overloaded computer. Of 267, 19 failed and at least two had not ended after ten minutes.
-Two of the 19 passed after the mends above. Most of the others count groups, folders or watermarks, or rewrite addresses, as they are with one shard. Two are unexplained:
+Two of the 19 passed after the mends above. Most of the others count groups, folders or watermarks, or rewrite addresses, as they are with one shard. Two were unexplained at first:
 `cold_data_spreads_in_long_extents_and_the_index_follows` did not end, and `an_identity_that_holds_every_connection_it_can_leaves_room_for_others` was answered without TLS.
+
+A later run gave each of 268 tests a time limit of its own. 18 failed and two did not end. One showed a fault of the product.
+
+| Tests | Cause | Now |
+|---|---|---|
+| `cold_data_spreads…` | **No cold data moved at all.** A run was an eighth of the difference between giver and receiver, and a receiver takes none that would bring it above the mean. With all data on three of 27 shards, that is nine eighths of the mean. It needed only many machines, and a mean below the largest run, which is 1 MB | A run is at most four fifths of the mean. We first blamed sealed segments, but nothing moved before those were made either |
+| `an_identity_that_holds_every_connection…` | Of 256 files, further shards keep half of the clients' places, so the caller got 57 connections and not 100. The answer without TLS did not recur, and we do not know its cause | It has one shard. Reading that code showed a subtraction that underflowed if shards were added while most places were taken |
+| Two in `versions`, which did not end | They forged a stamp in the first folder that they found, which was `shard-N`, and waited for a sound node to exit | They find the folder that has a stamp |
+| Four in `check_gaps` | Their relay did not know a shard's address | It does |
+| Eight in `drain`, `repair`, `recovery` and `reboots` | They counted groups, seats or files for one shard | They multiply by the shards |
+| One each in `commands`, `forwarded_port`, `growth` and `system_calls` | They name six groups, have fewer depots than groups, or follow one shard's log | They have one shard. So no test traces a further shard's syncs |
+
+With one shard each test demands what it did before. `./test` now runs 14 of the modules with three shards as well.
 
 Python's tests use the default number of shards. Their test of a recovery listed groups 0 to 6, and now lists as many as the cluster has.
 

@@ -61,8 +61,8 @@ fn relay_answers(
             let mut reply = codec::decode(&reply).unwrap();
             if let AdminReply::Roster(roster) = &mut reply {
                 for entry in roster.machines.values_mut() {
-                    entry.address =
-                        names.iter().find(|(real, _)| **real == *entry.address).unwrap().1[..].into();
+                    let (real, relay) = names.iter().find(|(real, _)| real == entry.node()).unwrap();
+                    entry.address = entry.address.replace(real, relay).into();
                 }
             }
             frame.clear();

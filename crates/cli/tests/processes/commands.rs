@@ -104,7 +104,7 @@ fn an_import_of_several_stretches_at_once_still_keeps_the_last_line() {
 
 #[test]
 fn a_check_names_the_replicas_that_it_could_not_verify() {
-    let cluster = Cluster::up(3, "");
+    let cluster = Cluster::up(3, "--shards 1");
     let whole = cluster.check();
     assert!(whole["complete"] == true && whole["unverified"].is_null(), "{whole}");
     assert!(cluster.run("check").succeeds().ends_with("\nThe tree is sound.\n"));

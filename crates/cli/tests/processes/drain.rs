@@ -26,12 +26,15 @@ async fn three_machines_grow_to_twelve_and_shrink_to_four_others_under_load() {
     load.advance(3_000).await;
     (3..12).for_each(|node| drop(cluster.local_command(&format!("start --node {node}")).succeeds()));
     let grown = cluster.at_rest(12).await;
-    assert!(grown["nodes"].as_array().unwrap().iter().all(|node| node["replicas"] == 6), "{grown:#}");
+    assert!(
+        grown["nodes"].as_array().unwrap().iter().all(|node| node["replicas"] == 6 * shards()),
+        "{grown:#}"
+    );
     load.advance(10_000).await;
 
     drain(&cluster, [0]).succeeds();
     drain(&cluster, 1..8).succeeds();
-    assert_eq!(cluster.at_rest(4).await["groups"], 8);
+    assert_eq!(cluster.at_rest(4).await["groups"], 8 * shards());
     for node in 0..8 {
         until_gone_without_trace(&cluster, node).await;
     }
@@ -55,7 +58,7 @@ async fn a_dead_machine_is_drained_and_its_address_joins_again() {
     cluster.local.start(&[3]).unwrap();
     until_gone_without_trace(&cluster, 3).await;
     cluster.local_command("start --node 3").succeeds();
-    assert_eq!(cluster.at_rest(4).await["groups"], 8);
+    assert_eq!(cluster.at_rest(4).await["groups"], 8 * shards());
     assert_holds_exactly(&cluster, &load.finish().await).await;
     cluster.converged().await;
 }
@@ -82,7 +85,7 @@ async fn a_stuck_drain_gives_its_reason_and_survives_a_restart_of_everything() {
     cluster.local.kill(&cluster.local.nodes()).unwrap();
     cluster.local.start(&cluster.local.nodes()).unwrap();
     until_gone_without_trace(&cluster, 1).await;
-    assert_eq!(cluster.at_rest(3).await["groups"], 6);
+    assert_eq!(cluster.at_rest(3).await["groups"], 6 * shards());
     assert_holds_exactly(&cluster, &records).await;
 }
 

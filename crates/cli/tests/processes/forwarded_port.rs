@@ -9,7 +9,7 @@ use crate::support::*;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_claims_only_the_outages_that_it_has_seen() {
-    let cluster = Cluster::up(3, "");
+    let cluster = Cluster::up(3, "--shards 1");
     let (proxy, closed) = (cluster.proxy(0, None).await, cluster.local.address(3));
     // The roster that passes through it lists the machines at a port of this test on which nothing listens.
     let front_of = |address: &str| {

@@ -67,7 +67,7 @@ async fn a_replica_that_is_far_behind_catches_up_by_snapshot() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_depots_edges_gather_by_themselves() {
     const DEPOTS: u32 = 24;
-    let cluster = Cluster::up(6, "--leaf-records 16 --cache-mb 16");
+    let cluster = Cluster::up(6, "--shards 1 --leaf-records 16 --cache-mb 16");
     let (load, client) = (Load::start(&cluster, DEPOTS, DEPOTS).await, cluster.client().await);
     load.advance(3_000).await;
     cluster.deal_edges(DEPOTS).await;

@@ -96,7 +96,7 @@ async fn with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless
     let files = fs::read_dir(other_disk.path().join("node-2")).unwrap().map(|file| file.unwrap().path());
     let mut kinds: Vec<_> = files.map(|file| file.extension().unwrap().to_owned()).collect();
     kinds.sort();
-    assert_eq!(kinds, ["watermark"]);
+    assert_eq!(kinds, ["watermark"].repeat(shards() as usize));
     let reboot = rebooter(&cluster).await;
     let load = Load::start(&cluster, 16, 4).await;
     load.advance(1_000).await;
@@ -189,8 +189,8 @@ async fn founders_that_lose_power_before_any_is_a_member_can_found_another_clust
     for node in 0..3 {
         assert_eq!(
             fs::read_dir(founders.local.data_dir(node)).unwrap().count(),
-            2,
-            "an identity and a folder"
+            1 + shards() as usize,
+            "an identity, and a folder for each shard"
         );
         assert_ne!(cluster_on_disk(&founders, node), Some(abandoned));
     }

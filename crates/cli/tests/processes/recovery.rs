@@ -40,14 +40,15 @@ async fn two_disks_of_three_are_lost_with_the_roster_and_the_advised_command_bri
         std::fs::remove_dir_all(cluster.dir().join(format!("node-{node}"))).unwrap();
         cluster.local_command(&format!("start --node {node}")).succeeds();
     }
-    let is_every_group_named = |command: String| command.contains("--accept-loss 0,1,2,3,4,5,6 ");
+    let all = Vec::from_iter((0..=6 * shards()).map(|group| group.to_string())).join(",");
+    let is_every_group_named = |command: String| command.contains(&format!("--accept-loss {all} "));
     until("status gives the command", || {
         cluster.status()["nodes_up"] == 3 && advised_command(&cluster).is_some_and(is_every_group_named)
     })
     .await;
 
     // An address that the roster does not list could be the survivor's under another name.
-    let mistyped = format!("vouch --accept-loss 0,1,2,3,4,5,6 {} 127.0.0.1:1", cluster.local.address(0));
+    let mistyped = format!("vouch --accept-loss {all} {} 127.0.0.1:1", cluster.local.address(0));
     cluster.run(&mistyped).fails(3, "127.0.0.1:1 does not answer");
 
     let command = advised_command(&cluster).unwrap();

@@ -31,9 +31,9 @@ async fn machines_that_die_one_by_one_are_replaced_and_are_used_again_when_they_
     load.advance(500).await;
 
     cluster.local_command("up").succeeds();
-    until("every machine has its six seats", || {
+    until("every shard has its six seats", || {
         let status = cluster.status();
-        (0..7).all(|node| seats(&status, node) == 6)
+        (0..7).all(|node| seats(&status, node) == 6 * shards())
     })
     .await;
     cluster.at_rest(7).await;
@@ -122,13 +122,17 @@ async fn groups_whose_founder_never_came_are_given_up() {
     let (address, start) = (cluster.local.address(3).into(), rightlink_protocol::Start(1));
     let join = AdminRequest::Join(Applicant { address, zone: String::new(), start });
     rightlink_client::admin(&cluster.local.address(0), join, PATIENCE, None).await.unwrap();
-    until("it has been given groups", || cluster.status()["groups"] == 8).await;
+    let last = 6 * shards() + 2;
+    until("it has been given groups", || cluster.status()["groups"] == last).await;
     assert_eq!(cluster.status()["groups_unavailable"], 0);
 
     // This is another start, so it cannot found those groups.
     cluster.local_command("start --node 3").succeeds();
-    until("it has founded others", || cluster.status()["group_details"][7]["group"].as_u64() > Some(8)).await;
-    assert_eq!(cluster.at_rest(4).await["groups"], 8);
+    until("it has founded others", || {
+        cluster.status()["group_details"][last as usize - 1]["group"].as_u64() > Some(last)
+    })
+    .await;
+    assert_eq!(cluster.at_rest(4).await["groups"], 8 * shards());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -79,7 +79,7 @@ async fn a_node_syncs_its_files_and_their_names_and_keeps_them_private() {
     let mut strace = Command::new("strace");
     strace.args(["-D", "-f", "-y", "-s", "0", "-e", TRACED, "-o"]).arg(&trace_path);
     strace
-        .args([BINARY, "node", "--listen", &address, "--dir"])
+        .args([BINARY, "node", "--shards", "1", "--listen", &address, "--dir"])
         .arg(&dir)
         .stdout(Stdio::null())
         .stderr(Stdio::null());

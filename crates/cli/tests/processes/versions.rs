@@ -56,7 +56,10 @@ fn a_directory_that_a_later_release_has_written_to_is_not_taken_for_a_failed_dis
     let cluster = Cluster::up(1, "");
     cluster.local.kill(&[0]).unwrap();
     let dir = cluster.local.data_dir(0);
-    let data = fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path()).find(|path| path.is_dir());
+    let data = fs::read_dir(&dir)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .find(|path| path.join("stamp").exists());
     // An envelope of the disk's, with nothing in it.
     let (stamp, later) = (data.unwrap().join("stamp"), FORMAT.reads.newest + 1);
     let mut forged = [later.to_le_bytes(), [0; 4]].concat();
@@ -75,8 +78,11 @@ fn a_start_that_refuses_the_format_of_its_data_writes_no_identity_there() {
     let cluster = Cluster::up(1, "");
     cluster.local.kill(&[0]).unwrap();
     let dir = cluster.local.data_dir(0);
-    let data =
-        fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path()).find(|path| path.is_dir()).unwrap();
+    let data = fs::read_dir(&dir)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .find(|path| path.join("stamp").exists())
+        .unwrap();
     let mut stamp = [(FORMAT.reads.newest + 1).to_le_bytes(), [0; 4]].concat();
     stamp.splice(..0, xxhash_rust::xxh3::xxh3_64(&stamp).to_le_bytes());
     stamp.resize(8192, 0);
@@ -94,7 +100,10 @@ fn a_directory_of_format_5_is_refused_untouched_with_the_way_to_bring_its_data_o
     let cluster = Cluster::up(1, "");
     cluster.local.kill(&[0]).unwrap();
     let dir = cluster.local.data_dir(0);
-    let data = fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path()).find(|path| path.is_dir());
+    let data = fs::read_dir(&dir)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .find(|path| path.join("stamp").exists());
     let (identity, stamp) = (dir.join("identity"), data.unwrap().join("stamp"));
     let mut old_stamp = [5u32.to_le_bytes(), [0; 4]].concat();
     old_stamp.splice(..0, xxhash_rust::xxh3::xxh3_64(&old_stamp).to_le_bytes());

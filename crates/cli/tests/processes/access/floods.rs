@@ -17,9 +17,9 @@ use super::intruder::{Intruder, Line, failure};
 use super::{get, issue, log_of, put, scan, start_of};
 use crate::support::{BINARY, Cluster, eventually, key, put_all, until};
 
-/// One machine, which may open only so many files.
+/// One machine, which may open only so many files. Further shards would keep half of them from clients.
 async fn cramped_cluster(files: usize) -> Cluster {
-    let cluster = Cluster::up(1, "--secure");
+    let cluster = Cluster::up(1, "--secure --shards 1");
     let launcher = ["sh", "-c", &format!("ulimit -n {files}; exec \"$@\""), "sh"].map(String::from).into();
     let host = Host { ip: [127, 0, 0, 1].into(), launcher, zone: None };
     cluster.local.stop(&[0]).unwrap();

@@ -18,6 +18,11 @@ pub use raw::{RawConnection, forward};
 /// Long enough for a busy machine with two cores.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
+/// Returns how many shards a node has unless its test says otherwise.
+pub fn shards() -> u64 {
+    std::env::var("RIGHTLINK_SHARDS").expect("Cargo sets it").parse().unwrap()
+}
+
 /// Tries until `attempt` gives something.
 pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + PATIENCE;
