@@ -297,7 +297,12 @@ impl Client {
         self.call_presenting(op, Seen::default())
     }
 
-    pub(crate) async fn call_presenting(&self, op: Op, seen: Seen) -> Result<Answer, Error> {
+    /// Begins the call at once. Its future then holds no copy of the operation, and so is cheap to move.
+    pub(crate) fn call_presenting(
+        &self,
+        op: Op,
+        seen: Seen,
+    ) -> impl Future<Output = Result<Answer, Error>> + use<> {
         const STOPPED: &str = "the runtime on which this client was made has stopped";
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
@@ -305,13 +310,19 @@ impl Client {
         let caller =
             Caller { reply, lane: self.lane, principal: self.principal.clone(), seen, wants_failure };
         let grace = self.patience.saturating_sub(self.timeout);
-        self.calls.send(Call { op, deadline, grace, caller }).map_err(|_| Error::unanswered(STOPPED))?;
-        let answer = answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)));
-        if self.outwaits_writes && matches!(answer, Err(Error::Unknown { .. })) {
-            // Boxed, so that a timer does not enlarge the future of every call.
-            Box::pin(tokio::time::sleep_until((Instant::now() + self.timeout).min(deadline + grace))).await;
+        let is_sent = self.calls.send(Call { op, deadline, grace, caller }).is_ok();
+        let Client { outwaits_writes, timeout, .. } = *self;
+        async move {
+            if !is_sent {
+                return Err(Error::unanswered(STOPPED));
+            }
+            let answer = answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)));
+            if outwaits_writes && matches!(answer, Err(Error::Unknown { .. })) {
+                // Boxed, so that a timer does not enlarge the future of every call.
+                Box::pin(tokio::time::sleep_until((Instant::now() + timeout).min(deadline + grace))).await;
+            }
+            answer
         }
-        answer
     }
 }
 

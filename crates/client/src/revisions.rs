@@ -1,9 +1,13 @@
 //! Lookups and writes of one key that deal in revisions and conditions.
 
+use std::future::ready;
+
 use bytes::Bytes;
+use futures_util::FutureExt;
 use rightlink_wire::{Condition, Conditional, Op, Outcome, Receipt, Revision, Seen, Write};
 
 use crate::client::mismatch;
+use crate::driver::Answer;
 use crate::{Client, Error};
 
 /// A key's value, with the revision of the write that stored it.
@@ -74,15 +78,26 @@ impl Client {
     }
 
     /// Does a lookup, a put or a delete for somebody who keeps receipts, and has `seen` these. They are checked beside this
-    /// client's own, and are not kept.
-    pub async fn pass_on(&self, op: Op, seen: Seen) -> Result<KeyAnswer, Error> {
-        let (writes, has_condition) = match &op {
-            Op::Get { .. } | Op::Lookup { .. } => (false, false),
-            Op::Write { write: Write::Put { .. } | Write::Delete { .. }, .. } => (true, false),
-            Op::Write { write: Write::Conditional(write), .. } => (true, write.condition.is_some()),
-            _ => return Err(Error::Invalid { reason: "the operation is no lookup, put or delete".into() }),
+    /// client's own, and are not kept. The call begins at once, and not only when its future is polled.
+    pub fn pass_on(&self, op: Op, seen: Seen) -> impl Future<Output = Result<KeyAnswer, Error>> + use<> {
+        let kind = match &op {
+            Op::Get { .. } | Op::Lookup { .. } => Some((false, false)),
+            Op::Write { write: Write::Put { .. } | Write::Delete { .. }, .. } => Some((true, false)),
+            Op::Write { write: Write::Conditional(write), .. } => Some((true, write.condition.is_some())),
+            _ => None,
         };
-        let answer = self.call_presenting(op, seen).await?;
+        let Some((writes, has_condition)) = kind else {
+            let reason = "the operation is no lookup, put or delete".into();
+            return ready(Err(Error::Invalid { reason })).left_future();
+        };
+        self.call_presenting(op, seen)
+            .map(move |answer| KeyAnswer::of(answer?, writes, has_condition))
+            .right_future()
+    }
+}
+
+impl KeyAnswer {
+    fn of(answer: Answer, writes: bool, has_condition: bool) -> Result<KeyAnswer, Error> {
         let (value, revision, is_written) = match answer.outcome {
             Outcome::Value(value) if !writes => (value, None, false),
             Outcome::Found { value, revision } if !writes => (Some(value), Some(revision), false),

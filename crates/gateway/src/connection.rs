@@ -67,7 +67,7 @@ pub async fn serve(
         Box::pin(async move {
             drop(unstarted);
             let (front, party) = &*entrance;
-            Ok(bill.pass_to(front.answer(party, request).await))
+            Ok(bill.pass_to(front.answer(party, &mut request).await))
         })
     });
     let converse = async {

@@ -3,6 +3,7 @@
 //! They are one function, and the store's calls bypass the router. As layers of that router, each cloned and boxed all the
 //! layers beneath it for every call.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use axum::Router;
@@ -27,12 +28,13 @@ pub struct Front {
 }
 
 impl Front {
-    pub async fn answer(&self, party: &Party, request: Request) -> Response {
-        let is_call = grpc::is_call(&request);
-        let checked = browsers::check(&request, &self.hosts).map_err(Refusal::CrossSite);
-        let mut response = match checked.and_then(|()| cluster::refuse_another(&request, &self.cluster)) {
+    /// Takes the request from its place. If it were passed by value, each future below would have room for two copies.
+    pub async fn answer(&self, party: &Party, request: &mut Request) -> Response {
+        let is_call = grpc::is_call(request);
+        let checked = browsers::check(request, &self.hosts).map_err(Refusal::CrossSite);
+        let mut response = match checked.and_then(|()| cluster::refuse_another(request, &self.cluster)) {
             Ok(()) => cluster::name_in(self.route(party, request).await, &self.cluster),
-            Err(refusal) => refusal.answer(&request),
+            Err(refusal) => refusal.answer(request),
         };
         if !is_call {
             browsers::guard(&mut response);
@@ -40,16 +42,16 @@ impl Front {
         response
     }
 
-    async fn route(&self, party: &Party, request: Request) -> Response {
-        if !grpc::is_for_store(&request) {
-            let Ok(response) = self.router.clone().call(request).await;
+    async fn route(&self, party: &Party, request: &mut Request) -> Response {
+        if !grpc::is_for_store(request) {
+            let Ok(response) = self.router.clone().call(take(request)).await;
             response
-        } else if !grpc::is_call(&request) {
+        } else if !grpc::is_call(request) {
             grpc::not_a_call()
         } else if let Err(refusal) =
-            cluster::require_name(&request, party, &self.naming, self.requires_cluster_id)
+            cluster::require_name(request, party, &self.naming, self.requires_cluster_id)
         {
-            refusal.answer(&request)
+            refusal.answer(request)
         } else {
             grpc::call_store(request).await
         }

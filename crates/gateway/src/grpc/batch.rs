@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, ready};
+use futures_util::{FutureExt, TryFutureExt};
 use tonic::Code;
 
 use super::caller::Caller;
@@ -16,14 +17,19 @@ const MAX_FOUND_BYTES: usize = 3 << 20;
 pub async fn perform(caller: &Caller, request: BatchRequest) -> Result<BatchResponse, Failure> {
     let shared = receipts::decode(&request.receipts)?;
     let found_bytes = AtomicUsize::new(0);
-    let perform = async |operation| {
+    let begin = |operation| {
         let (op, own) = operation::any(operation)?;
-        let result = caller.perform(op, if own.is_empty() { shared.clone() } else { own }).await?;
+        caller.begin((op, if own.is_empty() { shared.clone() } else { own }))
+    };
+    let end = |result: Result<OperationResult, Failure>| {
+        let result = result?;
         let value = result.value.map(|value| fit(value, &found_bytes, caller)).transpose()?;
         Ok(OperationResult { value, ..result })
     };
     // All at once, so that those for a dead range hold up no others.
-    let results = join_all(request.operations.into_iter().map(perform)).await;
+    let calls =
+        request.operations.into_iter().map(|operation| ready(begin(operation)).try_flatten().map(end));
+    let results = join_all(calls).await;
     let results = results.into_iter().map(|result| match result {
         Ok(result) => result,
         Err(failure) => OperationResult { failure: Some(failure), ..Default::default() },

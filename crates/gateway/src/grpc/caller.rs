@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use rightlink_access::{Identity, UNINFORMED};
 use rightlink_client::{Client, Error, FailureKind};
 use rightlink_wire::{Op, Seen};
@@ -54,16 +55,19 @@ impl Caller {
         self.visitor.bill.admit(bytes).then_some(()).ok_or_else(Failure::over_allowance)
     }
 
-    /// Does a lookup, a put or a delete.
-    pub async fn perform(&self, mut op: Op, seen: Seen) -> Result<OperationResult, Failure> {
-        let answer = self.admit(&mut op)?.pass_on(op, seen).await?;
-        Ok(OperationResult {
+    /// Begins a lookup, a put or a delete.
+    pub fn begin(
+        &self,
+        (mut op, seen): (Op, Seen),
+    ) -> Result<impl Future<Output = Result<OperationResult, Failure>> + use<>, Failure> {
+        let call = self.admit(&mut op)?.pass_on(op, seen);
+        Ok(call.err_into().map_ok(|answer| OperationResult {
             failure: None,
             value: answer.value,
             revision: answer.revision.unwrap_or_default().0,
             written: answer.is_written,
             receipt: receipts::encode(answer.receipt),
-        })
+        }))
     }
 }
 

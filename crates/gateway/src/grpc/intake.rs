@@ -54,12 +54,12 @@ pub async fn read_ahead(request: Request) -> Request {
 }
 
 /// Reads the whole request, and refuses it if it is beyond the limits.
-pub async fn read(request: Request) -> Result<Request, Failure> {
-    let (head, body) = request.into_parts();
+pub async fn read(request: &mut Request) -> Result<(), Failure> {
+    let body = std::mem::take(request.body_mut());
     // Or it broke off, and then nobody is left to read the reason.
     let too_large = |_| Failure::invalid(format!("the request is beyond the limit of {MAX_BYTES} bytes"));
     let body = to_bytes(body, MAX_BYTES).await.map_err(too_large)?;
-    if head.uri.path().ends_with("/Batch") {
+    if request.uri().path().ends_with("/Batch") {
         let outline = Outline::decode(body.get(HEADER_BYTES..).unwrap_or_default());
         let count = outline
             .map_err(|_| Failure::invalid("the request is not one uncompressed batch"))?
@@ -70,10 +70,11 @@ pub async fn read(request: Request) -> Result<Request, Failure> {
                 "the batch has {count} operations, and the limit is {MAX_OPERATIONS}"
             )));
         }
-        let visitor: &Arc<Visitor> = head.extensions.get().expect("every request has its visitor");
+        let visitor: &Arc<Visitor> = request.extensions().get().expect("every request has its visitor");
         if !visitor.bill.admit(count * OPERATION_BYTES) {
             return Err(Failure::over_allowance());
         }
     }
-    Ok(Request::from_parts(head, Body::from(body)))
+    *request.body_mut() = Body::from(body);
+    Ok(())
 }

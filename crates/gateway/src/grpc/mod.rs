@@ -69,10 +69,10 @@ pub(crate) fn is_for_store(request: &Request) -> bool {
     service.is_some_and(|(name, _)| name == proto::store_server::SERVICE_NAME)
 }
 
-pub(crate) async fn call_store(request: Request) -> Response {
+pub(crate) async fn call_store(request: &mut Request) -> Response {
     match intake::read(request).await {
-        Ok(request) => {
-            let Ok(response) = StoreServer::new(service::Service).call(request).await;
+        Ok(()) => {
+            let Ok(response) = StoreServer::new(service::Service).call(std::mem::take(request)).await;
             response.map(Body::new)
         }
         Err(failure) => Status::from(failure).into_http(),

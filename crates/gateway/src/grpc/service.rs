@@ -20,37 +20,37 @@ impl store_server::Store for Service {
 
     async fn get(&self, request: Request<GetRequest>) -> Reply<GetResponse> {
         let (caller, get) = Caller::of(request);
-        let (op, seen) = operation::get(get)?;
-        let OperationResult { value, revision, receipt, .. } = caller.perform(op, seen).await?;
+        let call = caller.begin(operation::get(get)?)?;
+        let OperationResult { value, revision, receipt, .. } = call.await?;
         value.iter().try_for_each(|value| caller.keep(value.len()))?;
         Ok(Response::new(GetResponse { value, revision, receipt }))
     }
 
     async fn put(&self, request: Request<PutRequest>) -> Reply<PutResponse> {
         let (caller, put) = Caller::of(request);
-        let (op, seen) = operation::put(PutRequest { wants_revision: true, ..put })?;
-        let OperationResult { revision, receipt, .. } = caller.perform(op, seen).await?;
+        let call = caller.begin(operation::put(PutRequest { wants_revision: true, ..put })?)?;
+        let OperationResult { revision, receipt, .. } = call.await?;
         Ok(Response::new(PutResponse { revision, receipt }))
     }
 
     async fn delete(&self, request: Request<DeleteRequest>) -> Reply<DeleteResponse> {
         let (caller, delete) = Caller::of(request);
-        let (op, seen) = operation::delete(delete)?;
-        let OperationResult { receipt, .. } = caller.perform(op, seen).await?;
+        let call = caller.begin(operation::delete(delete)?)?;
+        let OperationResult { receipt, .. } = call.await?;
         Ok(Response::new(DeleteResponse { receipt }))
     }
 
     async fn put_if(&self, request: Request<PutIfRequest>) -> Reply<PutIfResponse> {
         let (caller, put) = Caller::of(request);
-        let (op, seen) = operation::put_if(put)?;
-        let OperationResult { written, revision, receipt, .. } = caller.perform(op, seen).await?;
+        let call = caller.begin(operation::put_if(put)?)?;
+        let OperationResult { written, revision, receipt, .. } = call.await?;
         Ok(Response::new(PutIfResponse { written, revision, receipt }))
     }
 
     async fn delete_if(&self, request: Request<DeleteIfRequest>) -> Reply<DeleteIfResponse> {
         let (caller, delete) = Caller::of(request);
-        let (op, seen) = operation::delete_if(delete)?;
-        let OperationResult { written, receipt, .. } = caller.perform(op, seen).await?;
+        let call = caller.begin(operation::delete_if(delete)?)?;
+        let OperationResult { written, receipt, .. } = call.await?;
         Ok(Response::new(DeleteIfResponse { written, receipt }))
     }
 
