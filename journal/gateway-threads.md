@@ -29,3 +29,22 @@ We expected most of the gain from the separate runtimes. But each answer of thei
 - We overlooked that each client also kept its own receipts, which [a reading found](reading-of-shards.md#a-promise-that-was-narrowed). They now share them behind a lock. The figures above are from before that.
 
 On a quiet machine, with that lock, it served [1.8 times](../docs/performance.md#on-one-machine) the release's calls. The goal was twice.
+
+## Smaller futures
+
+`memmove` and first touches of fresh memory led the profile that was left. An `async fn` keeps its arguments for its whole life, so an operation of 128 bytes made a future of 1,152, and a batch held a thousand of those.
+A call now begins when it is made, and its future holds only the channel of its answer. A request also passes the gateway's checks by reference.
+
+The builds took turns on a very busy computer, so only the differences mean anything.
+
+| | Before | After |
+|---|---|---|
+| The nodes' µs for a `Get` | 31.3, 32.3, 29.1 | 30.5, 27.7, 28.1 |
+| µs for a record of `put_many`, with the data in memory | 11.8, 11.7, 10.0, 10.1 | 11.2, 8.2, 9.2, 8.8 |
+| The same on the disk, which others were using | 9.9, 12.8, 12.3, 13.8, 12.8 | 12.6, 12.8, 14.6, 11.8, 12.1 |
+
+These gained nothing that the noise let us see, and were not kept:
+
+- **The allocator's settings.** A `Get` cost 29 to 33 µs as it is, 27 to 32 with eight shards of each bin, 28 to 32 with larger caches for each thread, and 30 to 32 with 16 arenas.
+- **A deeper pipeline in Python.** With six batches under way and not four, a record took 6.7 to 8.7 µs, but with eight it took 8.1 to 9.9. Eight batches of 500 were slower than four of 1,000.
+  Python itself needs 2 to 3 µs a record and the gateway's one thread 4 to 5, and neither is busy for more than half of the time. We suspect that they wait for the nodes in turn, since a party has only 2,048 operations in flight.
