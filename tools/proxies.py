@@ -6,6 +6,12 @@ import subprocess
 import urllib.request
 from pathlib import Path
 
+from rig.usage import name_and_seconds
+
+
+def cpu_seconds(pid: int) -> float:
+    return name_and_seconds(Path(f"/proc/{pid}"))[1]
+
 
 class Proxies:
     """Runs them on the ports that follow the nodes', from `with` to its end. There may be none."""
@@ -38,7 +44,8 @@ class Proxies:
 
     def start(self, number, address):
         args = self.args
-        command = ["taskset", "-c", args.proxy_cores or args.client_cores, args.program, "proxy", "--listen", address]
+        hosts = (args.proxy_cores or args.client_cores).split("/")
+        command = ["taskset", "-c", hosts[number % len(hosts)], args.program, "proxy", "--listen", address]
         command += ["--cluster", ",".join(self.cluster.addresses)]
         command += ["--gather", args.gather] if args.gather else []
         if args.secure:
@@ -59,8 +66,7 @@ class Proxies:
 
     def usage(self):
         """CPU seconds, requests sent to machines, and writes that carried them, summed over the proxies."""
-        stats = [Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split() for process in self.processes]
-        cpu = sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+        cpu = sum(cpu_seconds(process.pid) for process in self.processes)
         lines = [line.split() for address in self.addresses for line in self.metrics(address).splitlines()]
         names = [f"rightlink_proxy_upstream_{what}_total" for what in ["requests", "batches"]]
         return cpu, *(sum(int(line[1]) for line in lines if line[0] == name) for name in names)
