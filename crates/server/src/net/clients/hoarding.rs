@@ -25,7 +25,6 @@ static LARGE: [u8; 64 << 10] = [7; 64 << 10];
 struct Machine {
     clients: Clients,
     driver: EventLoop,
-    listener: TcpListener,
     quota: Quota,
     served: Vec<(ClientId, Request)>,
 }
@@ -39,27 +38,16 @@ impl Machine {
     fn new() -> Machine {
         let driver = EventLoop::new().unwrap();
         let clients = Clients::new(IoThreads::WhenBusy(0), &driver, &Readings::default()).unwrap();
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        Machine { clients, driver, listener, quota: Quota::of_this_process(), served: Vec::new() }
+        Machine { clients, driver, quota: Quota::of_this_process(), served: Vec::new() }
     }
 
     fn connect(&mut self, party: &str) -> Caller {
-        let socket = TcpStream::connect(self.listener.local_addr().unwrap()).unwrap();
-        let (accepted, _) = self.listener.accept().unwrap();
-        for end in [&socket, &accepted] {
-            end.set_nonblocking(true).and_then(|()| end.set_nodelay(true)).unwrap();
-        }
+        let (socket, mut arrival) = super::testing::connect();
+        socket.set_nonblocking(true).and_then(|()| socket.set_nodelay(true)).unwrap();
         // The kernel is not to hide much of what is unread.
-        socket2::SockRef::from(&accepted).set_send_buffer_size(128 << 10).unwrap();
-        let mut stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-        stream.charge_to(self.quota.share_for(Party::Named(party.into()), 0).unwrap());
-        self.clients.entrances()[0].post(Arrival {
-            stream,
-            future_cluster: None,
-            unnamed: None,
-            wants_progress: false,
-            shard: 0,
-        });
+        socket2::SockRef::from(arrival.stream.socket()).set_send_buffer_size(128 << 10).unwrap();
+        arrival.stream.charge_to(self.quota.share_for(Party::Named(party.into()), 0).unwrap());
+        self.clients.entrances()[0].post(arrival);
         Caller { socket, input: BytesMut::new() }
     }
 
@@ -242,10 +230,10 @@ fn bytes_that_add_nothing_to_a_half_sent_request_do_not_hold_up_the_machine() {
     let files = authority.issue(&identity, &["127.0.0.1".into()], Authority::USUAL_LIFE).unwrap();
     let (guard, mut machine) = (Guard::new(Credentials::load(&files).unwrap()), Machine::new());
     guard.open();
-    socket2::SockRef::from(&machine.listener).set_recv_buffer_size(1 << 20).unwrap();
-    let address = machine.listener.local_addr().unwrap();
-    let (mut socket, mut accepted) =
-        (TcpStream::connect(address).unwrap(), machine.listener.accept().unwrap().0);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    socket2::SockRef::from(&listener).set_recv_buffer_size(1 << 20).unwrap();
+    let address = listener.local_addr().unwrap();
+    let (mut socket, mut accepted) = (TcpStream::connect(address).unwrap(), listener.accept().unwrap().0);
     // The caller answers the handshake, since only that side's session can be made to send a `close_notify`.
     let mut theirs = guard.credentials().answer().unwrap();
     let mut ours = guard.credentials().dial(&address.to_string()).unwrap();

@@ -16,6 +16,8 @@ mod io_thread;
 mod lending;
 mod room;
 mod room_set;
+#[cfg(test)]
+mod testing;
 
 use std::io;
 use std::sync::Arc;
@@ -224,7 +226,7 @@ impl Drop for Clients {
 mod tests {
     use std::collections::VecDeque;
     use std::io::{Read, Write};
-    use std::net::{TcpListener, TcpStream};
+    use std::net::TcpStream;
     use std::thread;
 
     use bytes::{Bytes, BytesMut};
@@ -232,7 +234,6 @@ mod tests {
 
     use super::*;
     use crate::net::listener::{Party, Quota};
-    use crate::net::stream::Stream;
 
     const REQUESTS: u64 = 500;
     const PATIENCE: Duration = Duration::from_secs(30);
@@ -243,17 +244,7 @@ mod tests {
         let (mut input, mut chunk) = (BytesMut::new(), [0; 256]);
         for id in 0..REQUESTS {
             let mut bytes = Vec::new();
-            Request {
-                id,
-                group: None,
-                any_replica: false,
-                caller: None,
-                time_left: None,
-                seen: Default::default(),
-                validity: Default::default(),
-                op: Op::Get { key: Bytes::new() },
-            }
-            .encode_frame(&mut bytes);
+            Request::new(id, Op::Get { key: Bytes::new() }).encode_frame(&mut bytes);
             socket.write_all(&bytes).unwrap();
             let reply = loop {
                 if let Some(reply) = frame::split(&mut input, MAX_CLIENT_FRAME).unwrap() {
@@ -271,17 +262,7 @@ mod tests {
         let puts = std::iter::repeat_n(Op::Write { id: None, write }, puts);
         let mut bytes = Vec::new();
         for (id, op) in (1..).zip(puts.chain([Op::Get { key: Bytes::new() }])) {
-            Request {
-                id,
-                group: None,
-                any_replica: false,
-                caller: None,
-                time_left: None,
-                seen: Default::default(),
-                validity: Default::default(),
-                op,
-            }
-            .encode_frame(&mut bytes);
+            Request::new(id, op).encode_frame(&mut bytes);
         }
         bytes
     }
@@ -291,19 +272,9 @@ mod tests {
         const PUTS: usize = 24;
         let mut driver = EventLoop::new().unwrap();
         let mut clients = Clients::new(io_threads, &driver, &Readings::default()).unwrap();
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let flood = |entrance: Mailbox<Arrival>| {
-            let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let (accepted, _) = listener.accept().unwrap();
-            accepted.set_nonblocking(true).unwrap();
-            let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-            entrance.post(Arrival {
-                stream,
-                future_cluster: None,
-                unnamed: None,
-                wants_progress: false,
-                shard: 0,
-            });
+            let (mut socket, arrival) = testing::connect();
+            entrance.post(arrival);
             thread::spawn(move || socket.write_all(&large_puts_and_a_lookup(PUTS)).map(|()| socket).unwrap())
         };
         let senders: Vec<_> = clients.entrances().into_iter().cycle().take(32).map(flood).collect();
@@ -338,21 +309,12 @@ mod tests {
         let mut driver = EventLoop::new().unwrap();
         let mut clients = Clients::new(IoThreads::WhenBusy(0), &driver, &Readings::default()).unwrap();
         let (entrance, mut quota) = (clients.entrances().remove(0), Quota::of_this_process());
-        let (listener, mut queue) = (TcpListener::bind("127.0.0.1:0").unwrap(), VecDeque::new());
+        let mut queue = VecDeque::new();
         // Returns the socket, and how many of its four puts were queued. The lookup behind them shows that all were read.
         let mut put_as = |name: &str| {
-            let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let (accepted, _) = listener.accept().unwrap();
-            accepted.set_nonblocking(true).unwrap();
-            let mut stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-            stream.charge_to(quota.share_for(Party::Named(name.into()), 0).unwrap());
-            entrance.post(Arrival {
-                stream,
-                future_cluster: None,
-                unnamed: None,
-                wants_progress: false,
-                shard: 0,
-            });
+            let (mut socket, mut arrival) = testing::connect();
+            arrival.stream.charge_to(quota.share_for(Party::Named(name.into()), 0).unwrap());
+            entrance.post(arrival);
             let sender =
                 thread::spawn(move || socket.write_all(&large_puts_and_a_lookup(4)).map(|()| socket));
             let (before, deadline) = (queue.len(), Instant::now() + PATIENCE);
@@ -389,19 +351,9 @@ mod tests {
     fn nothing_is_lost_while_the_rooms_go_back_and_forth() {
         let mut driver = EventLoop::new().unwrap();
         let mut clients = Clients::new(IoThreads::WhenBusy(2), &driver, &Readings::default()).unwrap();
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let connect = |entrance: Mailbox<Arrival>| {
-            let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let (accepted, _) = listener.accept().unwrap();
-            accepted.set_nonblocking(true).unwrap();
-            let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-            entrance.post(Arrival {
-                stream,
-                future_cluster: None,
-                unnamed: None,
-                wants_progress: false,
-                shard: 0,
-            });
+            let (socket, arrival) = testing::connect();
+            entrance.post(arrival);
             thread::spawn(|| ask_in_turn(socket))
         };
         let askers: Vec<_> = clients.entrances().into_iter().map(connect).collect();

@@ -249,7 +249,7 @@ impl Room {
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
-    use std::net::{Shutdown, TcpListener, TcpStream};
+    use std::net::{Shutdown, TcpStream};
     use std::time::Duration;
 
     use bytes::{Bytes, BytesMut};
@@ -257,7 +257,7 @@ mod tests {
 
     use super::*;
     use crate::net::clients::dispatch::{Exchange, Requests};
-    use crate::net::stream::Stream;
+    use crate::net::clients::testing;
 
     fn read(room: &mut Room, events: &EventLoop, requests: &mut Requests) {
         let exchange = std::sync::Arc::new(Exchange::default());
@@ -271,32 +271,12 @@ mod tests {
     }
 
     fn ask_often(room: &mut Room, events: &mut EventLoop, times: usize) -> (TcpStream, ClientId) {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut socket, arrival) = testing::connect();
         let mut bytes = Vec::new();
         let op = Op::Get { key: Bytes::new() };
-        Request {
-            id: 1,
-            group: None,
-            any_replica: false,
-            caller: None,
-            time_left: None,
-            seen: Default::default(),
-            validity: Default::default(),
-            op,
-        }
-        .encode_frame(&mut bytes);
+        Request::new(1, op).encode_frame(&mut bytes);
         socket.write_all(&bytes.repeat(times)).unwrap();
-        let (accepted, _) = listener.accept().unwrap();
-        accepted.set_nonblocking(true).unwrap();
-        let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-        room.queues.entrance.post(Arrival {
-            stream,
-            future_cluster: None,
-            unnamed: None,
-            wants_progress: false,
-            shard: 0,
-        });
+        room.queues.entrance.post(arrival);
         let mut requests = VecDeque::new();
         while requests.is_empty() {
             events.wait(Some(Duration::from_millis(10))).for_each(|event| room.handle_event(event));
