@@ -15,11 +15,15 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const LAST_DIALS: Duration = Duration::from_secs(10);
 
 /// Leaves each client connected to the machine that it will use, with a route and a stamp. Its first lookup may go
-/// to any machine and teaches it the route, and only its second makes it dial the leader.
-pub fn warm_up(driver: &mut impl Driver, greetings: &[(usize, Op)]) -> Result<(), BenchError> {
+/// to any machine and teaches it the route, and only its second makes it dial the leader. The `old_reads` make it dial its spare.
+pub fn warm_up(
+    driver: &mut impl Driver,
+    greetings: &[(usize, Op)],
+    old_reads: impl Iterator<Item = (usize, Op)>,
+) -> Result<(), BenchError> {
     greet(driver, greetings.iter().cloned())?;
     // The cluster has answered, so a failure from here on is a matter for the measurement.
-    let _ = greet(driver, greetings.iter().cloned());
+    let _ = greet(driver, greetings.iter().cloned().chain(old_reads));
     // A lookup goes another way if its dial is slow. The handshakes that are left would compete with the measured load.
     let deadline = Instant::now() + LAST_DIALS;
     while driver.is_dialing() && Instant::now() < deadline {

@@ -21,11 +21,14 @@ const RATE_PER_THREAD: u64 = 22_000;
 const PIPELINED_RATE_PER_THREAD: u64 = 80_000;
 const GRAIN: Duration = Duration::from_micros(100);
 const COARSE_GRAIN: Duration = Duration::from_micros(250);
-/// From this many operations a second, a thread has something to do in every grain.
+/// From this many operations a second, the store would spend a tenth of a core on waking the threads that it answers. That
+/// depends on the rate alone: the more threads share it, the likelier each answer is to find its own asleep.
 const BEAT_FROM_RATE: u64 = 12_000;
 /// So that a storm of reconnections waits for the store, and not for us.
 const CLIENTS_PER_THREAD: usize = 1500;
 const TLS_CLIENTS_PER_THREAD: usize = 300;
+/// A scanner that has one connection makes its second for the first old key that is elsewhere. After so many, most have.
+const OLD_GREETINGS: usize = 3;
 const MAX_THREADS: usize = 24;
 const MAX_SWEEP_THREADS: usize = 8;
 /// Requests that a client has under way. Most of what is read back is on the few machines of the busiest depots.
@@ -159,7 +162,11 @@ fn measure<D: Driver>(
         let mut greetings: Vec<_> =
             seats.iter().map(|seat| (seat.client, workload.greeting(&seat.scanner))).collect();
         fastrand::shuffle(&mut greetings);
-        warm_up(&mut driver, &greetings).map(|()| (driver, seats))
+        // Without TLS a dial costs no more than a few requests.
+        let old_reads = (0..if args.has_tls { OLD_GREETINGS } else { 0 })
+            .flat_map(|_| &seats)
+            .filter_map(|seat| Some((seat.client, workload.old_greeting(&seat.scanner)?)));
+        warm_up(&mut driver, &greetings, old_reads).map(|()| (driver, seats))
     });
     let greeted = greeted.into_iter().collect::<Result<Vec<_>, _>>()?;
 
@@ -169,8 +176,8 @@ fn measure<D: Driver>(
         None => {}
     }
     eprintln!("measuring");
-    let on_the_beat =
-        args.connections.is_none() && args.clients >= 1000 && args.rate >= BEAT_FROM_RATE * threads as u64;
+    let own_rate = args.rate / u64::from(args.large.shard.count);
+    let on_the_beat = args.connections.is_none() && args.clients >= 1000 && own_rate >= BEAT_FROM_RATE;
     let pace = Pace {
         // The threads must be running before the first request is due.
         start: Instant::now() + Duration::from_millis(20),

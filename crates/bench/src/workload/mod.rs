@@ -236,6 +236,13 @@ impl Workload {
         self.get(scanner.depot, Slot::NOW).op
     }
 
+    /// Returns a lookup of one of the preloaded records of the scanner's depot, if that has any.
+    pub fn old_greeting(&self, scanner: &Scanner) -> Option<Op> {
+        let depot = &self.depots[scanner.depot];
+        let slot = pick_blindly(depot, depot.slots().start..Slot::NOW, &mut Rng::new())?;
+        Some(self.get(scanner.depot, slot).op)
+    }
+
     fn draw(&self, depot: usize, slot: Slot) -> (Kind, Rng) {
         let mut rng = Rng::with_seed(mix(self.depots[depot].present.seed, slot.0));
         let kind = match rng.f64() {
