@@ -57,7 +57,7 @@ pub struct OpenLoop<'a, D> {
     failing_since: Vec<Option<Duration>>,
     clients: Vec<Client>,
     /// Seats by their next due time. Each is here until it has no operation left.
-    agenda: BinaryHeap<Reverse<(Duration, usize)>>,
+    agenda: BinaryHeap<Reverse<Appointment>>,
     under_way: Slab<Request>,
     /// The clients for which something has fallen due or ended, while their queues were not idle.
     stirred: Vec<usize>,
@@ -67,6 +67,24 @@ pub struct OpenLoop<'a, D> {
     tally: Tally,
     /// A queue's refusal is among the tally's examples already.
     has_refused: bool,
+}
+
+/// A due time and a seat as one number, which a heap compares without a branch.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Appointment(u128);
+
+impl Appointment {
+    fn new(due: Duration, seat: usize) -> Appointment {
+        Appointment(due.as_nanos() << u64::BITS | seat as u128)
+    }
+
+    fn due(self) -> Duration {
+        Duration::from_nanos((self.0 >> u64::BITS) as u64)
+    }
+
+    fn seat(self) -> usize {
+        self.0 as usize
+    }
 }
 
 #[derive(Default)]
@@ -132,7 +150,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             self.give_turns(now);
             let wake = match self.agenda.peek() {
                 _ if !self.stirred.is_empty() => now,
-                Some(&Reverse((due, _))) => due.max(next_send),
+                Some(Reverse(next)) => next.due().max(next_send),
                 None if self.waiting > 0 => now + LAST_TURNS_EVERY,
                 None if self.under_way.is_empty() => return self.tally,
                 None => now + self.pace.timeout,
@@ -154,16 +172,18 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
     }
 
     fn schedule(&mut self, seat: usize) {
-        self.agenda.extend(self.workload.due(&self.seats[seat].scanner).map(|due| Reverse((due, seat))));
+        let due = self.workload.due(&self.seats[seat].scanner);
+        self.agenda.extend(due.map(|due| Reverse(Appointment::new(due, seat))));
     }
 
     /// Returns whether something was due, and nothing is any more.
     fn send_what_is_due(&mut self, now: Duration) -> bool {
         for sent in 0..SEND_BATCH {
-            let Some(&Reverse((due, seat))) = self.agenda.peek().filter(|next| next.0.0 <= now) else {
+            let Some(&Reverse(next)) = self.agenda.peek().filter(|next| next.0.due() <= now) else {
                 return sent > 0;
             };
             self.agenda.pop();
+            let (due, seat) = (next.due(), next.seat());
             self.tally.lag_micros.record((now - due).as_micros() as u64);
             let Seat { scanner, client } = &mut self.seats[seat];
             let (pending, client) = (self.workload.take(scanner), *client);

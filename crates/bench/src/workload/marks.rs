@@ -42,7 +42,9 @@ impl Marks {
 
     fn cell(&self, number: u64) -> Option<(&AtomicU64, u64)> {
         let (offset, len) = (number.checked_sub(2 * self.first_word)?, self.cells.len() as u64);
-        Some((&self.cells[(offset % len) as usize], offset / len))
+        // Only a run under retention goes round, so the others are spared a division.
+        let lap = if offset < len { 0 } else { offset / len };
+        Some((&self.cells[(offset - lap * len) as usize], lap))
     }
 }
 

@@ -125,7 +125,9 @@ pub fn mix(seed: u64, number: u64) -> u64 {
 
 /// A letter from A to P for each four bits.
 fn letters(bits: u32) -> [u8; 8] {
-    std::array::from_fn(|index| b'A' + (bits >> (4 * index)) as u8 % 16)
+    let steps = [(16, 0x0000_FFFF_0000_FFFF), (8, 0x00FF_00FF_00FF_00FF), (4, 0x0F0F_0F0F_0F0F_0F0F)];
+    let spread = steps.iter().fold(u64::from(bits), |word, (shift, mask)| (word | word << shift) & mask);
+    (spread + u64::from_le_bytes([b'A'; 8])).to_le_bytes()
 }
 
 /// `DEPOT/MICROS/PARCEL`, as `rightlink get` takes it.
@@ -133,4 +135,14 @@ pub fn show(key: &[u8]) -> String {
     let parts = key.split_first_chunk().and_then(|(depot, rest)| Some((depot, rest.split_first_chunk()?)));
     let Some((depot, (micros, parcel))) = parts else { return key.escape_ascii().to_string() };
     format!("{}/{}/{}", u32::from_be_bytes(*depot), u64::from_be_bytes(*micros), parcel.escape_ascii())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn letters_begin_with_the_lowest_bits() {
+        assert_eq!([letters(0x7654_3210), letters(0xFEDC_BA98)], [*b"ABCDEFGH", *b"IJKLMNOP"]);
+    }
 }
