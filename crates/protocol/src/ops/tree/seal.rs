@@ -21,8 +21,9 @@ use crate::ops::{Applied, Command, Probe, Proposals};
 use crate::state::{Body, Duties, Leaf, Node, Nodes};
 use crate::{Index, Moment, Time};
 
-/// Among how many nodes one tick looks for runs. Those that it seals do not count.
-const LOOKS_A_TICK: usize = 2048;
+/// Among how many nodes one tick looks for runs. Those that it seals do not count. Each look waits for memory, and late uploads
+/// can keep every run warm for minutes, so they are few unless memory is short.
+const LOOKS_A_TICK: usize = 256;
 const HURRIED_LOOKS_A_TICK: usize = 16_384;
 /// Puts wait while a hurried group has so many more leaves than its last pass had to leave unsealed.
 const MOST_LEAVES_BEHIND: usize = 16_384;
