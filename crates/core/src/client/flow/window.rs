@@ -29,6 +29,8 @@ const FIRST_SIZE: (f64, f64) = (1.0 / 16.0, 256.0);
 /// That is divided by the number of windows in use, down to this share of it. A surge fills all the windows of all clients before
 /// any hears of the queues that they make.
 const LEAST_PART: f64 = 1.0 / 8.0;
+/// Keys without a route begin with this share. They are forwarded, at several times the cost, and a few answers teach most of their routes.
+const UNROUTED_PART: f64 = 1.0 / 32.0;
 /// A window doubles for each such span in which answers are overdue.
 pub const SILENT_DOUBLING: Duration = Duration::from_millis(100);
 /// None does for this long after an answer has told of a long queue.
@@ -112,9 +114,10 @@ impl Windows {
                     .saturating_sub(window.in_flight(flow)),
                 needs: window.time_needed(now),
             },
-            None => {
-                Room { places: self.new_size(flow, self.first_size(flow)) as usize, needs: Duration::ZERO }
-            }
+            None => Room {
+                places: self.new_size(flow, first_size(flow, self.in_use + 1)) as usize,
+                needs: Duration::ZERO,
+            },
         }
     }
 
@@ -124,9 +127,14 @@ impl Windows {
             self.sweep_at = now + MEMORY;
             self.windows.retain(|_, window| window.taken > 0 || now < window.patient_until + MEMORY);
         }
+        let in_use = self.in_use;
         self.update(now, flow, |window| {
             if window.taken == 0 {
                 window.quiet_since = now;
+            } else if window.size == window.first_size {
+                // The windows that a surge opens first would otherwise have most of the places.
+                window.first_size = window.first_size.min(first_size(flow, in_use));
+                window.size = window.first_size;
             }
             (window.taken, window.given) = (window.taken + weight, window.given + weight as u64);
             window.patient_until = window.patient_until.max(now + timeout);
@@ -173,11 +181,6 @@ impl Windows {
         if self.knows_routes { first_size } else { largest(flow) }
     }
 
-    fn first_size(&self, flow: Flow) -> f64 {
-        let ((share, least), part) = (FIRST_SIZE, (1.0 + self.in_use as f64).recip().max(LEAST_PART));
-        ((share * largest(flow)).max(least) * part).min(largest(flow))
-    }
-
     /// Returns what the flow's leader has lately refused.
     pub fn overload(&self, flow: Flow) -> Overload {
         self.windows.get(&flow).map(|window| window.overload).unwrap_or_default()
@@ -190,7 +193,7 @@ impl Windows {
 
     fn update<R>(&mut self, now: Time, flow: Flow, change: impl FnOnce(&mut Window) -> R) -> R {
         let index = self.windows.get_index_of(&flow).unwrap_or_else(|| {
-            let first_size = self.first_size(flow);
+            let first_size = first_size(flow, self.in_use + 1);
             let window = Window { size: self.new_size(flow, first_size), first_size, ..Window::default() };
             self.windows.insert_full(flow, window).0
         });
@@ -209,6 +212,13 @@ impl Windows {
         }
         result
     }
+}
+
+/// Returns the size with which a window begins, as one of so many that are `in_use`.
+fn first_size(flow: Flow, in_use: usize) -> f64 {
+    let (share, least) = FIRST_SIZE;
+    let part = if flow.group.is_some() { (in_use as f64).recip().max(LEAST_PART) } else { UNROUTED_PART };
+    ((share * largest(flow)).max(least) * part).min(largest(flow))
 }
 
 fn largest(flow: Flow) -> f64 {
@@ -287,8 +297,10 @@ fn a_surge_on_many_groups_begins_with_small_windows() {
     let (mut windows, now) = (Windows::default(), Time::ZERO);
     windows.handle_route(now);
     let flow = |group| Flow { lane: super::Lane::default(), group: Some(rightlink_tree::GroupId(group)) };
-    let places: Vec<_> = (0..24).map(|group| (group, windows.occupy(now, flow(group), 1, MEMORY))).collect();
-    assert_eq!([0, 1, 23].map(|group| 1 + windows.room(now, flow(group)).places), [1024, 512, 128]);
+    let groups = (0..24).chain(0..24);
+    let places: Vec<_> = groups.map(|group| (group, windows.occupy(now, flow(group), 1, MEMORY))).collect();
+    assert_eq!([0, 1, 23].map(|group| 2 + windows.room(now, flow(group)).places), [128; 3]);
+    assert_eq!(windows.room(now, Flow { group: None, ..flow(0) }).places, 32);
     places.into_iter().for_each(|(group, place)| windows.release(now, flow(group), place, Feedback::Other));
     assert_eq!(windows.room(now, flow(23)).places, 1024);
 }
