@@ -108,6 +108,8 @@ pub struct Demand {
     pub is_giving: bool,
     /// Its leader's queue of requests is full or long, so its clients may want more than the rate says.
     pub has_backlog: bool,
+    /// It has a backlog, or its rounds of messages are so slow that requests would wait for a handoff.
+    pub is_strained: bool,
     /// A member has been away or unfit for longer than a restart takes.
     pub lacks_member: bool,
     /// Its leader's disk could fill before its edges have had their usual stay.

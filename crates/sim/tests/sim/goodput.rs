@@ -184,10 +184,9 @@ fn followers_that_were_paused_as_their_leader_died_elect_another_at_once() -> Re
 }
 
 /// Returns twelve machines on two slow cores, and eight pipelined clients whose load has been spread over them.
-fn crowded_cluster() -> Result<(World, Load), Violation> {
-    let settings = Settings { leaf_records: 64, ..Settings::default() };
-    let mut world =
-        World::new(Setup { machines: 12, settings, costs: Some(Costs::on_cores(2)), ..Setup::default() });
+fn crowded_cluster(seed: u64) -> Result<(World, Load), Violation> {
+    let (settings, costs) = (Settings { leaf_records: 64, ..Settings::default() }, Some(Costs::on_cores(2)));
+    let mut world = World::new(Setup { seed, machines: 12, settings, costs, ..Setup::default() });
     world.await_groups()?;
     let mut load = Load::new(&mut world, 8);
     load.offer(&mut world, 1000, 6 * SECOND)?;
@@ -197,7 +196,7 @@ fn crowded_cluster() -> Result<(World, Load), Violation> {
 /// The machines lose their processor time step by step, until heartbeats come most of a second apart.
 #[test]
 fn machines_that_run_late_keep_their_leaders() -> Result<(), Violation> {
-    let (mut world, mut load) = crowded_cluster()?;
+    let (mut world, mut load) = crowded_cluster(Setup::default().seed)?;
     for slowdown in [5, 10, 20, 40, 80] {
         for machine in world.machines() {
             world.inject(Fault::Starve(machine, slowdown))?;
@@ -244,9 +243,25 @@ fn clients_find_a_new_leader_soon_after_its_election() -> Result<(), Violation> 
 
 #[test]
 fn overload_does_not_feed_itself_on_slow_cores() -> Result<(), Violation> {
+    overload_slow_cores(Setup::default().seed)
+}
+
+/// With these seeds, the planner used to disperse edges just as the overload began.
+#[test]
+fn no_edge_moves_for_safety_while_the_cores_are_nearly_full() -> Result<(), Violation> {
+    [3, 5].into_iter().try_for_each(overload_slow_cores)
+}
+
+#[test]
+#[ignore = "takes ten minutes"]
+fn slow_cores_bear_an_overload_with_any_seed() -> Result<(), Violation> {
+    (0..64).try_for_each(overload_slow_cores)
+}
+
+fn overload_slow_cores(seed: u64) -> Result<(), Violation> {
     /// The cores could handle 13,333 requests a second if nothing else cost anything.
     const NEAR_PEAK: u32 = 8000;
-    let (mut world, mut load) = crowded_cluster()?;
+    let (mut world, mut load) = crowded_cluster(seed)?;
     load.offer(&mut world, NEAR_PEAK, SECOND)?;
     let reports = [1, 2, 4, 10].map(|factor| load.offer(&mut world, factor * NEAR_PEAK, 2 * SECOND));
     let reports = reports.into_iter().collect::<Result<Vec<_>, _>>()?;
@@ -254,7 +269,10 @@ fn overload_does_not_feed_itself_on_slow_cores() -> Result<(), Violation> {
     let peak = reports.iter().map(|report| report.goodput).fold(0.0, f64::max);
     assert!(peak > 0.85 * f64::from(NEAR_PEAK), "{reports:#?}");
     for report in &reports[1..] {
-        assert!(report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0, "{reports:#?}");
+        assert!(
+            report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0,
+            "seed {seed}: {reports:#?}"
+        );
     }
     world.check_history()
 }

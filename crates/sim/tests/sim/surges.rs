@@ -116,6 +116,25 @@ fn a_depot_that_outgrows_its_leader_is_served_by_three_replicas_with_no_other_wo
     world.check_history()
 }
 
+/// The depot needs its followers' help, and has to move because its group has lost a member.
+#[test]
+fn a_depot_that_outgrows_any_leader_moves_without_a_backlog() -> Result<(), Violation> {
+    let mut world = cluster(12, Some(Costs::on_cores(12)))?;
+    let mut load = Load::of_depots(&mut world, 8, 1);
+    load.offer(&mut world, 2000, 3 * SECOND)?;
+    let step = load.offer(&mut world, 6600, 3 * SECOND)?;
+    let after = load.offer(&mut world, 6600, 2 * SECOND)?;
+    assert!(step.failed + after.failed == 0 && after.slowest < SECOND / 10, "{step:?}, then {after:?}");
+
+    let offers_before = offers(&world);
+    let follower = world.roster().members_of(FIRST_GROUP)[2];
+    world.inject(Fault::Crash(follower, Crash::Kill))?;
+    let moving = load.offer(&mut world, 6600, 9 * SECOND)?;
+    assert_ne!(offers(&world), offers_before, "the depot has not moved");
+    assert!(moving.failed == 0 && moving.slowest < SECOND / 10, "{moving:?}");
+    world.check_history()
+}
+
 /// The writes at those edges used to pass for the bulk load's, for as long as they went on.
 #[test]
 fn edges_in_the_range_of_a_bulk_load_are_placed_once_it_is_over() -> Result<(), Violation> {

@@ -26,6 +26,8 @@ const LONG_CORE_WAIT: Duration = Duration::from_micros(250);
 /// A read has queued if its quorum took this much longer than three round trips at their quickest. Between virtual
 /// machines, rounds of several times the quickest are usual at any load.
 const READ_QUEUEING: Duration = Duration::from_millis(15);
+/// Rounds that queue for this long strain a machine, until they no longer queue.
+const STRAINED_READ_QUEUEING: Duration = Duration::from_millis(40);
 /// The quickest round trip is taken to grow by this factor at each reading, so that a changed network is learnt.
 const ROUND_TRIP_DRIFT: f32 = 1.005;
 /// Work must queue for this many readings in a row. By then gossip has shown whether it queues everywhere.
@@ -57,6 +59,9 @@ pub struct LoadMeter {
     /// The rounds of reads since the last reading that queued, less those that did not.
     queued_rounds: i32,
     congested_readings: u32,
+    /// How long rounds of reads have lately queued.
+    read_queueing: Duration,
+    strained_until: Time,
     /// The time of the last turn, and for how much longer the queue of requests had lately been long than short.
     queued: (Time, Duration),
     /// Until this time the machine counts as having more requests than it can take.
@@ -96,10 +101,17 @@ impl LoadMeter {
     }
 
     /// Notes how long a batch of reads waited for its quorum. That spans the network and two machines' queues.
-    pub fn handle_read_round(&mut self, waited: Duration) {
+    pub fn handle_read_round(&mut self, waited: Duration, now: Time) {
         let quickest = self.quickest_round.map_or(waited, |quickest| quickest.min(waited));
         self.quickest_round = Some(quickest);
-        self.queued_rounds += if waited > 3 * quickest + READ_QUEUEING { 1 } else { -1 };
+        let queued = waited.saturating_sub(3 * quickest);
+        self.queued_rounds += if queued > READ_QUEUEING { 1 } else { -1 };
+        // One stall is no strain.
+        self.read_queueing = (3 * self.read_queueing + queued.min(3 * STRAINED_READ_QUEUEING)) / 4;
+        let limit = if now < self.strained_until { READ_QUEUEING } else { STRAINED_READ_QUEUEING };
+        if self.read_queueing > limit {
+            self.strained_until = now + READING_SPAN;
+        }
     }
 
     /// Takes in the state of the queue of clients' requests, once in each turn.
@@ -120,6 +132,17 @@ impl LoadMeter {
     /// Returns whether the queue has just been full, or has mostly been long. The machine's rate then says what it can serve, and not what it is asked for.
     pub fn has_backlog(&self, now: Time) -> bool {
         now < self.backlog_until
+    }
+
+    /// Returns whether the machine is so near its limit that a move would hold requests up. On shared cores its turns grow long
+    /// well before its queue does.
+    pub fn is_strained(&self, now: Time) -> bool {
+        self.has_backlog(now) || now < self.strained_until
+    }
+
+    /// Returns how much longer than usual a round of messages takes because of that.
+    pub fn strain(&self, now: Time) -> Duration {
+        if self.is_strained(now) { self.read_queueing } else { Duration::ZERO }
     }
 
     /// Takes in the outcome with which this machine answers a client, whichever machine it came from.
@@ -181,7 +204,7 @@ mod tests {
         }
         gauge.burden.rate = 20_000.0;
         for (second, &millis) in (0..).zip(round_millis) {
-            gauge.handle_read_round(Duration::from_millis(millis));
+            gauge.handle_read_round(Duration::from_millis(millis), Time::ZERO);
             gauge.tick(Time::ZERO + READING_SPAN * second, 0, MachineId(9), &loads, &Limits::default());
         }
         gauge.burden.handicap
@@ -236,6 +259,23 @@ mod tests {
             gauge.handle_queue(RequestQueue { delay, is_full: false }, now, &Limits::default());
         }
         assert!(gauge.has_backlog(now));
+    }
+
+    #[test]
+    fn slow_rounds_are_a_strain_until_they_no_longer_queue_and_one_stall_is_none() {
+        let is_strained = |round_millis: &[&[u64]]| {
+            let (mut gauge, mut now) = (LoadMeter::default(), Time::ZERO);
+            for round in round_millis.concat().into_iter().map(Duration::from_millis) {
+                now = now + round;
+                gauge.handle_read_round(round, now);
+            }
+            gauge.is_strained(now)
+        };
+        assert!(
+            !is_strained(&[&[1, 900, 1]]) && !is_strained(&[&[1], &[30; 100]]) && !is_strained(&[&[200; 9]])
+        );
+        assert!(is_strained(&[&[1], &[80; 4], &[30; 100]]));
+        assert!(!is_strained(&[&[1], &[80; 4], &[10; 120]]));
     }
 
     #[test]

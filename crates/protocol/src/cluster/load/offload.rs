@@ -5,6 +5,9 @@
 //! should, and the machine steers that figure by how busy its threads are. It is only a hint: a follower's answer is as
 //! current as the leader's (Rule 7).
 
+use crate::Limits;
+use crate::message::load::{MachineLoad, MoveProposal};
+
 /// A machine that is working for more than this share of the time asks more clients to go.
 const SATURATED: f32 = 0.85;
 /// One that is less busy than this lets them come back.
@@ -30,6 +33,21 @@ impl Offload {
         self.percent
     }
 
+    /// Takes note of an edge that this machine is about to be given. One that fills its giver by itself would fill this machine too,
+    /// and a second without the followers' help leaves a backlog that takes ten to work off.
+    pub fn expect_edge(&mut self, bid: &MoveProposal, limits: &Limits) {
+        if bid.giver.burden.busy > SATURATED && is_indivisible(bid.rate, bid.giver.burden, limits) {
+            self.percent = 100;
+        }
+    }
+
+    /// Takes note of the `rate` of one of this machine's spots. There is no waiting for the balancer if it could not help.
+    pub fn handle_spot(&mut self, rate: f32, own: MachineLoad, limits: &Limits) {
+        if is_indivisible(rate, own, limits) {
+            self.saturated_for = self.saturated_for.max(GRACE_READINGS);
+        }
+    }
+
     /// Takes in the share of a recent interval in which this machine was `busy`, and whether the followers of
     /// its busiest group have time to spare.
     pub fn handle_reading(&mut self, busy: f32, followers_have_time: bool) {
@@ -41,6 +59,11 @@ impl Offload {
             self.percent = self.percent.saturating_sub(FALL);
         }
     }
+}
+
+/// Returns whether a spot with this `rate` is more than one leader should have, and most of what its machine has.
+fn is_indivisible(rate: f32, machine: MachineLoad, limits: &Limits) -> bool {
+    rate > limits.most_rate().max(machine.rate / 2.0)
 }
 
 #[cfg(test)]

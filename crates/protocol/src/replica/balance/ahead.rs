@@ -10,6 +10,8 @@ use rightlink_tree::{Key, MAX_KEY_BYTES, first_bytes, shared_len};
 pub const LEAD: f64 = 3.5;
 /// An overloaded leader allows only for the cut and the handoff.
 pub const LEAD_IN_A_HURRY: f64 = 1.0;
+/// The cut, the offer, the entry that lets go, the payload and the entry that takes it over each wait for a round of messages.
+pub const ROUNDS_A_MOVE: u32 = 5;
 /// Of the eight bytes that are read as a number, so many come before the first that has changed.
 const CARRY_BYTES: usize = 3;
 

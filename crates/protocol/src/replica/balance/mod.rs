@@ -189,6 +189,7 @@ impl Balancer {
         let is_edge = bid.reason == Reason::Edge;
         if is_edge {
             self.heat.expect_edge(&run.fences, env.now);
+            env.load.offload.expect_edge(bid, &env.limits);
         }
         if is_edge || (bid.reason == Reason::Spread && bid.bytes == 0.0) {
             env.load.gauge.note_move();
@@ -215,6 +216,9 @@ impl Balancer {
             let rate = self.end_window(elapsed, core, env);
             let heat = self.heat_map(rate, &core.state.nodes, env);
             let own = self.report(rate, &heat, is_open, core, env);
+            heat.spots
+                .iter()
+                .for_each(|spot| env.load.offload.handle_spot(spot.rate, own.burden, &env.limits));
             if !is_held {
                 self.send_demand(own, &heat, env);
             }
@@ -233,8 +237,9 @@ impl Balancer {
         let env = &offers.env;
         self.ordered_at = env.clock.read(env.now);
         let heat = self.heat_map(offers.own.rate, &offers.state.nodes, env);
-        let windows_since_samples = (env.now - self.window_began).div_duration_f64(env.limits.balance_window);
-        let lead = windows_since_samples + if is_urgent { ahead::LEAD_IN_A_HURRY } else { ahead::LEAD };
+        let delay = (env.now - self.window_began) + ahead::ROUNDS_A_MOVE * env.load.gauge.strain(env.now);
+        let lead = delay.div_duration_f64(env.limits.balance_window)
+            + if is_urgent { ahead::LEAD_IN_A_HURRY } else { ahead::LEAD };
         for order in orders {
             match order {
                 Order::Spot { high, to } => {
@@ -426,6 +431,7 @@ impl Balancer {
             unchanged_for: env.now - self.changed_at,
             is_giving,
             has_backlog,
+            is_strained: env.load.gauge.is_strained(env.now),
             lacks_member: self.lacks_member(env),
             is_short_of_room: room.is_some_and(|room| fullness(env).excess_bytes(&load) > room),
         };

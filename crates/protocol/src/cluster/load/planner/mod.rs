@@ -36,10 +36,10 @@ const CONVINCING: f64 = 8.0;
 /// The planner rests for one more window for each so much effort, so that it takes only a small part of its machine's time.
 const EFFORT_PER_WINDOW: u32 = 250_000;
 
-/// A leader with a backlog reports what it can serve. If that is over so many times the mean, it is taken to be asked for so
-/// many times as much. The others then have the room, and if the guess is too high, it has the time to catch up.
-const SWAMPED: f32 = 2.0;
-const HIDDEN_DEMAND: f32 = 2.0;
+/// A leader is taken to be asked for at most so many times what it serves.
+const MOST_HIDDEN_DEMAND: f32 = 2.0;
+/// From this factor on, one plan is enough to relieve it.
+const SWAMPED: f32 = 1.5;
 
 /// All that a plan depends on.
 pub struct Reports<'a> {
@@ -58,7 +58,7 @@ pub struct Totals {
     edges: usize,
     /// The requests a second at those edges.
     rate: f32,
-    /// Most requests go to leaders that are asked for more than they can count.
+    /// Most requests go to leaders that are at their limit.
     is_overloaded: bool,
 }
 
@@ -66,7 +66,7 @@ impl Totals {
     fn of(demands: &[&Demand]) -> Totals {
         let spots = demands.iter().flat_map(|demand| Share::of_spots(demand, 1.0));
         let all = spots.fold(Share::default(), |sum, (_, share)| sum + share);
-        let vote = |demand: &&Demand| if demand.has_backlog { demand.load.rate } else { -demand.load.rate };
+        let vote = |demand: &&Demand| if demand.is_strained { demand.load.rate } else { -demand.load.rate };
         Totals {
             edges: all.edges as usize,
             rate: all.edge_rate as f32,
@@ -120,14 +120,11 @@ impl Planner {
             return self.urgency = 0.0;
         }
         let reported = self.demands.values().map(|(_, demand)| demand);
-        let mean =
-            reported.clone().map(|demand| demand.load.rate).sum::<f32>() / env.roster.machines.len() as f32;
-        let is_swamped = |demand: &Demand| demand.has_backlog && demand.load.burden.rate > SWAMPED * mean;
-        let most_urgency = if reported.clone().any(is_swamped) { CONVINCING } else { CONVINCING / 2.0 };
-        let estimate = |demand| {
-            if is_swamped(demand) { Cow::Owned(scaled(demand, HIDDEN_DEMAND)) } else { Cow::Borrowed(demand) }
-        };
-        let estimates: Vec<Cow<'_, Demand>> = reported.map(estimate).collect();
+        let usual_rate = median_rate(reported.clone(), env.roster.machines.len());
+        let factor = |demand: &Demand| hidden_demand(demand, usual_rate);
+        let is_any_swamped = reported.clone().any(|demand| factor(demand) >= SWAMPED);
+        let most_urgency = if is_any_swamped { CONVINCING } else { CONVINCING / 2.0 };
+        let estimates: Vec<Cow<'_, Demand>> = reported.map(|demand| scaled(demand, factor(demand))).collect();
         let demands: Vec<&Demand> = estimates.iter().map(Cow::as_ref).collect();
         self.history.retain(|&(at, _)| now - at < PEAK_STAYS * env.limits.shortest_stay);
         let totals = Totals::of(&demands);
@@ -152,10 +149,30 @@ impl Planner {
     }
 }
 
-fn scaled(demand: &Demand, factor: f32) -> Demand {
+/// Returns the median of the requests a second that so many `machines` lead.
+fn median_rate<'a>(demands: impl Iterator<Item = &'a Demand>, machines: usize) -> f32 {
+    let by_leader: BTreeMap<_, _> =
+        demands.map(|demand| (demand.load.leader, demand.load.burden.rate)).collect();
+    let mut rates: Vec<f32> = by_leader.into_values().collect();
+    rates.sort_by(|a, b| b.total_cmp(a));
+    rates.get(machines / 2).copied().unwrap_or(0.0)
+}
+
+/// Guesses how many times its rate a group is asked for. A leader with a backlog reports only what it can serve, and its clients
+/// hold the rest. The further that is above the `usual_rate`, the more they are likely to hold, and the more room the others
+/// have. If the guess is too high, the leader has the time to catch up.
+fn hidden_demand(demand: &Demand, usual_rate: f32) -> f32 {
+    let excess = demand.load.burden.rate / usual_rate.max(1.0);
+    if demand.has_backlog { excess.clamp(1.0, MOST_HIDDEN_DEMAND) } else { 1.0 }
+}
+
+fn scaled(demand: &Demand, factor: f32) -> Cow<'_, Demand> {
+    if factor == 1.0 {
+        return Cow::Borrowed(demand);
+    }
     let mut demand = demand.clone();
     demand.load.rate *= factor;
     demand.load.burden.rate *= factor;
     demand.spots.iter_mut().for_each(|spot| spot.rate *= factor);
-    demand
+    Cow::Owned(demand)
 }

@@ -146,6 +146,7 @@ impl Cluster {
             unchanged_for: self.now - group.changed_at,
             is_giving: false,
             has_backlog: false,
+            is_strained: false,
             lacks_member,
             is_short_of_room: false,
         }
@@ -246,6 +247,39 @@ fn a_tenfold_step_takes_at_most_one_plan_and_noise_then_moves_next_to_nothing() 
         assert!(machines < 48 || moves == 0, "{moves} moves among {machines} machines");
         let plans = (0..100).filter(|_| !cluster.plan().is_empty()).count();
         assert!(plans <= 1, "{plans} more plans among {machines} machines");
+    }
+}
+
+#[test]
+fn dormant_depots_are_spread_before_they_wake() {
+    let mut cluster = Cluster::new(3, 600_000.0).settled();
+    let dormant = |depot: u32| SpotDemand {
+        high: High::from_bound(Some(&depot.to_be_bytes())),
+        rate: 0.0,
+        is_edge: true,
+        may_move: true,
+    };
+    cluster.group(FIRST_GROUP).edges.extend((300..450).map(dormant));
+    cluster.settle();
+    for (_, group) in cluster.active() {
+        let count = group.edges.iter().filter(|edge| edge.rate == 0.0).count();
+        assert!(count < 50, "one group has {count}");
+    }
+}
+
+#[test]
+fn a_leader_with_a_backlog_is_taken_to_hide_more_the_further_it_is_above_the_others() {
+    let mut cluster = Cluster::new(3, 600_000.0).settled();
+    let groups: Vec<GroupId> = cluster.groups.keys().copied().collect();
+    let mut demands: Vec<Demand> = groups.into_iter().map(|group| cluster.demand(group)).collect();
+    for demand in &mut demands {
+        demand.load.burden.rate = [250_000.0, 143_000.0, 130_000.0][demand.load.leader.0 as usize - 1];
+        demand.has_backlog = true;
+    }
+    let usual_rate = median_rate(demands.iter(), 3);
+    for demand in &demands {
+        let expected = if demand.load.leader == MachineId(1) { 1.7..1.8 } else { 1.0..1.01 };
+        assert!(expected.contains(&hidden_demand(demand, usual_rate)));
     }
 }
 
