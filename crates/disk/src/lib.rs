@@ -202,7 +202,7 @@ impl Disk {
             DiskRequest::ReadParts(page, parts) => {
                 self.readers.submit(page, Source::Cache, Wanted::Parts(parts))
             }
-            DiskRequest::Verify(page) => self.readers.submit(page, Source::Device, Wanted::All),
+            DiskRequest::Verify(page) => self.readers.submit(page, Source::Device, Wanted::AllInBackground),
             DiskRequest::ReleaseSetAside => self.context.room.release_set_aside(),
         }
     }
