@@ -154,6 +154,13 @@ impl LocalCluster {
         all[all.len().saturating_sub(lines)..].join("\n")
     }
 
+    /// Waits until no other process has this turn, which lasts until the file is dropped. A start takes a tenth of a second of
+    /// processor time, so dozens at once would take the cores from the nodes that are serving.
+    pub fn await_turn_to_start(&self) -> Result<File, LocalError> {
+        let path = self.dir.join(SETTINGS_FILE);
+        File::open(&path).and_then(|file| file.lock().map(|()| file)).map_err(LocalError::io("lock", &path))
+    }
+
     /// Starts those of `nodes` that are down, and returns them without waiting for them to listen. If one
     /// cannot be started, none is left running.
     pub fn start(&self, nodes: &[usize]) -> Result<Vec<usize>, LocalError> {

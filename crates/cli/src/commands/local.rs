@@ -191,6 +191,7 @@ async fn start(local: &LocalCluster, node: usize, leave_cluster: Option<ClusterI
              more, and move the records to it with `rightlink backup` and `rightlink restore`.",
         ));
     }
+    let turn = local.await_turn_to_start()?;
     let started = match leave_cluster {
         Some(old) => {
             local.stop(&[node])?;
@@ -199,6 +200,7 @@ async fn start(local: &LocalCluster, node: usize, leave_cluster: Option<ClusterI
         None => local.start(&[node])?,
     };
     until_answering(local, &fleet(local, &started)?, &started).await?;
+    drop(turn);
     until_admitted(local, node).await?;
     let state = if started.is_empty() { "was already running" } else { "is running" };
     note(format!("Node {node} {state} on {}.", local.address(node)));
@@ -207,18 +209,26 @@ async fn start(local: &LocalCluster, node: usize, leave_cluster: Option<ClusterI
 
 /// Waits for a new node to join, so that the next command can count on it. It does not wait for a cluster that can admit nobody.
 async fn until_admitted(local: &LocalCluster, node: usize) -> Result {
+    /// A census calls every node, so many starts at once would crowd out the clients. Most are over before the first.
+    const CENSUS_EVERY: Duration = Duration::from_secs(2);
+    let newcomer = fleet(local, &[node])?;
     let (fleet, address) = (fleet(local, &local.nodes())?, Address::from(local.address(node)));
-    let deadline = Instant::now() + TIMEOUT;
+    let (began, mut census_at) = (Instant::now(), Instant::now() + CENSUS_EVERY);
     let can_admit = |census: Census| {
         let is_electing = |group: &Group| group.id == census.roster.home() && group.is_electing();
         census.roster_is_serving() || census.groups().iter().any(is_electing)
     };
-    while Instant::now() < deadline
+    while began.elapsed() < TIMEOUT
         && local.pid(node).is_some()
-        && fleet.probe(&address, AdminRequest::Status).await.is_err()
-        && Census::take(&fleet).await.is_ok_and(can_admit)
+        && newcomer.probe(&address, AdminRequest::Status).await.is_err()
     {
-        wait::pause(fleet.seeds().len()).await;
+        if Instant::now() >= census_at {
+            if !Census::take(&fleet).await.is_ok_and(can_admit) {
+                break;
+            }
+            census_at = Instant::now() + CENSUS_EVERY;
+        }
+        wait::pause(1).await;
     }
     Ok(())
 }

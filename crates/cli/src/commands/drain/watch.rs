@@ -83,7 +83,8 @@ pub async fn watch(fleet: &Fleet, leaving: &BTreeSet<MachineId>, patience: Durat
                     .trim_end(),
             );
         }
-        wait::pause(100 + census.machines.len()).await;
+        // A census calls every machine twice while the roster is changing, and clients are being served meanwhile.
+        wait::pause(100 + 4 * census.machines.len()).await;
     }
 }
 
