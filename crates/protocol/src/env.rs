@@ -75,6 +75,8 @@ pub struct Env {
     pub heartbeat_now: bool,
     /// Some part, or some mate, needs the next tick at its usual time, even if the machine is otherwise quiescent.
     pub wants_tick: bool,
+    /// The computer has many machines for each core. See [`crate::machine::beat`].
+    pub is_crowded: bool,
     /// The earliest time at which some part wants to be polled.
     pub wake: Time,
 }
@@ -248,6 +250,12 @@ impl Env {
     pub fn is_held(&self, chore: Chore) -> bool {
         let lasts = |chore| self.holds.get(&chore).is_some_and(|&until| self.now < until);
         lasts(chore) || (chore == Chore::Moves && lasts(Chore::MovesDuringCheck))
+    }
+
+    /// Asks for the next tick at its usual time, for work that no request waits for. All the machines of a cluster have such work
+    /// at once, so on a crowded computer it goes at the pace of the ticks that there are.
+    pub fn hasten_background_work(&mut self) {
+        self.wants_tick |= !self.is_crowded;
     }
 
     pub fn wake_at(&mut self, time: Time) {

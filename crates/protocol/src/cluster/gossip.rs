@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rightlink_wire::Stamp;
 
+use crate::cluster::lateness::QUIESCENT_SLOWDOWN;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::load::Gossip;
@@ -86,17 +87,20 @@ impl Gossiper {
 
     pub fn announce_roster(&mut self, env: &mut Env) {
         (self.asked_for_roster, self.has_new_roster) = (None, true);
-        env.wants_tick = true;
+        env.hasten_background_work();
         self.announce_if_due(env);
     }
 
     fn announce_if_due(&mut self, env: &mut Env) {
         if env.now >= self.may_announce_at && std::mem::take(&mut self.has_new_roster) {
             let neighbours = env.overlay.neighbours().to_vec();
-            self.may_announce_at = env.now + ANNOUNCEMENT * neighbours.len() as u32;
+            let slowdown = if env.is_crowded { QUIESCENT_SLOWDOWN } else { 1 };
+            self.may_announce_at = env.now + slowdown * ANNOUNCEMENT * neighbours.len() as u32;
             neighbours.into_iter().for_each(|neighbour| Gossiper::tell_edition(neighbour, env));
         }
-        env.wants_tick |= self.has_new_roster;
+        if self.has_new_roster {
+            env.hasten_background_work();
+        }
     }
 
     pub fn tell_edition(to: MachineId, env: &mut Env) {

@@ -6,6 +6,10 @@
 //!
 //! Any request ends that. The machine then ticks at once, its mates answer that heartbeat with their own, and one that has died
 //! meanwhile is missed within the usual time.
+//!
+//! On a computer that is *crowded* with machines, one request a second for each would have their ticks take most of the cores.
+//! There a machine stays quiescent until its work is frequent, or somebody asks after a leader. `journal/crowded-box.md` has
+//! the measurements.
 
 use std::time::Duration;
 
@@ -17,21 +21,30 @@ const TICK: Duration = Duration::from_millis(50);
 const IDLE_TICK: Duration = Duration::from_millis(95);
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 const QUIESCE_AFTER: Duration = Duration::from_secs(3);
+/// Work is frequent once it has come more often than every so long, and has gained this much on that pace.
+const FREQUENT: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(200));
 
 pub struct Ticker {
     ticked_at: Option<Time>,
     stirred_at: Time,
     roused_at: Time,
+    /// A leaky bucket of the work that has come: the time at which it will be empty.
+    worked_off_at: Time,
 }
 
 impl Ticker {
     pub fn new(now: Time) -> Ticker {
-        Ticker { ticked_at: None, stirred_at: now, roused_at: now }
+        Ticker { ticked_at: None, stirred_at: now, roused_at: now, worked_off_at: now }
     }
 
     /// Something has arrived that is not routine.
-    pub fn stir(&mut self, now: Time) {
-        self.stirred_at = now;
+    #[inline]
+    pub fn stir(&mut self, now: Time, is_crowded: bool) {
+        if is_crowded && self.worked_off_at < now + FREQUENT.1 {
+            self.worked_off_at = self.worked_off_at.max(now) + FREQUENT.0;
+        } else {
+            self.stirred_at = now;
+        }
     }
 
     /// Something has arrived that ends quiescence, and leaves the machine idle.
@@ -52,6 +65,11 @@ impl Ticker {
             Some(last) if is_wanted => last + IDLE_TICK,
             Some(last) => last + QUIESCENT_SLOWDOWN * IDLE_TICK,
         }
+    }
+
+    /// Whether half of the time between two quiescent ticks has passed.
+    pub fn is_half_due(&self, now: Time) -> bool {
+        self.ticked_at.is_none_or(|last| now - last >= QUIESCENT_SLOWDOWN * IDLE_TICK / 2)
     }
 
     /// Returns whether a tick is due, and if so counts it as done.

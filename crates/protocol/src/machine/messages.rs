@@ -106,7 +106,8 @@ impl Machine {
     pub(super) fn handle_message(&mut self, from: MachineId, sent: Stamp, message: Message) {
         let env = &mut self.env;
         if !message.is_routine() {
-            self.beat.stir(env.now);
+            self.beat.stir(env.now, env.is_crowded);
+            env.wants_tick |= message.may_begin_chores();
         }
         if message.is_response() {
             env.peers.handle_response(env.now, from);
@@ -118,7 +119,9 @@ impl Machine {
             Message::Heartbeat(standings) => self.replicas.handle_pulse(from, standings, env),
             Message::MachineHeartbeat(vitals) => {
                 env.load.session_memory.handle_report(from, vitals.ext.session_bytes, env.now);
-                env.wants_tick |= !vitals.ext.is_quiescent;
+                // Waking costs most with cold caches, so crowded mates fall into step, and hear each other just after their ticks.
+                env.wants_tick |=
+                    !vitals.ext.is_quiescent || (env.is_crowded && self.beat.is_half_due(env.now));
                 env.health.handle_vitals(from, vitals, env.now)
             }
             Message::Replica(group, digest, message) => match self.replicas.active_mut(group) {
@@ -176,6 +179,12 @@ impl Machine {
             Message::Farewell => env.petition(Change::Told(from)),
             Message::LivenessReports(changes) => env.petitions.gather(changes),
             Message::WhoLeads(group) => {
+                if env.is_crowded {
+                    // Some request is waiting for this group, so a silent leader must be missed in the usual time.
+                    self.beat.rouse(env.now);
+                    env.peers.lateness.set_quiescent(env.now, false);
+                    env.wants_tick = true;
+                }
                 self.inquirers.answer(from, group, self.replicas.outlook_for_searches(group, env), env)
             }
             Message::LeaderStatus(group, outlook) => {

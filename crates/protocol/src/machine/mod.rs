@@ -195,6 +195,7 @@ impl Machine {
             petitions: LivenessReports::default(),
             heartbeat_now: true,
             wants_tick: true,
+            is_crowded: false,
             wake: now,
         };
         env.health.watermark = watermark;
@@ -371,6 +372,11 @@ impl Machine {
     /// A machine that is never told is taken to have one.
     pub fn handle_cores(&mut self, cores: usize) {
         self.env.load.gauge.handle_cores(cores);
+    }
+
+    /// Says whether the computer has so many machines for each core that they must wake one another less often.
+    pub fn handle_crowding(&mut self, is_crowded: bool) {
+        self.env.is_crowded = is_crowded;
     }
 
     /// How much room the disk has left. It is only reported to operators.

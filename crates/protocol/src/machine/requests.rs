@@ -18,7 +18,7 @@ impl Machine {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.set_time(now);
         if request.op.needs_author() {
-            self.beat.stir(now);
+            self.beat.stir(now, self.env.is_crowded);
             self.record_and_serve(client, request)
         } else {
             self.serve(client, request)
@@ -39,10 +39,10 @@ impl Machine {
         }
         if let Op::Admin(request) = op {
             // Being watched leaves a machine quiescent. A request that gives it work does so by a message.
-            self.env.wants_tick = true;
+            self.env.hasten_background_work();
             return self.handle_admin(client, id, validity, &request);
         }
-        self.beat.stir(now);
+        self.beat.stir(now, self.env.is_crowded);
         if let Op::Ping = op {
             return self.env.reply(client, id, Outcome::Pong);
         }

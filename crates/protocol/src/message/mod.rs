@@ -159,6 +159,15 @@ impl Message {
         )
     }
 
+    /// Whether it may change a replica, which then has something to do at its next tick.
+    pub fn may_begin_chores(&self) -> bool {
+        match self {
+            Message::Replica(.., ReplicaMessage::Confirm(..) | ReplicaMessage::Confirmed(..)) => false,
+            Message::Replica(..) | Message::Handoff { .. } | Message::Orders(_) => true,
+            _ => false,
+        }
+    }
+
     /// Whether it shows that its sender hears the receiver.
     pub fn is_response(&self) -> bool {
         matches!(self, Message::Here | Message::Answer { .. } | Message::LeaderStatus(..))

@@ -48,7 +48,9 @@ impl Relays {
         match message {
             RelayMessage::News(facts) => {
                 admit(facts, copies, env).iter().for_each(|fact| self.learn(fact, copies));
-                env.wants_tick |= !self.news.is_empty();
+                if !self.news.is_empty() {
+                    env.hasten_background_work();
+                }
             }
             RelayMessage::WantDigests(exchange, level, low) => AntiEntropy::send_digests(
                 from,
@@ -90,8 +92,8 @@ impl Relays {
         self.turn = (self.turn + 1) % neighbours.len().max(1);
         let Some(&neighbour) = neighbours.get(self.turn) else { return };
         let mut facts: Vec<Fact> = self.recent.iter().flatten().cloned().collect();
-        env.wants_tick |= !facts.is_empty();
         while !facts.is_empty() {
+            env.hasten_background_work();
             let rest = facts.split_off(codec::count_to_fill(&facts, env.limits.frame_bytes / 2));
             send(neighbour, RelayMessage::News(std::mem::replace(&mut facts, rest)), env);
         }

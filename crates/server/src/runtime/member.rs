@@ -85,6 +85,8 @@ pub struct Member {
     memory_readings: usize,
     queue_timer: QueueTimer,
     ration: Ration,
+    /// The last poll reached the bound on its work.
+    is_behind: bool,
     revocations: Option<Revocations>,
     /// Only after a restart.
     seeds: Option<seeds::Unlisted>,
@@ -194,6 +196,7 @@ impl Member {
             memory_readings: 0,
             queue_timer: QueueTimer::default(),
             ration: Ration::new(epoch, cores),
+            is_behind: false,
             revocations,
             seeds: None,
             readings: host.readings.clone(),
@@ -329,8 +332,10 @@ impl Member {
             self.machine.handle_busy(reading.share);
             self.machine.handle_core_wait(reading.core_wait);
             self.machine.handle_steal(self.steal.read().unwrap_or(0.0));
+            self.ration.follow_roster(self.machine.roster(), self.owner.machine);
+            self.machine.handle_crowding(self.ration.is_crowded());
             if reading.is_starved {
-                self.ration.handle_starvation(now, self.machine.roster(), self.owner.machine);
+                self.ration.handle_starvation(now);
             }
         }
         if let Some(reading) = self.cpu_wait.read(now) {
@@ -347,6 +352,7 @@ impl Member {
         }
         self.machine.handle_congestion(self.peers.congested());
         let due = self.machine.poll(self.time(now), &mut self.effects);
+        self.is_behind = due <= self.time(now);
         let peers_due = self.carry_out_effects(now, clients)?;
         self.seeds.iter_mut().for_each(|seeds| seeds.poll(now, &self.machine));
         self.chronicle.look(now, &self.machine);
@@ -407,7 +413,9 @@ impl Member {
     }
 
     pub fn rest(&mut self, has_io_threads: bool) {
-        self.ration.rest(Instant::now(), has_io_threads);
+        if !self.is_behind {
+            self.ration.rest(Instant::now(), has_io_threads);
+        }
     }
 
     /// Hands over its groups. A machine that `has_left` its cluster also says farewell.

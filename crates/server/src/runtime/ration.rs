@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use rightlink_protocol::MachineId;
 use rightlink_protocol::roster::Roster;
+use rightlink_wire::host_of;
 
 /// A box with no more machines than this for each core is left to the kernel.
 const UNCROWDED: usize = 4;
@@ -25,6 +26,8 @@ const LASTS: Duration = Duration::from_secs(20);
 
 pub struct Ration {
     cores: usize,
+    /// The roster from which the beat was worked out.
+    edition: u64,
     beat: Duration,
     until: Instant,
     turn_began: Instant,
@@ -33,14 +36,31 @@ pub struct Ration {
 
 impl Ration {
     pub fn new(now: Instant, cores: usize) -> Ration {
-        Ration { cores, beat: Duration::ZERO, until: now, turn_began: now, usual_gap: LONGEST_BEAT }
+        Ration {
+            cores,
+            edition: 0,
+            beat: Duration::ZERO,
+            until: now,
+            turn_began: now,
+            usual_gap: LONGEST_BEAT,
+        }
     }
 
-    pub fn handle_starvation(&mut self, now: Instant, roster: &Roster, me: MachineId) {
-        let host = |address| str::rsplit_once(address, ':').map(|(host, _)| host);
-        let mine = roster.address_of(me).and_then(|address| host(address));
-        let housemates = roster.machines.values().filter(|entry| host(&entry.address) == mine).count();
-        (self.beat, self.until) = (beat(housemates, self.cores), now + LASTS);
+    /// Counts the machines that share this one's computer.
+    pub fn follow_roster(&mut self, roster: &Roster, me: MachineId) {
+        if std::mem::replace(&mut self.edition, roster.edition) != roster.edition {
+            let mine = roster.address_of(me).map(|address| host_of(address));
+            let housemates = roster.machines.values().filter(|entry| Some(host_of(&entry.address)) == mine);
+            self.beat = beat(housemates.count(), self.cores);
+        }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        !self.beat.is_zero()
+    }
+
+    pub fn handle_starvation(&mut self, now: Instant) {
+        self.until = now + LASTS;
     }
 
     /// Call after each turn. A nap is one more wake-up, so a machine whose turns are far apart takes none.

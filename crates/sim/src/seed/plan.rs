@@ -157,6 +157,7 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
         sync_time: Duration::from_micros(pick(&[100, 1000, 3000, 8000], rng)),
         clock_error: pick(&[1.0, 1.01, 1.2, 1.5], rng),
         costs: None,
+        is_crowded: false,
         trusts_watermarks: false,
         watermarks_lag: false,
         detail: Detail::Nothing,

@@ -207,6 +207,7 @@ impl World {
         let clock = Clock { began: self.now, rate: if self.rng.bool() { error } else { 1.0 / error } };
         let (cache_bytes, limits) = (self.setup.cache_bytes, self.setup.limits);
         let (trusts_watermark, shards) = (self.setup.trusts_watermarks, self.setup.shards);
+        let is_crowded = self.setup.is_crowded;
         let host = self.host(me);
         if host.marked_cluster != host.cluster() {
             (host.marked_cluster, host.disk.mark, host.disk.watermark) = (host.cluster(), None, None);
@@ -221,6 +222,7 @@ impl World {
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         machine.handle_format(host.disk.image.format);
         machine.want_shards(Some(shards));
+        machine.handle_crowding(is_crowded);
         machine.declare_applications(application.as_slice());
         // A simulated machine leaves for good in the step in which it is removed.
         machine.allow_farewell();

@@ -88,6 +88,8 @@ pub struct Setup {
     pub clock_error: f64,
     /// Without a cost model, work takes no time.
     pub costs: Option<Costs>,
+    /// Whether the machines are told that many of them share each core.
+    pub is_crowded: bool,
     /// Whether the operator has said that they are never restored from images.
     pub trusts_watermarks: bool,
     /// A power cut leaves each watermark as far behind as it may be. A disk that then goes back may be a rollback.
@@ -114,6 +116,7 @@ impl Default for Setup {
             sync_time: Duration::from_millis(1),
             clock_error: 1.0,
             costs: None,
+            is_crowded: false,
             trusts_watermarks: false,
             watermarks_lag: false,
             recovery_grace: Duration::ZERO,

@@ -4,6 +4,7 @@ mod audit;
 mod balance;
 mod bounds;
 mod copies;
+mod crowding;
 mod cut_off_witness;
 mod damage;
 mod dead_ranges;

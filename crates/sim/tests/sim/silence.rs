@@ -12,7 +12,11 @@ const SECOND: Duration = Duration::from_secs(1);
 const MACHINES: u64 = 9;
 
 fn cluster(seed: u64) -> Result<(World, ClientNo), Violation> {
-    let mut world = World::new(Setup { seed, machines: MACHINES as _, ..Setup::default() });
+    cluster_of(Setup { seed, ..Setup::default() })
+}
+
+fn cluster_of(setup: Setup) -> Result<(World, ClientNo), Violation> {
+    let mut world = World::new(Setup { machines: MACHINES as _, ..setup });
     world.await_groups()?;
     let client = world.add_client(ClientKind::Smart(world.machines()));
     look_up(&mut world, client)?;
@@ -58,6 +62,28 @@ fn a_quiescent_leader_is_replaced_soon_if_it_is_wanted_and_later_if_not() -> Res
             world.run_for(SECOND * 3 / 2)?;
             assert!(total(&world, |counters| counters.elections_won) > elections, "seed {seed}");
         }
+    }
+    Ok(())
+}
+
+/// Bug 202. A lookup takes two envelopes, and an uncrowded triple would send 120 a second for its heartbeats.
+#[test]
+fn occasional_lookups_leave_crowded_machines_quiescent_until_their_leader_is_missed() -> Result<(), Violation>
+{
+    for seed in 0..16 {
+        let (mut world, client) = cluster_of(Setup { seed, is_crowded: true, ..Setup::default() })?;
+        world.run_for(10 * SECOND + Duration::from_millis(25 * seed))?;
+        let before = total(&world, |counters| counters.envelopes_sent);
+        for _ in 0..20 {
+            world.run_for(SECOND / 2)?;
+            look_up(&mut world, client)?;
+        }
+        let each_second = (total(&world, |counters| counters.envelopes_sent) - before) / MACHINES / 10;
+        assert!(each_second < 13, "seed {seed}: {each_second}");
+
+        world.inject(Fault::Pause(world.leader_of(FIRST_GROUP).unwrap()))?;
+        let took = look_up(&mut world, client)?;
+        assert!(took < SECOND * 6 / 10, "seed {seed}: {took:?}");
     }
     Ok(())
 }

@@ -18,6 +18,8 @@ const SCRUB_BYTES_A_TICK: usize = 64 << 10;
 const ALARMED_SCRUBS_A_TICK: usize = 2 * MENDS_A_TICK;
 /// The scrub rests for this many times as long as a pass took.
 const REST_FACTOR: u32 = 2;
+/// The machines of a crowded computer share its disk, and began together. So each draws a shortest rest of up to so many times the usual.
+const CROWDED_REST_FACTOR: f32 = 16.0;
 
 #[derive(Default)]
 pub struct Scrub {
@@ -41,7 +43,9 @@ impl Scrub {
 
     /// Returns the keys whose pages have been read since the last call.
     pub fn tick(&mut self, core: &Core, env: &mut Env) -> Option<Fences> {
-        env.wants_tick |= self.began.is_some();
+        if self.began.is_some() {
+            env.hasten_background_work();
+        }
         // Clients' reads queue behind these, so a slow disk sets the pace.
         if self.reading.as_ref().is_some_and(|(_, last)| env.storage.pages.is_still(Unread::Reading(*last))) {
             return None;
@@ -82,8 +86,11 @@ impl Scrub {
                 keys.high = High::Key(self.next.clone());
             }
             None => {
-                let rest_until =
-                    env.now + ((env.now - began) * REST_FACTOR).max(env.limits.shortest_scrub_rest);
+                let mut shortest = env.limits.shortest_scrub_rest;
+                if env.is_crowded {
+                    shortest += shortest.mul_f32((CROWDED_REST_FACTOR - 1.0) * env.rng.f32());
+                }
+                let rest_until = env.now + ((env.now - began) * REST_FACTOR).max(shortest);
                 *self = Scrub { rest_until, is_alarmed: self.is_alarmed, ..Scrub::default() };
             }
         }
