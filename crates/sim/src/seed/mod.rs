@@ -124,6 +124,14 @@ pub fn run_conditional(seed: u64, detail: Detail) -> Run {
     run_cluster(plan, detail, &mut rng)
 }
 
+/// Runs one cluster whose machines keep the slow pace of a crowded computer.
+pub fn run_crowded(seed: u64, detail: Detail) -> Run {
+    let mut rng = Rng::with_seed(seed);
+    let mut plan = Plan::draw(&mut rng);
+    plan.setup.is_crowded = true;
+    run_cluster(plan, detail, &mut rng)
+}
+
 /// Runs one cluster whose nodes have several shards.
 pub fn run_sharded(seed: u64, detail: Detail) -> Run {
     let (plan, mut rng) = shards::draw_always(seed);

@@ -65,6 +65,12 @@ fn a_put_if_absent_overwrites_nothing_through_faults_splits_merges_and_moves() {
     assert_runs_pass("CONTEST_SEEDS", seed::run_contested);
 }
 
+/// The same with `CROWD_SEEDS`.
+#[test]
+fn machines_on_a_crowded_computer_keep_every_promise() {
+    assert_runs_pass("CROWD_SEEDS", seed::run_crowded);
+}
+
 /// The same with `CLEAR_SEEDS`.
 #[test]
 fn range_deletes_that_cut_no_leaf_remove_exactly_their_keys_through_faults_splits_merges_and_moves() {
