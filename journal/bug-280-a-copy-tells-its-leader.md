@@ -23,3 +23,10 @@ The three seeds pass. The test of bug 165 now also demands that the copy is kept
   ran out of time. The throttle and the read-ahead were suspected first. Progress now gathers behind a queue, as pages do. Real batches are 16 MiB, so real nodes hardly queued any.
 - **The simulated disk divided by zero** when it damaged a segment without records (seed 98001816).
 - **`status` printed a line for each stopped group,** 24 nearly equal ones with shards. Groups with the same cause now share a line, with their keys joined.
+- **Bug 281: `fork` refused the command that `status` gave** (seed 98201348). A machine had been restarted for an earlier run while its drain ended. `status` no longer named it, but a survivor's old roster led the survey to it, which said
+  to stop it and to leave it out. Such a machine serves nothing, and with newer rosters would never have been asked, so it is now passed over unless the command names it. `rule11-fork-beside-a-drained-machine` fails without that.
+
+## Two judges made stricter
+
+[A reader](replaced-tests.md) had found both weaker than before. The judge of `status` now excuses a refusal for overload only if a member of the key's group reports one, where any machine would do.
+The probe counts an overrun follower only while the leader's disk is slow or hung, and no longer when it is full or fails its reads. Some excuse must stay, since seed 76002095 showed that such a refusal is right.

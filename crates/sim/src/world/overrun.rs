@@ -39,9 +39,13 @@ impl World {
     }
 
     /// Returns for how much of `span` a leader's disk was sound, at work, and yet further behind than its limit. If that disk
-    /// ails, a write needs those of all the other `members`, and so the worst of them counts.
+    /// is slow or hung, a write needs those of all the other `members`, and so the worst of them counts.
     pub fn time_overrun(&self, leader: MachineId, members: &[MachineId], span: &Range<Time>) -> Duration {
-        let others = members.iter().filter(|_| self.hosts[&leader].disk.health != DiskHealth::Sound);
+        let lags = matches!(
+            self.hosts[&leader].disk.health,
+            DiskHealth::Slow(_) | DiskHealth::Hung | DiskHealth::StoreHung
+        );
+        let others = members.iter().filter(|_| lags);
         let needed = others.chain([&leader]).filter_map(|id| self.hosts.get(id));
         needed.map(|host| host.overruns.time_within(span)).max().unwrap_or_default()
     }

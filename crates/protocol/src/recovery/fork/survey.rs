@@ -96,7 +96,7 @@ impl Survey {
             found.extend(related.map(|candidate| (candidate.applicant.address.clone(), candidate)));
             rosters = rosters_of(link, &found).await?;
         }
-        let survey = Survey::of(link, old, found, rosters).await?;
+        let survey = Survey::of(link, old, &options.seeds, found, rosters).await?;
         survey.view.check_survivors(&options.waivers)?;
         Ok(Surveyed::Ready(Box::new(survey)))
     }
@@ -105,6 +105,7 @@ impl Survey {
     async fn of(
         link: &Link,
         old: ClusterId,
+        named: &[Address],
         found: BTreeMap<Address, Candidate>,
         mut others: Vec<Roster>,
     ) -> Attempt<Survey> {
@@ -133,13 +134,19 @@ impl Survey {
                      and leave it out of the command"
                 ));
             }
+            let node = node_address(&address);
             if base.has_removed_machine(machine) {
+                // Bug 281: only an older roster led to this drained node. `status` does not name it, and it serves nothing.
+                if base.shards_at(node).next().is_none()
+                    && named.iter().all(|named| node_address(named) != node)
+                {
+                    continue;
+                }
                 return Err(format!(
                     "{address} is no longer a member. Stop it, and leave it out of the command"
                 ));
             }
             // A node enters the new cluster with all its shards, or not at all.
-            let node = node_address(&address);
             if own.shards_at(node).any(|(_, shard)| !answered.contains(&shard.address)) {
                 return Err(format!("only some of the shards of {node} answer"));
             }
