@@ -55,8 +55,12 @@ Each gRPC call presents three groups' receipts, too, so scattered reads would ha
 |---|---|
 | `receipts-range-leaves-a-rolled-back-group`, in which the range moves twice. Its bare request was the known issue's test | `ForgetFormerGroup`: the old value is read |
 | `receipts-checked-before-the-range-came`, which also shows that a silent group refuses nobody | `ForeignReceiptIsCheckedOnce` |
+| `receipts-rolled-back-group-retires`, in which a drain removes the former group | `RetiredGroupIsNotChecked`: the old value is read |
 
-The older value is still served if the former group is silent or has been removed, if a Rust client has no route for the key any more, or if a Python client has been answered by three other groups since. A client behind a proxy that has restarted presents only its last group's receipt.
+At first a removed group's receipts were ignored, since nobody was left to ask. But the roster already keeps the [ending](bug-93-old-copy-of-a-retired-group.md) of each retired group's log, to compare returning replicas with it, and a receipt names a prefix as they do.
+A group reports its ending once it is sealed, and serves nothing after that, so no honest receipt lies beyond it. The check needs no message and no new state. It passes a receipt from a term that the ending has forgotten, and any receipt of a group whose loss was accepted.
+
+The older value is still served if the former group is silent (`known-05-former-group-is-silent`, which is expected to fail), if a Rust client has no route for the key any more, or if a Python client has been answered by three other groups since. A client behind a proxy that has restarted presents only its last group's receipt.
 In return for the check, a caller that presents a lost receipt with every request, as the Python client may, is now refused by every group until it is restarted.
 
 ## What the tests show
@@ -67,9 +71,12 @@ In return for the check, a caller that presents a lost receipt with every reques
 | 1, an image and a false `vouch` | Witnesses: the group refuses, and has the write again when its holder returns | `receipts-witnesses-outrank-a-vouch` | |
 | 1, with the witnesses cut off | The leader, later, which raises the alert | `receipts-witnesses-of-an-idle-group`, `receipts-witnesses-that-come-late` | |
 | 1, with no witness | Clients and proxies that saw the write get `ROLLED_BACK` | `receipts-two-images` | `receipts.rs`, `test_receipts.py` |
+| 1, a false `vouch` or a trusted image, with no witness | The same | `receipts-false-vouch-without-witnesses`, `receipts-trusted-image-without-witnesses` | |
+| 1, and the write's holder returns too late | `status`, which has the operator save its records | `receipts-kept-replica-is-saved` | |
+| 2, when the partition ends | `status`, which reports what the old members acknowledged | `what_a_retired_majority_acknowledges_behind_a_partition_is_kept_and_reported` | |
 | 2 | Clients that know of the recovery are refused | `receipts-majority-that-runs-on` | `fixed/17-recovery-number-is-refused.py` |
 
-Two tests are still expected to fail. `05-two-images-are-believed.py` is case 1 on three machines, which have no witness. `17-retired-majority-answers.py partition` is case 2.
+Two tests on real processes are still expected to fail. `05-two-images-are-believed.py` is case 1 on three machines, which have no witness. `17-retired-majority-answers.py partition` is case 2.
 Both read with a new command, which has no receipt.
 
 The simulator fails any run in which a machine calls a group rolled back, or a live group refuses a recovery's number. Seeds 0..150 had 19,080 faults and no violation.

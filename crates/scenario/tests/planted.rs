@@ -50,6 +50,7 @@ mod hunt {
             Bug::TrustUncheckedRead => "receipts-key-without-a-route",
             Bug::ForeignReceiptIsCheckedOnce => "receipts-checked-before-the-range-came",
             Bug::ForgetFormerGroup => "receipts-range-leaves-a-rolled-back-group",
+            Bug::RetiredGroupIsNotChecked => "receipts-rolled-back-group-retires",
             Bug::IgnoreRecoveryNumber => "receipts-majority-that-runs-on",
             Bug::TellRecoveryEarly => "receipts-live-group-before-its-fence",
             Bug::ProofIgnoresWitnesses | Bug::WitnessesAreIgnored | Bug::CheckpointLacksReceipts => {

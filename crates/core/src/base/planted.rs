@@ -45,6 +45,7 @@ mod switch {
         TrustUncheckedRead,
         ForeignReceiptIsCheckedOnce,
         ForgetFormerGroup,
+        RetiredGroupIsNotChecked,
         IgnoreRecoveryNumber,
         TellRecoveryEarly,
         ProofIgnoresWitnesses,

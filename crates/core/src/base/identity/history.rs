@@ -156,4 +156,9 @@ impl Ending {
         prefix.index <= Index::FOUNDING
             || (prefix.index <= self.last && self.terms.up_to(prefix.index) == Some(prefix))
     }
+
+    /// Whether the log is known not to have begun with these entries. Of a term that it has forgotten, neither is known.
+    pub fn lacks(&self, prefix: Prefix) -> bool {
+        !self.covers(prefix) && self.terms.up_to(prefix.index).is_some()
+    }
 }

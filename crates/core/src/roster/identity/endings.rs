@@ -89,6 +89,13 @@ impl Roster {
         endings.peek().is_some_and(|oldest| oldest.is_first)
             && endings.all(|noted| noted.ending.covers(committed))
     }
+
+    /// Whether a group handed over its records from a log that lacked these entries. That is never said of a lost group,
+    /// since an operator has accepted what its log lacked.
+    pub fn has_retired_without(&self, group: GroupId, committed: Prefix) -> bool {
+        self.salvaged_up_to(group).is_none()
+            && self.endings.of(group).any(|noted| noted.ending.lacks(committed))
+    }
 }
 
 #[cfg(test)]
@@ -111,6 +118,26 @@ mod tests {
     fn roster_of_one() -> Roster {
         let founder = Applicant { address: "m1".to_owned().into(), zone: String::new(), start: Start(0) };
         Roster::found(ClusterId(1), Default::default(), &[founder])
+    }
+
+    #[test]
+    fn an_ending_lacks_only_what_it_remembers_not_to_have_and_nothing_once_the_loss_is_accepted() {
+        let at = |(index, hash): (u64, u64)| {
+            codec::decode::<Prefix>(&codec::encode(&(Index(index), hash))).unwrap()
+        };
+        let (mut roster, group) = (roster_of_one(), GroupId(99));
+        let (forgotten, shared, last, forked, longer_term, beyond) =
+            ((9, 7), (19, 1), (30, 2), (19, 7), (20, 1), (31, 2));
+        let lacked = |roster: &Roster| {
+            let all = [forgotten, shared, last, forked, longer_term, beyond].into_iter();
+            Vec::from_iter(all.filter(|&prefix| roster.has_retired_without(group, at(prefix))))
+        };
+        assert_eq!(lacked(&roster), []);
+        let terms = vec![at((10, 1)), at((20, 2))];
+        roster.note_ending(group, codec::decode(&codec::encode(&(Index(30), terms))).unwrap());
+        assert_eq!(lacked(&roster), [forked, longer_term, beyond]);
+        roster.recoveries.remains.note_lost(&[group]);
+        assert_eq!(lacked(&roster), []);
     }
 
     /// Two runs of a recovery read two logs, and the second has more than the first.

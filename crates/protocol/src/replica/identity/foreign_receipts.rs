@@ -3,6 +3,7 @@
 //! A range can leave a group that has been rolled back, and pass through any number of others. Only that group has the
 //! history against which its receipts are checked, so a replica asks it. The answer holds for all the keys that the replica
 //! had when it asked, and is forgotten when more arrive. A group that does not answer refuses nobody (Rule 5).
+//! For one that has retired, the roster has the end of that history.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use rightlink_wire::{FailureKind, Outcome, Receipt, Seen};
 
+use crate::base::identity::history::Prefix;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
@@ -59,7 +61,7 @@ impl Core {
             if self.state.ledger.handoffs.take_arrivals() && !planted!(ForeignReceiptIsCheckedOnce) {
                 self.foreign_receipts = ForeignReceipts::default();
             }
-            if env.has_receipts() && env.roster.groups.contains_key(&receipt.group) {
+            if env.has_receipts() {
                 verdict = verdict.max(self.foreign_receipts.judge(receipt, own, env));
             }
         }
@@ -77,6 +79,11 @@ impl Core {
 
 impl ForeignReceipts {
     fn judge(&mut self, receipt: &Receipt, own: GroupId, env: &mut Env) -> Verdict {
+        if !env.roster.groups.contains_key(&receipt.group) {
+            let is_lost = env.roster.has_retired_without(receipt.group, Prefix::of(receipt))
+                && !planted!(RetiredGroupIsNotChecked);
+            return if is_lost { Verdict::RolledBack(receipt.group) } else { Verdict::Serve };
+        }
         let Some(check) = self.check_of(receipt, env.now) else { return Verdict::Wait };
         if receipt.index <= check.kept_up_to {
             return Verdict::Serve;
