@@ -123,6 +123,20 @@ impl Staged {
         self.last_overlapping(span).map(|(key, _)| key.clone()).map(|key| self.remove(key)).is_some()
     }
 
+    /// Removes one entry that is in the way of a node with this `span`, and says whether there was any.
+    ///
+    /// An entry with the very same span stays until [`Staged::put_node`] replaces it. If the stream ended in between, the next
+    /// source might send only the node's late changes, and nothing would ever bring the rest (bug 282).
+    pub fn make_room(&mut self, span: &Span) -> bool {
+        self.entries.get(&span.start).is_none_or(|entry| entry.end() != span.end) && self.displace(span)
+    }
+
+    /// Stages a node for which [`Staged::make_room`] has no more to do.
+    pub fn put_node(&mut self, node: Node) {
+        self.displace(&node.span());
+        self.insert(node.key(), Staging::Node(Box::new(node)));
+    }
+
     fn last_overlapping(&self, span: &Span) -> Option<(&NodeKey, &Staging)> {
         self.entries.range(..&span.end).next_back().filter(|(_, entry)| entry.end() > span.start)
     }
@@ -213,6 +227,23 @@ mod tests {
     use crate::ops::tree::split;
     use crate::roster::{FIRST_GROUP, Settings};
     use crate::state::{GroupState, everything};
+
+    #[test]
+    fn a_staged_node_can_be_amended_until_its_replacement_is_staged() {
+        let mut state = GroupState::empty(FIRST_GROUP, &Settings::default());
+        state.found(None);
+        let GroupState { nodes, staged, .. } = &mut state;
+        let node = nodes.iter().next().unwrap().clone();
+        nodes.remove(&node.key());
+        staged.insert(everything().start, Staging::Gap(everything().end));
+        for (changed_at, earlier) in
+            [(Index(7), None), (Index(8), Some(Index(7))), (Index(9), Some(Index(8)))]
+        {
+            while staged.make_room(&node.span()) {}
+            assert_eq!(staged.node_at(&node.span(), nodes).map(|own| own.changed_at), earlier);
+            staged.put_node(Node { changed_at, ..node.clone() });
+        }
+    }
 
     #[test]
     fn a_gap_removes_the_old_nodes_that_were_not_spared_and_few_at_a_step() {

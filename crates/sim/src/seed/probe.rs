@@ -167,11 +167,21 @@ impl Probe<'_> {
                 |n| key(leaf, n).into_iter().chain(std::iter::repeat(0)).take(MAX_KEY_BYTES).collect();
             keys.extend((200..216).map(longest));
         }
-        let puts: Vec<Op> = keys.into_iter().map(|key| self.workload.put(key.into())).collect();
-        for ticket in puts.into_iter().map(|put| self.submit(put)).collect::<Vec<_>>() {
-            let failed =
-                |error| Broken::Availability.by(format!("filling a healthy leaf was {error}: {ticket:?}"));
-            self.wait(ticket)?.result.map_err(failed)?;
+        // All are sent at once, unless their keys alone would overflow the leader's queue, which it may refuse (D27).
+        while !keys.is_empty() {
+            let mut bytes = 0;
+            let fitting = keys.iter().take_while(|key| {
+                bytes += key.len();
+                bytes <= limits.queue_bytes
+            });
+            let wave = keys.drain(..fitting.count().max(1));
+            let puts: Vec<Op> = wave.map(|key| self.workload.put(key.into())).collect();
+            for ticket in puts.into_iter().map(|put| self.submit(put)).collect::<Vec<_>>() {
+                let failed = |error| {
+                    Broken::Availability.by(format!("filling a healthy leaf was {error}: {ticket:?}"))
+                };
+                self.wait(ticket)?.result.map_err(failed)?;
+            }
         }
         let deadline = self.world.now() + TIMEOUT;
         while self

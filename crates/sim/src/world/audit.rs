@@ -12,9 +12,10 @@ use rightlink_wire::{Op, Outcome, Request, Write};
 use super::World;
 use crate::{Broken, Violation};
 
-/// The acts that a process has been asked for and has not answered.
+/// The acts that a process has been asked for and has not answered. Each has the fewest nodes that its roster has counted as
+/// present since, because the act may have begun at any of those times.
 #[derive(Default)]
-pub struct AskedActs(BTreeMap<(ClientId, u64), Act>);
+pub struct AskedActs(BTreeMap<(ClientId, u64), (Act, usize)>);
 
 impl AskedActs {
     /// Notes a request. It tells the acts for itself, and does not ask the code that it judges.
@@ -34,26 +35,35 @@ impl AskedActs {
             },
             _ => None,
         };
-        self.0.extend(act.map(|act| ((client, request.id), act)));
+        self.0.extend(act.map(|act| ((client, request.id), (act, usize::MAX))));
     }
 }
 
 impl World {
     /// Judges the replies of one poll.
     pub(super) fn check_audit(&mut self, id: MachineId, effects: &[Effect]) -> Result<(), Violation> {
+        let host = self.host(id);
+        if host.process.as_ref().is_none_or(|process| process.asked_acts.0.is_empty()) {
+            return Ok(());
+        }
+        let roster = host.machine().expect("it has a process").roster();
+        let present =
+            roster.nodes().filter(|&(node, entry)| !entry.missing || roster.share_a_node(node, id)).count();
+        let asked = host.process.iter_mut().flat_map(|process| process.asked_acts.0.values_mut());
+        asked.for_each(|(_, fewest)| *fewest = present.min(*fewest));
         for effect in effects {
             if let Effect::Reply(client, response) = effect
                 && let Some(process) = &mut self.host(id).process
-                && let Some(act) = process.asked_acts.0.remove(&(*client, response.id))
+                && let Some((act, present)) = process.asked_acts.0.remove(&(*client, response.id))
                 && !matches!(response.outcome, Outcome::Failed(_))
             {
-                self.demand_record(id, &act)?;
+                self.demand_record(id, &act, present)?;
             }
         }
         Ok(())
     }
 
-    fn demand_record(&self, id: MachineId, act: &Act) -> Result<(), Violation> {
+    fn demand_record(&self, id: MachineId, act: &Act, present: usize) -> Result<(), Violation> {
         let machine = self.hosts[&id].machine().expect("it has just replied");
         let records_it = |entry: &&AuditEntry| match (&entry.act, act) {
             (Act::Erase(recorded) | Act::Summary { keys: Some(recorded), .. }, Act::Erase(keys)) => {
@@ -62,11 +72,7 @@ impl World {
             (Act::AcceptLoss(_), Act::AcceptLoss(groups)) if groups.is_empty() => true,
             (recorded, act) => recorded == act,
         };
-        let present = machine
-            .roster()
-            .nodes()
-            .filter(|&(node, entry)| !entry.missing || machine.roster().share_a_node(node, id));
-        let due = if matches!(act, Act::Erase(_) | Act::Set(_)) { present.take(2).count() } else { 1 };
+        let due = if matches!(act, Act::Erase(_) | Act::Set(_)) { present.min(2) } else { 1 };
         let is_on_enough_disks = |entry: &AuditEntry| {
             let bytes = codec::encode(entry);
             // A disk that was harmed may have had it.

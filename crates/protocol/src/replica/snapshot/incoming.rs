@@ -134,7 +134,7 @@ impl Incoming {
             }
             let is_node =
                 matches!(self.items.front(), Some(SnapshotItem::Changed(_) | SnapshotItem::Encoded(..)));
-            if !(self.work_on_gap_before(&span, staged) || (is_node && staged.displace(&span))) {
+            if !(self.work_on_gap_before(&span, staged) || (is_node && staged.make_room(&span))) {
                 self.take_item(core, env)?;
                 self.pass_over(span, &mut core.state.staged);
             }
@@ -169,7 +169,7 @@ impl Incoming {
         }
     }
 
-    /// Takes the first item. If that is a node, its span must be free.
+    /// Takes the first item. If that is a node, room must have been made for it.
     fn take_item(&mut self, core: &mut Core, env: &mut Env) -> ControlFlow<End> {
         let staged = &mut core.state.staged;
         match self.items.pop_front().expect("the caller has seen it") {
@@ -207,8 +207,7 @@ impl Incoming {
                 let bytes = image.leaf().map_or(0, |changes| changes.bytes());
                 let node = image.map_leaf(|changes| own.amended(&changes, size));
                 staged.progress_mut().count(bytes);
-                staged.displace(&node.span());
-                staged.insert(node.key(), Staging::Node(Box::new(node)));
+                staged.put_node(node);
                 env.moments |= Moment::SegmentAmended;
             }
             SnapshotItem::Unchanged(level, run) => {
@@ -225,7 +224,7 @@ impl Incoming {
 
     fn stage_whole(&self, node: Node, staged: &mut Staged, env: &mut Env) {
         staged.progress_mut().count(node.bytes());
-        staged.insert(node.key(), Staging::Node(Box::new(node)));
+        staged.put_node(node);
         if self.descends() {
             env.moments |= Moment::CopiedFromFollower;
         }
