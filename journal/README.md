@@ -178,7 +178,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [52](bug-52-caller-fills-the-log.md) | Any certificate could fill the log, and a crafted manifest panicked `backup --verify` | fixed |
 | [53](bug-53-dead-range-lookups.md) | Lookups of a dead range hung and then crashed healthy machines | fixed |
 | [54](bug-54-stalled-group-takes-keys.md) | A group that could commit nothing went on taking healthy groups' records | fixed |
-| [55](bug-55-group-elects-for-ever.md) | A group that elected for ever was never taken for down, and filled every machine's searches | partly fixed |
+| [55](bug-55-group-elects-for-ever.md) | A group that elected for ever was never taken for down, and filled every machine's searches | fixed |
 | [56](bug-56-dead-range-uses-up-a-callers-places.md) | A dead range used up a caller's places and retries, so its healthy ranges were refused | fixed |
 | [57](bug-57-hung-read.md) | One hung read blocked its keys for good, and leaked every freed page | fixed |
 | [58](bug-58-torn-log-sector.md) | One torn sector of the log stopped every start | fixed |

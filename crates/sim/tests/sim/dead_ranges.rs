@@ -9,7 +9,9 @@ use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{MachineId, Moment};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Ended, Fault, Party, Setup, Ticket, World};
+use rightlink_sim::world::{
+    ClientKind, ClientNo, Crash, DiskHealth, Ended, Fault, Party, Setup, Ticket, World,
+};
 use rightlink_tree::{GroupId, Key, Level};
 use rightlink_wire::{FailureKind, Op, Outcome, Write};
 
@@ -177,6 +179,50 @@ fn a_leader_that_can_commit_nothing_refuses_writes_cleanly_and_still_serves_read
     cluster.world.run_for(SECOND)?;
     let put = cluster.overwrite(1);
     assert!(cluster.ask_one(9, put)?.result.is_ok());
+    cluster.world.check_history()
+}
+
+/// Returns a cluster whose first group has waited for a commit for a little over two seconds, and a client that it has served.
+fn with_an_overdue_commit(kind: ClientKind) -> Result<(Cluster, ClientNo)> {
+    let mut cluster = Cluster::with_leaves(4)?;
+    let (client, put) = (cluster.world.add_client(kind), cluster.overwrite(1));
+    assert!(cluster.world.call(client, put, SECOND)?.result.is_ok());
+    let (leader, followers) = cluster.members(FIRST_GROUP);
+    cluster.set_disks(&followers, DiskHealth::Hung)?;
+    let put = cluster.overwrite(0);
+    cluster.send(leader.0, vec![put]);
+    cluster.world.run_for(2200 * MS)?;
+    Ok((cluster, client))
+}
+
+#[test]
+fn no_write_is_left_in_doubt_once_a_commit_is_overdue_however_soon_its_sender_gives_up() -> Result {
+    let direct =
+        [500 * MS, 2 * SECOND, 5 * SECOND].map(|timeout| (ClientKind::Smart(vec![MachineId(9)]), timeout));
+    for (kind, timeout) in direct.into_iter().chain([(ClientKind::Simple(MachineId(9)), 3 * SECOND)]) {
+        let (mut cluster, client) = with_an_overdue_commit(kind)?;
+        let put = cluster.overwrite(1);
+        let ended = cluster.world.call(client, put, timeout)?;
+        assert!(matches!(ended.result, Err(Error::Refused(_))), "with {timeout:?}: {ended:?}");
+
+        cluster.set_disks(&cluster.world.machines(), DiskHealth::Sound)?;
+        cluster.world.run_for(3 * SECOND)?;
+        assert!(cluster.ask_one(9, cluster.get(1))?.result.is_ok());
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_that_is_held_for_an_overdue_commit_succeeds_as_soon_as_that_comes() -> Result {
+    let (mut cluster, client) = with_an_overdue_commit(ClientKind::Smart(vec![MachineId(9)]))?;
+    let (_, followers) = cluster.members(FIRST_GROUP);
+    let put = cluster.overwrite(1);
+    let ticket = cluster.world.submit(client, put, 5 * SECOND);
+    cluster.world.run_for(1500 * MS)?;
+    cluster.set_disks(&followers, DiskHealth::Sound)?;
+    let ended = cluster.world.wait(ticket)?;
+    assert!(ended.result.is_ok() && ended.took < 1600 * MS, "{ended:?}");
     cluster.world.check_history()
 }
 

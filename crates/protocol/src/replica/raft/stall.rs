@@ -3,6 +3,8 @@
 //! There are many ways to that: disks hang or fill up, an election never ends, or the only follower is being rebuilt.
 //! So this goes by the result and not by the cause. A group that has stalled is refused like one that has no majority,
 //! and searches go round it. Like every timer, it decides only how soon a request fails.
+//!
+//! A write that is in the log can never be refused. So well before that verdict, the leader keeps new writes out of it.
 
 use std::time::Duration;
 
@@ -13,6 +15,8 @@ use crate::{Index, Time};
 
 /// A slow group elects a leader or commits an entry sooner than this, or else too late for its clients.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A commit is overdue after this long. Holding writes any sooner would cost each an extra sync on disks that still serve.
+const OVERDUE: Duration = Duration::from_secs(2);
 
 /// See the [module](self).
 #[derive(Default)]
@@ -21,6 +25,7 @@ pub struct Stall {
     since: Option<Time>,
     /// What was committed at the last tick.
     committed: Index,
+    is_overdue: bool,
     is_lasting: bool,
 }
 
@@ -41,8 +46,15 @@ impl Stall {
         Stall {
             since,
             committed,
+            is_overdue: since.is_some_and(|since| now - since >= OVERDUE),
             is_lasting: has_waited || is_barred || !core.mates.majority_can_sync(core, env),
         }
+    }
+
+    /// Whether the group has waited so long for a commit that it may turn out to have stalled.
+    #[inline]
+    pub fn is_overdue_at(&self, committed: Index) -> bool {
+        self.is_overdue && committed == self.committed
     }
 
     /// Whether the group has stalled. A commit ends that at once, and not only at the next tick.

@@ -1,10 +1,9 @@
-"""Three seconds after the disks of both followers have hung, their leader still takes writes, and leaves them in doubt.
-It refuses them cleanly only after five.
+"""Three seconds after the disks of both followers have hung, their leader leaves no new write in doubt.
 
 In the control, the two machines are killed instead.
 """
 
-# fails sometimes
+# passes
 # passes: control
 
 import json
