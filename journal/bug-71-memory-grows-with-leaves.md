@@ -102,7 +102,14 @@ A key of 15 bytes or more takes two allocations where it took one, or none up to
 The surveyor now keeps the ranges in a `RunMap`, as a machine keeps its copies, and a page of a report ends at 32 KiB and not at half a frame. A group with more than about a thousand ranges therefore takes several round trips to report.
 In `71-survey-keeps-every-range.py`, a lookup cost one machine 5.7 and 6.0 MB before, and at most 1.06 MB in six runs after. With five times the ranges it cost 31 MB before, and 8.7 MB after.
 The map itself takes under 25 bytes a range, which `a_range_takes_a_few_bytes_and_belongs_to_whoever_reported_it_last` checks. We have not found what takes the rest.
-The script allows 1 MB, so it still fails sometimes, and the survey still has no limit.
+The script allows 1 MB, so it still fails sometimes, and the survey still has no limit. That is now bug 152, and a later run took 872 KB.
+
+We considered keeping only the ranges that the copies get wrong, which are few, and built neither of the two ways.
+
+| Who compares with the copies | Why not, by reading |
+|---|---|
+| Each group's leader, which then reports less | Its copies may be newer than those of the machine that searches. That one would refuse a healthy key until it had caught up, against Rule 5 |
+| The surveyor, which answers from its copies for the rest | It would no longer know that a live group lacks a range for which its copies name that group, and [bug 68](bug-68-stale-survey.md) needs that to refuse promptly. Finding those ranges takes a pass over all the copies for each group |
 
 ## A drain took machines past their limit
 

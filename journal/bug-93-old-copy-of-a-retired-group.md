@@ -35,6 +35,7 @@ A replica is still kept if it has missed 512 terms, or 32 once later endings hav
 A roster of bounded size cannot remember every term, and without the hash the replica cannot be told from one that has another history.
 
 We did not drop such a replica merely because it is known to be an old copy. If the rest of its group went back further still, it is the last copy of the writes in between.
+The test that is expected to fail has the same history as the one which demands that the replica be kept. Remembering more terms would only move the number of elections, and a Bloom filter of all the terms would now and then drop such a last copy.
 
 ## Test
 
