@@ -208,7 +208,10 @@ impl ClusterDriver {
     }
 
     fn free_files(&mut self, now: Time) {
-        self.links.evictions(now).into_iter().for_each(|owner| self.drop_link(now, owner));
+        for owner in self.links.evictions(now) {
+            self.stir(owner.client).router.handle_evicted(now, owner.connection);
+            self.links.close(owner);
+        }
     }
 
     fn handle_events(&mut self, now: Time) {

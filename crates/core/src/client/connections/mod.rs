@@ -429,6 +429,10 @@ impl Connections {
         std::mem::take(&mut machine.awaited)
     }
 
+    pub fn forget_failures(&mut self, peer: Peer) {
+        self.machine_mut(peer).failures = 0;
+    }
+
     pub fn sent(&mut self, now: Time, peer: Peer, request: u64, deadline: Time, slot: Slot) {
         self.machine_mut(peer).pipeline.handle_sent(now, request, deadline);
         self.machine_mut(peer).awaited.insert(request, slot);

@@ -279,6 +279,15 @@ impl<T> Router<T> {
         self.announce(now, Event::Dialed(connection.peer));
     }
 
+    /// The driver has closed an idle connection, because it is short of files. Unlike one that was lost, it is made again
+    /// only when its machine is in demand.
+    pub fn handle_evicted(&mut self, now: Time, connection: ConnectionId) {
+        if self.connections.is_current(connection) {
+            self.handle_closed(now, connection);
+            self.connections.forget_failures(connection.peer);
+        }
+    }
+
     /// So many bytes have been read from the connection, and they complete no response.
     pub fn handle_part(&mut self, now: Time, connection: ConnectionId, bytes: usize) {
         self.handle_progress(now, connection, |transfer| transfer.handle_part(now, bytes));

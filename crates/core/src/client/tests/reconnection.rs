@@ -1,6 +1,7 @@
 //! One client among thousands that dial at once.
 
 use super::world::*;
+use crate::client::Router;
 
 /// Returns a client that had two connections to three machines, and has just lost both.
 fn disconnected() -> World {
@@ -48,4 +49,18 @@ fn a_machine_that_freezes_after_queueing_a_dial_fails_no_request() {
     let mut world = disconnected();
     world.handshake_queues.insert(0, 60_000);
     assert!(scan_parcels(&mut world) < 2010);
+}
+
+#[test]
+fn an_evicted_connection_is_not_made_again_for_a_rare_request() {
+    let mut world = World::new(1, 3, 1);
+    assert!(world.run(get("a")).is_ok() && world.run(get("a")).is_ok());
+    world.disconnect(2, Router::handle_evicted);
+    world.dials = 0;
+    for leader in [1, 1, 2, 2] {
+        world.leader = leader;
+        world.pass(1000);
+        assert!(world.run(get("a")).is_ok());
+    }
+    assert_eq!(world.dials, 1);
 }

@@ -178,9 +178,14 @@ impl World {
 
     pub fn kill(&mut self, machine: usize) {
         self.moods[machine] = Mood::Dead;
+        self.disconnect(machine, Router::handle_closed);
+    }
+
+    /// Closes the connection to a machine, and has `tell` say so to the router.
+    pub fn disconnect(&mut self, machine: usize, tell: fn(&mut Router<(usize, Time)>, Time, ConnectionId)) {
         for (connection, _) in self.sockets.clone().into_iter().filter(|&(_, m)| m == machine) {
             self.sockets.remove(&connection);
-            self.router.handle_closed(self.now, connection);
+            tell(&mut self.router, self.now, connection);
         }
     }
 
