@@ -15,7 +15,7 @@ use slab::Slab;
 use crate::alarm::Alarm;
 
 const ALARM: Token = Token(usize::MAX);
-const EVENTS_AT_ONCE: usize = 256;
+pub(crate) const EVENTS_AT_ONCE: usize = 256;
 const READ_BYTES: usize = 128 * 1024;
 /// A peer that leaves this much unread has stopped reading.
 const MAX_UNSENT_BYTES: usize = 512 << 20;
@@ -123,6 +123,11 @@ impl<T: Copy> Sockets<T> {
                 events.push((socket.owner, Event::Closed(error)));
             }
         }
+    }
+
+    /// Whether the last wait may have left sockets unread on which something had arrived.
+    pub fn is_behind(&self) -> bool {
+        self.ready.iter().count() == EVENTS_AT_ONCE
     }
 
     /// Sends what is queued, then waits until something arrives, or until `deadline`.

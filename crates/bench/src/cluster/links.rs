@@ -105,6 +105,11 @@ impl Links {
         self.sockets.wait(deadline, events);
     }
 
+    /// See [`Sockets::is_behind`].
+    pub fn is_behind(&self) -> bool {
+        self.sockets.is_behind()
+    }
+
     pub fn receive(&mut self, owner: Owner, frame: Bytes) -> io::Result<Option<News>> {
         let Some(link) = find(&mut self.table, owner) else { return Ok(None) };
         if !link.awaits_hello {

@@ -298,12 +298,49 @@ impl Driver for ClusterDriver {
         let now = self.time(Instant::now());
         self.handle_events(now);
         self.free_files(now);
-        self.ring_alarms(now);
+        // A router whose answer is still unread would take its machine for silent, and dial another.
+        if !self.links.is_behind() {
+            self.ring_alarms(now);
+        }
         self.poll_routers(now, completions);
     }
 
     fn disconnect(&mut self) {
         let now = self.time(Instant::now());
         self.links.owners().into_iter().for_each(|owner| self.drop_link(now, owner));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::TcpListener;
+
+    use rightlink_wire::Hello;
+
+    use super::*;
+    use crate::net::EVENTS_AT_ONCE;
+
+    #[test]
+    fn no_client_dials_another_machine_while_its_answer_is_unread() {
+        let [first, other] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = |listener: &TcpListener| listener.local_addr().unwrap().to_string();
+        let share = Share { clients: EVENTS_AT_ONCE + 10, threads: 1 };
+        let mut driver =
+            ClusterDriver::new(&[address(&first)], Duration::from_secs(60), None, share).unwrap();
+        let answer_dial = |client| {
+            driver.submit(driver.epoch, client, Ticket(client), Op::Get { key: "a".into() });
+            driver.poll_routers(Time::ZERO, &mut Vec::new());
+            driver.clients[client].router.introduce(&address(&other).into());
+            let ((mut socket, _), mut hello) = (first.accept().unwrap(), Vec::new());
+            Hello::new(Some(1)).encode_frame(&mut hello);
+            socket.write_all(&hello).unwrap();
+            socket
+        };
+        let _sockets: Vec<_> = (0..share.clients).map(answer_dial).collect();
+        // The thread has been held up for longer than a request waits for a dial.
+        driver.epoch -= Duration::from_millis(200);
+        driver.wait(Instant::now(), &mut Vec::new());
+        assert_eq!(driver.links.owners().len(), share.clients);
     }
 }
