@@ -39,6 +39,7 @@ that the work began from.
 | [short-turns](short-turns.md), [more-cores](more-cores.md) | Naps, long turns and pinning, and a design for several protocol threads in one node |
 | [machine-thread](machine-thread.md) | Messages before long work, lent rows, and what limits TLS scanners and proxies |
 | [pipelined-tail](pipelined-tail.md) | The tail at 900,000 a second: the generator, the number of shards, and cold reads |
+| [tls-scanners](tls-scanners.md) | The tail of 9,000 scanners with TLS: the generator's wake-ups, who dials, and what limits proxies on one box |
 | [reconnection](reconnection.md) | Why thousands of TLS clients that dialled at once dialled again and again |
 | [tls](tls.md), [damaged-tls-record](damaged-tls-record.md) | What TLS costs, a default that made it collapse, and a record that stopped a node |
 | [client-retries](client-retries.md) | When a client asks a second machine |
