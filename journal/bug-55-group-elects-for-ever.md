@@ -47,7 +47,7 @@ In the simulator, ten clients with timeouts of five seconds sent 200 puts a seco
 With syncs of one second, and with hangs that ended after 2.5, 3.5 and 4.5 s, all four served every put. The 410 are the writes of the first two seconds, which D20 allows for.
 The chosen design served 5% fewer at 2 s and 18% fewer at 3 s, which may be the extra sync, but is well within the spread of the seeds. `BUSY` is simpler, but served half as many at 3 s, and each one spends from a client's retry budget.
 A forwarded write is never held, since its search would end first and call it unknown. It gets `BUSY`, so that search asks again every 10 ms, as for any other busy leader. A held write is refused when the group has stalled, which is up to three seconds after it came.
-[The patch](patches/overdue-commits.patch) has the experiment and the designs that lost.
+[The patch](patches/overdue-commits.patch), which applies to `bb46d761`, has the experiment and the designs that lost.
 
 `no_write_is_left_in_doubt_once_a_commit_is_overdue_however_soon_its_sender_gives_up` covers short timeouts and forwarding. `tests/known-issues/fixed/55-first-seconds-of-a-stall.py` left its put in doubt just before the change, and passed 31 runs of 31 after it, ten of them at once on one core.
 
