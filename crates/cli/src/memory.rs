@@ -6,12 +6,16 @@
 //! The first touch of a page is slow, and in a virtual machine whose host backs memory lazily it takes
 //! several milliseconds for a huge one. A filling cache touches a new one many times a second, and every
 //! request would wait. So memory is kept once it has been had, and a thread touches what will be needed next.
+//!
+//! But evicted leaves leave gaps of their own size, and a segment or a burst of the log fits in none. Those take fresh memory,
+//! however far the cache has given way. So a process that nears its bound returns its gaps to the system.
 
 #![expect(unsafe_code, reason = "the allocator's options and madvise have no safe interface")]
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_char;
 use std::fs;
+use std::ptr::null_mut;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -20,11 +24,18 @@ use std::time::{Duration, Instant};
 use rustix::mm::{Advice, madvise};
 use rustix::param::page_size;
 use tikv_jemalloc_ctl::{epoch, raw, stats};
+use tikv_jemalloc_sys::mallctl;
 use tikv_jemallocator::Jemalloc;
 
 /// More than a node's memory grows between two looks.
 const PROBE_BYTES: usize = 16 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Once memory is no longer touched ahead, the process's size is read so many times for each look. A bulk load can take all that
+/// is left between two looks.
+const GLANCES_A_LOOK: u32 = 10;
+/// The process returns its gaps when it has grown this far beyond what was touched ahead, which is half of the way to its bound.
+/// That breaks up huge pages, so an ordinary load should not come to it.
+const PURGE_BEYOND_BYTES: usize = 28 << 20;
 /// A process that is smaller than this is far from any bound, and is spared the cost of asking its heap.
 const SURELY_FITS_BYTES: usize = 128 << 20;
 const HUGE_PAGE: usize = 2 << 20;
@@ -63,11 +74,16 @@ pub fn keep_warm(up_to_bytes: usize) {
     let _ = thread::Builder::new().name("memory".into()).spawn(move || {
         let mut gauge = Gauge::default();
         loop {
-            thread::sleep(LOOK_EVERY);
-            gauge.measure();
             if gauge.peak + PROBE_BYTES <= up_to_bytes {
                 warm_next();
+                thread::sleep(LOOK_EVERY);
+            } else {
+                for _ in 0..GLANCES_A_LOOK {
+                    purge_beyond(up_to_bytes.saturating_add(PURGE_BEYOND_BYTES));
+                    thread::sleep(LOOK_EVERY / GLANCES_A_LOOK);
+                }
             }
+            gauge.measure();
         }
     });
 }
@@ -88,12 +104,20 @@ fn resident_bytes() -> Option<usize> {
     Some(pages * page_size())
 }
 
+/// Returns all of the heap's free pages to the system, if the process holds more than `most_bytes`.
+fn purge_beyond(most_bytes: usize) {
+    if resident_bytes().is_some_and(|resident| resident > most_bytes) {
+        // SAFETY: this command neither reads nor writes a value.
+        unsafe { mallctl(c"arena.0.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+    }
+}
+
 /// The pages of the heap that hold a block.
 fn active_bytes() -> Option<usize> {
     epoch::advance().and_then(|_| stats::active::read()).ok()
 }
 
-/// Resident memory never falls, so it does not show what has been freed. The heap's own count does, but it misses the
+/// Resident memory seldom falls, so it does not show what has been freed. The heap's own count does, but it misses the
 /// gaps that are too small for a leaf. When the process has to grow, those are about all the room that it has.
 #[derive(Default)]
 struct Gauge {
@@ -156,5 +180,20 @@ mod tests {
         assert_eq!(read(1100, 900), 1000);
         assert_eq!(read(1120, 900), 1120);
         assert!(read(3000, 900) < 1300, "a passing peak does not cost the cache for good");
+    }
+
+    #[test]
+    fn gaps_that_only_leaves_would_fit_do_not_keep_a_process_past_its_bound() {
+        const WARM_BYTES: usize = 300 << 20;
+        keep_warm(WARM_BYTES);
+        let blocks = |len: usize, total: usize| (0..total / len).map(|_| vec![1u8; len]).collect::<Vec<_>>();
+        let leaves: Vec<_> = blocks(32 << 10, WARM_BYTES).into_iter().step_by(4).collect();
+        let segments = blocks(2 << 20, WARM_BYTES / 2);
+        let is_within_bound = (0..600).any(|_| {
+            thread::sleep(LOOK_EVERY);
+            resident_bytes().unwrap() <= WARM_BYTES + PURGE_BEYOND_BYTES
+        });
+        assert!(is_within_bound);
+        drop(std::hint::black_box((leaves, segments)));
     }
 }
