@@ -24,6 +24,17 @@ impl Extent {
         let offset = self.offset.next_multiple_of(SECTOR);
         Extent { offset, len: (self.end() / SECTOR * SECTOR).saturating_sub(offset) }
     }
+
+    /// Returns the sectors that have any of the extent.
+    pub fn touched_sectors(self) -> Extent {
+        let offset = self.offset / SECTOR * SECTOR;
+        Extent { offset, len: self.end().next_multiple_of(SECTOR) - offset }
+    }
+
+    pub fn intersect(self, other: Extent) -> Option<Extent> {
+        let (offset, end) = (self.offset.max(other.offset), self.end().min(other.end()));
+        (offset < end).then(|| Extent { offset, len: end - offset })
+    }
 }
 
 /// Where some bytes are, and their checksum.
@@ -61,6 +72,11 @@ impl Space {
             space.end = space.end.max(extent.end());
         }
         space
+    }
+
+    /// Returns a space of which nothing is free.
+    pub fn full() -> Space {
+        Space { end: u64::MAX, ..Space::default() }
     }
 
     pub fn end(&self) -> u64 {
@@ -117,8 +133,7 @@ impl Space {
         extent
     }
 
-    /// Returns the whole stretch of free space that `extent` has become part of.
-    pub fn free(&mut self, extent: Extent) -> Extent {
+    pub fn free(&mut self, extent: Extent) {
         let before = self.holes.range(..extent.offset).next_back();
         let offset =
             before.filter(|&(at, len)| at + len == extent.offset).map_or(extent.offset, |(&at, _)| at);
@@ -129,7 +144,28 @@ impl Space {
         } else {
             self.add_hole(offset, end - offset);
         }
-        Extent { offset, len: end - offset }
+    }
+
+    /// Returns the whole stretch of free space that has the byte at `offset`, which must be free.
+    pub fn free_around(&self, offset: u64) -> Extent {
+        if offset >= self.end {
+            return Extent { offset: self.end, len: u64::MAX - self.end };
+        }
+        let hole = self.holes.range(..=offset).next_back().map(|(&offset, &len)| Extent { offset, len });
+        hole.filter(|hole| offset < hole.end()).expect("the byte is free")
+    }
+
+    /// Takes whatever the holes have of `extent`.
+    pub fn occupy(&mut self, extent: Extent) {
+        while let Some((&offset, &len)) = self.holes.range(..extent.end()).next_back()
+            && let Some(common) = extent.intersect(Extent { offset, len })
+        {
+            self.take(offset, common);
+        }
+    }
+
+    pub fn largest_hole(&self) -> Option<Extent> {
+        self.by_len.last().map(|&(_, offset)| Extent { offset, len: self.holes[&offset] })
     }
 
     fn add_hole(&mut self, offset: u64, len: u64) {

@@ -95,6 +95,27 @@ fn space_is_used_again_and_given_back() {
     assert_holds(&open, &recovered, (6000..6100).chain(19_990..20_000));
 }
 
+/// Sealing frees pages here and there, among those of other depots.
+#[test]
+fn small_holes_are_given_back_once_new_pages_no_longer_need_them() {
+    let rig = Rig::in_memory();
+    let (open, _) = rig.open();
+    open.store(adding(0..12_000));
+    let whole = rig.bytes_besides_ballast();
+    open.store(removing((0..12_000).filter(|id| id % 8 != 0)));
+    open.store(removing(0..1));
+    assert!(rig.bytes_besides_ballast() > whole * 3 / 4, "as much may soon be written again");
+    (0..10).for_each(|_| open.store(removing(0..1)));
+    assert!(rig.bytes_besides_ballast() < whole / 3);
+
+    open.store(adding(12_000..14_000));
+    open.store(removing(0..6000));
+    (0..10).for_each(|_| open.store(removing(0..1)));
+    drop(open);
+    let (open, recovered) = rig.open();
+    assert_holds(&open, &recovered, (6000..12_000).step_by(8).chain(12_000..14_000));
+}
+
 /// The kernel counts the bytes that each thread has had fetched from a device.
 #[test]
 #[cfg(target_os = "linux")]
