@@ -31,8 +31,12 @@ use crate::state::{
 use crate::storage::{DiskRequest, StoreWrite};
 use crate::{Format, Moment, Start, Time};
 
-/// Bounds the pause that taking a checkpoint causes, when leaves are tiny or writes are scattered.
+/// A checkpoint is due once so many nodes have changed and are not gathered, as when leaves are tiny or writes are scattered.
 const CHANGED_NODES: usize = 16_384;
+/// Bounds the pause that taking a checkpoint causes. With more nodes left, it is put off for a few polls.
+const LAST_NODES: usize = 2048;
+/// In each of those polls a group may keep so many fewer unsaved.
+const NODES_A_DEFERRAL: usize = 256;
 /// A group with this many waiting to be saved is in as much of a hurry as if the checkpoint were due.
 const CROWDED: f32 = 2048.0;
 /// Those beyond this many are gathered whether or not they are quiet, and as many at once. One entry of a bulk load can make
@@ -231,6 +235,8 @@ pub struct Checkpoints {
     /// How much of its allowance the next checkpoint uses. It varies, or a group's replicas would all be slow at once.
     share: f32,
     pending: Checkpoint,
+    /// How many nodes each group may keep unsaved. It falls from [`MOST_UNSAVED`] while a checkpoint is put off.
+    most_unsaved: usize,
     /// How much of what copies have fetched a crash would lose, because its rows are pending.
     staged_bytes: usize,
     /// What is left of the replicas that were dropped.
@@ -246,6 +252,7 @@ impl Checkpoints {
             writing: false,
             share: 1.0,
             pending: Checkpoint::default(),
+            most_unsaved: MOST_UNSAVED,
             staged_bytes: 0,
             dropped,
         }
@@ -322,9 +329,10 @@ impl Checkpoints {
         let (group, progress, mut untidy) = (nodes.group(), self.progress(env), Vec::new());
         let hurry = progress.max(nodes.unsaved_count() as f32 / CROWDED).min(1.0);
         let entries = env.limits.quiet_entries as f32 * (1.0 + LEISURE * (1.0 - hurry));
-        let is_wanted = |node: &Node| node.leaf().is_some() || progress >= NEARLY_DUE;
+        let is_nearly_due = progress >= NEARLY_DUE || self.most_unsaved < MOST_UNSAVED;
+        let is_wanted = |node: &Node| node.leaf().is_some() || is_nearly_due;
         let most = (nodes.unsaved_count() / 32).clamp(QUIET_NODES_A_POLL.0, QUIET_NODES_A_POLL.1);
-        let (entries, most) = match nodes.unsaved_count().saturating_sub(MOST_UNSAVED) {
+        let (entries, most) = match nodes.unsaved_count().saturating_sub(self.most_unsaved) {
             0 => (entries as u64, most),
             excess => (0, excess.clamp(most, MOST_UNSAVED)),
         };
@@ -355,7 +363,11 @@ impl Checkpoints {
 
     /// `awaited` says that a replica can do nothing until the next checkpoint.
     pub fn is_due(&self, changed_nodes: usize, awaited: bool, env: &Env) -> bool {
-        let pressing = awaited || changed_nodes >= CHANGED_NODES || env.storage.log.room.wants_checkpoint();
+        let was_deferred = self.most_unsaved < MOST_UNSAVED;
+        let pressing = awaited
+            || was_deferred
+            || changed_nodes >= CHANGED_NODES
+            || env.storage.log.room.wants_checkpoint();
         let anything = env.storage.log.bytes_since_checkpoint() > 0
             || changed_nodes + self.pending.rows.len() > 0
             || env.storage.pages.has_released();
@@ -365,6 +377,16 @@ impl Checkpoints {
         let is_time =
             if anything { self.progress(env) >= 1.0 } else { env.now - self.last_at >= IDLE_INTERVAL };
         !self.writing && (pressing || new_roster || is_time)
+    }
+
+    /// Says whether a checkpoint that is due should wait for the next poll, which then gathers more of the `changed_nodes`.
+    pub fn defers(&mut self, changed_nodes: usize, env: &mut Env) -> bool {
+        let defers = changed_nodes > LAST_NODES && self.most_unsaved > 0;
+        if defers {
+            self.most_unsaved -= NODES_A_DEFERRAL;
+            env.wake_at(env.now);
+        }
+        defers
     }
 
     /// Returns how far the log may get ahead of the store. That much waits in memory, both now and after a restart,
@@ -411,7 +433,7 @@ impl Checkpoints {
         }
         add_groups(&mut checkpoint, env);
         (self.writing, self.last_at, self.share) = (true, env.now, 1.0 - env.rng.f32() / 4.0);
-        self.staged_bytes = 0;
+        (self.staged_bytes, self.most_unsaved) = (0, MOST_UNSAVED);
         env.counters.checkpoints += 1;
         env.moments |= Moment::CheckpointTaken;
         let covers = Some(env.storage.log.cover());

@@ -390,7 +390,9 @@ impl Replicas {
         }
         let changed_nodes = self.iter().map(|replica| replica.core().state.nodes.unsaved_count()).sum();
         self.checkpoints.note_backlog(changed_nodes, env);
-        if self.checkpoints.is_due(changed_nodes, is_awaited, env) {
+        if self.checkpoints.is_due(changed_nodes, is_awaited, env)
+            && !self.checkpoints.defers(changed_nodes, env)
+        {
             request(self.checkpoints.take(env, |checkpoint, env| {
                 self.by_group.values_mut().for_each(|replica| replica.checkpoint(checkpoint, env));
             }));
