@@ -84,6 +84,7 @@ impl Limits {
     pub fn for_shard(self, shards: usize, part: impl Fn(usize) -> usize) -> Limits {
         Limits {
             metadata_bytes: self.metadata_bytes / shards,
+            unsealed_nodes: self.unsealed_nodes / shards,
             tail_bytes: part(self.tail_bytes),
             queue_bytes: part(self.queue_bytes),
             checkpoint_bytes: part(self.checkpoint_bytes),
