@@ -31,8 +31,6 @@ use crate::state::{
 use crate::storage::{DiskRequest, StoreWrite};
 use crate::{Format, Moment, Start, Time};
 
-/// A checkpoint is due once so many nodes have changed and are not gathered, as when leaves are tiny or writes are scattered.
-const CHANGED_NODES: usize = 16_384;
 /// Bounds the pause that taking a checkpoint causes. With more nodes left, it is put off for a few polls.
 const LAST_NODES: usize = 2048;
 /// In each of those polls a group may keep so many fewer unsaved.
@@ -42,11 +40,11 @@ const CROWDED: f32 = 2048.0;
 /// Those beyond this many are gathered whether or not they are quiet, and as many at once. One entry of a bulk load can make
 /// thousands of tiny leaves.
 const MOST_UNSAVED: usize = 4096;
-/// Bounds the memory of a checkpoint, likewise.
+/// A checkpoint is due with so many rows, or with fewer if [memory is short](Checkpoints::most_rows).
 const ROWS: usize = 32_768;
-/// With so many waiting for the store, a machine takes on no more. Tiny leaves make far more rows than log.
-const BACKLOG_ROWS: usize = 4 * ROWS;
-/// Saving a row is taken to cost as much as copying this many bytes of records.
+/// With the log or the rows of so many checkpoints waiting for the store, a machine takes on no more.
+const BACKLOG_CHECKPOINTS: usize = 4;
+/// Saving a row is taken to cost as much time and memory as this many bytes of records.
 const ROW_WEIGHT_BYTES: usize = 1024;
 /// For each group and poll, so that no request waits long behind them. Between these bounds it is a 32nd of those that wait,
 /// or sealing would leave the checkpoint thousands to remove at once.
@@ -287,15 +285,15 @@ impl Checkpoints {
 
     /// Takes the next step in removing the replicas that were dropped.
     pub fn gather_dropped(&mut self, env: &mut Env) {
-        if let Some(&group) = self.dropped.keys().next().filter(|_| !self.is_full()) {
+        if let Some(&group) = self.dropped.keys().next().filter(|_| !self.is_full(env)) {
             self.remove_nodes(group, env.limits.nodes_a_step, env);
             env.wake_at(env.now);
         }
     }
 
     /// Says whether the next checkpoint has so many rows that work which can wait should add none.
-    pub fn is_full(&self) -> bool {
-        self.pending.rows.len() >= ROWS
+    pub fn is_full(&self, env: &Env) -> bool {
+        self.pending.rows.len() >= Checkpoints::most_rows(env)
     }
 
     /// Adds what has changed in a replica's copy to the next checkpoint. This must precede every checkpoint.
@@ -350,10 +348,11 @@ impl Checkpoints {
     fn progress(&self, env: &Env) -> f32 {
         let by_bytes = env.storage.log.bytes_since_checkpoint() as f32 / env.limits.checkpoint_bytes as f32;
         let by_backlog = env.storage.log.replay_bytes_since_checkpoint() as f32
-            / (Checkpoints::backlog_limit(env) / 4) as f32;
+            / (Checkpoints::backlog_limit(env) / BACKLOG_CHECKPOINTS) as f32;
         let by_log = by_bytes.max(by_backlog);
         let by_time = (env.now - self.last_at).div_duration_f32(env.limits.checkpoint_interval);
-        by_log.max(by_time).max(self.pending.rows.len() as f32 / ROWS as f32) / self.share
+        by_log.max(by_time).max(self.pending.rows.len() as f32 / Checkpoints::most_rows(env) as f32)
+            / self.share
     }
 
     /// Notes how far the store is behind, with so many nodes changed and not yet gathered.
@@ -366,7 +365,7 @@ impl Checkpoints {
         let was_deferred = self.most_unsaved < MOST_UNSAVED;
         let pressing = awaited
             || was_deferred
-            || changed_nodes >= CHANGED_NODES
+            || changed_nodes >= Checkpoints::most_rows(env) / 2
             || env.storage.log.room.wants_checkpoint();
         let anything = env.storage.log.bytes_since_checkpoint() > 0
             || changed_nodes + self.pending.rows.len() > 0
@@ -392,8 +391,17 @@ impl Checkpoints {
     /// Returns how far the log may get ahead of the store. That much waits in memory, both now and after a restart,
     /// beside the entries and buffers through which it passes.
     fn backlog_limit(env: &Env) -> usize {
+        env.limits.backlog_bytes.min(Checkpoints::backlog_room(env))
+    }
+
+    /// Returns how many rows make a checkpoint due. Tiny leaves take far more memory in rows than in the log.
+    fn most_rows(env: &Env) -> usize {
+        ROWS.min(Checkpoints::backlog_room(env) / BACKLOG_CHECKPOINTS / ROW_WEIGHT_BYTES)
+    }
+
+    fn backlog_room(env: &Env) -> usize {
         let cache = &env.storage.cache;
-        env.limits.backlog_bytes.min((cache.room() / 3).max(cache.buffer_of(LEAST_BACKLOG_BYTES)))
+        (cache.room() / 3).max(cache.buffer_of(LEAST_BACKLOG_BYTES))
     }
 
     /// A leader should give way before it has to refuse anything.
@@ -406,7 +414,7 @@ impl Checkpoints {
     pub fn is_backlog(env: &Env) -> bool {
         let limit = Checkpoints::backlog_limit(env);
         env.storage.log.replay_bytes() > limit
-            || env.storage.pages.gathered_rows > BACKLOG_ROWS
+            || env.storage.pages.gathered_rows > BACKLOG_CHECKPOINTS * Checkpoints::most_rows(env)
             || env.storage.log.unsynced_bytes() > (limit / 2).min(MAX_UNSYNCED_BYTES)
             // Pages wait for the store in memory, at the cache's expense for as long as it has any to spare.
             || (env.storage.cache.is_squeezed() && env.storage.pages.unstored_bytes() > limit)

@@ -172,7 +172,7 @@ impl Intake {
     /// Installs a part of a complete copy, or removes a part of an abandoned one, if the checkpoints keep up.
     pub fn step(&mut self, state: &mut GroupState, checkpoints: &Checkpoints, env: &mut Env) {
         let GroupState { staged, nodes, .. } = state;
-        let must_wait = checkpoints.is_full() && !staged.is_volatile();
+        let must_wait = checkpoints.is_full(env) && !staged.is_volatile();
         if staged.is_clear() || staged.progress().is_some() || must_wait {
             return;
         }
