@@ -65,6 +65,8 @@ extension! {
         70 => pub follower_reads: u64,
         /// How much of its computer's processor time a hypervisor has lately withheld.
         75 => pub steal_percent: u8,
+        /// It is short of memory, and lays out segments more slowly than they are sealed.
+        79 => pub lags_in_layouts: bool,
     }
 }
 

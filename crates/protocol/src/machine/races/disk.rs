@@ -23,6 +23,7 @@ pub struct Disk {
     /// While these are set, writes to the store, or reads of it, wait for [`Disk::resume_one`].
     pub holds_writes: bool,
     pub holds_reads: bool,
+    pub holds_background_reads: bool,
     held: VecDeque<DiskRequest>,
     /// An unusable store is kept, and has not been released.
     pub has_set_aside: bool,
@@ -80,6 +81,7 @@ impl Disk {
         match request {
             DiskRequest::Store(_) => self.holds_writes,
             DiskRequest::Read(_) | DiskRequest::ReadParts(..) | DiskRequest::Verify(_) => self.holds_reads,
+            DiskRequest::ReadInBackground(_) => self.holds_background_reads,
             _ => false,
         }
     }

@@ -14,6 +14,7 @@ mod forks;
 mod founders;
 mod incarnations;
 mod late_commands;
+mod layouts;
 mod memory;
 mod mending;
 mod page_stacks;

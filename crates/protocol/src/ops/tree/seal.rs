@@ -130,6 +130,11 @@ impl Sealer {
         self.left_before = self.left_before.filter(|_| has_room && self.may_seal(nodes, env));
     }
 
+    /// Has sealing wait until the next tick, and puts too if the group is in a hurry.
+    pub fn wait_for_follower(&mut self, nodes: &Nodes, env: &Env) {
+        (self.looks, self.is_behind) = (0, is_hurried(nodes, env));
+    }
+
     /// Whether memory is short and puts make leaves faster than they are sealed, so that puts should wait.
     pub fn is_behind(&self) -> bool {
         self.is_behind

@@ -70,6 +70,8 @@ pub enum Unread {
 pub struct Pages {
     /// How many rows the next checkpoint has so far.
     pub gathered_rows: usize,
+    /// Until this time, the machine asks its leaders to seal no segments.
+    pub layouts_lag_until: Time,
     last_id: u64,
     released: Arc<Mutex<Vec<PageId>>>,
     /// Saved and not yet durable, with their sizes in `unstored_bytes`.

@@ -2,8 +2,12 @@
 //!
 //! Each replica does this as fast as its disk allows. If writes still come faster, the leader makes those wait that
 //! would add a page to a leaf which has its fill.
+//!
+//! A segment takes nearly as much memory as its leaves did until it is laid out. So a replica that lags in this and is short of
+//! memory tells its leaders, and a bulk load then waits for it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, Level, Point, Version};
 
@@ -15,6 +19,10 @@ use crate::state::{Leaf, Node, NodeKey, Nodes, PendingLayout};
 const TIDIES_AT_ONCE: usize = 32;
 /// Laying out a segment counts as so many.
 const TIDIES_A_SEGMENT: usize = 16;
+/// A replica *lags* with so many in its queue. That is more than a leader's own pending segments come to.
+const LAGGING_UNTIDY: usize = 64;
+/// It says so only for this long after it has finished a layout, so one whose disk has stopped holds nobody up.
+const LAG_LASTS: Duration = Duration::from_millis(200);
 const MAX_UNTIDY: usize = 1 << 16;
 /// Among how many leaves one tick looks for those that are missing from the queue.
 const LOOKS_A_TICK: usize = 4096;
@@ -106,6 +114,9 @@ impl LeafCompactor {
                 nodes.rearrange(Point::At(&low), |leaf| leaf.finish_layout(pending, layout, pages));
             }
             self.untidy.push_back(low);
+            if self.untidy.len() > LAGGING_UNTIDY && env.storage.cache.is_squeezed() {
+                pages.layouts_lag_until = env.now + LAG_LASTS;
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::admin::is_far_behind;
 use crate::base::condition::Condition;
 use crate::base::dated::TimeOfDay;
 use crate::env::Env;
-use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat};
+use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat, ReplicaHeartbeatExt};
 use crate::persist::SWAMPED;
 use crate::replica::Core;
 use crate::{ClockReading, Index, MachineId, Retention, Time};
@@ -54,7 +54,10 @@ impl ReplicaHeartbeat {
             memory_full: env.storage.cache.metadata(&env.limits).is_at_limit(),
             has_tried_disk: true,
             store_full: !env.storage.log.room.store_takes(0),
-            ext: Default::default(),
+            ext: ReplicaHeartbeatExt {
+                lags_in_layouts: env.now < env.storage.pages.layouts_lag_until,
+                ..Default::default()
+            },
         }
     }
 
@@ -128,6 +131,12 @@ impl GroupPeers {
     /// Whether some mate that is in touch has a full disk.
     pub fn is_any_full(&self, env: &Env) -> bool {
         self.standings.keys().filter_map(|&mate| self.live(mate, env)).any(|mate| mate.disk_full)
+    }
+
+    /// Whether some mate with a sound disk needs a pause in sealing.
+    pub fn lags_any_in_layouts(&self, env: &Env) -> bool {
+        let mut mates = self.standings.keys().filter_map(|&mate| self.live(mate, env));
+        mates.any(|mate| mate.ext.lags_in_layouts && mate.keeps_up())
     }
 
     /// False if full disks are what keeps the group from a majority. A silent voter is no help then.
