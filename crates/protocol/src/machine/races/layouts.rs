@@ -47,3 +47,11 @@ fn it_does_not_wait_for_one_that_lays_out_nothing() {
     let backlog = backlog_of_a_follower(u32::MAX, 1 << 30);
     assert!(backlog > 2 * FEW, "{backlog} segments wait");
 }
+
+/// Expected to fail (bug 266).
+#[test]
+#[should_panic(expected = "segments wait")]
+fn known_266_few_segments_wait_on_a_follower_whose_disk_is_slow() {
+    let backlog = backlog_of_a_follower(100, 1 << 30);
+    assert!(backlog < FEW, "{backlog} segments wait");
+}
