@@ -28,6 +28,7 @@ that the work began from.
 | [leaf-size](leaf-size.md), [compression](compression.md) | What a page should hold |
 | [segments](segments.md) | Sealing cold leaves, so that they cost no memory |
 | [segments-off-the-thread](segments-off-the-thread.md) | Laying out, copying and checking segments on the disk's threads, and direct writes |
+| [after-a-bulk-load](after-a-bulk-load.md) | Memory, disk and long turns in a bulk load, and bug 266 |
 | [cost-of-an-operation](cost-of-an-operation.md) | Counting instructions, and what frames, sessions and searches cost |
 | [bulk-loading](bulk-loading.md) | Sorting an import, and batches for vacant ranges |
 | [speed-through-grpc](speed-through-grpc.md) | Larger batches from Python, and a gateway without layers |
