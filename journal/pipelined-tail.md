@@ -57,3 +57,34 @@ That was not timed by itself. One checkpoint in that profile took 7 ms.
 
 By arithmetic, the fifth minute at 900,000 has 45,000 cold reads a second, and needs about 8.4 cores. So the target needs a cheaper cold read, and no change of scheduling will meet it.
 We would try one request to the disk for all of a leaf's pages, which returns only the rows that were asked for, and cache the leaf only when it is read again. That was not built.
+
+## The second sitting
+
+This is `482eb765` or just after, with the mended generator, default settings and a planner that relieves a swamped leader sooner. Each figure is again **one run,** and no answer was wrong.
+The generator's agenda, marks and keys had been made cheaper, but it still takes 8 µs an operation at 900,000.
+
+| Thousands served: all 6 s; the last 3 | `53923e61`, offered 1,100,000 | Now, offered 1,600,000 and 2,200,000 | Times |
+|---|---|---|---|
+| 8 cores, two shards | 792; 883 | 1,298; 1,355 | 1.64; 1.53 |
+| 18 cores, three shards. The generator was still full | 763; 748 | 1,781; 1,939 | 2.33; 2.59 |
+
+The old build has served 900,000 and more in other sittings, and against that neither would meet its target of 1.6 or 2.2.
+
+| Load | p99 of each 10 s, ms |
+|---|---|
+| 900,000/s on 8 cores. The generator was 0.9 ms late | 146, 11.7, 12.4 |
+| 650,000/s with two shards, a cache of 200 MB and a scattered preload of 4 million, so that old reads are cold | 12.4, 8.9 |
+| One depot, 850,000/s on 18 cores, for 14 s | 17, 213 |
+
+The one depot had 5 to 7 ms for six seconds, and then pages began to be read. Its shard has only a third of its node's cache, which is probably why. Shards should share the cache by need.
+Inserts of 4 and 64 KiB stored 241 and 269 MB/s, which is 35 and 38% of a direct `dd`'s 698. Nothing was changed for them, and their profile on a busy machine was flat.
+
+**The second shard is paid for by scanners that connect directly.** Six threads then do what eight cores did. These runs took 6 s, with no warm-up.
+
+| 9,000 scanners on 8 cores: medians; p99, ms | One shard | Two |
+|---|---|---|
+| 100,000/s | 1.5, 2.1; 6.0 | 2.0, 2.8; 193, with the generator 161 ms late |
+| 130,000/s with TLS | 2.6, 3.5; 23 | 2.5, 3.6; 76 |
+| 170,000/s with TLS | 3.2, 4.4; 115 | 8.8, 7.0; **1,475** |
+
+None failed. We chose two, since neither number meets the target with TLS, and two serve a quarter more at the pipelined peak and halve that load's settled tail. An I/O thread for each shard that has a crowd might give both, and was not tried.
