@@ -109,7 +109,7 @@ The 16 MiB of large values that wait with leaders are still for each shard.
 
 ## The default
 
-`init` gives one shard for every two cores of a node's share of its host, [rounded up](pipelined-tail.md). In the sittings above it gave three for every four, which is 2 and 4. On 8 cores, three shards lost 12% against two, since the logs' threads need cores too.
+`init` gives one shard for every two cores of a node's share of its host. In the sittings above it gave three for every four, which is 2 and 4. On 8 cores, three shards lost 12% against two, since the logs' threads need cores too.
 Each needs 256 MiB of the cache, so the small nodes of tests keep one. A cluster gets at most 32 in all, so 17 nodes or more have one each. That bound is reasoned and not measured: the busiest depot limits a cluster to about six times what one group serves.
 
 The repository's tests set `RIGHTLINK_SHARDS=1`, so that they do not depend on the computer's cores.

@@ -8,7 +8,7 @@ One depot at 850,000 on 18 cores had 457, 30 and 9.5 ms. We suspected the schedu
 | Cause | How it showed | Outcome |
 |---|---|---|
 | **The generator** dealt 14 clients to 12 threads at 900,000, and to 11 at 850,000. At 8 µs an operation, a thread with two clients is full | It was up to 1.2 s late while the requests that it had sent took under 10 ms | Mended. Earlier tails of 14 clients between 750,000 and 1,040,000 a second are partly the generator's |
-| **One protocol thread a node** serves 1,080,000 a second at most, so 900,000 leaves no time to catch up after any delay | A settled p99 of 13 to 27 ms, against 6 with two shards | The default is now rounded up, which gives these nodes two |
+| **One protocol thread a node** serves 1,080,000 a second at most, so 900,000 leaves no time to catch up after any delay | A settled p99 of 13 to 27 ms, against 6 with two shards | Open |
 | **Old keys leave the cache.** A tenth of the reads ask for a key of any age | The p99 follows the readers' CPU, from the 45th second on | Open |
 | **The first placement.** A preload of a million is too small to be scattered, and leaves half the load's requests in one group | The first two seconds | Open |
 

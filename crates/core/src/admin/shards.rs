@@ -29,8 +29,7 @@ impl ShardOffer {
         founders.iter().for_each(|(founder, _)| *nodes_on.entry(host_of(&founder.address)).or_default() += 1);
         let affordable =
             founders.iter().filter(|(_, offer)| offer.wanted.is_none()).map(|(founder, offer)| {
-                let cores = f64::from(offer.cores) / nodes_on[&host_of(&founder.address)] as f64;
-                let by_cores = (cores.round() as usize).div_ceil(2);
+                let by_cores = offer.cores as usize / 2 / nodes_on[&host_of(&founder.address)];
                 by_cores.min((offer.cache_mb / CACHE_MB_A_SHARD) as usize)
             });
         let usual = affordable.fold(MOST_SHARDS_IN_ALL / founders.len().max(1), usize::min);
@@ -56,8 +55,7 @@ mod tests {
     #[test]
     fn only_few_nodes_with_cores_and_memory_to_spare_get_several_shards_unasked() {
         let offer = |cores, cache_mb| move |_| ShardOffer { wanted: None, cores, cache_mb };
-        assert_eq!(shards(1, 3, offer(8, 1024)), [2; 3]);
-        assert_eq!(shards(1, 3, offer(7, 1024)), [1; 3]);
+        assert_eq!(shards(1, 3, offer(8, 1024)), [1; 3]);
         assert_eq!(shards(1, 3, offer(18, 1024)), [3; 3]);
         assert_eq!(shards(3, 3, offer(8, 1024)), [4; 3]);
         assert_eq!(shards(3, 3, offer(32, 64)), [1; 3]);
