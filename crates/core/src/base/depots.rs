@@ -10,7 +10,7 @@ use rightlink_wire::Write;
 use serde::{Deserialize, Serialize};
 
 /// A scan's key has a depot and a time, and then its parcel.
-pub const DEPOT_BYTES: usize = size_of::<u32>();
+const DEPOT_BYTES: usize = size_of::<u32>();
 const SCAN_BYTES: usize = DEPOT_BYTES + size_of::<u64>();
 /// In microseconds, this is in the year 2112. One random key in 4,096 seems to have an earlier time.
 const END_OF_TIMES: u64 = 1 << 52;

@@ -9,7 +9,6 @@
 //! | Node with several shards | A little for the products of their work | Busy leads are on different nodes, which share nothing |
 //! | Host | A little for the square of its machines' work | Busy groups are on different hosts |
 //! | Group | The square of its rate | A busy leader's load falls on two successors when its zone is lost |
-//! | Group | The square of what its dormant edges would have at the mean rate | Depots that wake at once do not swamp one leader |
 //! | Group with edges | A constant | Batches are large |
 //! | Pair of nodes | The square of its excess share of the edges, and of their requests | Two failures stop few depots |
 //! | Group that lacks a member | Its edges and their rate | One more failure stops none |
@@ -23,7 +22,6 @@ use rightlink_tree::GroupId;
 
 use super::{Reports, Totals};
 use crate::MachineId;
-use crate::base::depots::DEPOT_BYTES;
 use crate::cluster::load::Fullness;
 use crate::message::load::{Demand, Load, SpotDemand};
 use crate::roster::REPLICAS;
@@ -40,7 +38,6 @@ const FOLLOWER_WORK: f64 = 0.3;
 const NODE_COST: f64 = 0.2;
 const HOST_COST: f64 = 0.2;
 const FAILOVER_COST: f64 = 0.5;
-const DORMANT_COST: f64 = 0.5;
 /// With this cost, a group is divided at about 1.7 units.
 const GROUP_COST: f64 = 1.5;
 /// With about this many batch rates for each machine, the load needs them all.
@@ -78,8 +75,6 @@ pub struct Share {
     /// The part of the rate that arrives at edges, and the number of those.
     pub edge_rate: f64,
     pub edges: f64,
-    /// How many of them are the ends of depots that have no requests at present.
-    pub dormant: f64,
 }
 
 impl Share {
@@ -93,9 +88,7 @@ impl Share {
         demand.spots.iter().map(move |spot| {
             let rate = f64::from(spot.rate / unit * if spot.is_edge { with_trail } else { 1.0 });
             let edges = f64::from(spot.is_edge);
-            let ends_depot = spot.high.key().is_none_or(|high| high.len() <= DEPOT_BYTES);
-            let dormant = edges * f64::from(ends_depot && spot.rate <= 0.0);
-            (spot, Share { rate, edge_rate: rate * edges, edges, dormant })
+            (spot, Share { rate, edge_rate: rate * edges, edges })
         })
     }
 }
@@ -103,13 +96,8 @@ impl Share {
 impl Add for Share {
     type Output = Share;
 
-    fn add(self, Share { rate, edge_rate, edges, dormant }: Share) -> Share {
-        Share {
-            rate: self.rate + rate,
-            edge_rate: self.edge_rate + edge_rate,
-            edges: self.edges + edges,
-            dormant: self.dormant + dormant,
-        }
+    fn add(self, Share { rate, edge_rate, edges }: Share) -> Share {
+        Share { rate: self.rate + rate, edge_rate: self.edge_rate + edge_rate, edges: self.edges + edges }
     }
 }
 
@@ -117,12 +105,7 @@ impl Mul<f64> for Share {
     type Output = Share;
 
     fn mul(self, by: f64) -> Share {
-        Share {
-            rate: self.rate * by,
-            edge_rate: self.edge_rate * by,
-            edges: self.edges * by,
-            dormant: self.dormant * by,
-        }
+        Share { rate: self.rate * by, edge_rate: self.edge_rate * by, edges: self.edges * by }
     }
 }
 
@@ -268,7 +251,7 @@ impl<'a> Layout<'a> {
             nodes: vec![0.0; nodes.len()],
             hosts: vec![0.0; hosts.len()],
             pairs: vec![Share::default(); pairs.len()],
-            whole: Share { rate: edge_rate, edge_rate, edges: peak.edges.max(1) as f64, dormant: 0.0 },
+            whole: Share { rate: edge_rate, edge_rate, edges: peak.edges.max(1) as f64 },
             free_share: GREATEST_SHARE
                 .min(NODES_PER_SHARE / roster.node_count() as f64)
                 .max(unavoidable_share(&groups, pairs.len())),
@@ -299,8 +282,6 @@ impl<'a> Layout<'a> {
             rise += machine.slowness * own + NODE_COST * (grow_square(&mut nodes[machine.node], work) - own);
             rise += HOST_COST * grow_square(&mut hosts[machine.host], work);
         }
-        let mean_rate = whole.edge_rate / whole.edges;
-        rise += DORMANT_COST * mean_rate.powi(2) * grow_square(&mut { group.share.dormant }, share.dormant);
         let excess = |part: f64, whole: f64| (part / whole - *free_share).max(0.0).powi(2);
         let risk = |pair: Share| excess(pair.edges, whole.edges) + excess(pair.edge_rate, whole.edge_rate);
         let mut harm =

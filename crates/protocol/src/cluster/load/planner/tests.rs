@@ -251,23 +251,6 @@ fn a_tenfold_step_takes_at_most_one_plan_and_noise_then_moves_next_to_nothing() 
 }
 
 #[test]
-fn dormant_depots_are_spread_before_they_wake() {
-    let mut cluster = Cluster::new(3, 600_000.0).settled();
-    let dormant = |depot: u32| SpotDemand {
-        high: High::from_bound(Some(&depot.to_be_bytes())),
-        rate: 0.0,
-        is_edge: true,
-        may_move: true,
-    };
-    cluster.group(FIRST_GROUP).edges.extend((300..450).map(dormant));
-    cluster.settle();
-    for (_, group) in cluster.active() {
-        let count = group.edges.iter().filter(|edge| edge.rate == 0.0).count();
-        assert!(count < 50, "one group has {count}");
-    }
-}
-
-#[test]
 fn a_leader_with_a_backlog_is_taken_to_hide_more_the_further_it_is_above_the_others() {
     let mut cluster = Cluster::new(3, 600_000.0).settled();
     let groups: Vec<GroupId> = cluster.groups.keys().copied().collect();
