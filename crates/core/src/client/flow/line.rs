@@ -21,7 +21,7 @@ pub struct Line<W> {
     waiting: Numbered<Waiting<W>>,
     len: usize,
     latest_deadline: Time,
-    /// The deadlines and numbers of those that expire sooner than one ahead of them. They may have left since.
+    /// The deadlines and numbers of those that expire sooner than one ahead of them. All but the first may have left since.
     hasty: BinaryHeap<Reverse<(Time, u64)>>,
 }
 
@@ -37,7 +37,16 @@ impl<W> Line<W> {
     }
 
     pub fn oldest(&self) -> Option<&Waiting<W>> {
-        Some(self.waiting.first()?.1)
+        Some(self.first_arrival()?.1)
+    }
+
+    /// An operation whose route has changed comes from another queue, and joins the end of this one. It keeps its place in time, or
+    /// it would wait twice as long as the others, and its expiry would have them shed.
+    fn first_arrival(&self) -> Option<(u64, &Waiting<W>)> {
+        let head = self.waiting.first()?;
+        let hasty =
+            self.hasty.peek().and_then(|&Reverse((_, number))| Some((number, self.waiting.get(number)?)));
+        Some(hasty.filter(|(_, hasty)| hasty.arrived + DISORDER < head.1.arrived).unwrap_or(head))
     }
 
     pub fn newest(&self) -> Option<&Waiting<W>> {
@@ -54,7 +63,7 @@ impl<W> Line<W> {
     }
 
     pub fn take_oldest(&mut self) -> Option<Waiting<W>> {
-        self.take_if(self.waiting.first()?.0, |_| true)
+        self.take_if(self.first_arrival()?.0, |_| true)
     }
 
     pub fn take_newest(&mut self) -> Option<Waiting<W>> {
@@ -81,7 +90,22 @@ impl<W> Line<W> {
     fn take_if(&mut self, number: u64, test: impl FnOnce(&Waiting<W>) -> bool) -> Option<Waiting<W>> {
         let taken = test(self.waiting.get(number)?).then(|| self.waiting.take(number))?;
         self.len -= 1;
+        while let Some(&Reverse((deadline, number))) = self.hasty.peek()
+            && self.waiting.get(number).is_none_or(|waiting| waiting.deadline != deadline)
+        {
+            self.hasty.pop();
+        }
         self.waiting.trim();
         taken
     }
+}
+
+#[test]
+fn an_operation_that_has_waited_in_another_queue_does_not_wait_again() {
+    let (mut line, at) = (Line::default(), |millis| Time::ZERO + Duration::from_millis(millis));
+    for (arrived, timeout) in [(100, 5000), (200, 5000), (300, 5000), (150, 5000), (50, 5000), (400, 4800)] {
+        line.push(Waiting { arrived: at(arrived), deadline: at(arrived + timeout), operation: arrived });
+    }
+    let order: Vec<_> = std::iter::from_fn(|| Some(line.take_oldest()?.operation)).collect();
+    assert_eq!(order, [50, 100, 150, 200, 300, 400]);
 }
