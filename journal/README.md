@@ -68,6 +68,7 @@ that the work began from.
 | [one-judge](one-judge.md) | A busy machine is not a slow one, and only the failure detector times silence |
 | [one-planner](one-planner.md) | One cost and one planner in place of eight reasons to move an edge |
 | [sudden-load](sudden-load.md) | Handoffs that held each other up, a quicker first plan, smaller first windows, and a trial of stripes |
+| [at-the-limit](at-the-limit.md) | The first seconds of an overload, no optional moves under strain, a busy depot that keeps its followers, and the price of steal time |
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |
 | [continued backups](continued-backups.md) | Links from the change feed, points in time, S3, shares and pruning |

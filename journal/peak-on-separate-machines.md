@@ -95,4 +95,4 @@ All 94.8 million keys that the first two had written were read back. `check` too
   The third load had 24 such spans of 360, and eight requests in flight rode them out.
 
 So the aim of no failure and no stall over a second is missed, and the share is worse than [the earlier 0.012%](three-hundred-nodes.md). Those hosts had 6 processors stolen in all, and these had 38.
-**The cost of steal time has a price:** 26 handoffs a second, where the earlier run had 5. We did not run this size without it, so not all of that need be its own. A slower average, or a least stay, should be tried.
+**The cost of steal time has a price:** 26 handoffs a second, where the earlier run had 5. We did not run this size without it, so not all of that need be its own. [A later analysis](at-the-limit.md#steal-time) put its part at about 8.

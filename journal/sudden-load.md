@@ -109,7 +109,7 @@ In 76002095 a leader with a hung store refused a put while a follower seems to h
 ## Tests
 
 `many_runs_for_one_receiver_…` stalls for 208 ms without the turns. In `a_flood_that_follows_other_work_…` one machine still has every write after a second, without the first two changes to the samples.
-`overload_does_not_feed_itself_on_slow_cores` passes with 10 of the seeds 0 to 11. With 3 and 5, up to 25 handoffs fall into the start of the overload, and the goodput is then 76 and 82% of the peak. That is open.
+`overload_does_not_feed_itself_on_slow_cores` passes with 10 of the seeds 0 to 11. With 3 and 5, up to 25 handoffs fall into the start of the overload, and the goodput is then 76 and 82% of the peak. That has [since been mended](at-the-limit.md#moves-just-before-an-overload).
 
 ## Replaced tests
 
