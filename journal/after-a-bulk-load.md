@@ -72,12 +72,17 @@ That is fewer cores than threads, so the turns include waits for one. Those buil
 | Longest turn in ms: the load; a restart; `check`; a refill; a range delete | **412; 57;** 42; 29; 12 | 28 in the load | |
 | A cold lookup, from the device | | | 12.3 KB in 1.7 reads |
 
-That is a mean, and some directories were in the system's cache. A key that came late still takes a third read.
+The lookup's figure is a mean, and some directories were in the system's cache. A key that came late still takes a third read.
+
+With all the changes, one crowded node took the 18.9 million records in 362 s, and peaked at **483 MiB**. It answered 1.1 s after a `kill -9`, with 172 MiB, and `check` took 3.3 s.
+Its longest turns were **374 ms** in the load and **111** in the restart, while the machine's load passed 200, and then 25 in `check` and 11 in a range delete. We did not run three such nodes again at that size.
 
 **Sent again.** `tools/measure-repair` now has a refill with no fault to compare with, which sent 1,552 and 1,553 MB. Killing the receiver added 35 and 8 MB, pausing it 16, and killing a source 3.
 
 **The soak.** `tools/soak --minutes 21 --leaf-records 2 --rate 5000 --cache-mb 32 --kill-every 90`, crowded and with files in memory, made 20 turnovers. From the second minute on, samples a minute apart had 107 to 130 MB of memory,
 90 to 115 MB of disk and at most 1,036 open files. The tree was sound, but 3.5% of the requests failed, nearly all unsent.
+With `--rate 2000 --clients 200`, memory stayed within 67 to 76 MB and open files within 234. The disk reached 67 MB by the seventh minute and ended at 69. **2,308 requests failed unsent, all in the first 30 s,** before any kill or expiry, and none in the 20 turnovers.
+The nodes' threads waited for a core three to four times as long as they ran. We take that for the cause, and still have no soak on an idle machine to show it.
 
 ## What went wrong, and what is left
 
