@@ -8,7 +8,7 @@ One depot at 850,000 on 18 cores had 457, 30 and 9.5 ms. We suspected the schedu
 | Cause | How it showed | Outcome |
 |---|---|---|
 | **The generator** dealt 14 clients to 12 threads at 900,000, and to 11 at 850,000. At 8 µs an operation, a thread with two clients is full | It was up to 1.2 s late while the requests that it had sent took under 10 ms | Mended. Earlier tails of 14 clients between 750,000 and 1,040,000 a second are partly the generator's |
-| **One protocol thread a node** serves 1,080,000 a second at most, so 900,000 leaves no time to catch up after any delay | A settled p99 of 13 to 27 ms, against 6 with two shards | Open |
+| **One protocol thread a node** serves 1,080,000 a second at most, so 900,000 leaves no time to catch up after any delay | A settled p99 of 13 to 27 ms, against 6 with two shards | `--shards 2` helps, but is not the default, for the reason at the end |
 | **Old keys leave the cache.** A tenth of the reads ask for a key of any age | The p99 follows the readers' CPU, from the 45th second on | Open |
 | **The first placement.** A preload of a million is too small to be scattered, and leaves half the load's requests in one group | The first two seconds | Open |
 
@@ -87,4 +87,5 @@ Inserts of 4 and 64 KiB stored 241 and 269 MB/s, which is 35 and 38% of a direct
 | 130,000/s with TLS | 2.6, 3.5; 23 | 2.5, 3.6; 76 |
 | 170,000/s with TLS | 3.2, 4.4; 115 | 8.8, 7.0; **1,475** |
 
-None failed. We chose two, since neither number meets the target with TLS, and two serve a quarter more at the pipelined peak and halve that load's settled tail. An I/O thread for each shard that has a crowd might give both, and was not tried.
+None failed. We first chose two, by rounding the default up (`482eb765`), since neither number meets the target with TLS, and two serve a quarter more at the pipelined peak and halve that load's settled tail.
+We then went back to one. With two, 170,000 a second from scanners is worse than in the release, and in [another sitting](tls-scanners.md) requests failed. Scanners are the real traffic, so the peak may not be bought with them. An I/O thread for each shard that has a crowd might give both, and was not tried.
