@@ -1,6 +1,8 @@
 //! A group that can commit nothing stops its own range and no other, however it came to that and however often it is
 //! asked.
 
+mod receipts;
+
 use std::time::Duration;
 
 use bytes::Bytes;

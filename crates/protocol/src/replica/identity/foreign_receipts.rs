@@ -20,6 +20,8 @@ use crate::{Time, codec};
 
 /// How long requests wait for another group's answer.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// The wait begins again whenever keys arrive, and others' questions can take all the places. So no request waits longer than this.
+pub const LONGEST_CHECK: Duration = PATIENCE.saturating_mul(2);
 /// A question that has had no answer is repeated after this long, by when its search has ended. Nothing waits for the repeat.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
 /// How many histories of other groups a replica keeps track of.
@@ -71,9 +73,18 @@ impl Core {
     /// Answers [`Ask::CheckReceipt`] for a receipt that this confirmed leader has, with the last index that is as good.
     /// Nothing of the present term can have been lost.
     pub(crate) fn vouch_for(&self, receipt: &Receipt) -> Outcome {
-        let is_present = self.consensus.applied_prefix().receipt(receipt.group, 0).hash == receipt.hash;
-        let kept_up_to = if is_present && self.is_current() { u64::MAX } else { receipt.index };
+        let kept_up_to = if self.leads_term_of(receipt) { u64::MAX } else { receipt.index };
         Outcome::Admin(codec::encode(&kept_up_to).into())
+    }
+
+    /// Whether another group asks about a receipt of the present term. If that was invented, its entry may be yet to come.
+    /// The asker would remember a refusal, and turn away those who are given that receipt later.
+    pub(crate) fn is_asked_about_own_term(&self, ask: &Ask) -> bool {
+        matches!(ask, Ask::CheckReceipt(receipt) if self.leads_term_of(receipt))
+    }
+
+    fn leads_term_of(&self, receipt: &Receipt) -> bool {
+        self.is_current() && self.consensus.applied_prefix().signature() == Prefix::of(receipt).signature()
     }
 }
 
