@@ -58,6 +58,7 @@ that the work began from.
 | [fork](fork.md) | Why a recovery needs a quorum, and how fewer survivors make a new cluster |
 | [reading-of-identity](reading-of-identity.md) | What an independent reading of quorums, forks, receipts and the upgrade found, and what it could not break |
 | [reading-of-shards](reading-of-shards.md) | What a reading of shards, layouts, quiescence and the audit trail suspects, and what held |
+| [reading-of-the-last-changes](reading-of-the-last-changes.md) | What a reading of page space, copies, receipts of other groups, held writes and the generator found, and what held |
 | [restart-quorums](restart-quorums.md) | Why a restart needs a majority of the machines, and no longer all |
 | [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
 | [two-proofs](two-proofs.md) | Deleting tokens, a `vouch` that covers only a reboot, and claims that tie |

@@ -957,3 +957,25 @@ A reader who wrote none of them compared each with its old form, up to `c4fff81e
 | Python's recovery | As strict. It still demands every group, and asks `status` how many there are |
 | `the_entries_of_a_busy_cluster_count_as_load_and_are_spread` | Weaker in one way. It bounded each machine's whole load, and now bounds only its share of the index's keys, to under half. That is what its name says |
 | The incident of two lost disks, with several shards (seed 8554) | Slightly weaker. The test now saves the unsalvaged replicas that the node's other shards bring back, as an operator would have to |
+
+## The changes since `e06e3247`
+
+A reader who wrote none of them compared each with its old form. No seed was removed, and no limit on time or throughput was loosened.
+
+| Test or judge | Verdict |
+|---|---|
+| The seeds' judge of `status` | Stricter. The machine that reports an overload must be a member of the key's group |
+| The probe's excuse for an overrun disk | Stricter. The followers count only while the leader's disk is slow or hung |
+| The judge of the audit trail (seed 98300703) | Slightly weaker, and rightly so. It goes by the fewest nodes that were present while the act waited, since it cannot see when that began |
+| The probe of a split (seed 98301105) | Slightly weaker. With a tiny queue its puts come in waves, so it no longer overloads the leader. Every put must still succeed |
+| The simulated damage of a segment without records | As strict. The simulator used to divide by zero |
+| `a_copy_ends_although_it_has_seen_more…` | Stricter. The copy may not be given up |
+| `overload_does_not_feed_itself_on_slow_cores` | Stricter. Two more seeds meet the same limits |
+| `a_surge_on_many_groups_begins_with_small_windows`, and the default number of shards | As strict, for the new sizes |
+| The test that a departed client's reply reaches nobody else | Stricter. The serial number now comes round |
+| The script of bug 5 | Stricter. Its old case must now pass, and a narrower one is expected to fail |
+| The test of bug 55 | Stricter. It must now pass. It allows writes of the first two seconds to be left in doubt, as it did |
+| The process tests that count groups, seats and folders | As strict with one shard, and many now run with three too |
+| The four process tests or helpers that say `--shards 1` | As strict, since they always ran with one. Nothing tests those cases with several |
+| The tests that moved to the common rig, or to `Request::new` | As strict |
+| `known_266_…` | New. It expects a panic with the words of its last assertion, so a load that stops does not pass for the known fault |
