@@ -16,11 +16,13 @@ use rightlink_wire::host_of;
 
 /// A box with no more machines than this for each core is left to the kernel.
 const UNCROWDED: usize = 4;
-/// For each machine to a core beyond those: 9 ms for 1,000 on 32 cores.
+/// For each machine to a core beyond those.
 const BEAT_A_MACHINE: Duration = Duration::from_micros(350);
 /// The least for a machine whose sockets are with I/O threads.
 const BUSY_BEAT: Duration = Duration::from_micros(600);
-const LONGEST_BEAT: Duration = Duration::from_millis(20);
+/// A request waits for about four beats, and a scanner sends its next one only then. However many machines there are, only a
+/// few dozen are busy enough to keep a beat.
+const LONGEST_BEAT: Duration = Duration::from_millis(3);
 /// Rationing removes its own cause, so it must outlast it.
 const LASTS: Duration = Duration::from_secs(20);
 
@@ -88,6 +90,6 @@ mod tests {
     #[test]
     fn only_a_crowded_box_has_a_beat() {
         assert_eq!([beat(1, 1), beat(9, 2), beat(100, 32)], [Duration::ZERO; 3]);
-        assert_eq!([beat(1000, 32), beat(1000, 2)].map(|beat| beat.as_millis()), [9, 20]);
+        assert_eq!([beat(300, 32), beat(1000, 2)].map(|beat| beat.as_millis()), [1, 3]);
     }
 }
