@@ -165,6 +165,9 @@ impl Member {
         }
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();
+        let mut ration = Ration::new(epoch, cores);
+        ration.follow_roster(machine.roster(), id);
+        machine.handle_crowding(ration.is_crowded());
         let lonely_at =
             (machine.roster().node_count() > 1 && host.shard == 0).then_some(epoch + LONELY_AFTER);
         let dialler = node.guard().map(|guard| Dialler::start(guard, driver.clone())).transpose();
@@ -195,7 +198,7 @@ impl Member {
             shard: host.shard,
             memory_readings: 0,
             queue_timer: QueueTimer::default(),
-            ration: Ration::new(epoch, cores),
+            ration,
             is_behind: false,
             revocations,
             seeds: None,

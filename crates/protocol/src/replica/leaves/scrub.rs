@@ -1,5 +1,7 @@
 //! Reading pages that nobody is asking for, so that damage is found while other replicas are still sound.
 
+use std::time::Duration;
+
 use rightlink_tree::{Fences, High, Key, Level};
 
 use super::repair::{MEND_BYTES_A_TICK, MENDS_A_TICK};
@@ -36,6 +38,11 @@ pub struct Scrub {
     is_hurried: bool,
 }
 
+fn shortest_rest(env: &mut Env) -> Duration {
+    let usual = env.limits.shortest_scrub_rest;
+    if env.is_crowded { usual + usual.mul_f32((CROWDED_REST_FACTOR - 1.0) * env.rng.f32()) } else { usual }
+}
+
 impl Scrub {
     pub fn alarm(&mut self) {
         self.is_alarmed = true;
@@ -45,6 +52,8 @@ impl Scrub {
     pub fn tick(&mut self, core: &Core, env: &mut Env) -> Option<Fences> {
         if self.began.is_some() {
             env.hasten_background_work();
+        } else if env.is_crowded && self.rest_until == Time::ZERO {
+            self.rest_until = env.now + shortest_rest(env);
         }
         // Clients' reads queue behind these, so a slow disk sets the pace.
         if self.reading.as_ref().is_some_and(|(_, last)| env.storage.pages.is_still(Unread::Reading(*last))) {
@@ -86,11 +95,7 @@ impl Scrub {
                 keys.high = High::Key(self.next.clone());
             }
             None => {
-                let mut shortest = env.limits.shortest_scrub_rest;
-                if env.is_crowded {
-                    shortest += shortest.mul_f32((CROWDED_REST_FACTOR - 1.0) * env.rng.f32());
-                }
-                let rest_until = env.now + ((env.now - began) * REST_FACTOR).max(shortest);
+                let rest_until = env.now + ((env.now - began) * REST_FACTOR).max(shortest_rest(env));
                 *self = Scrub { rest_until, is_alarmed: self.is_alarmed, ..Scrub::default() };
             }
         }
