@@ -96,7 +96,7 @@ that the work began from.
 | [failover](failover.md), [unkind-traffic](unkind-traffic.md) | What a failure costs, and traffic that is less kind than the standard |
 | [scouts](scouts.md) | Why a kill near the peak cost more than a freeze, and what a client forwards meanwhile |
 | [quiescence](quiescence.md) | A quarter of the heartbeats for idle machines, by a clock that runs slowly |
-| [crowded-box](crowded-box.md) | Growth, drains and 1,000 nodes under load, which missed their targets |
+| [crowded-box](crowded-box.md) | Growth, drains and 1,000 nodes under load: idle machines took the cores from busy ones (bug 202) |
 | [probing](probing.md) | Why overload no longer feeds itself through retries and elections |
 | [proxy](proxy.md) | A proxy for each depot: what it saves, what it costs, and what it is trusted with |
 | [back-pressure](back-pressure.md) | Refusing an overload in the client, with batches kept whole |
