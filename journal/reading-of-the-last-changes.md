@@ -2,11 +2,11 @@
 
 A reader who wrote none of them read the changes to the source, and looked for lost data and wrong answers first, then for races between
 threads, panics and unbounded memory. No loss and no wrong value was found. Two faults in the checking of other groups' receipts were
-shown in the simulator and mended. Everything else below rests on reading alone.
+shown in the simulator and mended, as was one in the client's queue. Everything else below rests on reading alone.
 
 ## Shown and mended
 
-The tests are in [`dead_ranges/receipts.rs`](../crates/sim/tests/sim/dead_ranges/receipts.rs). Both faults are of one class: a replica
+The tests of the first two are in [`dead_ranges/receipts.rs`](../crates/sim/tests/sim/dead_ranges/receipts.rs). They are of one class: a replica
 shares what it learns from one caller's receipt with all its callers.
 
 **Bug 300. One false receipt had sound callers refused as `rolled back`.** A caller presents group A's present hash to group B, with an index that A has yet
@@ -21,6 +21,9 @@ receipt of a live group then waited for a second and was refused as busy. No req
 or one that has waited as long for an election, is served unchecked, as it is when the former group is silent.
 
 The same bound covers a wait that begins again with every arrival of keys. The test of that passed without the mend too, so it shows no fault.
+
+**A queued request could outlast its timeout.** Once an operation from another queue kept its place in time, the queue's next expiry went by that one, and
+overlooked the head. A head with a timeout of 100 ms could then wait for 5 s, if nothing else woke the client. The expiry goes by the head again.
 
 ## What held
 

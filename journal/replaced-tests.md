@@ -971,7 +971,7 @@ A reader who wrote none of them compared each with its old form. No seed was rem
 | The simulated damage of a segment without records | As strict. The simulator used to divide by zero |
 | `a_copy_ends_although_it_has_seen_more…` | Stricter. The copy may not be given up |
 | `overload_does_not_feed_itself_on_slow_cores` | Stricter. Two more seeds meet the same limits |
-| `a_surge_on_many_groups_begins_with_small_windows`, and the default number of shards | As strict, for the new sizes |
+| `a_surge_on_many_groups_begins_with_small_windows` | As strict, for the new sizes |
 | The test that a departed client's reply reaches nobody else | Stricter. The serial number now comes round |
 | The script of bug 5 | Stricter. Its old case must now pass, and a narrower one is expected to fail |
 | The test of bug 55 | Stricter. It must now pass. It allows writes of the first two seconds to be left in doubt, as it did |
@@ -979,3 +979,4 @@ A reader who wrote none of them compared each with its old form. No seed was rem
 | The four process tests or helpers that say `--shards 1` | As strict, since they always ran with one. Nothing tests those cases with several |
 | The tests that moved to the common rig, or to `Request::new` | As strict |
 | `known_266_…` | New. It expects a panic with the words of its last assertion, so a load that stops does not pass for the known fault |
+| The planner's test of dormant depots | Removed together with its mechanism, both of which were newer than `e06e3247` |

@@ -84,7 +84,7 @@ impl<W> Line<W> {
     /// Returns a time before which nothing expires.
     pub fn next_expiry(&self) -> Time {
         let hasty = self.hasty.peek().map_or(Time::NEVER, |first| first.0.0);
-        self.oldest().map_or(Time::NEVER, |oldest| oldest.deadline.min(hasty))
+        self.waiting.first().map_or(Time::NEVER, |(_, head)| head.deadline.min(hasty))
     }
 
     fn take_if(&mut self, number: u64, test: impl FnOnce(&Waiting<W>) -> bool) -> Option<Waiting<W>> {
@@ -108,4 +108,13 @@ fn an_operation_that_has_waited_in_another_queue_does_not_wait_again() {
     }
     let order: Vec<_> = std::iter::from_fn(|| Some(line.take_oldest()?.operation)).collect();
     assert_eq!(order, [50, 100, 150, 200, 300, 400]);
+}
+
+#[test]
+fn the_head_expires_in_time_although_an_older_operation_has_joined() {
+    let (mut line, at) = (Line::default(), |millis| Time::ZERO + Duration::from_millis(millis));
+    for (arrived, timeout) in [(100, 100), (150, 5000), (50, 5000)] {
+        line.push(Waiting { arrived: at(arrived), deadline: at(arrived + timeout), operation: () });
+    }
+    assert_eq!(line.next_expiry(), at(200));
 }
