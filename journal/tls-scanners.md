@@ -50,6 +50,28 @@ The last two mends have tests, but we could not show a gain. On a busy computer,
 So those two need 25 cores, and have 24. The generator was 3.9 s late at p99, while the median was 100 ms, so a few of its threads were far behind the rest. We suspect the one on the core that takes the disk's interrupts.
 Three fifths of a proxy's time are the kernel's, for one `recv` and one `send` a request. Apart from wake-ups and copying, no function has 3%.
 
+## The second sitting
+
+The same machine, with the mended generator on 23 cores, and sudden loads of 6 to 18 s. Each row is one run. No answer was wrong, and only the first row had failures.
+**The host withheld 102 s of processor time during the three runs marked \*,** so the default settings have no undisturbed run at 170,000.
+
+| Offered | Change | Medians of lookups; inserts, ms | p99 of each 3 s, ms | CPU, µs |
+|---|---|---|---|---|
+| 170,000 | None\* | 29; 35 | 71,136 failed in 9 s, then 274, 75, 65 | 41 |
+| | Two I/O threads\* | 4.5; 6.5 | 235, 32, 15, 23 | 37 |
+| | I/O threads at a low priority\* | 4.4; 5.6 | 2,966, 602, 19, 16 | 39 |
+| | No waking for replies, and 0.6 ms between turns | 3.0; 4.3 | 104, **6.8, 7.2, 7.3** | 36 |
+| | The floor | 1.0 | 1.5 | 16 |
+| 140,000 | None | 2.8; 3.8 | 129, 6.1, 5.7 | 41 |
+| 100,000 | None | 2.5; 3.4 | 12, 5.1, 5.2 | 46 |
+| | All reconnect once, with 2.2 dials each in the whole run | 2.7; 3.6 | 28, 795, 13 | 52 |
+| 300,000 | 11 proxies, a core each | 3.8; 4.4 | 26, 29, 30 | 17, and the proxies 24 |
+| 500,000 | 14 proxies on the generator's 24 cores: 450,000 served | 38; 40 | 1,073, 1,688 | 11, and 22 |
+| | Both may use the nodes' cores too: 491,000 served | 20; 22 | 406, 283, 238 | 8.5, and 22 |
+
+**Both targets are missed,** and so are the medians of 2 and 3.3 ms with TLS. The default holds 10 ms at 140,000 once the first placement is over.
+The fourth row holds it at 170,000. It is not the default, since it is one run with no sound control, and such a pause [cost the medians a millisecond](short-turns.md#the-first-sitting) at 100,000. Repeat that comparison first.
+
 ## Not kept
 
 - **Forwarding a request while its leader is dialled.** A request waits for a dial for at most 10 ms, and not at all once the dial is queued. That is about one request in a thousand of a run of 20 s.
