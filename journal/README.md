@@ -37,7 +37,6 @@ that the work began from.
 | [gateway-threads](gateway-threads.md) | A gRPC connection stays on one thread, which has its own client |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
 | [short-turns](short-turns.md), [more-cores](more-cores.md) | Naps, long turns and pinning, and shards: several protocol threads in one node |
-| [short-turns](short-turns.md), [more-cores](more-cores.md) | Naps, long turns and pinning, and a design for several protocol threads in one node |
 | [machine-thread](machine-thread.md) | Messages before long work, lent rows, and what limits TLS scanners and proxies |
 | [pipelined-tail](pipelined-tail.md) | The tail at 900,000 a second: the generator, the number of shards, and cold reads |
 | [tls-scanners](tls-scanners.md) | The tail of 9,000 scanners with TLS: the generator's wake-ups, who dials, and what limits proxies on one box |
@@ -122,9 +121,31 @@ that the work began from.
 | [layers-and-ci](layers-and-ci.md) | Layers, a crate for clients, stages side by side, and the size of each family of mechanisms |
 | [planted-bugs](planted-bugs.md), [replaced-tests](replaced-tests.md) | Whether the tests can fail |
 
+## Patches
+
+These are experiments, and designs that lost. Each applies to the commit of its time, and its entry has the figures.
+
+| Patch | Holds | Entry |
+|---|---|---|
+| [beats-and-old-greetings](patches/beats-and-old-greetings.patch) | Changes to the machine's thread that were not kept | machine-thread |
+| [count-unfit-leaders](patches/count-unfit-leaders.patch) | Giving up a copy after 40 unfit answers | Bug 165 |
+| [idle-polls](patches/idle-polls.patch) | Skipping an idle node's poll after a heartbeat | short-turns |
+| [leaf-directory](patches/leaf-directory.patch) | A directory of leaves on disk | segments |
+| [machine-thread-switches](patches/machine-thread-switches.patch) | A switch for each change to the machine's thread | machine-thread |
+| [overdue-commits](patches/overdue-commits.patch) | Ways to refuse writes while a commit is overdue | Bug 55 |
+| [price-of-a-full-spot](patches/price-of-a-full-spot.patch) | A higher price for moving the busiest depot | peak-on-separate-machines |
+| [record-logs-of-format-7](patches/record-logs-of-format-7.patch) | Recording the logs of the last release's simulator | rolling-upgrade |
+| [scanner-switches](patches/scanner-switches.patch) | The switches for measuring scanners with TLS | tls-scanners |
+| [slowed-nodes](patches/slowed-nodes.patch) | Nodes that are slowed, so that one computer can overload many | one-planner |
+| [store-syncs-in-the-background](patches/store-syncs-in-the-background.patch) | Syncing one piece of pages while the next is encoded | write-path-disk |
+| [stripes](patches/stripes.patch) | Storing one depot as several | sudden-load |
+| [tail-study](patches/tail-study.patch) | The switches and the script for the pipelined tail | pipelined-tail |
+| [third-connection](patches/third-connection.patch) | Forwarding a rare request in place of dialling a third machine | reconnection |
+| [write-path-switches](patches/write-path-switches.patch) | A switch for each change to the write path | write-path-disk |
+
 ## The numbered bugs
 
-An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found the rest. Every bug that is not simply fixed is among the README's [known issues](../docs/limits.md#known-issues).
+An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found the rest. [Limits](../docs/limits.md#known-issues) says what is still open.
 
 | Bug | | Status |
 |---|---|---|

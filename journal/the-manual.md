@@ -55,3 +55,23 @@ for page in ["README.md", *git("ls-tree", "-r", "--name-only", "e06e3247", "docs
         gone = [i for i in items if not re.search(rf"(?<![\w.,]){re.escape(i.removeprefix('Rightlink'))}(?!\w|[.,]\d)", new)]
         print(page, len(items), len(gone), "; ".join(gone))
 ```
+
+## The second reading
+
+A second reading compared every page that was rewritten, and the changelog, with its text at `e06e3247`. **No promise, open bug, alert, wire format or change that needs a step had been lost.** The conditions of many had, which the script cannot see. These were put back, in about 7 KB:
+
+| Page | What had been lost |
+|---|---|
+| Runbook | A `delete` without `--unreadable` erases sound records. What a `vouch` attests in format 7, and how long it holds. What to do when it refuses a disk. What counts as an absent member. A fork is repeated with its flag still set. When `remains --save` drops a replica |
+| Security | Revocation does not protect the writes behind a proxy that has a machine's certificate. A machine without a list may obey `fork`, `vouch` and `init`. A scanner without `+erase` can still delete single keys. An act is refused if its audit entry cannot be stored. A reinstated name can be shut out again |
+| Backups | A resumed backup's promise dates from its first run. A partial one cannot be continued. Whose clock dates a point, and which point `--at` takes. A merge leaves a value that a recovery has set back. A restore does not set the retention |
+| Operations | `init` needs every machine that a `join` names. A finalized cluster refuses old proxies. Why to run for a day before finalizing |
+| Guide | Retention can remove keys of your own design. The parcel index refuses keys in its range |
+| Design | Only three file systems expose a copied watermark. Why claims use no clock, and why an abandoned one fences. The roll call before a replica is dropped. A learner's right to stand. The one exception to a search's progress |
+| Protocol | The rule against a new write id holds after any doubt, and not only after `FORGOTTEN` |
+
+We agree with leaving out the rest: constants that have a comment in the code, cases for which `status` prints the command, the bounds of single messages, and the console's panels.
+
+The reading also followed the manual on three local nodes with TLS: founding, a proxy, adding and draining a machine, an encrypted and continued backup, a merge, and the recovery from two lost disks. All worked.
+Two steps were wrong in the old manual too. Deploying did not say to change the sample's `join`, and a recovery of the roster did not say to repeat recent revocations, as the command itself does.
+It did not follow the upgrade, the fork, S3, or anything that needs systemd.
