@@ -214,7 +214,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [63](bug-63-refusal-after-a-clean-stop.md) | Two sound disks refused after a clean stop | fixed, but for what the fault model refuses |
 | [64](bug-64-refusal-after-a-power-loss.md) | Two sound disks refuse after one loses power while the third is down | part of the fault model |
 | [65](bug-65-memory-passes-its-bound.md) | Memory passed its bound | fixed |
-| [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | partly fixed |
+| [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | fixed |
 | [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
 | [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |
 | [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | fixed |
@@ -249,7 +249,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [98](bug-98-busy-founder.md) | `local up` gave up on a founder that was busy entering the cluster, and so could not start 1,000 nodes on six cores | fixed |
 | [99](bug-99-kill-returns-early.md) | `local` could take a dying node for ended | fixed |
 | [100](bug-100-one-machine-takes-all.md) | After the loss of a zone, a lone machine was given a copy of the whole database | fixed |
-| [101](bug-101-no-rolling-upgrade.md) | No build before format 7 can be upgraded a machine at a time | open |
+| [101](bug-101-no-rolling-upgrade.md) | No build before format 7 can be upgraded a machine at a time | not fixed, so such a cluster [moves by a backup](../docs/operations.md#upgrading) |
 | [102](bug-102-upgrade-leaves-different-rosters.md) | An upgrade from format 6 could leave the machines with different rosters | fixed |
 | [103](bug-103-groups-that-were-never-born.md) | The simulated operator did not wait for groups that were never born | fixed |
 | [104](bug-104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |
@@ -264,4 +264,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [181](bug-181-a-group-is-founded-twice.md) | A founder that had left its group founded it again, and a fork counted it as intact | fixed |
 | [214, 215](bug-214-ready-before-enrolled.md) | A machine was ready before it was enrolled, and `status` gave no `fork` command beside a newcomer | fixed |
 | [130](bug-130-old-members-take-over-the-roster.md) | Old members can take over the roster's group | fixed |
+| [202](crowded-box.md) | Hundreds of nodes on one computer refuse requests while the cluster changes | open |
+| [266](after-a-bulk-load.md#memory) | A bulk load can take a node with a slow disk past its memory bound | open |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

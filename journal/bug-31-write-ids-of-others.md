@@ -1,6 +1,6 @@
 # Bug 31: a depot's proxy could use up the write ids of machines and of other depots
 
-Status: partly fixed. A proxy can still use up the ids of writes that are under way, and of clients that keep one session on every route.
+Status: [fixed since](sessions-by-way.md). What follows is from before that, when a proxy could still use up the ids of writes that were under way, and of clients that kept one session on every route.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 32: a failed `import` landed its puts after the repeat that it advised
 
-Status: partly fixed
+Status: [fixed since](sessions-by-way.md). What follows is from before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 71: memory grew with the number of leaves
 
-Status: partly fixed
+Status: fixed, by [segments](segments.md). What follows is from before that.
 
 ## How it showed
 

@@ -58,7 +58,7 @@ for page in ["README.md", *git("ls-tree", "-r", "--name-only", "e06e3247", "docs
 
 ## The second reading
 
-A second reading compared every page that was rewritten, and the changelog, with its text at `e06e3247`. **No promise, open bug, alert, wire format or change that needs a step had been lost.** The conditions of many had, which the script cannot see. These were put back, in about 7 KB:
+A second reading compared every page that was rewritten, and the changelog, with its text at `e06e3247`. **No promise, open bug, alert, wire format or change that needs a step had been lost.** The conditions of many had, which the script cannot see. These were put back, in about 6 KB:
 
 | Page | What had been lost |
 |---|---|
@@ -72,6 +72,6 @@ A second reading compared every page that was rewritten, and the changelog, with
 
 We agree with leaving out the rest: constants that have a comment in the code, cases for which `status` prints the command, the bounds of single messages, and the console's panels.
 
-The reading also followed the manual on three local nodes with TLS: founding, a proxy, adding and draining a machine, an encrypted and continued backup, a merge, and the recovery from two lost disks. All worked.
+The reading also followed the manual on three local nodes with TLS: founding, a proxy, adding and draining a machine, an encrypted and continued backup, a merge, and the recovery from two lost disks. A partial backup and a fork ran on five without TLS. All worked.
 Two steps were wrong in the old manual too. Deploying did not say to change the sample's `join`, and a recovery of the roster did not say to repeat recent revocations, as the command itself does.
-It did not follow the upgrade, the fork, S3, or anything that needs systemd.
+It did not follow the upgrade, a plain `vouch`, S3, or anything that needs systemd.
