@@ -123,17 +123,19 @@ that the work began from.
 
 ## Patches
 
-These are experiments, and designs that lost. Each applies to the commit of its time, and its entry has the figures.
+These are experiments, and designs that lost. Each was made for an earlier commit, and its entry has the figures.
 
 | Patch | Holds | Entry |
 |---|---|---|
 | [beats-and-old-greetings](patches/beats-and-old-greetings.patch) | Changes to the machine's thread that were not kept | machine-thread |
 | [count-unfit-leaders](patches/count-unfit-leaders.patch) | Giving up a copy after 40 unfit answers | Bug 165 |
+| [dormant-depots](patches/dormant-depots.patch) | Spreading dormant depots before a surge | at-the-limit |
 | [idle-polls](patches/idle-polls.patch) | Skipping an idle node's poll after a heartbeat | short-turns |
 | [leaf-directory](patches/leaf-directory.patch) | A directory of leaves on disk | segments |
 | [machine-thread-switches](patches/machine-thread-switches.patch) | A switch for each change to the machine's thread | machine-thread |
 | [overdue-commits](patches/overdue-commits.patch) | Ways to refuse writes while a commit is overdue | Bug 55 |
 | [price-of-a-full-spot](patches/price-of-a-full-spot.patch) | A higher price for moving the busiest depot | peak-on-separate-machines |
+| [quicker-forecast-of-replies](patches/quicker-forecast-of-replies.patch) | A quicker forecast of replies in an overload | at-the-limit |
 | [record-logs-of-format-7](patches/record-logs-of-format-7.patch) | Recording the logs of the last release's simulator | rolling-upgrade |
 | [scanner-switches](patches/scanner-switches.patch) | The switches for measuring scanners with TLS | tls-scanners |
 | [slowed-nodes](patches/slowed-nodes.patch) | Nodes that are slowed, so that one computer can overload many | one-planner |
@@ -141,6 +143,7 @@ These are experiments, and designs that lost. Each applies to the commit of its 
 | [stripes](patches/stripes.patch) | Storing one depot as several | sudden-load |
 | [tail-study](patches/tail-study.patch) | The switches and the script for the pipelined tail | pipelined-tail |
 | [third-connection](patches/third-connection.patch) | Forwarding a rare request in place of dialling a third machine | reconnection |
+| [turns-bounded-by-time](patches/turns-bounded-by-time.patch) | Ending a turn after 12 or 25 ms | at-the-limit |
 | [write-path-switches](patches/write-path-switches.patch) | A switch for each change to the write path | write-path-disk |
 
 ## The numbered bugs
@@ -259,11 +262,14 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [164](bug-164-dead-former-member-is-awaited.md) | A group stayed on two copies, waiting for a dead former member | fixed |
 | [165](bug-165-a-copy-waits-for-its-own-vote.md) | A copy waited for a leader that could not commit without it | fixed |
 | [280](bug-280-a-copy-tells-its-leader.md) | It still did, beside a learner or a second copy | fixed |
+| [281](bug-280-a-copy-tells-its-leader.md) | `fork` refused the command that `status` gave | fixed |
 | [282](bug-282-a-copy-loses-a-segment.md) | An interrupted copy could lose a segment | fixed |
 | [170](bug-170-the-clusters-clock-gains.md) | The cluster's clock gained, so records could expire early | fixed |
 | [181](bug-181-a-group-is-founded-twice.md) | A founder that had left its group founded it again, and a fork counted it as intact | fixed |
 | [214, 215](bug-214-ready-before-enrolled.md) | A machine was ready before it was enrolled, and `status` gave no `fork` command beside a newcomer | fixed |
 | [130](bug-130-old-members-take-over-the-roster.md) | Old members can take over the roster's group | fixed |
-| [202](crowded-box.md) | Hundreds of nodes on one computer refuse requests while the cluster changes | open |
+| [152](bug-71-memory-grows-with-leaves.md) | A survey keeps every range of every other group | open |
+| [202](crowded-box.md) | Hundreds of nodes on one computer refused requests while the cluster changed | fixed |
 | [266](after-a-bulk-load.md#memory) | A bulk load can take a node with a slow disk past its memory bound | open |
+| [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |
