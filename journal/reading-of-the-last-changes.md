@@ -2,7 +2,7 @@
 
 A reader who wrote none of them read the changes to the source, and looked for lost data and wrong answers first, then for races between
 threads, panics and unbounded memory. No loss and no wrong value was found. Two faults in the checking of other groups' receipts were
-shown in the simulator and mended, as was one in the client's queue. Everything else below rests on reading alone.
+shown in the simulator and mended, as was one in the client's queue. The rest was only read, unless a run is named.
 
 ## Shown and mended
 
@@ -39,6 +39,9 @@ overlooked the head. A head with a timeout of 100 ms could then wait for 5 s, if
 | Ids of departed connections | A proxy answers abandoned requests too, so the count of owed replies comes to zero |
 | Shards' budgets and probation | Bytes are counted before their request is posted. Only its own shard writes a flag of probation |
 | Calls that begin at once | `get`, `put` and the other documented calls still begin when they are polled. Only `pass_on` begins sooner |
+
+The page file keeps 8 MiB of spare space, so small tests seldom punch a hole. For one trial it was made to give back all spare space at once.
+The disk's 128 tests passed, and so did 40 s of torture on five nodes, which sealed no segment. With the mends above, the seeds 99500000..99500120 passed.
 
 ## Suspected, and not shown
 
