@@ -33,8 +33,6 @@ const ONE_SEED_IN: u8 = 5;
 const LENGTH: Duration = Duration::from_millis(1000);
 /// How long the operator waits before looking at `status`.
 const LOOK_AFTER: Duration = Duration::from_millis(700);
-/// Far more than a run takes, so that missing it means being stuck.
-const LONGEST_RUN: Duration = Duration::from_secs(120);
 /// How many times the operator looks, once nothing more goes wrong, before the cluster is taken to be stuck.
 const CALM_LOOKS: u32 = 12;
 
@@ -228,9 +226,7 @@ impl Disaster<'_> {
                     .groups()
                     .iter()
                     .all(|group| group.leader().is_some() || group.entry.stage == Stage::Unborn);
-            if !self.workload.run_until(LONGEST_RUN, self.world, |world| !world.is_recovering())? {
-                return Err(Broken::Progress.by("a recovery neither ends nor gives up"));
-            }
+            self.workload.await_recovery(self.world)?;
         }
         if awaits_only_unborn_groups {
             // Such a group has no keys, and the roster gives it up by itself, but only after this time.

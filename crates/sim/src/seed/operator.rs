@@ -278,10 +278,7 @@ impl<'a> Operator<'a> {
             self.pass(&[5, 20, 100, 400, 1000])?;
             self.world.interrupt_recovery();
         }
-        while self.world.is_recovering() {
-            self.workload.step(self.world)?;
-        }
-        Ok(())
+        self.workload.await_recovery(self.world)
     }
 }
 

@@ -22,6 +22,8 @@ use crate::{Broken, Violation};
 const HOT_KEYS: u32 = 3;
 const MAX_IN_FLIGHT: usize = 48;
 const FLOOD_BURST: usize = 8;
+/// Far more than a run of a recovery takes, so that missing it means being stuck.
+const LONGEST_RECOVERY: Duration = Duration::from_secs(120);
 /// If a seed has large values, one put in this many carries one.
 const LARGE_VALUE_ONE_IN: u8 = 16;
 const GENEROUS: Duration = Duration::from_secs(5);
@@ -155,6 +157,12 @@ impl Workload {
             self.ask_for_move(world);
         }
         world.run_for(roughly(self.mix.gap, &mut self.rng))
+    }
+
+    /// Goes on until no run of a recovery is under way.
+    pub(super) fn await_recovery(&mut self, world: &mut World) -> Result<(), Violation> {
+        let has_ended = self.run_until(LONGEST_RECOVERY, world, |world| !world.is_recovering())?;
+        if has_ended { Ok(()) } else { Err(Broken::Progress.by("a recovery neither ends nor gives up")) }
     }
 
     /// A burst of nothing but inserts, and hardly a pause.
