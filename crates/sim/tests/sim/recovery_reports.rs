@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rightlink_census::diagnosis::problems;
-use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{AdminRequest, Move};
+use rightlink_protocol::admin::{AdminRequest, Move, Position};
+use rightlink_protocol::{MachineId, Moment, Term};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{Crash, Fault, Setup, World};
 use rightlink_tree::{GroupId, Key, Level};
@@ -64,6 +64,29 @@ fn no_healthy_leaf_moves_to_the_successor_before_the_recovery_ends() -> Result {
 
     assert_eq!(world.accept_loss(&lost, &running)?, Ok(()));
     assert!(leaf_moves_to(successor, &mut world)?);
+    Ok(())
+}
+
+/// Bug 283: each such entry did nothing, and kept its run's turn while further offers piled up behind it.
+#[test]
+fn a_fenced_group_does_not_try_to_let_go_of_a_leaf() -> Result {
+    let Outage { mut world, lost, running, .. } = Outage::new()?;
+    let home = world.node_at(Level::LEAF, b"")?.expect("the leaf has a home").fact.group;
+    let is_other = |group: &GroupId| ![home, world.roster().home()].contains(group) && !lost.contains(group);
+    let other = world.roster().groups.keys().copied().find(is_other).expect("most groups are live");
+    let count = |moment, world: &World| world.coverage().reached.get(&moment).copied();
+    world.begin_recovery(&lost, &running);
+    // A run notes this once it has fenced every group.
+    let any = Position { term: Term(u64::MAX), ..Position::default() };
+    let read = lost.iter().map(|&group| (group, any)).collect();
+    assert!(world.run_until(10 * SECOND, |world| world.roster().has_noted_salvage(&read))?);
+    world.interrupt_recovery();
+    let before = count(Moment::LetGoProposed, &world);
+    assert!(!leaf_moves_to(other, &mut world)?);
+    assert_eq!(count(Moment::LetGoProposed, &world), before);
+
+    assert_eq!(world.accept_loss(&lost, &running)?, Ok(()));
+    assert!(leaf_moves_to(other, &mut world)?);
     Ok(())
 }
 

@@ -113,6 +113,8 @@ impl Giver {
 
     pub fn poll(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
         let (nodes, open) = (&state.nodes, state.ledger.handoffs.outgoing());
+        // Bug 283: during a recovery `LetGo` does nothing, so its run would keep its turn while offers pile up behind it.
+        self.offers.retain(|offer| state.ledger.handoffs.may_give(offer.receiver()));
         let mut in_transit = InTransit::default();
         if self.offers.iter().any(Offer::awaits_turn) {
             let untaken = open.iter().filter(|open| !open.was_taken);

@@ -84,6 +84,10 @@ impl Offer {
         self.sent_at.is_some() && !self.is_letting_go && self.run == *run && self.receiver == receiver
     }
 
+    pub fn receiver(&self) -> GroupId {
+        self.receiver
+    }
+
     pub fn into_accepted(self) -> Offer {
         Offer { is_accepted: true, ..self }
     }
