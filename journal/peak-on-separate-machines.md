@@ -10,6 +10,10 @@ One box has no limit on a machine's network, shares its cores and its disk among
 4. The rehearsal refused requests at hosts with steal time, which one box cannot show. Does a planner that avoids those hosts, and that leaves the busiest depot in place, cure that and the refusals at the seasonal peak? This needs the 30 hosts again.
 5. Scans, handoffs and the generator's queues have changed since. What are the peaks now, and why does the planner still move the busiest depot? This needs the 30 hosts once more, with a log of the plans.
 6. The plans moved false edges inside the busiest depot. Does it help to leave those alone, or to have machines to spare? Is the peak of 30 machines bound by their network? This needs 72 hosts: 48 and 24 generators, or 30 and 42 generators.
+7. A moved depot now keeps its followers' help, and a strained cluster makes no optional moves ([at-the-limit](at-the-limit.md)). That leaves three questions, for 30 hosts and 24 generators.
+   - Are 2,500,000 pipelined requests a second now served with no refusal, three times? Only if 30 hosts do not serve them are 18 added, for a comparison with the earlier 48.
+   - Is the peak of 30 machines with equal depots now 80% of ten times that of three?
+   - Does a loss of power of the *busiest* host, or a zone that is then cut off, fail a request or stall one for over a second? The load is 500,000 a second from 9,000 scanners with TLS, through proxies. The last loss of power missed that host. This needs little data.
 
 ## The hosts
 
