@@ -264,6 +264,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [280](bug-280-a-copy-tells-its-leader.md) | It still did, beside a learner or a second copy | fixed |
 | [281](bug-280-a-copy-tells-its-leader.md) | `fork` refused the command that `status` gave | fixed |
 | [282](bug-282-a-copy-loses-a-segment.md) | An interrupted copy could lose a segment | fixed |
+| [283](bug-283-offers-pile-up-in-a-recovery.md) | Offers piled up during a recovery | fixed |
 | [170](bug-170-the-clusters-clock-gains.md) | The cluster's clock gained, so records could expire early | fixed |
 | [181](bug-181-a-group-is-founded-twice.md) | A founder that had left its group founded it again, and a fork counted it as intact | fixed |
 | [214, 215](bug-214-ready-before-enrolled.md) | A machine was ready before it was enrolled, and `status` gave no `fork` command beside a newcomer | fixed |
