@@ -10,7 +10,7 @@ waited behind it, and every poll looked at them all. One group had 97. That wast
 A giver now drops the offers that it may not act on, as if they had expired. Run side by side for the same time, the seed reached 45.4 simulated seconds with that change and 32.5 without. The recovery begins at 23.7.
 `a_fenced_group_does_not_try_to_let_go_of_a_leaf` needs no seed. The simulated operator now waits 120 simulated seconds at most, as the seeds of loss already did. That would not have ended this seed.
 
-## What is left
+## The simulator's part
 
-The seed stays expensive at that commit, and was not run to its end: the computer was overloaded, and it was stopped after 109 s of CPU, past the recovery.
-It was then in `Operator::members_for`, which verifies the whole tree before each page of the final scan. Using the last check's tree there should be enough, and has not been tried.
+With that mend the seed still ran for many minutes, in `Operator::members_for`, which verified the whole tree before each page of the final scan. That now uses the tree of the last check, and checks again only after a request has failed.
+The seed passes in 163 s of a debug build, and is the slowest of those listed.

@@ -134,7 +134,7 @@ impl<'a> Operator<'a> {
     /// The trouble may have begun since the claim, or a hung disk may not have been used until now. So `status` is run
     /// again: while the request is overdue, or else just after it has failed.
     fn call_unless_admitted(&mut self, client: ClientNo, op: Op) -> Result<Option<Ended>, Violation> {
-        let mut members = self.members_for(&op)?;
+        let mut members = self.members_for(&op);
         let ticket = self.world.submit(client, op, REQUEST_TIMEOUT);
         let has_ended = self.world.run_until(OVERDUE, |world| world.has_ended(ticket))?;
         let was_admitted = !has_ended && admits_unserved_keys(&self.workload.status(self.world)?);
@@ -146,7 +146,8 @@ impl<'a> Operator<'a> {
         let census = self.workload.status(self.world)?;
         let is_overload = matches!(error, Error::Refused(Cause::Failed(failure)) if failure.kind == FailureKind::Overloaded);
         // The key may have moved meanwhile.
-        members.extend(self.members_for(&ended.op)?);
+        self.world.check_tree()?;
+        members.extend(self.members_for(&ended.op));
         // Only long keys are known to overrun a disk.
         let is_listed_overload = is_overload
             && self.workload.has_long_keys()
@@ -158,11 +159,11 @@ impl<'a> Operator<'a> {
         Err(Broken::Status.by(format!("{:?} was {error}, and it lists only {problems:?}", ended.op)))
     }
 
-    /// Returns the members of the group that has the request's first key.
-    fn members_for(&mut self, op: &Op) -> Result<Vec<MachineId>, Violation> {
+    /// Returns the members of the group that had the request's first key at the last check of the tree.
+    fn members_for(&self, op: &Op) -> Vec<MachineId> {
         let key = if let Op::Scan(scan) = op { &scan.from } else { op.key().expect("it is a put") };
-        let group = self.world.node_at(Level::LEAF, key)?.map(|leaf| leaf.fact.group);
-        Ok(group.map_or(Vec::new(), |group| self.world.roster().members_of(group).to_vec()))
+        let group = self.world.node_last_seen_at(Level::LEAF, key).map(|leaf| leaf.fact.group);
+        group.map_or(Vec::new(), |group| self.world.roster().members_of(group).to_vec())
     }
 
     /// Gives up leaves as `rightlink delete --unreadable --doubtful keep` does.

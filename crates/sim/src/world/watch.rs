@@ -162,6 +162,11 @@ impl World {
     /// The node that covers `key` now, unless it is on its way to another group.
     pub fn node_at(&mut self, level: Level, key: &[u8]) -> Result<Option<NodeReport>, Violation> {
         self.check_tree()?;
-        Ok(self.nodes().find(|node| node.fact.level == level && node.fact.fences.contains(key)).cloned())
+        Ok(self.node_last_seen_at(level, key).cloned())
+    }
+
+    /// Returns the node that had the key at the last check of the tree.
+    pub fn node_last_seen_at(&self, level: Level, key: &[u8]) -> Option<&NodeReport> {
+        self.nodes().find(|node| node.fact.level == level && node.fact.fences.contains(key))
     }
 }
