@@ -209,11 +209,12 @@ async fn start(local: &LocalCluster, node: usize, leave_cluster: Option<ClusterI
 
 /// Waits for a new node to join, so that the next command can count on it. It does not wait for a cluster that can admit nobody.
 async fn until_admitted(local: &LocalCluster, node: usize) -> Result {
-    /// A census calls every node, so many starts at once would crowd out the clients. Most are over before the first.
-    const CENSUS_EVERY: Duration = Duration::from_secs(2);
+    /// A census calls every node, so many starts at once would crowd out the clients.
+    const CENSUS_PAUSE_A_NODE: Duration = Duration::from_millis(5);
+    let census_every = CENSUS_PAUSE_A_NODE * local.nodes().len() as u32;
     let newcomer = fleet(local, &[node])?;
     let (fleet, address) = (fleet(local, &local.nodes())?, Address::from(local.address(node)));
-    let (began, mut census_at) = (Instant::now(), Instant::now() + CENSUS_EVERY);
+    let (began, mut census_at) = (Instant::now(), Instant::now() + census_every);
     let can_admit = |census: Census| {
         let is_electing = |group: &Group| group.id == census.roster.home() && group.is_electing();
         census.roster_is_serving() || census.groups().iter().any(is_electing)
@@ -226,7 +227,7 @@ async fn until_admitted(local: &LocalCluster, node: usize) -> Result {
             if !Census::take(&fleet).await.is_ok_and(can_admit) {
                 break;
             }
-            census_at = Instant::now() + CENSUS_EVERY;
+            census_at = Instant::now() + census_every;
         }
         wait::pause(1).await;
     }
