@@ -1,12 +1,13 @@
 """Images of whole machines and majorities that run on. They cannot always be prevented, so receipts must detect them."""
 
 import random
+from concurrent.futures import ThreadPoolExecutor
 from time import sleep, time
 
-from rig import FIRST, PROXY, key, now, sh
+from rig import FIRST, PROXY, Rig, key, now, sh
 
 from .commands import Connection, field, fields
-from .steps import OPERATOR, accept_loss, as_operator, home, jolt, story, vouch_as_advised
+from .steps import OPERATOR, accept_loss, as_operator, edge, home, join, jolt, story, vouch_as_advised
 
 ROLLED_BACK = 12
 
@@ -79,6 +80,97 @@ def rolled_back(r):
         r.until("D93 D100", "the metric of the alert is raised", lambda: any(r.metric(i, "groups_rolled_back") for i in r.members), 5)
         jolt(r, kinds=[kind], i=r.groups()[0][0], seconds=2)
         r.settle()
+
+
+def receipt_of(r: Rig, k: str) -> dict[int, int | bytes]:
+    """The fields of the receipt that a lookup of this key gets: 1 is the group, 2 the index and 3 the hash. A refusal has none."""
+    return fields(Connection(r, min(r.members)).ask(field(4, bytes.fromhex(k)))[1].get(24, b""))
+
+
+def presented(group: int, index: int, history: bytes) -> bytes:
+    return field(24, field(1, group) + field(2, index) + b"\x19" + history)
+
+
+@story(80, watermarks=True)
+def rolled_back_and_moved(r: Rig) -> None:
+    """A cluster goes back to images, and then its keys move: first to other groups, and then off all the machines that it had."""
+    r.may_alarm = True
+    r.found(range(3))
+    keys = [edge(depot) for depot in range(r.depots)]
+
+    def put_all(value: bytes) -> None:
+        r.need(all(r.run("put", "--hex", k, value.hex()).returncode == 0 for k in keys), "a put failed")
+
+    def moved() -> list[str]:
+        return [k for k in keys if receipt_of(r, k).get(1) not in (None, seen[k][1])]
+
+    def judge(when: str) -> None:
+        r.need(gone := r.wait(moved, 30), "no key has moved")
+        r.notes.append(f"{len(gone)} of {len(keys)} keys were in other groups {when}")
+        for k in keys:
+            receipt, raw = presented(seen[k][1], seen[k][2], seen[k][3]), bytes.fromhex(k)
+            for i in r.members:
+                for request in (field(4, raw), field(5, field(1, raw)), field(6, field(1, raw) + field(2, b"later"))):
+                    failure = Connection(r, i).ask(receipt + request)[0]
+                    r.expect("D100", failure is not None, "a client that saw a lost write is not served " + when, (i, k))
+            r.until("D100", "it is told ROLLED_BACK " + when, lambda: Connection(r, i).ask(receipt + field(4, raw))[0] == ROLLED_BACK, 5)
+            r.expect("D3", r.run("get", "--hex", k).stdout.strip() == b"old".hex(), "the refusals change nothing for other clients")
+
+    put_all(b"old")
+    for i in r.members:
+        r.photograph(i)
+    put_all(b"new")
+    seen = {k: receipt_of(r, k) for k in keys}
+    r.fault("every machine's image is restored")
+    r.kill(*r.members)
+    restore_images(r, r.members)
+    r.start(*r.members)
+    r.settle()
+    for i in range(3, 6):
+        join(r, i)
+    r.settle()
+    r.fill()
+    judge("after an import")
+    for i in range(3):
+        r.fault("drain", i)
+        r.may_exit.add(i)
+        r.need(r.run("drain", r.addr(i)).returncode == 0, "a drain failed")
+        r.members.remove(i)
+    r.settle()
+    judge("after the drains")
+
+
+@story(60, safe="D137")
+def invented_receipts(r: Rig) -> None:
+    """Some callers present receipts that no group gave. Those who present true ones, or none, must be served as before."""
+    r.may_alarm = True
+    r.found(range(6))
+    r.start_proxy(PROXY)
+    r.fill()
+    r.load()
+    r.load(at=[PROXY], ways=["native", "grpc", "cli"])
+
+    def call(lies: bool, ends: float) -> int:
+        calls = 0
+        while time() < ends:
+            if not (true := receipt_of(r, edge(random.randrange(r.depots)))):
+                continue
+            group, index, history = true[1], true[2], true[3]
+            if lies:
+                index, history = random.choice([(index + random.randrange(1, 500), history), (2**63, history), (index, random.randbytes(8))])
+            lookup = field(4, bytes.fromhex(edge(random.randrange(r.depots))))
+            failure = Connection(r, random.choice([*r.members, PROXY])).ask(presented(group, index, history) + lookup)[0]
+            if not lies and failure == ROLLED_BACK:
+                r.expect("D102 D137", False, "a true receipt is not called lost", (group, index))
+            calls += 1
+            sleep(0.01)
+        return calls
+
+    r.fault("invented receipts")
+    with r.window("D137", "others present invented receipts"), ThreadPoolExecutor() as pool:
+        calls = list(pool.map(call, [True, True, False, False], [time() + 25] * 4))
+    r.notes.append(f"{sum(calls[:2])} invented receipts, and {sum(calls[2:])} true ones")
+    r.need(min(calls) > 20, "too few receipts were presented")
 
 
 @story(50, watermarks=True)
