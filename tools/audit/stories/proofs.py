@@ -110,7 +110,7 @@ def lost_files(r):
 
     def removed(a, b, c, names):
         """A member loses files while it runs. Whatever it acknowledges from then on must still be on two disks."""
-        sh("rm -f " + " ".join(p for name in names for p in path(a, name)))
+        sh("rm -rf " + " ".join(p for name in names for p in path(a, name)))
         r.kill(c)
         sleep(4)
         r.kill(a, b)
