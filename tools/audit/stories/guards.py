@@ -137,7 +137,8 @@ def moved_hosts(r):
             sleep(8)
         theirs, r.cluster_id = r.cluster_id, ""  # With an empty value, `curl` leaves the header out.
         for i in (0, PROXY):
-            r.expect("D48", "grpc-status: 9" in call(r, i, "Put", field(1, b"k") + field(2, b"v"), 5), "a gRPC call that names no cluster is refused", i)
+            said = call(r, i, "Put", field(1, b"k") + field(2, b"v"), 5)
+            r.expect("D48", "grpc-status: 9" in said, "a gRPC call that names no cluster is refused", (i, said))
         r.cluster_id = theirs
         scan = r.run("scan")
         r.expect("D48", (scan.returncode, scan.stdout) == (0, ""), "the other cluster has taken no record")
