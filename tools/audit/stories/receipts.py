@@ -113,7 +113,8 @@ def rolled_back_and_moved(r: Rig) -> None:
                 for request in (field(4, raw), field(5, field(1, raw)), field(6, field(1, raw) + field(2, b"later"))):
                     failure = Connection(r, i).ask(receipt + request)[0]
                     r.expect("D100", failure is not None, "a client that saw a lost write is not served " + when, (i, k))
-            r.until("D100", "it is told ROLLED_BACK " + when, lambda: Connection(r, i).ask(receipt + field(4, raw))[0] == ROLLED_BACK, 5)
+            lookup = receipt + field(4, raw)
+            r.until("D100", "it is told ROLLED_BACK " + when, lambda i=i, lookup=lookup: Connection(r, i).ask(lookup)[0] == ROLLED_BACK, 5)
             r.expect("D3", r.run("get", "--hex", k).stdout.strip() == b"old".hex(), "the refusals change nothing for other clients")
 
     put_all(b"old")

@@ -1,0 +1,74 @@
+# The last check of the promises
+
+A checker who wrote none of the store ran this on a release build of `d88c33b3`. [docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
+No run lost a write or gave a wrong answer, except the two stories of bug 17, which must. The stories shared 32 cores with the tortures and the whole test suite, at a load of 260 to 620, so they say little about waits.
+
+## Promises that changed
+
+| Id | Old text | New text |
+|---|---|---|
+| D20 | A range with no majority is refused cleanly, in about two seconds: its writes are not left in doubt. | The same, and then: If its disks hang, only the writes of the first two seconds are, and later ones are refused within their timeouts. |
+| D100 | A group that has lost a write refuses each running client or proxy that saw it, and raises an alert. | The same, and then: Any group to which the key has moved refuses them too, within the limits of receipts. |
+| D137 | None | A receipt that a caller invents gets no other caller refused. |
+
+Their new stories are `overdue-commits`, `rolled-back-and-moved` and `invented-receipts`. The last also held on a build from before the fixes of bugs 300 and 301, so it is no test of those.
+
+## The runs
+
+The seed was 99100000, and 99100001 for the second torture.
+
+| Run | Size | Result |
+|---|---|---|
+| Seeds | 5,300 of the 10,000 that were planned: 99100000..99103900, 99104000..99104100 and 99105400..99106700 | Three failed. Other batches were stopped to make room, one of them after a fourth failure. Batches of 100 do not demand that every dangerous moment is reached |
+| Seeds of the seven kinds | 200 each | Passed |
+| Torture | 20 minutes, 8.2 million answers, 204 faults | Passed |
+| Torture with TLS, two proxies, three shards and the parcel index | 20 minutes, 6.5 million answers, 202 faults and 717 of proxies | Passed. Of its standard workload 37% failed, against 9% in the plain run |
+| `tools/rolling-upgrade` from `53923e61` | With TLS and without | Passed |
+| Every story but `thousand` | 132 stories, 1,401,645 operations, 1,875 faults | 112 held, both harms were reported, two are bug 17, and 16 are below |
+| Stories with three shards | 35 stories, 715,508 operations, 703 faults | 30 held, and five are below |
+| `thousand` | | Not run, for want of time |
+
+## The seeds
+
+| Seed | What happened | Verdict |
+|---|---|---|
+| 99102092 | A group never served again, although all its machines were back | Bug 302 |
+| 99102634 | Of two electors, one ran on a copy without its watermark and the other died. `status` advised a fork, which that seed's operator may not make | A case of the fault model, which the judge does not know |
+| 99101369 | Four runs of `status` each said that some group was electing, and three different groups were named. The simulator lets a step of the workload pass between two machines' answers, so a census of 27 took two seconds, in which about three leads were handed over | Probably the simulator's fault |
+| 99104321 | A put waited 1.2 s beside a hung store, and ended as `FORGOTTEN`. Sessions last 600 ms in that seed, and ten minutes in the product | The judge's fault |
+
+These causes come from reading the traces. No judge was changed, so the seeds still fail, and are not in `failed-seeds.txt`.
+
+## Bug 302
+
+Group 5 has three voters and a learner, and its leader has logged the learner's promotion. Two voters and the learner then lose power. The learner returns with its data, but with no watermark that speaks for this group.
+Since one log names it as a voter, it counts as a voter that may have forgotten. The two rebooted voters may then be images, so they wait for `vouch`.
+
+The learner had lost power once before, soon after it joined, and the second cut came at the moment when it was proven by the others' word. `Rejoin::poll` waits for a sync before it announces a proof only if the replica is known to have lost data.
+It should probably wait whenever no watermark fits. We did not try that, since the bug loses nothing and there was no time to test a change to the proofs. Nor did we run the `vouch`.
+The test is the seed itself, so another change to the protocol may hide the bug from it.
+
+## Bug 303
+
+In `overdue-commits`, 36 puts are made three seconds after two disks have hung. In three runs on this commit, 8, 2 and 1 of them ended as unknown. On slightly earlier builds 3 did, and none in a run on a quieter computer.
+All had timeouts of one or two seconds, and none of five. Such a write is answered `BUSY` in its last second, and the client tries again. We think that a last attempt is still unanswered at the deadline, but have not traced one.
+
+## The other stories
+
+Seven stories, among them `overdue-commits`, were run once more with the same seed and one shard, as the load fell.
+
+| Stories | What happened | The second run |
+|---|---|---|
+| `proxies`, `proxies-tls`, `python`, `python-async`, `upgrade` and `zones`; with shards, `upgrade-tls` and `one-fault` | One to three requests in each waited over five seconds, one of them for 20 s | None |
+| `upgrade-tls` | A node that still ran `53923e61` panicked, by [a fault that this release has fixed](damaged-tls-record.md) | None |
+| `moved-hosts` | A proxy that was cut off did not answer a call for no cluster with status 9. Nothing was stored. The story did not keep the answer, and now does, so the cause is unknown | Held |
+| `edges`, `split-storm`, `range-deletes`, and `dead-parents` with shards and without | Too few edges moved, leaves split or ranges spread for the story to go on | Held |
+| `parcels-in-motion` | Too few lookups were whole | None |
+| `interrupted-copies` | A recovery of 120 MB did not end in 150 s. Scanning the same records had taken 110 s. The story had held at `a5c18fe1` | None |
+| `lost-files` | The story's own `rm` failed at a folder | Held, once mended |
+| `split-storm` with shards | It expected 9 copies, and each of the 27 shards has one | Not with shards |
+
+## Replaced tests
+
+- `lost-files` now removes folders as well as files.
+- `split-storm` now demands a copy for each shard. With one shard that is what it demanded before.
