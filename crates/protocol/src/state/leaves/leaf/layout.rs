@@ -60,6 +60,7 @@ impl Leaf {
         if lowest.ne(replaces.iter().map(|layer| (layer.page, &layer.clip))) {
             return;
         }
+        let is_unchanged = self.layers.len() == replaces.len() && self.patch().is_none();
         self.is_crowded |= self.is_crowded_by(&layout.late);
         let late = (!layout.late.is_empty()).then(|| {
             let (filter, page) = (KeyFilter::of(&layout.late), pages.save(layout.late));
@@ -69,7 +70,10 @@ impl Leaf {
         let new = [page].into_iter().chain(late).map(|page| Layer { page, clip: None, as_of });
         self.forget_upper();
         self.layers = new.chain(self.layers.drain(replaces.len()..)).collect();
-        if self.image.is_none() {
+        if self.image.is_none() && is_unchanged {
+            // Counts rely on this being exact. A read may have corrected the estimate since the layout began.
+            (self.records, self.bytes) = narrowed(layout.size);
+        } else if self.image.is_none() {
             (self.records, self.bytes) = narrowed(Size {
                 records: (self.size().records + layout.size.records).saturating_sub(estimate.records),
                 bytes: (self.size().bytes + layout.size.bytes).saturating_sub(estimate.bytes),
@@ -95,4 +99,21 @@ impl Leaf {
         let changes = (!late.is_empty()).then_some(late);
         Leaf { changes, merged_at, is_segment: true, ..Leaf::stacked([first].into(), size) }
     }
+}
+
+/// Bug 304: the read and the layout each corrected the same wrong estimate.
+#[test]
+fn a_segment_that_is_read_during_its_layout_is_counted_exactly() {
+    use rightlink_tree::Record;
+    let (mut leaf, mut pages, at) = (Leaf::empty(), Pages::default(), Index::FOUNDING);
+    for change in [Record::new(b"kept", Some(b"value")), Record::new(b"absent", None)] {
+        leaf.write(change);
+        leaf.save(at, &mut pages);
+        leaf.uncache();
+    }
+    let pending = leaf.begin_layout(Revision::NONE, at, &mut pages).expect("the pages are at hand");
+    let size = Size::of(leaf.fetch(&mut pages).expect("the pages are at hand"));
+    leaf.uncache();
+    leaf.finish_layout(pending, Layout { size, late: Arc::default() }, &mut pages);
+    assert_eq!(leaf.exact_records(), Some(1));
 }
