@@ -86,6 +86,7 @@ that the work began from.
 | Speed | |
 |---|---|
 | [baseline](baseline.md), [results](results.md) | Where we began, and every run since |
+| [last-measurements](last-measurements.md) | Every run behind the published figures, beside the release, the first version and the rivals |
 | [figures-before-format-8](figures-before-format-8.md) | The first targets, and which of them the builds up to `61b4a9f` met |
 | [following-the-bottleneck](following-the-bottleneck.md) | Step by step, with the ideas that failed |
 | [one-box](one-box.md), [eager-updates](eager-updates.md) | What broke on 1,000 machines, and splits that wait for every copy |
