@@ -112,7 +112,7 @@ that the work began from.
 | [outside-checks](outside-checks.md), [promises-to-60e59e1e](promises-to-60e59e1e.md) | The earlier checks of the promises, from outside |
 | [promises-with-segments](promises-with-segments.md) | The check of segments, lagging watermarks, sorted imports and continued backups |
 | [promises-with-shards](promises-with-shards.md) | The check of shards, scouts, the audit trail and the asyncio client |
-| [the-last-check](the-last-check.md) | The last check of the promises, and bugs 302 and 303 |
+| [the-last-check](the-last-check.md) | The last check of the promises, and bugs 302 to 304 |
 | [promises-in-format-8](promises-in-format-8.md) | The check of quorums, forks, receipts, the upgrade and conditional writes |
 | [final-checks](final-checks.md) | The seeds, the torture and the reproductions, run on the last build |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of the numbered bugs cost |
@@ -276,5 +276,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [266](after-a-bulk-load.md#memory) | A bulk load can take a node with a slow disk past its memory bound | open |
 | [302](the-last-check.md#bug-302) | Power cuts during a promotion can stop a group | open |
 | [303](the-last-check.md#bug-303) | A write with a short timeout can end as unknown while disks hang | open |
+| [304](the-last-check.md#bug-304) | A segment that was read during its layout could be counted wrongly | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

@@ -1,7 +1,7 @@
 # The last check of the promises
 
-A checker who wrote none of the store ran this on a release build of `d88c33b3`. [docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
-No run lost a write or gave a wrong answer, except the two stories of bug 17, which must. The stories shared 32 cores with the tortures and the whole test suite, at a load of 260 to 620, so they say little about waits.
+A checker who wrote none of the store ran this on a release build of `d88c33b3`. Another made [a second pass](#the-second-pass) on the final source, and [docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
+In the first pass, no run lost a write or gave a wrong answer, except the two stories of bug 17, which must. The stories shared 32 cores with the tortures and the whole test suite, at a load of 260 to 620, so they say little about waits.
 
 ## Promises that changed
 
@@ -72,3 +72,54 @@ Seven stories, among them `overdue-commits`, were run once more with the same se
 
 - `lost-files` now removes folders as well as files.
 - `split-storm` now demands a copy for each shard. With one shard that is what it demanded before.
+
+## The second pass
+
+It began on `00aa0538` with the seed 99200000. That found bug 304, so it began again on the fix, `bd1bd5e6`, with the seed 99300000. Both were release builds, and no judge was changed.
+The load on the 32 cores was mostly 70 to 170, and up to 400 while other tests ran beside the first stories of `bd1bd5e6`.
+
+| Run | `00aa0538` | `bd1bd5e6` |
+|---|---|---|
+| Seeds | 5,000 had ended when they were stopped: 99200000..99204800 and 99204900..99205100. Two failed | All 10,000, with 33.7 million operations and 1.5 million faults. One failed |
+| Seeds of the seven kinds, 200 each | One failed, by bug 304 | Passed, as did 900 more of the kind `feed` |
+| Torture | Stopped after 14 minutes, with no verdict | Passed: 20 minutes, 8.2 million answers, 239 faults. Of its standard workload 6% failed |
+| Torture with TLS, two proxies, three shards and the parcel index | The same | Passed: 20 minutes, 7.5 million answers, 251 faults and 751 of proxies. Of its standard workload 18% failed |
+| `tools/rolling-upgrade` from `53923e61`, with TLS and without | Passed | Passed |
+| Stories | All 132 but `thousand`: 3,178,696 operations, 2,152 faults. 127 held, both harms were reported, two are bug 17, and `moved-hosts` failed | The 32 longest and 18 short ones: 930,920 operations, 743 faults. 46 held, both harms were reported, one is bug 17, and `edges` could not finish. The others were left out to make room for the seeds |
+| Stories with three shards | Stopped before any had ended | All 35 held: 1,240,885 operations, 778 faults |
+| `thousand` | Not run | Held: 1,000 nodes, 16,155 operations, 53 faults |
+
+The stories that were in doubt after the first pass held, except `moved-hosts` and one run of `edges`. `overdue-commits` held on both commits, but nothing has fixed bug 303.
+
+| Failure | What happened | Verdict |
+|---|---|---|
+| Seed 99200132 of the kind `feed` | A healed cluster counted 244 records as 245 | Bug 304, fixed |
+| Seed 99203073 | A machine passed its restart check on an old list of seven electors. Of the four that answered, one was rolled back, and the machine itself had been removed while it was silent | A case of the fault model, which counts those as two rollbacks. The judge counts a removed machine only if its own roster has it in every list, and this one seems to have lost power before that |
+| Seed 99205019 | A put waited 0.9 s beside a hung store, and ended as `FORGOTTEN`. Sessions last 600 ms in that seed | The judge's fault, as with 99104321 |
+| Seed 99308327 | Three groups with no records never served again. One voter's disk had been wiped, and a newcomer, whose promotion was logged, had lost power. It waited for `vouch` | Probably a case of the fault model, which the judge does not know: its operator gives no word in a group that has had two injured disks. It resembles bug 302, but a disk was lost. We did not try the `vouch` |
+| `moved-hosts` | `curl` printed nothing for two of four gRPC calls that named no cluster. Nothing was stored | The fault of the story's client: see below |
+| `edges` | Only five edges moved at a load of 300, and the story needs 20 | Probably starved. It held on `00aa0538`, and when it was run again at a load of 90, with five times as many operations |
+
+A node refuses a call for no cluster as soon as it has the headers. Sent only those, it gave a whole response and then reset the stream with `NO_ERROR`, as HTTP/2 allows.
+`curl` 7.88.1 exited with 92 and printed nothing in 45 of 500 such calls to a healthy node, and in none of 500 that named the cluster. The story does not keep that exit status, so we infer that it met the same race. It needs another client.
+
+### Bug 304
+
+Ten keys were put in one range, and an absent key was deleted there. Scans found ten, and a count said eleven. Nothing was lost.
+
+A leaf that is not in memory estimates its size, and a count trusts the size of one that has a single page. When a segment's layout ended, `finish_layout` added the difference between the true size and the estimate that it had begun with.
+In the trace a feed read the whole segment during its layout, and there was no cache. That read had already corrected the estimate, so it was corrected twice.
+
+A segment that has not changed during its layout now takes the layout's size. The seed passes, and `a_segment_that_is_read_during_its_layout_is_counted_exactly` needs no seed.
+
+### A second reading of the changed tests
+
+These are the changes to `crates/sim` and `tools/audit` from `d88c33b3` to `00aa0538`.
+
+| Change | Verdict |
+|---|---|
+| `await_recovery` | As strict for the seeds of loss, and stricter for the operator, whose wait had no limit |
+| `Operator::members_for` uses the last check of the tree | Slightly weaker. The tree is no longer verified before each of the operator's requests, but still every 250 ms and after one fails. With long keys, an overload can be excused by a group that had the key up to 250 ms before the request. No answer is judged differently |
+| `lost-files` removes folders too, and `split-storm` demands a copy for each shard | As strict |
+| `moved-hosts` keeps the answer, and `failed-seeds.txt` is in another order | The same tests |
+| Three new stories, and the tests of bugs 283 and 302 | Additions |
