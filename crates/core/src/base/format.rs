@@ -12,11 +12,12 @@ pub enum Format {
     #[default]
     V7,
     V8,
+    V9,
 }
 
 impl Format {
     pub const OLDEST: Format = Format::V7;
-    pub const NEWEST: Format = Format::V8;
+    pub const NEWEST: Format = Format::V9;
 
     /// Returns the number by which greetings, files and operators know the format.
     pub const fn number(self) -> u32 {
@@ -25,7 +26,7 @@ impl Format {
 
     /// Returns the format with this number, if this release knows it.
     pub fn numbered(number: u32) -> Option<Format> {
-        [Format::V7, Format::V8].into_iter().find(|format| format.number() == number)
+        [Format::V7, Format::V8, Format::V9].into_iter().find(|format| format.number() == number)
     }
 }
 

@@ -134,7 +134,7 @@ fn an_upgrade_a_recovery_and_a_fork_are_one_act_each() -> Result<(), Violation> 
     let from = world.roster().cluster;
     world.fork(&up[..2], 1)?.unwrap();
     let fork = Act::Fork { from, to: world.roster().cluster };
-    assert_eq!(acts(&world)[..3], [Act::Upgrade(Format::V8), Act::AcceptLoss(lost), fork]);
+    assert_eq!(acts(&world)[..3], [Act::Upgrade(Format::NEWEST), Act::AcceptLoss(lost), fork]);
     Ok(())
 }
 
