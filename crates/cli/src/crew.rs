@@ -57,7 +57,9 @@ impl<'a> Crew<'a> {
     ) -> Result<Vec<T>> {
         // Neighbouring keys tend to share a group. In order, all the workers would crowd onto one machine.
         let mut pieces: Vec<&P> = pieces.iter().collect();
-        pieces.shuffle(&mut rand::rng());
+        if self.workers > 1 {
+            pieces.shuffle(&mut rand::rng());
+        }
         let (taken, failure) = (AtomicUsize::new(0), OnceLock::<Failure>::new());
         let next = || pieces.get(taken.fetch_add(1, Relaxed)).copied().filter(|_| failure.get().is_none());
         let run = || worker(&mut std::iter::from_fn(next)).map_err(|error| failure.set(error));

@@ -45,26 +45,56 @@ async fn read_cuts(connection: &mut AdminConnection, group: GroupId) -> Option<V
     Some(cuts)
 }
 
-/// Returns the keys of the groups that serve, as their leaders list them. Like the cuts, this is only a hint.
-pub async fn served_keys(fleet: &Fleet, census: &Census) -> RangeSet {
-    let mut served = RangeSet::default();
-    let extents = for_each(census.tree_groups(), |group| extents_of(group, fleet, census)).await;
-    extents.iter().flatten().for_each(|extent| served.insert(extent));
-    served
+/// The keys of the groups, as their replicas list them. Like the cuts, this is only a hint.
+#[derive(Clone, Default)]
+pub struct Extents {
+    pub served: RangeSet,
+    pub down: RangeSet,
+    /// Whether a group serves although none of its replicas has listed its keys.
+    pub has_unseen: bool,
 }
 
-async fn extents_of(group: Group<'_>, fleet: &Fleet, census: &Census) -> Vec<Fences> {
-    let Some(leader) = group.leader() else { return Vec::new() };
-    let mut connection = fleet.connect(&census.shard_address(leader));
+pub async fn extents(fleet: &Fleet, census: &Census) -> Extents {
+    // It may be only this computer that cannot reach a group's leader.
+    let try_group = |(machine, group)| async move {
+        fleet
+            .probe(&census.shard_address(machine), AdminRequest::try_group(group))
+            .await
+            .is_ok()
+            .then_some(group)
+    };
+    let out_of_sight = &for_each(census.tries(), try_group).await;
+    let lists = for_each(census.tree_groups(), |mut group| async move {
+        let serves = group.leader().is_some() || out_of_sight.contains(&Some(group.id));
+        group.replicas.sort_by_key(|(_, replica)| Reverse(replica.applied));
+        for (machine, _) in group.replicas {
+            if let Some(list) =
+                read_extents(&mut fleet.connect(&census.shard_address(machine)), group.id).await
+            {
+                return (serves, Some(list));
+            }
+        }
+        (serves, None)
+    });
+    let mut all = Extents::default();
+    for (serves, list) in lists.await {
+        all.has_unseen |= serves && list.is_none();
+        list.iter()
+            .flatten()
+            .for_each(|extent| if serves { &mut all.served } else { &mut all.down }.insert(extent));
+    }
+    all
+}
+
+async fn read_extents(connection: &mut AdminConnection, group: GroupId) -> Option<Vec<Fences>> {
     let (mut all, mut rest) = (Vec::new(), Some(Key::first()));
-    while let Some(from) = rest
-        && let Ok(AdminReply::Extents { extents, next }) =
-            connection.call(AdminRequest::Extents { group: group.id, from }).await
-    {
+    while let Some(from) = rest {
+        let request = AdminRequest::Extents { group, from };
+        let Ok(AdminReply::Extents { extents, next }) = connection.call(request).await else { return None };
         all.extend(extents);
         rest = next;
     }
-    all
+    Some(all)
 }
 
 pub fn divide(ranges: Vec<Fences>, cuts: &BTreeSet<Key>) -> Vec<Fences> {

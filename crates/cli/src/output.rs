@@ -80,6 +80,10 @@ pub fn line(line: impl Display) -> Result {
 }
 
 pub fn note(text: impl Display) {
+    if cfg!(test) {
+        // The test runner captures only this.
+        return eprintln!("{text}");
+    }
     let _ = writeln!(io::stderr(), "{}", printable(&text.to_string()));
 }
 

@@ -10,11 +10,13 @@
 //! | [`incarnation`] | two processes that run as one machine | only one of them counts |
 //! | [`proofs`] | marks, watermarks, claims and `vouch` together | one rollback loses nothing |
 //! | [`feed`] | a reader of changes, while leaves split, merge and move | its copy is exact |
+//! | [`archive`] | commands that change one backup at once | it stays whole, with one history |
 //!
 //! A check that cannot fail shows nothing. So each model has `Flaw`s, which take out one safeguard each and
 //! must be [`refute`]d, and `sometimes` properties, which name the dangerous moments and must be reached.
 //! `cargo test -p rightlink-model -- --nocapture` prints the state counts and the counterexamples.
 
+pub mod archive;
 pub mod feed;
 pub mod handoff;
 pub mod incarnation;

@@ -32,7 +32,9 @@ def bring_back_remains(r, may_be_none=False):
     for n, (address, groups) in enumerate(set(re.findall(r"rightlink remains (\S+) --groups ([\d,]+)", said))):
         r.expect("B18", r.run("remains", address, "--groups", groups, "--save", f"remains{n}").returncode == 0, "`remains --save` succeeds")
     for backup in glob.glob("remains*/*"):
-        r.expect("D69", r.run("restore", backup, "--merge", "--partial").returncode == 0, "what was saved can be merged")
+        merged = r.run("restore", backup, "--merge", "--partial")
+        code = int("A recovery may have set back" in merged.stderr)
+        r.expect("D69", merged.returncode == code and merged.stdout.startswith("Restored "), "what was saved can be merged")
     lost = wanted - dict(rows_of(r, "after.rows")).keys()
     r.expect("B18 D101", not lost, "every acknowledged key is in the cluster or in the remains", f"{len(lost)} of {len(lacking)} are in neither, such as {sorted(lost)[:2]}")
     r.notes.append(f"the cluster lacked {len(lacking):,} acknowledged keys, and the remains had {len(lacking - lost):,} of them")

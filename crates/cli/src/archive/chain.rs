@@ -1,23 +1,31 @@
-//! A backup that is continued: a full copy, and then numbered links, each with what the change feed gave after the one before.
+//! A backup that is continued: a base, and then numbered links, each with what the change feed gave after the one before.
 //!
-//! A link is committed by creating its file, which fails if that exists. So two writers cannot make two histories.
+//! Each change of its state creates one file, and fails if that exists. The file's name follows from the state that the change was
+//! built on: `N.link` follows link N − 1, and `N.pruned` names the base that follows base N. So commands that overlap cannot
+//! make two histories. `crates/model/src/archive.rs` checks the rules:
+//!
+//! - A base lists only parts of the base before it, and parts with its own number. So a file with a number up to a base's, which
+//!   that base does not list, is useless for ever, and may be removed at any later time.
+//! - That frees the names of links, and a writer that was paused may take one. So whoever has read or written a link then makes sure
+//!   that no base has passed it. The `N.pruned` files, which tell, are never removed.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 use std::time::SystemTime;
 
-use rightlink_tree::Fences;
+use rightlink_tree::{Fences, Key};
 use serde::{Deserialize, Serialize};
 
-use super::file::Flaw;
-use super::names::{self, LATEST, Name, PRUNED};
+use super::file::{self, CHAIN, Flaw};
+use super::names::{self, LATEST, Name};
+use super::removals::{Causes, Watch};
 use super::store::Clash;
+use super::view::Instant;
 use super::{Archive, Listed, Manifest, Origin};
 use crate::crew::Crew;
-use crate::failure::{Exit, Result};
+use crate::failure::{Exit, Failure, Result};
 
 /// What is known of the records that a backup holds up to some link. The times are by the clock of the computer that wrote it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Point {
     /// It has every write that was acknowledged before this time, or a later write of the same key.
     pub complete_to: SystemTime,
@@ -32,215 +40,229 @@ pub struct Link {
     pub point: Point,
     /// Where the next link goes on in the change feed.
     pub cursor: Vec<u8>,
-    /// What earlier links have between these fences is gone, unless `parts` has it too.
+    /// Between these fences, the cluster had only the records that `parts` has.
     pub replaced: Vec<Fences>,
     /// In key order.
     pub parts: Vec<Listed>,
+    /// This field and the next are the file's appendix.
+    #[serde(skip)]
+    pub causes: Causes,
+    #[serde(skip)]
+    pub watch: Option<Watch>,
 }
 
 impl Link {
-    /// Returns a finished full copy as link 0. One that cannot be continued has no cursor, and its end is taken to be its beginning.
-    fn of(manifest: Manifest) -> Link {
-        let Manifest { origin, parts, start } = manifest;
-        let (cursor, ended) = start.map_or((Vec::new(), origin.began), |start| (start.cursor, start.ended));
-        let parts = parts.into_iter().flatten().map(|entry| Listed { link: 0, entry }).collect();
+    /// Returns a finished full copy as link 0. One that cannot be continued has no cursor.
+    fn of(Manifest { origin, parts, start }: Manifest) -> Link {
+        let (cursor, ended, watch) =
+            start.map_or((Vec::new(), origin.began, None), |start| (start.cursor, start.ended, start.watch));
         Link {
             origin,
             number: 0,
             point: Point { complete_to: origin.began, ended },
             cursor,
             replaced: Vec::new(),
-            parts,
+            parts: parts.into_iter().flatten().map(|entry| Listed { link: 0, entry }).collect(),
+            causes: Causes::default(),
+            watch,
         }
     }
+
+    pub(super) fn seal(&self, archive: &Archive) -> (Vec<u8>, u128) {
+        file::seal(CHAIN, &(self, &self.causes, &self.watch), archive.cipher.as_ref())
+    }
+}
+
+/// What a file `N.pruned` holds: the base that follows base N.
+#[derive(Serialize, Deserialize)]
+struct Successor {
+    origin: Origin,
+    link: u64,
+    checksum: u128,
 }
 
 /// The links of a finished backup.
 pub struct Chain {
     pub archive: Archive,
     pub keys: Fences,
+    /// The id of the division of which it is a share.
+    pub(super) division: Option<u128>,
+    /// The first key of each part that the full copy had. No link and no pruning changes these.
+    pub(super) lows: Vec<Key>,
+    /// A manifest of the first format does not say when its backup ended.
+    pub(super) knows_its_end: bool,
     /// The full copy, or what pruning has made of it and the first links.
     pub base: Link,
+    /// It has none if it is the full copy.
+    pub(super) base_name: Option<Name>,
     /// The number of the last link.
     pub last: u64,
+    /// The files that were there when it was opened. It may lack those that were written meanwhile.
+    pub(super) listing: BTreeSet<Name>,
 }
 
 impl Chain {
     pub fn open(archive: &Archive) -> Result<Chain> {
         let manifest = archive.finished()?;
-        let names: BTreeSet<Name> = archive.names()?.iter().filter_map(|name| name.parse().ok()).collect();
-        let listed = names.iter().filter(|name| !matches!(name, Name::Part { .. })).map(|name| name.link());
-        let (keys, last) = (manifest.keys(), listed.fold(Chain::noted_last(archive)?, u64::max));
-        let mut chain = Chain { archive: archive.clone(), keys, base: Link::of(manifest), last };
-        if let Some(&base) = names.iter().rfind(|name| matches!(name, Name::Base(_))) {
-            chain.base = chain.read(base)?;
+        let listing: BTreeSet<Name> = archive.names()?.iter().filter_map(|name| name.parse().ok()).collect();
+        let noted = archive.read_note::<(u64, Point)>(LATEST)?.map_or(0, |(number, _)| number);
+        let listed = listing.iter().filter(|name| !matches!(name, Name::Part { .. })).map(|name| name.link());
+        let mut chain = Chain {
+            archive: archive.clone(),
+            keys: manifest.keys(),
+            division: manifest.division(),
+            lows: manifest.parts.iter().flatten().map(|part| part.fences.low.clone()).collect(),
+            knows_its_end: manifest.start.is_some(),
+            base: Link::of(manifest),
+            base_name: listing.iter().copied().rfind(|name| matches!(name, Name::OldBase(_))),
+            last: listed.fold(noted, u64::max),
+            listing,
+        };
+        chain.find_base()?;
+        Ok(chain)
+    }
+
+    /// Reads the newest base. The listing only says where to begin looking.
+    fn find_base(&mut self) -> Result {
+        let bases = self.listing.iter().filter(|name| matches!(name, Name::OldBase(_) | Name::Pruned(_)));
+        self.base_name = self.base_after(bases.map(|name| name.link()).fold(0, u64::max))?.or(self.base_name);
+        while let Some(name) = self.base_name.filter(|name| name.link() != self.base.number) {
+            match self.read(name) {
+                Ok(base) => self.base = base,
+                Err(failure) => self.base_name = Some(self.base_after(name.link())?.ok_or(failure)?),
+            }
         }
-        // `latest` may be newer than the listing, so the last link is only read.
-        match (chain.base.number + 1..last)
-            .map(Name::Link)
-            .find(|link| !names.contains(link) && chain.read(*link).is_err())
-        {
-            Some(missing) => Err(archive.flawed(&missing.to_string(), &Flaw::Missing)),
-            None => Ok(chain),
+        self.last = self.last.max(self.base.number);
+        Ok(())
+    }
+
+    /// Returns the newest of the bases that have followed the one with this number.
+    pub(super) fn base_after(&self, mut number: u64) -> Result<Option<Name>> {
+        let mut newest = None;
+        loop {
+            let name = Name::Pruned(number).to_string();
+            let Some(Successor { origin, link, checksum }) = self.archive.read_note(&name)? else {
+                return Ok(newest);
+            };
+            if origin != self.base.origin || link <= number {
+                return Err(self.archive.flawed(&name, &Flaw::Swapped));
+            }
+            (newest, number) = (Some(Name::Base { link, checksum }), link);
         }
     }
 
-    /// Returns the point of the last link, if the archive has a finished full copy. It reads one file if there are links.
-    pub fn latest_point(archive: &Archive) -> Result<Option<Point>> {
-        match archive.read_note::<(u64, Point)>(LATEST)? {
-            Some((_, point)) => Ok(Some(point)),
-            None => Ok(archive
-                .manifest()?
-                .filter(|manifest| manifest.parts.is_some())
-                .map(|full| Link::of(full).point)),
+    /// Does `work` on the archive's chain. If that fails and the chain has been pruned meanwhile, it begins again.
+    pub fn with<T>(archive: &Archive, mut work: impl FnMut(&Chain) -> Result<T>) -> Result<(Chain, T)> {
+        loop {
+            let chain = Chain::open(archive)?;
+            match work(&chain) {
+                Err(_) if chain.was_pruned()? => {}
+                done => return done.map(|done| (chain, done)),
+            }
         }
     }
 
-    pub fn last_link(&self) -> Result<Link> {
-        if self.last == self.base.number { Ok(self.base.clone()) } else { self.read(Name::Link(self.last)) }
+    /// Says whether another base has followed its own. Until then, none of its files is removed.
+    pub fn was_pruned(&self) -> Result<bool> {
+        Ok(self.base_after(self.base.number)?.is_some())
     }
 
-    /// Returns the links after the base that had ended by `time`, or all, in order. Only the last of them keeps its cursor.
+    /// Returns the links after the base that had ended by `time`, or all, in order. Only the last of them keeps what it
+    /// takes to continue it.
     pub fn links_until(&self, time: Option<SystemTime>, crew: &Crew) -> Result<Vec<Link>> {
-        let numbers = Vec::from_iter(self.base.number + 1..=self.last);
-        let mut links = crew.work_offline(&numbers, |&number| {
-            Ok(Link { cursor: Vec::new(), ..self.read(Name::Link(number))? })
+        self.links(self.base.number + 1, time, crew)
+    }
+
+    /// Does the same from the link with the number `first` on.
+    pub(super) fn links(&self, first: u64, time: Option<SystemTime>, crew: &Crew) -> Result<Vec<Link>> {
+        let mut read = crew.work_offline(&Vec::from_iter(first..=self.last), |&number| {
+            match self.try_read(Name::Link(number)) {
+                Err(flaw @ Flaw::Unreadable(_)) => Err(self.flawed(Name::Link(number), &flaw)),
+                link => Ok((number, link.map(|link| Link { cursor: Vec::new(), watch: None, ..link }))),
+            }
         })?;
-        links.sort_by_key(|link| link.number);
-        let is_late = |link: &Link| time.is_some_and(|time| link.point.ended > time);
-        links.truncate(links.iter().position(is_late).unwrap_or(links.len()));
+        read.sort_by_key(|&(number, _)| number);
+        let mut links: Vec<Link> = Vec::new();
+        for (number, link) in read {
+            let before = links.last().unwrap_or(&self.base).point.ended;
+            match link {
+                Ok(link) if time.is_some_and(|time| link.point.ended > time) => break,
+                Ok(link) => links.push(link),
+                // Nothing says when a lost link ended, so only the very point before it is known not to need it.
+                Err(_) if time == Some(before) => break,
+                Err(flaw) => {
+                    let remedy = format!("`restore --at {}` does not need it.", Instant(before));
+                    return Err(self.flawed(Name::Link(number), &flaw).and(&remedy));
+                }
+            }
+        }
         if let Some(last) = links.last_mut() {
-            *last = self.read(Name::Link(last.number))?;
+            *last = self.link(last.number)?;
+        } else if first <= self.last {
+            self.require_unpruned()?;
         }
         Ok(links)
     }
 
-    pub fn append(&mut self, link: &Link) -> Result {
-        assert_eq!(link.number, self.last + 1, "links are numbered without gaps");
-        if !self.archive.write_note(&Name::Link(link.number).to_string(), link, Clash::Fail)?
-            || self.was_passed_over(link)?
-        {
-            return Err(self.archive.has_other_writer());
+    /// Returns the base, or a link after it. That and all links which were read before it are known to be the chain's own.
+    pub(super) fn link(&self, number: u64) -> Result<Link> {
+        if number == self.base.number {
+            return Ok(self.base.clone());
         }
-        self.last = link.number;
-        self.archive.write_note(LATEST, &(link.number, link.point), Clash::Replace).map(drop)
+        let link = self.read(Name::Link(number))?;
+        self.require_unpruned().map(|()| link)
     }
 
-    /// Returns whether this link's name was free only because another writer's link has been pruned. Nobody would read it then.
-    fn was_passed_over(&self, link: &Link) -> Result<bool> {
-        if self.prunings()?.iter().all(|name| name.link() < link.number) {
-            return Ok(false);
-        }
-        let base = Chain::open(&self.archive)?.base;
-        Ok((base.number, &base.cursor) != (link.number, &link.cursor))
+    fn require_unpruned(&self) -> Result {
+        if self.was_pruned()? { Err(pruned_meanwhile()) } else { Ok(()) }
     }
 
-    /// Makes `base` stand for all links up to its number.
+    /// Makes `base` follow the chain's own, and stand for all links up to its number.
     pub fn rebase(&self, base: &Link) -> Result {
-        let is_first = self.archive.write_note(&Name::Base(base.number).to_string(), base, Clash::Fail)?;
-        is_first
+        let ((file, checksum), link) = (base.seal(&self.archive), base.number);
+        self.archive.write(&Name::Base { link, checksum }.to_string(), file)?;
+        let (name, successor) =
+            (Name::Pruned(self.base.number), Successor { origin: base.origin, link, checksum });
+        self.archive
+            .write_note(&name.to_string(), &successor, Clash::Fail)?
             .then_some(())
-            .ok_or_else(|| Exit::BadInput.because("another command has just pruned the same links."))
+            .ok_or_else(pruned_meanwhile)
     }
 
-    /// Removes the files that the base has made useless. Those of later links may be in the making, and are left alone.
+    /// Removes the files that the base has made useless. Those with later numbers may be in the making, and are left alone.
     pub fn remove_superseded(&self, crew: &Crew) -> Result {
-        let needed: BTreeSet<_> =
-            self.base.parts.iter().map(Listed::name).chain([Name::Base(self.base.number)]).collect();
-        let is_useless = |name: &String| {
-            let (whole, partial) =
-                (name.parse::<Name>().ok(), names::intended(name).and_then(|name| name.parse().ok()));
-            whole
-                .filter(|name| !needed.contains(name))
-                .or(partial)
-                .is_some_and(|name| name.link() <= self.base.number)
+        let needed: BTreeSet<_> = self.base.parts.iter().map(Listed::name).chain(self.base_name).collect();
+        let is_useless = |text: &String| {
+            let partial = names::intended(text);
+            match partial.unwrap_or(text).parse() {
+                Ok(Name::Pruned(number)) => partial.is_some() && number < self.base.number,
+                Ok(name) => name.link() <= self.base.number && (partial.is_some() || !needed.contains(&name)),
+                Err(()) => false,
+            }
         };
         let useless: Vec<_> = self.archive.names()?.into_iter().filter(is_useless).collect();
-        if self.base.number > 0 {
-            self.announce_pruning()?;
-        }
+        // Whoever committed the base may have been killed before that was durable.
+        self.archive.sync()?;
         crew.work_offline(&useless, |name| self.archive.remove(name)).map(drop)
     }
 
-    /// Tells writers up to which link names may be free again. The folder is theirs to list, so it keeps only the furthest.
-    fn announce_pruning(&self) -> Result {
-        let (folder, name) = (self.archive.inner(PRUNED), Name::Base(self.base.number));
-        folder.make()?;
-        folder.commit(&name.to_string(), Vec::new(), Clash::Replace)?;
-        let mut earlier = self.prunings()?.into_iter().filter(|other| *other < name);
-        earlier.try_for_each(|other| folder.remove(&other.to_string()))
-    }
-
-    fn prunings(&self) -> Result<Vec<Name>> {
-        let folder = self.archive.inner(PRUNED);
-        match folder.store.names() {
-            Ok(names) => Ok(names.iter().filter_map(|name| name.parse().ok()).collect()),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            Err(error) => Err(folder.unusable("list", &error)),
-        }
-    }
-
-    fn noted_last(archive: &Archive) -> Result<u64> {
-        Ok(archive.read_note::<(u64, Point)>(LATEST)?.map_or(0, |(number, _)| number))
-    }
-
     fn read(&self, name: Name) -> Result<Link> {
-        let flawed = |flaw| self.archive.flawed(&name.to_string(), &flaw);
-        let link: Link = self.archive.read_note(&name.to_string())?.ok_or_else(|| flawed(Flaw::Missing))?;
-        let is_ours = link.origin == self.base.origin && link.number == name.link();
-        is_ours.then_some(link).ok_or_else(|| flawed(Flaw::Swapped))
+        self.try_read(name).map_err(|flaw| self.flawed(name, &flaw))
+    }
+
+    pub(super) fn try_read(&self, name: Name) -> std::result::Result<Link, Flaw> {
+        let file = self.archive.read(&name.to_string())?;
+        let (link, (causes, watch)): (Link, _) = file.decode_with_appendix(CHAIN)?;
+        let is_other_base = matches!(name, Name::Base { checksum, .. } if checksum != file.checksum);
+        let is_ours = link.origin == self.base.origin && link.number == name.link() && !is_other_base;
+        is_ours.then_some(Link { causes, watch, ..link }).ok_or(Flaw::Swapped)
+    }
+
+    pub(super) fn flawed(&self, name: Name, flaw: &Flaw) -> Failure {
+        self.archive.flawed(&name.to_string(), flaw)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use clap::{Args, FromArgMatches};
-    use rightlink_protocol::ClusterId;
-
-    use super::*;
-    use crate::target::Target;
-
-    /// Two writers of a new backup, and a first link for it. Neither takes the directory's lock, as none can in a bucket.
-    fn two_writers(dir: &tempfile::TempDir) -> ([Chain; 2], Link) {
-        let archive = Archive::open(dir.path()).unwrap();
-        let origin = Origin { cluster: ClusterId(1), began: SystemTime::UNIX_EPOCH, retention: None };
-        archive.write_manifest(&Manifest { origin, parts: Some(Vec::new()), start: None }).unwrap();
-        let writers = [(); 2].map(|()| Chain::open(&archive).unwrap());
-        let first = Link { number: 1, ..writers[0].base.clone() };
-        (writers, first)
-    }
-
-    fn prune_to(chain: &Chain, link: &Link) {
-        let flags = Target::augment_args(clap::Command::new("")).get_matches_from([""]);
-        let target = Target::from_arg_matches(&flags).unwrap();
-        chain.rebase(link).unwrap();
-        Chain::open(&chain.archive).unwrap().remove_superseded(&Crew::new(&target, 1)).unwrap();
-    }
-
-    #[test]
-    fn a_writer_that_has_fallen_behind_another_is_refused_although_the_links_between_were_pruned() {
-        for other_died_before_it_wrote_latest in [false, true] {
-            let dir = tempfile::tempdir().unwrap();
-            let ([mut stalled, mut other], first) = two_writers(&dir);
-            other.append(&first).unwrap();
-            if other_died_before_it_wrote_latest {
-                other.archive.remove(LATEST).unwrap();
-            }
-            prune_to(&other, &first);
-
-            let refusal = stalled.append(&Link { cursor: vec![7], ..first }).unwrap_err();
-            assert!(refusal.message.contains("another backup is writing"), "{}", refusal.message);
-            assert!(Chain::open(&other.archive).unwrap().last_link().unwrap().cursor.is_empty());
-        }
-    }
-
-    #[test]
-    fn a_writer_goes_on_if_its_own_link_is_pruned_at_once() {
-        let dir = tempfile::tempdir().unwrap();
-        let ([mut writer, pruner], first) = two_writers(&dir);
-        prune_to(&pruner, &first);
-        writer.append(&first).unwrap();
-        writer.append(&Link { number: 2, cursor: vec![7], ..first }).unwrap();
-        assert_eq!(Chain::open(&writer.archive).unwrap().last_link().unwrap().cursor, [7]);
-    }
+fn pruned_meanwhile() -> Failure {
+    Exit::Refused.because("another command has pruned the backup meanwhile.")
 }

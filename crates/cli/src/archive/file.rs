@@ -48,11 +48,20 @@ pub struct Unsealed {
 
 impl Unsealed {
     pub fn decode<T: DeserializeOwned>(&self, format: u32) -> Result<T, Flaw> {
-        if format == self.format {
-            codec::decode(self.value()).map_err(|_| Flaw::Damaged)
-        } else {
-            Err(Flaw::Swapped)
-        }
+        self.decode_with_appendix(format).map(|(value, ())| value)
+    }
+
+    /// Also decodes the appendix, which follows the value. Files of earlier releases have none, and those releases pass over it.
+    pub fn decode_with_appendix<T: DeserializeOwned, A: DeserializeOwned + Default>(
+        &self,
+        format: u32,
+    ) -> Result<(T, A), Flaw> {
+        let mut rest = Some(self.value()).filter(|_| format == self.format).ok_or(Flaw::Swapped)?;
+        let value = codec::decode_next(&mut rest).map_err(|_| Flaw::Damaged)?;
+        Ok((
+            value,
+            if rest.is_empty() { A::default() } else { codec::decode(rest).map_err(|_| Flaw::Damaged)? },
+        ))
     }
 
     fn value(&self) -> &[u8] {

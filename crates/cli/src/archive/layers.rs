@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rightlink_tree::{Fences, High, Key, RangeSet, RowsBuilder};
+use rightlink_tree::{Fences, High, Key, RowsBuilder};
 
 use super::chain::Link;
 use super::{Archive, Listed, Origin, PART_BYTES, Part};
@@ -24,15 +24,60 @@ pub struct Layer {
     archive: Archive,
     /// In key order.
     parts: Vec<Listed>,
-    replaced: RangeSet,
+    /// The number of its link. If it has merged several, each value begins with the number of its own.
+    link: Option<u64>,
+}
+
+/// A record, and the number of the link that wrote it.
+pub type Version<'a> = (Record<'a>, u64);
+
+/// What some layers have of one range, the newest first.
+pub struct Section(Vec<(Part, Option<u64>)>);
+
+impl Section {
+    pub fn read(layers: &[Layer], keys: &Fences) -> Result<Section> {
+        let listed = layers
+            .iter()
+            .rev()
+            .flat_map(|layer| overlapping(&layer.parts, keys).iter().map(move |part| (layer, part)));
+        listed
+            .map(|(layer, part)| Ok((layer.archive.part(part)?.within(keys), layer.link)))
+            .collect::<Result<_>>()
+            .map(Section)
+    }
+
+    /// Returns the last version of each key, in key order. Some may have been deleted since.
+    pub fn versions(&self) -> Vec<Version<'_>> {
+        let mut versions = Vec::new();
+        for (part, link) in &self.0 {
+            versions.extend(part.records().map(|(key, value)| match *link {
+                Some(link) => ((key, value), link),
+                None => {
+                    let (link, value) = value.split_first_chunk().expect("a merge put the number there");
+                    ((key, value), u64::from_be_bytes(*link))
+                }
+            }));
+        }
+        // The sort is stable, so the newest value of each key comes first.
+        versions.sort_by_key(|&((key, _), _)| key);
+        versions.dedup_by_key(|&mut ((key, _), _)| key);
+        versions
+    }
+
+    /// Returns its part, if it is one part of one link, with exactly these keys.
+    pub fn take_sole_part(&mut self, keys: &Fences) -> Option<Part> {
+        matches!(&self.0[..], [(part, Some(_))] if part.fences == *keys).then(|| self.0.remove(0).0)
+    }
 }
 
 impl Layer {
     /// Returns what the link has among `keys`.
     pub fn new(archive: &Archive, link: &Link, keys: &Fences) -> Layer {
-        let mut replaced = RangeSet::default();
-        link.replaced.iter().for_each(|range| replaced.insert(range));
-        Layer { archive: archive.clone(), parts: overlapping(&link.parts, keys).to_vec(), replaced }
+        Layer {
+            archive: archive.clone(),
+            parts: overlapping(&link.parts, keys).to_vec(),
+            link: Some(link.number),
+        }
     }
 
     pub fn parts(&self) -> &[Listed] {
@@ -64,36 +109,6 @@ pub fn cuts(layers: &[Layer]) -> BTreeSet<Key> {
     ends.into_iter().filter(is_full).map(|(key, _)| key.clone()).collect()
 }
 
-/// Whether any of the layers writes or deletes one of these keys.
-pub fn changes(layers: &[Layer], keys: &Fences, origin: Origin) -> Result<bool> {
-    let replaces = layers.iter().any(|layer| layer.replaced.overlapping(keys).next().is_some());
-    Ok(replaces || read(layers, keys, origin)?.records().next().is_some())
-}
-
-/// Returns the records among `keys` that are left if each layer is applied in turn.
-pub fn read(layers: &[Layer], keys: &Fences, origin: Origin) -> Result<Part> {
-    let (mut parts, mut hidden) = (Vec::new(), RangeSet::default());
-    for layer in layers.iter().rev() {
-        for listed in overlapping(&layer.parts, keys) {
-            parts.push((layer.archive.part(listed)?.within(keys), hidden.clone()));
-        }
-        layer.replaced.overlapping(keys).for_each(|range| hidden.insert(&range));
-    }
-    if let ([(part, _)], None) = (&parts[..], hidden.iter().next())
-        && part.fences == *keys
-    {
-        return Ok(parts.remove(0).0);
-    }
-    let mut records: Vec<Record> = Vec::new();
-    for (part, hidden) in &parts {
-        records.extend(part.records().filter(|(key, _)| !hidden.covers(rightlink_tree::Point::At(key))));
-    }
-    // The sort is stable, so the newest value of each key comes first.
-    records.sort_by_key(|&(key, _)| key);
-    records.dedup_by_key(|&mut (key, _)| key);
-    Ok(part_of(&records, keys.clone(), origin))
-}
-
 /// Divides records that ascend into parts of about `bytes`. Each reaches from its first key to just after its last.
 pub fn divide_records<'a>(
     records: impl Iterator<Item = Record<'a>>,
@@ -107,7 +122,7 @@ pub fn divide_records<'a>(
     runs(&records, bytes).map(|run| part_of(run, fences(run), origin)).collect()
 }
 
-fn part_of(records: &[Record], fences: Fences, origin: Origin) -> Part {
+pub fn part_of(records: &[Record], fences: Fences, origin: Origin) -> Part {
     let page = |run: &[Record]| {
         let mut rows = RowsBuilder::default();
         run.iter().for_each(|(key, value)| rows.push(key, value));
@@ -152,14 +167,19 @@ pub fn flatten(
 
 fn merge(layers: &[Layer], keys: &Fences, origin: Origin, archive: &Archive, crew: &Crew) -> Result<Layer> {
     let write = |range: &Fences| {
-        let parts = divide_records(read(layers, range, origin)?.records(), LINK_PART_BYTES, origin);
+        let section = Section::read(layers, range)?;
+        let numbered = section
+            .versions()
+            .into_iter()
+            .map(|((key, value), link)| (key, [&link.to_be_bytes(), value].concat()));
+        let numbered = Vec::from_iter(numbered);
+        let parts =
+            divide_records(numbered.iter().map(|(key, value)| (*key, &value[..])), LINK_PART_BYTES, origin);
         parts.iter().map(|part| archive.write_part(0, part)).collect::<Result<Vec<_>>>()
     };
     let mut parts = crew.work_offline(&divide(vec![keys.clone()], &cuts(layers)), write)?.concat();
     parts.sort_by(|a, b| a.entry.fences.low.cmp(&b.entry.fences.low));
-    let mut replaced = RangeSet::default();
-    layers.iter().flat_map(|layer| layer.replaced.iter()).for_each(|range| replaced.insert(&range));
-    Ok(Layer { archive: archive.clone(), parts, replaced })
+    Ok(Layer { archive: archive.clone(), parts, link: None })
 }
 
 #[cfg(test)]
@@ -173,7 +193,9 @@ mod tests {
     use rightlink_protocol::ClusterId;
 
     use super::*;
-    use crate::archive::chain::Point;
+    use crate::archive::Manifest;
+    use crate::archive::chain::Chain;
+    use crate::archive::view::Stack;
     use crate::target::Target;
 
     #[test]
@@ -185,9 +207,11 @@ mod tests {
             (Crew::new(&target, 2), tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
         let (archive, time) = (Archive::open(dir.path()).unwrap(), SystemTime::UNIX_EPOCH);
         let origin = Origin { cluster: ClusterId(1), began: time, retention: None };
-        let (keys, mut all, mut layers) = (Fences::new(&[20], Some(&[230])), BTreeMap::new(), Vec::new());
+        let (keys, mut all, mut links) = (Fences::new(&[20], Some(&[230])), BTreeMap::new(), Vec::new());
         let count = STACK_BYTES / LEAST_PART_BYTES + 20;
-        for number in 0..count {
+        archive.write_manifest(&Manifest { origin, parts: Some(Vec::new()), start: None }).unwrap();
+        let chain = Chain::open(&archive).unwrap();
+        for number in 1..=count {
             let low = rng.random_range(0..240u8);
             let replaced = Fences::new(&[low], Some(&[low + rng.random_range(1..8)]));
             let written: BTreeMap<_, _> =
@@ -196,20 +220,16 @@ mod tests {
             let parts = parts.iter().map(|part| archive.write_part(number, part).unwrap()).collect();
             all.retain(|key: &[u8; 1], _| !replaced.contains(key));
             all.extend(written);
-            let point = Point { complete_to: time, ended: time };
-            let link = Link { origin, number, point, cursor: Vec::new(), replaced: vec![replaced], parts };
-            layers.push(Layer::new(&archive, &link, &keys));
+            links.push(Link { number, replaced: vec![replaced], parts, ..chain.base.clone() });
         }
         let expected = Vec::from_iter(
             all.iter().map(|(key, value)| (&key[..], &value[..])).filter(|(key, _)| keys.contains(key)),
         );
-        assert!(
-            expected.len() > 50
-                && read(&layers, &keys, origin).unwrap().records().eq(expected.iter().copied())
-        );
+        let mut stack = Stack::new(&chain, &links, keys.clone(), &crew).unwrap();
+        assert_eq!(stack.layers[1..].len(), 2);
+        assert!(expected.len() > 50 && stack.read(&keys).unwrap().records().eq(expected.iter().copied()));
 
-        let few = flatten(layers, &keys, origin, &mut || Ok(archive.clone()), &crew).unwrap();
-        assert_eq!(few.len(), 2);
-        assert!(read(&few, &keys, origin).unwrap().records().eq(expected));
+        stack.layers = links.iter().map(|link| Layer::new(&archive, link, &keys)).collect();
+        assert!(stack.read(&keys).unwrap().records().eq(expected));
     }
 }

@@ -8,9 +8,10 @@ use rightlink_protocol::ClusterId;
 use rightlink_tree::{Fences, High, Key};
 use serde::{Deserialize, Serialize};
 
+use super::removals::Watch;
 use crate::output::count;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest {
     pub origin: Origin,
     /// In key order. `None` until the backup is finished. A partial backup's parts have [`gaps`], which are
@@ -30,12 +31,21 @@ pub struct Start {
     pub cursor: Vec<u8>,
     /// When this manifest was written.
     pub ended: SystemTime,
+    /// The id of the division of which it is a share. This field and the next are the file's appendix.
+    #[serde(skip)]
+    pub division: Option<u128>,
+    #[serde(skip)]
+    pub watch: Option<Watch>,
 }
 
 impl Manifest {
     /// Returns the keys that the backup is to cover.
     pub fn keys(&self) -> Fences {
         self.start.as_ref().map_or_else(Fences::all, |start| start.keys.clone())
+    }
+
+    pub fn division(&self) -> Option<u128> {
+        self.start.as_ref()?.division
     }
 
     /// Whether the parts' counts of records, or of bytes, add up to more than a `u64` holds.

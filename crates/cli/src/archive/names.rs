@@ -3,9 +3,11 @@
 use std::fmt;
 use std::str::FromStr;
 
+pub const BEGUN: &str = "begun";
 pub const MANIFEST: &str = "manifest";
+/// Earlier releases began a backup under the name [`MANIFEST`]. Such a backup is finished under this one.
+pub const FINISHED: &str = "finished";
 pub const LATEST: &str = "latest";
-pub const PRUNED: &str = "pruned";
 pub const SHARES: &str = "shares";
 /// The ending of a file that is still being written.
 pub const PARTIAL: &str = ".partial";
@@ -19,12 +21,23 @@ pub enum Name {
         checksum: u128,
     },
     Link(u64),
-    Base(u64),
+    Base {
+        link: u64,
+        checksum: u128,
+    },
+    /// It names the base that follows the one with this number.
+    Pruned(u64),
+    /// A base as earlier releases wrote it. It holds as soon as it exists.
+    OldBase(u64),
 }
 
 impl Name {
     pub fn link(self) -> u64 {
-        let (Name::Part { link, .. } | Name::Link(link) | Name::Base(link)) = self;
+        let (Name::Part { link, .. }
+        | Name::Link(link)
+        | Name::Base { link, .. }
+        | Name::Pruned(link)
+        | Name::OldBase(link)) = self;
         link
     }
 }
@@ -35,7 +48,9 @@ impl fmt::Display for Name {
             Name::Part { link: 0, checksum } => write!(f, "{checksum:032x}.part"),
             Name::Part { link, checksum } => write!(f, "{link:010}-{checksum:032x}.part"),
             Name::Link(link) => write!(f, "{link:010}.link"),
-            Name::Base(link) => write!(f, "{link:010}.base"),
+            Name::Base { link, checksum } => write!(f, "{link:010}-{checksum:032x}.base"),
+            Name::Pruned(link) => write!(f, "{link:010}.pruned"),
+            Name::OldBase(link) => write!(f, "{link:010}.base"),
         }
     }
 }
@@ -44,16 +59,17 @@ impl FromStr for Name {
     type Err = ();
 
     fn from_str(text: &str) -> Result<Name, ()> {
-        let parse = || match text.split_once('.')? {
-            (link, "link") => link.parse().ok().map(Name::Link),
-            (link, "base") => link.parse().ok().map(Name::Base),
-            (stem, _) => {
-                let (link, checksum) = stem.split_once('-').unwrap_or(("0", stem));
-                Some(Name::Part {
-                    link: link.parse().ok()?,
-                    checksum: u128::from_str_radix(checksum, 16).ok()?,
-                })
-            }
+        let parse = || {
+            let (stem, ending) = text.split_once('.')?;
+            let hex = |digits| u128::from_str_radix(digits, 16).ok();
+            Some(match (ending, stem.split_once('-')) {
+                ("link", None) => Name::Link(stem.parse().ok()?),
+                ("pruned", None) => Name::Pruned(stem.parse().ok()?),
+                ("base", None) => Name::OldBase(stem.parse().ok()?),
+                ("base", Some((link, sum))) => Name::Base { link: link.parse().ok()?, checksum: hex(sum)? },
+                (_, Some((link, sum))) => Name::Part { link: link.parse().ok()?, checksum: hex(sum)? },
+                (_, None) => Name::Part { link: 0, checksum: hex(stem)? },
+            })
         };
         parse().filter(|name| name.to_string() == text).ok_or(())
     }
@@ -70,7 +86,9 @@ fn only_a_backups_own_names_are_recognised() {
         Name::Part { link: 0, checksum: 7 },
         Name::Part { link: 3, checksum: 7 },
         Name::Link(1),
-        Name::Base(2),
+        Name::Base { link: 2, checksum: 7 },
+        Name::Pruned(0),
+        Name::OldBase(2),
     ] {
         assert_eq!(name.to_string().parse(), Ok(name));
         assert_eq!(intended(&format!("{name}.a1B2c3.partial")), Some(&*name.to_string()));

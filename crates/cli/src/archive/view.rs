@@ -4,11 +4,13 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use rightlink_tree::{Fences, Key};
-use tempfile::TempDir;
+use rightlink_protocol::TimeOfDay;
+use rightlink_tree::{Fences, High, Key};
 
 use super::chain::{Chain, Link, Point};
-use super::layers::{self, Layer};
+use super::layers::{self, Layer, Section};
+use super::removals::{Fate, Removals};
+use super::shares::Slot;
 use super::{Archive, Entry, Origin, Part, gaps_within, show_time};
 use crate::crew::Crew;
 use crate::divide::divide;
@@ -44,7 +46,27 @@ pub struct Backup(pub Vec<Chain>);
 
 impl Backup {
     pub fn open(archive: &Archive) -> Result<Backup> {
-        archive.shares()?.iter().map(Chain::open).collect::<Result<_>>().map(Backup)
+        archive.shares()?.iter().map(Slot::open).collect::<Result<_>>().map(Backup)
+    }
+
+    /// Does `work` on the archive's backup. If that fails and the backup has been pruned meanwhile, it begins again.
+    pub fn with<T>(archive: &Archive, mut work: impl FnMut(&Backup) -> Result<T>) -> Result<T> {
+        loop {
+            let backup = Backup::open(archive)?;
+            match work(&backup) {
+                Err(_)
+                    if backup
+                        .0
+                        .iter()
+                        .map(Chain::was_pruned)
+                        .collect::<Result<Vec<_>>>()?
+                        .contains(&true) =>
+                {
+                    note("The backup has been pruned meanwhile, and is read again.");
+                }
+                done => return done,
+            }
+        }
     }
 
     /// Returns that of the share which began first.
@@ -61,22 +83,34 @@ impl Backup {
         self.0.iter().map(|chain| chain.base.point.ended).max().expect("there is a share")
     }
 
+    pub fn knows_its_end(&self) -> bool {
+        self.0.iter().all(|chain| chain.knows_its_end)
+    }
+
     pub fn has_links(&self) -> bool {
         self.0.iter().any(|chain| chain.last > 0)
     }
 
-    /// Returns the keys that a partial backup leaves out.
+    /// Returns the keys that it leaves out, because it is partial or only one share.
     pub fn gaps(&self) -> Vec<Fences> {
-        self.0.iter().flat_map(Chain::gaps).collect()
+        let parts = self.0.iter().flat_map(|chain| &chain.base.parts).map(|part| part.entry.clone());
+        gaps_within(&Vec::from_iter(parts), &Fences::all())
     }
 
-    /// Returns the first key of each part of the full copy. Links that are added do not change these.
+    /// Returns the first key of each part of the full copy. They are the same for as long as the backup exists.
     pub fn lows(&self) -> Vec<Key> {
-        self.0.iter().flat_map(|chain| &chain.base.parts).map(|part| part.entry.fences.low.clone()).collect()
+        self.0.iter().flat_map(|chain| &chain.lows).cloned().collect()
     }
 
     /// Returns its records among `keys`, with the links that had ended by `time`, or with all.
     pub fn view(&self, keys: &Fences, time: Option<SystemTime>, crew: &Crew) -> Result<View> {
+        if time.is_some() && !self.knows_its_end() {
+            return Err(Exit::BadInput.because(format!(
+                "the {} does not say when it ended, so it may have writes from after that time. It has only one point. \
+                 To restore that, leave out --at.",
+                self.origin()
+            )));
+        }
         if time.is_some_and(|time| time < self.earliest()) {
             let earliest = Instant(self.earliest());
             return Err(Exit::BadInput
@@ -100,36 +134,23 @@ impl Chain {
 pub struct Stack {
     origin: Origin,
     keys: Fences,
-    point: Point,
+    claim: Claim,
     pub layers: Vec<Layer>,
-    /// Where links were merged, if there were too many.
-    _scratch: Vec<TempDir>,
+    removals: Removals,
 }
 
 impl Stack {
     pub fn new(chain: &Chain, links: &[Link], keys: Fences, crew: &Crew) -> Result<Stack> {
-        let (origin, mut scratch) = (chain.base.origin, Vec::new());
-        let mut next_scratch = || {
-            let dir = TempDir::with_prefix("rightlink-links-").map_err(|error| {
-                Exit::Negative.because(format!("cannot make a directory in which to merge links: {error}."))
-            })?;
-            note(format!("Merging links in {}...", dir.path().display()));
-            let archive = chain.archive.in_directory(dir.path());
-            // A round reads only what the one before it wrote.
-            scratch = scratch.pop().into_iter().chain([dir]).collect();
-            Ok(archive)
-        };
+        let origin = chain.base.origin;
+        let mut scratch =
+            || chain.archive.scratch().inspect(|it| note(format!("Merging links in {}...", it.show())));
         let layer = |link| Layer::new(&chain.archive, link, &keys);
         let mut layers =
-            layers::flatten(links.iter().map(layer).collect(), &keys, origin, &mut next_scratch, crew)?;
+            layers::flatten(links.iter().map(layer).collect(), &keys, origin, &mut scratch, crew)?;
         layers.insert(0, layer(&chain.base));
-        Ok(Stack {
-            origin,
-            point: links.last().unwrap_or(&chain.base).point,
-            keys,
-            layers,
-            _scratch: scratch,
-        })
+        let (claim, removals) =
+            (Claim::of(links.last().unwrap_or(&chain.base)), Removals::new(&chain.base, links));
+        Ok(Stack { origin, keys, claim, layers, removals })
     }
 
     /// Divides the keys that the base covers into ranges that each fit in memory.
@@ -139,7 +160,78 @@ impl Stack {
     }
 
     pub fn read(&self, range: &Fences) -> Result<Part> {
-        layers::read(&self.layers, range, self.origin)
+        let mut section = Section::read(&self.layers, range)?;
+        let sole = if self.removals.may_delete(range) { None } else { section.take_sole_part(range) };
+        Ok(sole.unwrap_or_else(|| self.sift(&section, range).0))
+    }
+
+    /// Returns the records that are left in this range, and the ranges in which they are [spared](super::removals).
+    pub fn merge(&self, range: &Fences) -> Result<(Part, Vec<Fences>)> {
+        Ok(self.sift(&Section::read(&self.layers, range)?, range))
+    }
+
+    /// Returns where the records of this range are spared, if the links are sure to have changed nothing in it.
+    pub fn as_in_base(&self, range: &Fences) -> Result<Option<Vec<Fences>>> {
+        let Some(spared) = self.removals.as_in_base(range) else { return Ok(None) };
+        Ok(Section::read(&self.layers[1..], range)?.versions().is_empty().then_some(spared))
+    }
+
+    fn sift(&self, section: &Section, range: &Fences) -> (Part, Vec<Fences>) {
+        let versions = section.versions();
+        let fates =
+            self.removals.fates(&Vec::from_iter(versions.iter().map(|&((key, _), link)| (key, link))), range);
+        let (mut records, mut spared, mut run) = (Vec::new(), Vec::new(), None);
+        for ((record, _), fate) in versions.into_iter().zip(fates) {
+            match fate {
+                Fate::Deleted => continue,
+                Fate::Spared if records.is_empty() => run = Some(range.low.clone()),
+                Fate::Spared => _ = run.get_or_insert_with(|| record.0.into()),
+                Fate::InCluster => {
+                    spared.extend(run.take().map(|low| Fences { low, high: High::Key(record.0.into()) }))
+                }
+            }
+            records.push(record);
+        }
+        spared.extend(run.map(|low| Fences { low, high: range.high.clone() }));
+        (layers::part_of(&records, range.clone(), self.origin), spared)
+    }
+}
+
+/// Which writes a backup has at one point. It is shown as a sentence.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub point: Point,
+    expired_before: Option<TimeOfDay>,
+}
+
+impl Claim {
+    pub fn of(link: &Link) -> Claim {
+        Claim {
+            point: link.point,
+            expired_before: link.watch.as_ref().and_then(|watch| watch.expired_before),
+        }
+    }
+
+    /// Returns what holds of two shares together.
+    fn join(self, other: Claim) -> Claim {
+        let (ours, theirs) = (self.point, other.point);
+        let point = Point {
+            complete_to: ours.complete_to.min(theirs.complete_to),
+            ended: ours.ended.max(theirs.ended),
+        };
+        Claim { point, expired_before: self.expired_before.max(other.expired_before) }
+    }
+}
+
+impl fmt::Display for Claim {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Point { complete_to, ended } = self.point;
+        let [first, second] = [complete_to, ended + Duration::from_secs(1)].map(show_time);
+        write!(f, "It has every write from before {first}, and none from after {second}.")?;
+        self.expired_before.map_or(Ok(()), |horizon| {
+            let horizon = show_time(SystemTime::UNIX_EPOCH + horizon.since_1970() + Duration::from_secs(1));
+            write!(f, " The exception is scans dated before {horizon}, which are as the last increment before their expiry found them.")
+        })
     }
 }
 
@@ -149,7 +241,7 @@ pub struct View(Vec<Stack>);
 impl View {
     /// Reads and checks every file that is needed. Returns the ranges in which to read the records, in key order.
     pub fn verify(&self, crew: &Crew) -> Result<Vec<Entry>> {
-        let ranges: Vec<_> = self.0.iter().flat_map(Stack::ranges).collect();
+        let ranges = self.ranges();
         let progress = Progress::begin("Verifying the backup", ranges.len() as u64);
         let mut entries = crew.work_offline(&ranges, |range| {
             let entry = self.read(range)?.entry(0);
@@ -160,19 +252,18 @@ impl View {
         Ok(entries)
     }
 
-    /// Reads one of the ranges that [`View::verify`] gave.
+    /// Returns the ranges in which its records are read, in key order.
+    pub fn ranges(&self) -> Vec<Fences> {
+        self.0.iter().flat_map(Stack::ranges).collect()
+    }
+
+    /// Reads one of those ranges.
     pub fn read(&self, range: &Fences) -> Result<Part> {
         self.0.iter().find(|stack| stack.keys.encloses(range)).expect("a range lies in one share").read(range)
     }
 
-    /// Says, as a sentence, which writes it has.
-    pub fn promise(&self) -> Option<String> {
-        let complete_to = self.0.iter().map(|stack| stack.point.complete_to).min()?;
-        let ended = self.0.iter().map(|stack| stack.point.ended).max()? + Duration::from_secs(1);
-        Some(format!(
-            "It has every write from before {}, and none from after {}.",
-            show_time(complete_to),
-            show_time(ended)
-        ))
+    /// It has none if no share has any of its keys.
+    pub fn claim(&self) -> Option<Claim> {
+        self.0.iter().map(|stack| stack.claim).reduce(Claim::join)
     }
 }

@@ -23,8 +23,12 @@ pub struct Job {
 
 impl Job {
     pub fn start(cluster: &Cluster, words: &str) -> Job {
+        Job::of(cluster.command(words))
+    }
+
+    pub fn of(mut command: Command) -> Job {
         let stderr = NamedTempFile::new().unwrap();
-        let child = cluster.command(words).stdout(Stdio::null()).stderr(stderr.reopen().unwrap()).spawn();
+        let child = command.stdout(Stdio::null()).stderr(stderr.reopen().unwrap()).spawn();
         Job { child: child.unwrap(), stderr }
     }
 
@@ -36,6 +40,19 @@ impl Job {
         let mut said = String::new();
         self.stderr.rewind().and_then(|()| self.stderr.read_to_string(&mut said)).unwrap();
         said
+    }
+
+    pub fn assert_running(&mut self) {
+        assert!(self.child.try_wait().unwrap().is_none(), "{}", self.said());
+    }
+
+    /// Waits until it has said this, and fails if it ends first.
+    pub async fn says(&mut self, words: &str) {
+        until(words, || {
+            self.assert_running();
+            self.said().contains(words)
+        })
+        .await;
     }
 
     #[track_caller]
@@ -51,7 +68,7 @@ impl Drop for Job {
     }
 }
 
-fn parts_in(dir: &Path) -> Vec<PathBuf> {
+pub fn parts_in(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension().is_some_and(|extension| extension == "part")).collect()
 }

@@ -31,11 +31,12 @@ fn each_file_is_synced_before_it_gets_its_name_and_each_name_before_the_manifest
     let step = |line: &str| {
         let call =
             ["sync(", "rename"].into_iter().find(|call| line.contains(call) && !line.contains("resumed"))?;
-        let file = [".part.", "manifest", "/new"].into_iter().find(|file| line.contains(file));
+        let file = [".part.", "begun", "manifest", "/new"].into_iter().find(|file| line.contains(file));
         Some(format!("{} {}", call.trim_end_matches('('), file.unwrap_or("parent").trim_matches(['.', '/'])))
     };
+    let begun = ["sync new", "sync begun", "rename begun", "sync new"];
     let manifest = ["sync new", "sync manifest", "rename manifest", "sync new"];
-    let expected = [&["sync parent"][..], &manifest, &["sync part", "rename part"], &manifest].concat();
+    let expected = [&["sync parent"][..], &begun, &["sync part", "rename part"], &manifest].concat();
     assert_eq!(trace.lines().filter_map(step).collect::<Vec<_>>(), expected, "{trace}");
 }
 
@@ -46,10 +47,10 @@ fn a_resumed_backup_keeps_no_part_of_another_backup() {
     cluster.run("put 17/1/old v").succeeds();
     cluster.run(&format!("backup {}", monday.display())).succeeds();
     cluster.run("put 17/2/new v").succeeds();
-    // The third sync follows the first manifest, so the backup has begun and has no part.
+    // The third sync follows the file `begun`, so the backup has begun and has no part.
     fs::create_dir(&tuesday).unwrap();
     traced_backup(&cluster, &tuesday, "-e inject=fsync:error=EIO:when=3").0.fails(1, "cannot write");
-    assert_eq!(names_in(&tuesday), ["manifest"]);
+    assert_eq!(names_in(&tuesday), ["begun"]);
 
     let part = names_in(&monday).into_iter().find(|name| name.ends_with(".part")).unwrap();
     fs::copy(monday.join(&part), tuesday.join(&part)).unwrap();

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use crate::backup::{Job, SMALL_NODES, fill, scans};
 use crate::support::*;
 
-fn now() -> String {
+pub fn now() -> String {
     humantime::format_rfc3339_nanos(SystemTime::now()).to_string()
 }
 

@@ -6,8 +6,11 @@
 mod access;
 mod back_pressure;
 mod backup;
+mod backup_claims;
 mod backup_files;
 mod backup_links;
+mod backup_losses;
+mod backup_overlaps;
 mod backup_s3;
 mod bad_input;
 mod balance;

@@ -2,11 +2,12 @@
 
 use std::io;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
 use super::{Clash, Store};
@@ -22,6 +23,13 @@ const WAYS_IN: [AmazonS3ConfigKey; 5] = [
 ];
 /// How long a failing request is repeated.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A request is given up if nothing of its answer arrives for this long.
+const SILENCE: Duration = Duration::from_secs(30);
+/// The library does not tell how far an upload has got, so each is also given the time that it takes at this rate.
+const LEAST_BYTES_A_SECOND: u64 = 8 << 10;
+/// How often a conditional write is sent, whose connection breaks or that meets another. The library sends it only once.
+const CREATE_ATTEMPTS: u32 = 5;
+const CREATE_PAUSE: Duration = Duration::from_millis(200);
 
 /// The callers are threads that may block, some of them inside runtimes of their own.
 static RUNTIME: LazyLock<io::Result<Runtime>> =
@@ -30,6 +38,8 @@ static RUNTIME: LazyLock<io::Result<Runtime>> =
 pub struct Bucket {
     url: String,
     client: AmazonS3,
+    /// It waits for any time, since no answer comes while a file is on its way.
+    uploader: AmazonS3,
     prefix: Path,
 }
 
@@ -42,8 +52,12 @@ impl Bucket {
         if bucket.is_empty() {
             return Err(unusable(&"it names no bucket"));
         }
-        let retry = RetryConfig { max_retries: 20, retry_timeout: PATIENCE, ..RetryConfig::default() };
+        if !is_url(&format!("https://store/{bucket}")) {
+            return Err(unusable(&"a bucket's name has no blank or line end"));
+        }
+        let retry = RetryConfig { max_retries: 1000, retry_timeout: PATIENCE, ..RetryConfig::default() };
         let settings = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+        check_variables(&settings).map_err(|problem| unusable(&problem))?;
         if WAYS_IN.iter().all(|way| settings.get_config_value(way).is_none()) {
             return Err(unusable(
                 &"set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or see docs/operations.md for other credentials",
@@ -52,9 +66,17 @@ impl Bucket {
         // It fails only if a provider is installed already.
         #[allow(deprecated, reason = "it lacks post-quantum key exchange, as docs/security.md says")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let client = settings.build().map_err(|error| unusable(&error))?;
+        let [whole, silence] =
+            [ClientConfigKey::Timeout, ClientConfigKey::ReadTimeout].map(AmazonS3ConfigKey::Client);
+        let settings =
+            settings.with_config(whole, std::env::var("AWS_TIMEOUT").unwrap_or_else(|_| "1day".into()));
+        let uploader = settings.clone().build().map_err(|error| unusable(&error))?;
+        let limit = settings
+            .get_config_value(&silence)
+            .unwrap_or_else(|| humantime::format_duration(SILENCE).to_string());
+        let client = settings.with_config(silence, limit).build().map_err(|error| unusable(&error))?;
         let prefix = Path::parse(prefix).map_err(|error| unusable(&error))?;
-        Ok(Bucket { url: url.trim_end_matches('/').into(), client, prefix })
+        Ok(Bucket { url: url.trim_end_matches('/').into(), client, uploader, prefix })
     }
 
     /// Makes one request about the file of this name, and waits for it.
@@ -77,9 +99,81 @@ impl Bucket {
         })
     }
 
+    fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> io::Result<()> {
+        let limit = SILENCE + Duration::from_secs(bytes.len() as u64 / LEAST_BYTES_A_SECOND);
+        let uploader = self.uploader.clone();
+        let put = move |_, path| async move {
+            tokio::time::timeout(limit, uploader.put_opts(&path, bytes.into(), mode.into()))
+                .await
+                .ok()
+                .transpose()
+        };
+        let is_late =
+            || io::Error::other(format!("no answer came within {}", humantime::format_duration(limit)));
+        self.call(name, put)?.map(drop).ok_or_else(is_late)
+    }
+
+    /// Fails with [`io::ErrorKind::AlreadyExists`] only if the file does. The library also says so of a conflict that stored nothing.
+    fn create(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.put(name, bytes, PutMode::Create).map_err(|error| {
+            let is_absent = || self.read(name).is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+            if error.kind() == io::ErrorKind::AlreadyExists && is_absent() {
+                io::Error::other(error)
+            } else {
+                error
+            }
+        })
+    }
+
     fn path_of(&self, name: &str) -> Path {
         if name.is_empty() { self.prefix.clone() } else { self.prefix.clone().join(name) }
     }
+}
+
+/// Names a variable that cannot be put into a request. The library would panic at it.
+fn check_variables(settings: &AmazonS3Builder) -> std::result::Result<(), String> {
+    use AmazonS3ConfigKey::*;
+    let forbids_http =
+        settings.get_config_value(&Client(ClientConfigKey::AllowHttp)).is_none_or(|is| is == "false");
+    for (name, value) in std::env::vars_os() {
+        let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
+        let Some(key) = name.to_ascii_lowercase().parse().ok().filter(|_| name.starts_with("AWS_")) else {
+            continue;
+        };
+        let is_one_word = value.bytes().all(|byte| byte.is_ascii_graphic());
+        let problem = match key {
+            Endpoint | S3Endpoint | StsEndpoint | MetadataEndpoint | ContainerCredentialsFullUri
+                if !is_url(&value) =>
+            {
+                "must be a URL such as https://store.example:9000, with no blank or line end"
+            }
+            Endpoint | S3Endpoint if value.starts_with("http:") && forbids_http => {
+                "has no TLS, which takes AWS_ALLOW_HTTP=true"
+            }
+            Region | DefaultRegion if !is_plain_name(&value) => {
+                "must be a name such as us-east-1, with no blank or line end"
+            }
+            AccessKeyId | Token | ContainerCredentialsRelativeUri if !is_one_word => {
+                "has a blank, a line end or a character that is not ASCII"
+            }
+            SecretAccessKey if value.contains(char::is_control) => {
+                "has a line end or another control character"
+            }
+            _ => continue,
+        };
+        return Err(format!("{name} {problem}"));
+    }
+    Ok(())
+}
+
+/// The library parses an address in both these ways.
+fn is_url(text: &str) -> bool {
+    text.parse::<http::Uri>().is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")))
+        && text.parse::<reqwest::Url>().is_ok()
+}
+
+fn is_plain_name(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
 }
 
 impl Store for Bucket {
@@ -92,14 +186,19 @@ impl Store for Bucket {
     }
 
     fn write(&self, name: &str, bytes: Vec<u8>, clash: Clash) -> io::Result<()> {
-        let mode = if clash == Clash::Fail { PutMode::Create } else { PutMode::Overwrite };
-        self.call(name, move |client, path| async move {
-            client.put_opts(&path, bytes.into(), mode.into()).await.map(drop)
-        })
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        Ok(())
+        let (bytes, began) = (Bytes::from(bytes), Instant::now());
+        if clash == Clash::Replace {
+            return self.put(name, bytes, PutMode::Overwrite);
+        }
+        for attempt in 1..CREATE_ATTEMPTS {
+            match self.create(name, bytes.clone()) {
+                Err(error) if error.kind() == io::ErrorKind::Other && began.elapsed() < PATIENCE => {
+                    std::thread::sleep(CREATE_PAUSE * attempt)
+                }
+                done => return done,
+            }
+        }
+        self.create(name, bytes)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -116,14 +215,7 @@ impl Store for Bucket {
     }
 
     fn inner(&self, name: &str) -> Arc<dyn Store> {
-        Arc::new(Bucket { url: self.show(name), client: self.client.clone(), prefix: self.path_of(name) })
-    }
-
-    fn make(&self) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn lock(&self) -> io::Result<bool> {
-        Ok(false)
+        let (client, uploader) = (self.client.clone(), self.uploader.clone());
+        Arc::new(Bucket { url: self.show(name), client, uploader, prefix: self.path_of(name) })
     }
 }

@@ -2,13 +2,15 @@
 
 mod bucket;
 mod directory;
+mod scratch;
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use self::bucket::Bucket;
-pub use self::directory::Directory;
+use self::directory::Directory;
+pub use self::scratch::Scratch;
 use crate::failure::{Exit, Result};
 
 /// What a write does to a file that has the name already.
@@ -29,7 +31,9 @@ pub trait Store: Send + Sync {
     /// The file is durable after the next [`Store::sync`].
     fn write(&self, name: &str, bytes: Vec<u8>, clash: Clash) -> io::Result<()>;
 
-    fn sync(&self) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
 
     fn remove(&self, name: &str) -> io::Result<()>;
 
@@ -40,11 +44,18 @@ pub trait Store: Send + Sync {
     fn inner(&self, name: &str) -> Arc<dyn Store>;
 
     /// Makes the store if need be.
-    fn make(&self) -> io::Result<()>;
+    fn make(&self) -> io::Result<()> {
+        Ok(())
+    }
 
-    /// Keeps other backups from writing here until this process ends. It returns `false` if the store has no locks, and fails with
+    /// Turns to whatever place its path names now. Until then, it fails rather than use another than the one that it first used.
+    fn look_again(&self) {}
+
+    /// Asks other backups not to write here until this process ends, if the store has locks. That only spares them work. It fails with
     /// [`io::ErrorKind::WouldBlock`] if another holds the lock.
-    fn lock(&self) -> io::Result<bool>;
+    fn lock(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns the store that `target` names, which is `s3://BUCKET/PREFIX` or a directory.

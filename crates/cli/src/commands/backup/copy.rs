@@ -3,12 +3,12 @@
 use std::sync::{Mutex, MutexGuard};
 
 use rightlink_census::{Census, Fleet};
-use rightlink_client::{Client, Error, FailureKind, Page, Scan};
+use rightlink_client::{Client, Error, FailureKind, Page, Scan, Until, Update};
 use rightlink_tree::{Fences, High, Key, Point, RangeSet};
 
 use crate::archive::{Archive, Entry, Origin, PART_BYTES, Part};
 use crate::crew::Crew;
-use crate::divide;
+use crate::divide::{self, Extents};
 use crate::failure::Result;
 use crate::progress::Progress;
 
@@ -19,35 +19,35 @@ pub struct Copier<'a> {
     pub crew: &'a Crew<'a>,
     pub progress: Progress,
     /// It is set only if refused keys may be left out.
-    pub served: Option<Served>,
+    pub served: Option<&'a Served>,
 }
 
-/// The keys whose groups served when the cluster was last asked. A gap in the backup ends where they begin again.
+/// Which keys each group had when the cluster was last asked. Only those of a group that is down are left out unasked.
 pub struct Served {
     fleet: Fleet,
-    keys: Mutex<RangeSet>,
+    extents: Mutex<Extents>,
 }
 
 impl Served {
-    /// Asks the leaders that this census names.
+    /// Asks the replicas that this census names.
     pub async fn new(fleet: Fleet, census: &Census) -> Served {
-        Served { keys: Mutex::new(divide::served_keys(&fleet, census).await), fleet }
+        Served { extents: Mutex::new(divide::extents(&fleet, census).await), fleet }
     }
 
     /// Asks the cluster again. If no machine answers, the last answer stands.
     async fn refresh(&self) {
         if let Ok(census) = Census::take(&self.fleet).await {
-            let keys = divide::served_keys(&self.fleet, &census).await;
-            *self.keys() = keys;
+            let extents = divide::extents(&self.fleet, &census).await;
+            *self.extents() = extents;
         }
     }
 
-    fn keys(&self) -> MutexGuard<'_, RangeSet> {
-        self.keys.lock().expect("nothing panics while it holds the lock")
+    fn extents(&self) -> MutexGuard<'_, Extents> {
+        self.extents.lock().expect("nothing panics while it holds the lock")
     }
 
     fn covers(&self, key: &[u8]) -> bool {
-        self.keys().covers(Point::At(key))
+        self.extents().served.covers(Point::At(key))
     }
 }
 
@@ -117,8 +117,28 @@ impl Copier<'_> {
             // It has stopped since it was asked, so nothing shows yet where its keys end and another group's begin.
             served.refresh().await;
         }
-        let keys = served.keys();
-        let mut later = keys.overlapping(&Fences::new(&Key::after(refused), None));
-        High::from_bound(later.find(|range| range.low[..] > *refused).as_ref().map(|range| &range.low[..]))
+        let Extents { served, down, has_unseen } = served.extents().clone();
+        let next_of = |keys: &RangeSet| {
+            let next = keys
+                .overlapping(&Fences::new(&Key::after(refused), None))
+                .find(|range| range.low[..] > *refused);
+            next.map_or(High::from_bound(None), |range| High::Key(range.low))
+        };
+        let end = match down.covering(Point::At(refused)) {
+            Some(extent) => extent.high,
+            None if has_unseen || served.covers(Point::At(refused)) => end_of_refusal(client, refused).await,
+            None => next_of(&down),
+        };
+        end.min(next_of(&served))
+    }
+}
+
+/// Returns the end of the range that the cluster names when it refuses this key. Only the feed passes that on.
+async fn end_of_refusal(client: &Client, key: &[u8]) -> High {
+    let first = async { client.changes(key, None, None, Until::CaughtUp)?.next_update().await };
+    match first.await {
+        Ok(Some(Update::HeldBack { keys, .. })) => keys.high,
+        Ok(Some(Update::Page(_))) => High::Key(key.into()),
+        Ok(None) | Err(_) => High::from_bound(None),
     }
 }

@@ -14,6 +14,11 @@ use rightlink_tree::{Fences, Key};
 
 use super::contents;
 use super::copy::{Copier, Served};
+use super::follow::INTERVAL;
+use super::links::explain;
+use super::observer::Survey;
+use crate::archive::removals::Watch;
+use crate::archive::shares::Slot;
 use crate::archive::{Archive, Entry, Manifest, Origin, Start, gaps_within};
 use crate::crew::Crew;
 use crate::divide;
@@ -24,10 +29,9 @@ use crate::runtime::block_on;
 use crate::target::Target;
 
 pub struct FullCopy<'a> {
-    pub archive: &'a Archive,
-    pub keys: Fences,
-    /// Whether the archive keeps other writers out.
-    pub is_alone: bool,
+    pub slot: &'a Slot,
+    /// Whether it tries again for ever, once it has begun.
+    pub outlasts_outages: bool,
     pub target: &'a Target,
     pub census: &'a Census,
     pub crew: &'a Crew<'a>,
@@ -39,14 +43,30 @@ impl FullCopy<'_> {
         let manifest = self.begin_or_resume()?;
         let serve = async { Ok(Served::new(self.target.fleet()?, self.census).await) };
         let (origin, served) = (manifest.origin, partial.then(|| block_on(serve)).transpose()?);
-        let parts = self.fill(manifest, cuts, served).map_err(|failure| advise(failure, partial))?;
-        let gaps = gaps_within(&parts, &self.keys);
+        let parts = loop {
+            match self.fill(manifest.clone(), cuts, served.as_ref()) {
+                Err(failure) if self.outlasts_outages && !self.is_displaced(origin) => {
+                    note(format!("Waiting: {} The full copy is not finished.", failure.message));
+                    std::thread::sleep(INTERVAL);
+                }
+                parts => break parts.map_err(|failure| advise(failure, partial))?,
+            }
+        };
+        let gaps = gaps_within(&parts, &self.slot.keys);
         Ok((origin, parts, gaps))
     }
 
+    /// Says whether the place has come to hold another backup.
+    fn is_displaced(&self, origin: Origin) -> bool {
+        self.slot.archive.look_again();
+        matches!(self.slot.archive.manifest(), Ok(Some(other)) if other.origin != origin)
+    }
+
     fn begin_or_resume(&self) -> Result<Manifest> {
-        let roster = &self.census.roster;
-        let occupant = match self.archive.manifest()? {
+        let (roster, Slot { archive, keys, .. }) = (&self.census.roster, self.slot);
+        // Another run may begin at any moment, so what else is here is looked at first.
+        let stranger = archive.occupant()?;
+        let occupant = match archive.manifest()? {
             Some(begun @ Manifest { parts: None, origin, .. }) if origin.cluster == roster.cluster => {
                 note(format!("Resuming the {origin}."));
                 return Ok(begun);
@@ -58,47 +78,64 @@ impl FullCopy<'_> {
             Some(Manifest { origin, .. }) => {
                 Some(format!("a finished {origin}, to which only --incremental adds"))
             }
-            None if self.archive.shares()?.len() > 1 => Some("a shared backup, which takes --share".into()),
-            None => self.archive.occupant()?.map(|name| format!("`{name}`")),
+            None if archive.shares()?.len() > 1 => Some("a shared backup, which takes --share".into()),
+            None => stranger.map(|name| format!("`{name}`")),
         };
         if let Some(occupant) = occupant {
-            let shown = self.archive.show();
+            let shown = archive.show();
             return Err(Exit::BadInput.because(format!(
                 "{shown} already holds {occupant}. Nothing was changed. Choose an empty place."
             )));
         }
         let retention = roster.settings.retention.as_ref().map(|retention| retention.span);
         let origin = Origin { cluster: roster.cluster, began: SystemTime::now(), retention };
-        let cursor = if roster.format() >= Format::V8 { self.present_cursor()? } else { Vec::new() };
+        let (cursor, watch) =
+            if roster.format() >= Format::V8 { self.present(origin)? } else { Default::default() };
         // Without a cursor or a share, the backup is one that the last release can restore.
-        let is_plain = cursor.is_empty() && self.keys == Fences::all();
-        let start = (!is_plain).then(|| Start { keys: self.keys.clone(), cursor, ended: origin.began });
-        let manifest = Manifest { origin, parts: None, start };
-        self.archive.write_manifest(&manifest)?;
-        Ok(manifest)
+        let is_plain = cursor.is_empty() && *keys == Fences::all();
+        let division = self.slot.division();
+        let start =
+            (!is_plain).then(|| Start { keys: keys.clone(), cursor, ended: origin.began, division, watch });
+        match archive.write_manifest(&Manifest { origin, parts: None, start })? {
+            begun if begun.origin == origin => Ok(begun),
+            _ => self.begin_or_resume(),
+        }
     }
 
-    fn present_cursor(&self) -> Result<Vec<u8>> {
-        let (from, to) = (&self.keys.low, self.keys.high.key().map(|high| &high[..]));
-        block_on(async { self.target.client().await?.present_cursor(from, to).await.map_err(Crew::failure) })
+    /// Returns the present place in the change feed, and what is known of the cluster just before it.
+    fn present(&self, origin: Origin) -> Result<(Vec<u8>, Option<Watch>)> {
+        let (from, to) = (&self.slot.keys.low, self.slot.keys.high.key().map(|high| &high[..]));
+        block_on(async {
+            let survey = Survey::take(&self.target.fleet()?, self.census).await;
+            let cursor = self.target.client().await?.present_cursor(from, to).await;
+            Ok((cursor.map_err(|error| explain(origin, error))?, survey.ok().map(|survey| survey.watch())))
+        })
     }
 
     /// Copies what the archive lacks, and writes the final manifest. See [`Copier::served`] for `served`.
-    fn fill(&self, manifest: Manifest, cuts: &BTreeSet<Key>, served: Option<Served>) -> Result<Vec<Entry>> {
-        let (archive, crew, origin) = (self.archive, self.crew, manifest.origin);
+    fn fill(&self, manifest: Manifest, cuts: &BTreeSet<Key>, served: Option<&Served>) -> Result<Vec<Entry>> {
+        let (Slot { archive, keys, .. }, crew, origin) = (self.slot, self.crew, manifest.origin);
+        if archive.manifest()?.is_none_or(|found| found.origin != origin) {
+            return Err(Exit::BadInput.because(format!("{} no longer holds the {origin}.", archive.show())));
+        }
         let (mut parts, mut unused) = salvage(archive, origin, crew)?;
-        let ranges = divide::divide(gaps_within(&parts, &self.keys), cuts);
+        let ranges = divide::divide(gaps_within(&parts, keys), cuts);
         let progress = Progress::begin("Copying", ranges.len() as u64);
         let copier = Copier { archive, origin, crew, progress, served };
         parts.extend(crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat());
         parts.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
-        let is_whole = gaps_within(&parts, &self.keys).is_empty();
-        assert!(copier.served.is_some() || is_whole, "only a partial backup leaves keys out");
+        assert!(
+            served.is_some() || gaps_within(&parts, keys).is_empty(),
+            "only a partial backup leaves keys out"
+        );
         let start = manifest.start.map(|start| Start { ended: SystemTime::now(), ..start });
-        archive.write_manifest(&Manifest { origin, parts: Some(parts.clone()), start })?;
-        // Only a whole backup makes these useless, and another writer might list them. A part that was copied again may have got
-        // the same name.
-        if is_whole && self.is_alone {
+        let parts = archive
+            .write_manifest(&Manifest { origin, parts: Some(parts), start })?
+            .parts
+            .expect("it is finished");
+        _ = archive.remove_partial_files();
+        // Only a whole backup makes these useless. A part that was copied again may have got the same name.
+        if gaps_within(&parts, keys).is_empty() {
             parts.iter().for_each(|part| _ = unused.remove(&part.checksum));
             unused.into_iter().for_each(|checksum| _ = archive.remove_part(checksum));
         }
@@ -120,7 +157,6 @@ fn advise(failure: Failure, partial: bool) -> Failure {
 /// Returns what earlier runs left that can be kept, in key order, and the checksums of their other parts. Each file is read
 /// again rather than trusted.
 fn salvage(archive: &Archive, origin: Origin, crew: &Crew) -> Result<(Vec<Entry>, BTreeSet<u128>)> {
-    archive.remove_partial_files()?;
     let present = archive.parts_present()?;
     if present.is_empty() {
         return Ok(Default::default());

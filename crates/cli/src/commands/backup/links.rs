@@ -5,27 +5,30 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use rightlink_census::Census;
-use rightlink_client::{Client, Error, Feed, ScanKey, Until, Update};
+use rightlink_census::{Census, Fleet};
+use rightlink_client::{Client, Error, FailureKind, Feed, ScanKey, Until, Update};
 use rightlink_wire::ChangePage;
 
-use crate::archive::chain::{Chain, Link, Point};
+use super::follow::INTERVAL;
+use super::observer::{News, Observer};
+use crate::archive::Archive;
+use crate::archive::Origin;
+use crate::archive::chain::{Link, Point};
 use crate::archive::layers::{LINK_PART_BYTES, divide_records};
-use crate::archive::{Archive, Origin};
+use crate::archive::removals::{is_one_key, range_set};
+use crate::archive::tip::Tip;
+use crate::archive::view::Claim;
 use crate::crew::Crew;
 use crate::failure::{Exit, Failure, Result};
-use crate::output::note;
 use crate::progress::Progress;
 use crate::runtime::block_on;
 use crate::target::Target;
 
 /// A link ends with the page that reaches this size.
 const LINK_BYTES: usize = 128 << 20;
-/// How often `--follow` begins a pass.
-const INTERVAL: Duration = Duration::from_secs(5);
-/// Each report makes an edition of the roster, which goes to every machine.
-const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const ACCEPTED_LOSS: &str =
+    "the cluster has accepted a loss since, and the backup may have writes that it lacks";
 
 /// The keys and values that have been stored.
 #[derive(Clone, Copy, Default)]
@@ -34,11 +37,31 @@ pub struct Added {
     pub bytes: u64,
 }
 
+/// How a pass ended.
+pub enum Pass {
+    Whole,
+    /// Some keys were held back, and the changes of the others are stored.
+    Partial(Failure),
+    /// The cluster gave nothing that could be stored.
+    Refused(Failure),
+    /// Another command has changed the backup, or the cluster has [news](News), so it must be made again.
+    Outdated,
+}
+
+/// Why a pass failed.
+pub enum Stop {
+    /// The backup's place cannot be used now.
+    Store(Failure),
+    ForGood(Failure),
+}
+
 pub struct Linker<'a> {
-    chain: Chain,
-    cursor: Vec<u8>,
-    complete_to: SystemTime,
+    tip: Tip,
+    /// Whether the chain must be opened again before the next pass.
+    is_outdated: bool,
+    observer: Observer,
     added: Added,
+    pub fleet: Fleet,
     target: &'a Target,
     crew: &'a Crew<'a>,
 }
@@ -51,33 +74,34 @@ impl<'a> Linker<'a> {
         census: &Census,
         crew: &'a Crew<'a>,
     ) -> Result<Linker<'a>> {
-        let chain = Chain::open(archive)?;
-        let Link { origin, cursor, point, .. } = chain.last_link()?;
-        let obstacle = if origin.cluster != census.roster.cluster {
+        let tip = Tip::open(archive)?;
+        let obstacle = if tip.link.origin.cluster != census.roster.cluster {
             "that is another cluster"
-        } else if cursor.is_empty() {
+        } else if tip.link.cursor.is_empty() {
             "it was made before the cluster's upgrade was finalized"
-        } else if !chain.gaps().is_empty() {
+        } else if !tip.chain.gaps().is_empty() {
             "it is partial"
         } else {
+            let (observer, fleet) = (Observer::after(&tip.link), target.fleet()?);
             return Ok(Linker {
-                chain,
-                cursor,
-                complete_to: point.complete_to,
+                tip,
+                is_outdated: false,
+                observer,
                 added: Added::default(),
+                fleet,
                 target,
                 crew,
             });
         };
-        Err(cannot_continue(origin, obstacle))
+        Err(cannot_continue(tip.link.origin, obstacle))
     }
 
     pub fn origin(&self) -> Origin {
-        self.chain.base.origin
+        self.tip.link.origin
     }
 
-    pub fn complete_to(&self) -> SystemTime {
-        self.complete_to
+    pub fn claim(&self) -> Claim {
+        Claim::of(&self.tip.link)
     }
 
     /// Makes passes until one is whole, or until an outage has lasted for too long.
@@ -85,118 +109,163 @@ impl<'a> Linker<'a> {
         let progress = Progress::begin("Copying what has changed", None);
         block_on(async {
             let (client, mut give_up_at) = (self.target.client().await?, None);
-            while let Some(outage) = self.pass(&client, Some(&progress)).await? {
-                if Instant::now() >= *give_up_at.get_or_insert(Instant::now() + self.crew.patience()) {
-                    return Err(outage.and(
-                        "The other changes are stored. Run the same command again, and it goes on from here.",
-                    ));
+            // Of two whole passes that other commands end meanwhile, the second began after this command did, and so will do.
+            let mut whole_passes = vec![self.tip.link.point.complete_to];
+            while whole_passes.len() <= 2 {
+                match self.pass(&client, Some(&progress)).await {
+                    Ok(Pass::Whole) => break,
+                    Ok(Pass::Outdated) => {}
+                    Ok(Pass::Partial(outage) | Pass::Refused(outage)) => {
+                        if Instant::now() >= *give_up_at.get_or_insert(Instant::now() + self.crew.patience())
+                        {
+                            return Err(outage.and(
+                                "What it could read is stored. Run the same command again, and it goes on from here.",
+                            ));
+                        }
+                        tokio::time::sleep(RETRY_PAUSE).await;
+                    }
+                    Err(Stop::Store(failure) | Stop::ForGood(failure)) => return Err(failure),
                 }
-                tokio::time::sleep(RETRY_PAUSE).await;
+                whole_passes.push(self.tip.link.point.complete_to);
+                whole_passes.dedup();
             }
             Ok(self.added)
         })
     }
 
-    /// Makes passes for as long as it can, through any outage of the cluster. It calls `report` now and then.
-    pub fn follow(&mut self, report: impl Fn() + Sync) -> Result {
-        note(format!("Following the cluster, to continue the {}.", self.origin()));
-        std::thread::scope(|scope| {
-            block_on(async {
-                let (client, mut was_whole, mut report_at) =
-                    (self.target.client().await?, true, Instant::now());
-                let mut ticks = tokio::time::interval(INTERVAL);
-                ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-                loop {
-                    ticks.tick().await;
-                    let outage = self.pass(&client, None).await?;
-                    match &outage {
-                        Some(outage) if was_whole => {
-                            note(format!("Waiting: {} The other keys are still backed up.", outage.message))
-                        }
-                        None if !was_whole => note("All keys are backed up again."),
-                        _ => {}
-                    }
-                    was_whole = outage.is_none();
-                    if was_whole && Instant::now() >= report_at {
-                        report_at = Instant::now() + REPORT_INTERVAL;
-                        scope.spawn(&report);
-                    }
-                }
-            })
-        })
-    }
-
-    /// Returns why some keys were held back, if any were.
-    async fn pass(&mut self, client: &Client, progress: Option<&Progress>) -> Result<Option<Failure>> {
-        let (began, keys) = (SystemTime::now(), self.chain.keys.clone());
-        let feed = client.changes(
-            &keys.low,
-            keys.high.key().map(|high| &high[..]),
-            Some(&self.cursor),
-            Until::CaughtUp,
-        );
-        let (mut feed, mut pages, mut bytes, mut outage) = (feed?, Vec::new(), 0, None);
+    pub async fn pass(
+        &mut self,
+        client: &Client,
+        progress: Option<&Progress>,
+    ) -> std::result::Result<Pass, Stop> {
+        self.take_place()?;
+        self.look(false).await?;
+        let (began, keys, origin) = (SystemTime::now(), self.tip.chain.keys.clone(), self.origin());
+        let refused = |error| Stop::ForGood(explain(origin, error));
+        let to = keys.high.key().map(|high| &high[..]);
+        let mut feed =
+            client.changes(&keys.low, to, Some(&self.tip.link.cursor), Until::CaughtUp).map_err(refused)?;
+        let (mut pages, mut bytes, mut outage, mut has_read) = (Vec::new(), 0, None, false);
         let mut give_up_at = Instant::now() + INTERVAL;
         // A range that is down may be refused a leaf at a time, and must not keep the others' changes from being stored.
         while (outage.is_none() || Instant::now() < give_up_at)
-            && let Some(update) = feed.next_update().await.map_err(|error| self.explain(error))?
+            && let Some(update) = feed.next_update().await.map_err(refused)?
         {
-            if matches!(update, Update::Page(_)) {
-                give_up_at = Instant::now() + INTERVAL;
-            }
-            match update {
-                Update::Page(page) if page.is_empty() => {}
-                Update::Page(page) => {
-                    progress.iter().for_each(|progress| progress.advance(0, page.records.len() as u64));
-                    bytes += page.bytes();
-                    pages.push(*page);
-                }
+            let page = match update {
+                Update::Page(page) => *page,
                 Update::HeldBack { keys, error } => {
                     let problem =
                         format!("{} cannot be read: {}.", ScanKey::show_range(&keys), error.reason());
                     outage.get_or_insert(Exit::Refused.because(problem));
+                    continue;
+                }
+            };
+            progress.iter().for_each(|progress| progress.advance(0, page.records.len() as u64));
+            (bytes, has_read) = (bytes + page.bytes(), true);
+            pages.extend(Some(page).filter(|page| !page.is_empty()));
+            if bytes >= LINK_BYTES {
+                match self.store(std::mem::take(&mut pages), &feed, None).await? {
+                    Some(end) => return Ok(end),
+                    None => bytes = 0,
                 }
             }
-            if bytes >= LINK_BYTES {
-                self.store(std::mem::take(&mut pages), &feed)?;
-                bytes = 0;
-            }
+            give_up_at = Instant::now() + INTERVAL;
         }
-        if outage.is_none() {
-            self.complete_to = began;
-        }
-        if outage.is_none() || !pages.is_empty() {
-            self.store(pages, &feed)?;
-        }
-        Ok(outage)
+        let end = match outage.is_none() || !pages.is_empty() {
+            true => self.store(pages, &feed, outage.is_none().then_some(began)).await?,
+            false => None,
+        };
+        Ok(end.or(outage.map(if has_read { Pass::Partial } else { Pass::Refused })).unwrap_or(Pass::Whole))
     }
 
-    /// Stores pages of one pass as the next link. They are all that `feed` has given since the last.
-    fn store(&mut self, mut pages: Vec<ChangePage>, feed: &Feed) -> Result {
-        let (origin, number) = (self.origin(), self.chain.last + 1);
-        let point = Point { complete_to: self.complete_to, ended: SystemTime::now() };
+    /// Opens the chain again if need be, makes sure that it is still the same backup, and locks it.
+    fn take_place(&mut self) -> std::result::Result<(), Stop> {
+        let archive = self.tip.chain.archive.clone();
+        archive.look_again();
+        if self.is_outdated || !self.tip.is_in_place().map_err(Stop::Store)? {
+            let tip = Tip::open(&archive).map_err(Stop::Store)?;
+            if tip.link.origin != self.origin() {
+                return Err(Stop::ForGood(Exit::BadInput.because(format!(
+                    "{} now holds the {}, so the {} is no longer continued.",
+                    archive.show(),
+                    tip.link.origin,
+                    self.origin()
+                ))));
+            }
+            self.observer = Observer::after(&tip.link);
+            (self.tip, self.is_outdated) = (tip, false);
+        }
+        archive.lock().map_err(Stop::Store)
+    }
+
+    /// See [`Observer::look`]. It returns how the pass ends, if the pages that have been read cannot be stored.
+    async fn look(&mut self, is_needed: bool) -> std::result::Result<Option<Pass>, Stop> {
+        match self.observer.look(self.target, &mut self.fleet, is_needed).await {
+            Ok(News::None) => Ok(None),
+            Ok(News::OfLosses) => Ok(Some(Pass::Outdated)),
+            Ok(News::OfRecovery) => Err(Stop::ForGood(cannot_continue(self.origin(), ACCEPTED_LOSS))),
+            Err(failure) => Ok(Some(Pass::Refused(Exit::Refused.because(format!(
+                "the audit trail, which tells deleted records from lost ones, cannot be read: {}",
+                failure.message
+            ))))),
+        }
+    }
+
+    /// Stores pages of one pass as the next link. They are all that `feed` has given since the last. If they make the pass whole,
+    /// `complete_to` is when that began. It returns how the pass ends, if it cannot go on.
+    async fn store(
+        &mut self,
+        mut pages: Vec<ChangePage>,
+        feed: &Feed,
+        complete_to: Option<SystemTime>,
+    ) -> std::result::Result<Option<Pass>, Stop> {
+        let Link { origin, number, point, .. } = self.tip.link;
+        let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
+        let replaced = Vec::from_iter(pages.iter_mut().flat_map(|page| page.replaced.drain(..)));
+        let unexplained = range_set(replaced.iter().filter(|range| !is_one_key(range)));
+        if let Some(end) = self.look(unexplained.iter().next().is_some()).await? {
+            return Ok(Some(end));
+        }
+        self.is_outdated = true;
+        let (causes, watch) = (self.observer.explain(&unexplained, point.ended), self.observer.watch.clone());
+        let link = Link {
+            origin,
+            number: number + 1,
+            point,
+            cursor: feed.cursor(),
+            replaced,
+            parts: Vec::new(),
+            causes,
+            watch,
+        };
         pages.sort_by(|a, b| a.entries().next().cmp(&b.entries().next()));
         let records = pages.iter().flat_map(ChangePage::entries).map(|(key, value, _)| (key, value));
-        let parts = divide_records(records, LINK_PART_BYTES, origin);
-        let mut parts = self.crew.work_offline(&parts, |part| self.chain.archive.write_part(number, part))?;
-        parts.sort_by(|a, b| a.entry.fences.low.cmp(&b.entry.fences.low));
-        let replaced = pages.into_iter().flat_map(|page| page.replaced).collect();
-        let link = Link { origin, number, point, cursor: feed.cursor(), replaced, parts };
-        self.chain.append(&link)?;
-        self.added.records += link.parts.iter().map(|part| part.entry.records).sum::<u64>();
-        self.added.bytes += link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
-        self.cursor = link.cursor;
-        Ok(())
-    }
-
-    fn explain(&self, error: Error) -> Failure {
-        match error.is_stale_cursor() {
-            true => cannot_continue(
-                self.origin(),
-                "the cluster has accepted a loss since, and the backup may have writes that it lacks",
-            ),
-            false => Crew::failure(error),
+        if !self
+            .tip
+            .append(link, &divide_records(records, LINK_PART_BYTES, origin), self.crew)
+            .map_err(Stop::Store)?
+        {
+            return Ok(Some(Pass::Outdated));
         }
+        self.is_outdated = false;
+        self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
+        self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
+        Ok(None)
+    }
+}
+
+/// Puts an error of the feed into words. The feed's own advice, to discard one's copy, is wrong for a backup.
+pub fn explain(origin: Origin, error: Error) -> Failure {
+    match error {
+        Error::Refused { kind: Some(FailureKind::RolledBack), .. } => Failure {
+            exit: Exit::Refused,
+            ..cannot_continue(
+                origin,
+                "the cluster has gone back in time, and the backup may have the only copy of some writes",
+            )
+        },
+        error if error.is_stale_cursor() => cannot_continue(origin, ACCEPTED_LOSS),
+        error => Crew::failure(error),
     }
 }
 

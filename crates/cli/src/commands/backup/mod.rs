@@ -1,28 +1,28 @@
 //! `rightlink backup`
 
 mod copy;
+mod follow;
 mod full;
 mod links;
-mod prune;
-
-use std::time::SystemTime;
+mod observer;
+mod report;
 
 use indicatif::HumanBytes;
 use rightlink_census::Census;
 use rightlink_protocol::Format;
-use rightlink_protocol::admin::AdminRequest;
 use rightlink_tree::Fences;
 
 use self::full::FullCopy;
 use self::links::Linker;
-use crate::archive::chain::Chain;
-use crate::archive::shares::Share;
+use self::report::Reporter;
+use crate::archive::prune::prune;
+use crate::archive::shares::{Share, Slot};
 use crate::archive::view::{Backup, Instant};
-use crate::archive::{Archive, Entry, Location, Origin, describe_gaps, show_time};
+use crate::archive::{Entry, Location, Origin, describe_gaps};
 use crate::crew::Crew;
 use crate::divide;
 use crate::failure::{Exit, Result};
-use crate::output::{self, count, note};
+use crate::output::{self, count};
 use crate::runtime::block_on;
 use crate::target::Target;
 
@@ -57,11 +57,14 @@ pub fn run(target: &Target, args: Args) -> Result {
     let (root, crew) = (args.location.open()?, Crew::new(target, args.parallel));
     if args.verify {
         return output::line(
-            verify(&root, &crew).map_err(|failure| Exit::Negative.because(failure.message))?,
+            Backup::with(&root, |backup| verify(backup, &crew))
+                .map_err(|failure| Exit::Negative.because(failure.message))?,
         );
     }
     if let Some(Instant(time)) = args.prune_before {
-        return prune::prune(&root, time, &crew);
+        let links = count(prune(&root, time, &crew)?, "link");
+        let earliest = Instant(Backup::open(&root)?.earliest());
+        return output::line(format!("Pruned {links}. The backup's earliest point is {earliest}."));
     }
     let (census, cuts) = block_on(async {
         let fleet = target.fleet()?;
@@ -77,46 +80,49 @@ pub fn run(target: &Target, args: Args) -> Result {
             .require(Format::V8, "an incremental backup")
             .map_err(|problem| Exit::Refused.because(problem))?;
     }
-    let (archive, keys) = match args.share {
+    let slot = match args.share {
         Some(share) => root.join(share, census.roster.cluster, &cuts)?,
-        None => (root.clone(), Fences::all()),
+        None => Slot::whole(&root),
     };
-    let is_alone = archive.claim()?;
-    let report = || report_age(&root, target, &census);
-    let is_new = !continues || archive.manifest()?.is_none_or(|manifest| manifest.parts.is_none());
+    let (archive, mut reporter) = (&slot.archive, Reporter::new(&root, &crew));
+    archive.claim()?;
+    let is_new = slot.manifest()?.is_none_or(|manifest| manifest.parts.is_none()) || !continues;
     if is_new {
-        let full = FullCopy { archive: &archive, keys, is_alone, target, census: &census, crew: &crew };
+        let full =
+            FullCopy { slot: &slot, outlasts_outages: args.follow, target, census: &census, crew: &crew };
         let (origin, parts, gaps) = full.make(&cuts, args.partial)?;
         require_whole(origin, &parts, &gaps)?;
-        report();
+        if !args.follow {
+            reporter.require_files(archive)?;
+        }
+        if census.roster.format() >= Format::V8 {
+            reporter.report(&target.fleet()?);
+        }
         output::line(format!("Finished the {origin}. It holds {}.", contents(&parts)))?;
     }
     if args.follow {
-        Linker::new(&archive, target, &census, &crew)?.follow(report)
+        follow::follow(Linker::new(archive, target, &census, &crew)?, &root, reporter, target)
     } else if !is_new {
-        let mut linker = Linker::new(&archive, target, &census, &crew)?;
+        let mut linker = Linker::new(archive, target, &census, &crew)?;
         let added = linker.catch_up()?;
-        report();
+        reporter.require_files(archive)?;
+        reporter.report(&linker.fleet);
         let (records, bytes) = (count(added.records, "record"), HumanBytes(added.bytes));
-        let (origin, time) = (linker.origin(), show_time(linker.complete_to()));
-        output::line(format!(
-            "Added {records} ({bytes}) to the {origin}. It has every write from before {time}."
-        ))
+        output::line(format!("Added {records} ({bytes}) to the {}. {}", linker.origin(), linker.claim()))
     } else {
         Ok(())
     }
 }
 
 /// Returns what to say of a backup that is whole and sound.
-fn verify(archive: &Archive, crew: &Crew) -> Result<String> {
-    let backup = Backup::open(archive)?;
+fn verify(backup: &Backup, crew: &Crew) -> Result<String> {
     let view = backup.view(&Fences::all(), None, crew)?;
     let (origin, parts) = (backup.origin(), view.verify(crew)?);
     require_whole(origin, &parts, &backup.gaps())?;
     let verdict = format!("The {origin} is sound. It holds {}.", contents(&parts));
-    Ok(match view.promise().filter(|_| backup.has_links()) {
-        Some(promise) => {
-            format!("{verdict}\n{promise} Its earliest point is {}.", Instant(backup.earliest()))
+    Ok(match view.claim().filter(|_| backup.has_links()) {
+        Some(claim) => {
+            format!("{verdict}\n{claim} Its earliest point is {}.", Instant(backup.earliest()))
         }
         None => verdict,
     })
@@ -126,25 +132,6 @@ fn verify(archive: &Archive, crew: &Crew) -> Result<String> {
 fn require_whole(origin: Origin, parts: &[Entry], gaps: &[Fences]) -> Result {
     let Some(gaps) = describe_gaps(gaps) else { return Ok(()) };
     Err(Exit::Negative.because(format!("The {origin} is partial. It holds {}, and {gaps}", contents(parts))))
-}
-
-/// Tells the cluster how old its backup is, once every share has been made. The backup is none the worse if that fails.
-fn report_age(root: &Archive, target: &Target, census: &Census) {
-    let report = || -> Result {
-        let points = root.shares()?.iter().map(Chain::latest_point).collect::<Result<Vec<_>>>()?;
-        let oldest = points.iter().map(|point| point.map(|point| point.complete_to)).min().flatten();
-        let Some(complete_to) = oldest else { return Ok(()) };
-        let age = SystemTime::now().duration_since(complete_to).unwrap_or_default();
-        block_on(async { Ok(target.fleet()?.ask_any(AdminRequest::NoteBackup(age)).await.map(drop)?) })
-    };
-    if census.roster.format() >= Format::V8
-        && let Err(failure) = report()
-    {
-        note(format!(
-            "The backup is not affected, but the cluster could not be told of it: {}",
-            failure.message
-        ));
-    }
 }
 
 fn contents(parts: &[Entry]) -> String {

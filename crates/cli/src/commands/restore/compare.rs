@@ -1,7 +1,7 @@
 //! A part of a backup, laid beside what a cluster holds between the same fences.
 
 use rightlink_client::{Client, Scan};
-use rightlink_tree::Key;
+use rightlink_tree::{Key, Point, RangeSet};
 
 use crate::archive::Part;
 use crate::bulk::Record;
@@ -24,21 +24,33 @@ pub struct Conflicts {
     pub count: u64,
     /// The lowest and the highest of them.
     pub span: Option<(Key, Key)>,
+    /// How many of them lie where a recovery may have set records back.
+    pub at_risk: u64,
 }
 
 impl Conflicts {
-    pub fn of(key: &[u8]) -> Conflicts {
-        Conflicts { count: 1, span: Some((key.into(), key.into())) }
+    fn of(key: &[u8], at_risk: &RangeSet) -> Conflicts {
+        Conflicts {
+            count: 1,
+            span: Some((key.into(), key.into())),
+            at_risk: at_risk.covers(Point::At(key)).into(),
+        }
     }
 
     pub fn add(&mut self, more: Conflicts) {
         self.count += more.count;
+        self.at_risk += more.at_risk;
         let spans = self.span.take().into_iter().chain(more.span);
         self.span = spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
     }
 }
 
-pub async fn compare<'a>(part: &'a Part, client: &Client, crew: &Crew<'_>) -> Result<Difference<'a>> {
+pub async fn compare<'a>(
+    part: &'a Part,
+    at_risk: &RangeSet,
+    client: &Client,
+    crew: &Crew<'_>,
+) -> Result<Difference<'a>> {
     let (mut saved, mut difference) = (part.records().peekable(), Difference::default());
     let mut scan = Scan::of(&part.fences);
     loop {
@@ -48,7 +60,7 @@ pub async fn compare<'a>(part: &'a Part, client: &Client, crew: &Crew<'_>) -> Re
             let saved = saved.next_if(|&(saved, _)| saved == key);
             if saved != Some((key, value)) {
                 difference.stranger.get_or_insert_with(|| key.into());
-                saved.into_iter().for_each(|_| difference.conflicts.add(Conflicts::of(key)));
+                saved.into_iter().for_each(|_| difference.conflicts.add(Conflicts::of(key, at_risk)));
             }
         }
         let Some(cursor) = page.cursor else { break };

@@ -1,0 +1,76 @@
+//! Telling the cluster how old its backup is. Only a backup that has all its keys and all its files counts.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use rightlink_census::Fleet;
+use rightlink_protocol::admin::AdminRequest;
+
+use crate::archive::Archive;
+use crate::archive::chain::{Chain, Point};
+use crate::archive::inventory::Inventory;
+use crate::archive::view::Backup;
+use crate::crew::Crew;
+use crate::failure::{Exit, Result};
+use crate::output::note;
+use crate::runtime::block_on;
+
+pub struct Reporter<'a> {
+    root: &'a Archive,
+    crew: &'a Crew<'a>,
+    /// That of each share, by its place.
+    inventories: BTreeMap<String, Inventory>,
+}
+
+impl<'a> Reporter<'a> {
+    pub fn new(root: &'a Archive, crew: &'a Crew<'a>) -> Reporter<'a> {
+        Reporter { root, crew, inventories: BTreeMap::new() }
+    }
+
+    /// Fails if the chain in `archive` lacks a file.
+    pub fn require_files(&mut self, archive: &Archive) -> Result {
+        let checked = Chain::with(archive, |chain| self.check(chain));
+        checked.map(drop).map_err(|failure| {
+            failure.and("The backup cannot be restored like this. If that lasts, keep it, and begin a new one elsewhere.")
+        })
+    }
+
+    /// Reports the backup, once every share has been made. The backup is none the worse if that fails.
+    pub fn report(&mut self, fleet: &Fleet) {
+        let tell = |complete_to| {
+            let age = SystemTime::now().duration_since(complete_to).unwrap_or_default();
+            block_on(async { Ok(fleet.ask_any(AdminRequest::NoteBackup(age)).await.map(drop)?) })
+        };
+        match self.complete_to().map(|time| time.map_or(Ok(()), tell)) {
+            Ok(Ok(())) => {}
+            Ok(Err(failure)) => note(format!(
+                "The backup is not affected, but the cluster could not be told of it: {}",
+                failure.message
+            )),
+            Err(failure) => note(format!(
+                "Warning: the backup cannot be restored as a whole now, so the cluster was not told of it: {}",
+                failure.message
+            )),
+        }
+    }
+
+    /// Returns the time before which the backup has every write, or `None` while a share has no full copy.
+    fn complete_to(&mut self) -> Result<Option<SystemTime>> {
+        for slot in self.root.shares()? {
+            if slot.archive.manifest()?.is_none_or(|manifest| manifest.parts.is_none()) {
+                return Ok(None);
+            }
+        }
+        Backup::with(self.root, |backup| {
+            if !backup.gaps().is_empty() {
+                return Err(Exit::Negative.because("it leaves some keys out."));
+            }
+            let points = backup.0.iter().map(|chain| self.check(chain)).collect::<Result<Vec<_>>>()?;
+            Ok(points.iter().map(|point| point.complete_to).min())
+        })
+    }
+
+    fn check(&mut self, chain: &Chain) -> Result<Point> {
+        self.inventories.entry(chain.archive.show()).or_default().check(chain, self.crew)
+    }
+}

@@ -1,0 +1,158 @@
+//! Only a user's delete removes a record from a backup. What the cluster loses by itself stays.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use rightlink_client::ScanKey;
+
+use crate::backup_links::now;
+use crate::support::*;
+
+/// A cluster, the records that its backup is to have, and a second cluster into which that is restored.
+struct Site {
+    cluster: Cluster,
+    saved: Records,
+    target: Cluster,
+    path: String,
+}
+
+impl Site {
+    async fn new(saved: Records) -> Site {
+        let (cluster, target) = (Cluster::up(1, ""), Cluster::up(1, ""));
+        let path = format!("{}/backup", target.dir().display());
+        put_all(&cluster.client().await, &saved).await;
+        cluster.run(&format!("backup {path}")).succeeds();
+        Site { cluster, saved, target, path }
+    }
+
+    /// Deletes one key, of which the feed then says only that its leaf has lost something.
+    async fn delete(&mut self, key: &Bytes) {
+        self.cluster.client().await.delete(key.clone()).await.unwrap();
+        self.saved.remove(key).unwrap();
+        self.cluster.local.stop(&[0]).unwrap();
+        self.cluster.local_command("up").succeeds();
+    }
+
+    async fn expire_all_but(&self, records: usize) {
+        self.cluster.run("set retention 1h --depots 1-2 --yes").succeeds();
+        eventually("they have expired", async || {
+            (all_records(&self.cluster).await.len() == records).then_some(())
+        })
+        .await;
+    }
+
+    /// Adds a link, and restores the backup before and after that is pruned. Returns what the increment said.
+    async fn assert_saved(&self) -> String {
+        let Site { cluster, saved, target, path } = self;
+        let said = cluster.run(&format!("backup {path} --incremental")).succeeds();
+        for _ in 0..2 {
+            target.run("delete --from 0 --yes").succeeds();
+            target.run(&format!("restore {path}")).succeeds();
+            assert_holds_exactly(target, saved).await;
+            rightlink(&format!("backup {path} --prune-before {}", now())).succeeds();
+        }
+        said
+    }
+}
+
+fn scans_aged(depot: u32, hours: u64) -> Vec<Bytes> {
+    let micros =
+        (SystemTime::UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(hours * 3600)).as_micros() as u64;
+    (0..20).map(|n| ScanKey::new(depot, micros + n, "P").encode()).collect()
+}
+
+fn records_of(keys: &[&[Bytes]]) -> Records {
+    keys.concat().into_iter().map(|key| (key.clone(), value_of(&key))).collect()
+}
+
+#[tokio::test]
+async fn expired_records_stay_in_a_backup_until_a_user_deletes_their_range() {
+    let (recent, old) = (scans_aged(1, 0), scans_aged(2, 5));
+    let mut site = Site::new(records_of(&[&recent, &old])).await;
+    site.expire_all_but(recent.len()).await;
+    for key in &recent[..2] {
+        site.delete(key).await;
+        site.assert_saved().await;
+    }
+    site.cluster.client().await.clear(old[5].clone(), Some(old[9].clone())).await.unwrap();
+    site.saved.retain(|key, _| !old[5..9].contains(key));
+    site.assert_saved().await;
+}
+
+#[tokio::test]
+async fn records_stay_in_a_backup_although_their_retention_was_set_and_lifted_between_two_increments() {
+    let (recent, old) = (scans_aged(1, 0), scans_aged(2, 5));
+    let mut site = Site::new(records_of(&[&recent, &old])).await;
+    site.expire_all_but(recent.len()).await;
+    site.cluster.run("set retention off").succeeds();
+    site.assert_saved().await;
+    site.delete(&recent[0]).await;
+    site.assert_saved().await;
+
+    // A record that is back in the cluster can be deleted like any other.
+    site.cluster.run(&format!("restore {} --merge --to {}", site.path, ScanKey::show(&old[9]))).succeeds();
+    site.assert_saved().await;
+    site.delete(&old[3]).await;
+    site.assert_saved().await;
+}
+
+#[tokio::test]
+async fn a_point_does_not_claim_the_writes_of_scans_that_may_have_expired() {
+    let old = scans_aged(2, 5);
+    let site = Site::new(records_of(&[&old])).await;
+    assert!(!site.assert_saved().await.contains("exception"));
+    site.cluster.client().await.put(old[0].clone(), "corrected").await.unwrap();
+    site.expire_all_but(0).await;
+    for said in [site.assert_saved().await, rightlink(&format!("backup {} --verify", site.path)).succeeds()] {
+        let (_, horizon) = said.split_once("The exception is scans dated before ").expect(&said);
+        let age = humantime::parse_rfc3339(&horizon[..20]).unwrap().elapsed().unwrap();
+        assert!((59..70).contains(&(age.as_secs() / 60)), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn the_records_of_a_leaf_that_was_given_up_stay_in_a_backup() {
+    let noise = || Bytes::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(500));
+    let mut site = Site::new((0..300).map(|_| (key(5), noise())).collect()).await;
+    let (lost, value) =
+        site.saved.iter().nth(100).map(|(key, value)| (key.clone(), value.slice(200..240))).unwrap();
+    let folders = fs::read_dir(site.cluster.local.data_dir(0)).unwrap();
+    let files = Vec::from_iter(
+        folders.map(|folder| folder.unwrap().path().join("pages")).filter(|path| path.exists()),
+    );
+    let place_in = |bytes: &[u8]| memchr::memmem::find(bytes, &value);
+    until("the record is in a page", || {
+        files.iter().any(|file| place_in(&fs::read(file).unwrap()).is_some())
+    })
+    .await;
+    site.cluster.local.stop(&[0]).unwrap();
+    for file in &files {
+        let mut bytes = fs::read(file).unwrap();
+        while let Some(place) = place_in(&bytes) {
+            bytes[place..][..value.len()].fill(0);
+        }
+        fs::write(file, bytes).unwrap();
+    }
+    site.cluster.local_command("start --node 0").succeeds();
+    let advice = eventually("status advises giving the leaf up", async || {
+        site.cluster.run(&format!("get {} --json --timeout 2s", ScanKey::show(&lost)));
+        let status = site.cluster.run("status").stdout;
+        Some(status.split('`').find_map(|text| text.strip_prefix("rightlink delete "))?.replace('\'', ""))
+    });
+    site.cluster.run(&format!("delete {} --doubtful drop", advice.await)).succeeds();
+    let client = site.cluster.client().await;
+    assert_eq!(client.get(lost.clone()).await.unwrap(), None);
+    let neighbour = records_of(&[&[[&lost[..], b"+"].concat().into()]]);
+    put_all(&client, &neighbour).await;
+    site.saved.extend(neighbour.clone());
+    site.assert_saved().await;
+    site.delete(neighbour.keys().next().unwrap()).await;
+    site.assert_saved().await;
+
+    site.cluster.run(&format!("restore {} --merge", site.path)).succeeds();
+    assert_holds_exactly(&site.cluster, &site.saved).await;
+    site.assert_saved().await;
+    site.delete(&lost).await;
+    site.assert_saved().await;
+}

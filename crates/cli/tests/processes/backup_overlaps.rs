@@ -1,0 +1,215 @@
+//! Commands that overlap in one bucket, and a bucket that fails them. Requests are held back, so each order of events is exact.
+
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::backup::{Job, SMALL_NODES, fill, scans};
+use crate::backup_links::now;
+use crate::support::bucket::{Fault, MockBucket};
+use crate::support::*;
+
+const ALL: usize = usize::MAX;
+
+struct Site {
+    cluster: Cluster,
+    bucket: Arc<MockBucket>,
+    records: Records,
+    flags: String,
+}
+
+impl Site {
+    async fn new() -> Site {
+        let (cluster, records) = (Cluster::up(1, SMALL_NODES), scans(1_000));
+        fill(&cluster, &records).await;
+        Site { cluster, bucket: MockBucket::start(), records, flags: String::new() }
+    }
+
+    /// Returns a site whose backup has a link for a change of each of three depots, and the time after each link.
+    async fn with_links() -> (Site, Vec<String>) {
+        let (mut site, mut times) = (Site::new().await, Vec::new());
+        site.run("backup").succeeds();
+        for depot in [1, 4, 7] {
+            site.add(depot).await;
+            site.run("backup --incremental").succeeds();
+            times.push(now());
+        }
+        (site, times)
+    }
+
+    fn command(&self, who: &str, words: &str) -> Command {
+        self.bucket.admit(who, self.cluster.command(&format!("{words} s3://scans/north {}", self.flags)))
+    }
+
+    fn run(&self, words: &str) -> Ran {
+        run(&mut self.command("anyone", words), "")
+    }
+
+    fn start(&self, who: &str, words: &str) -> Job {
+        Job::of(self.command(who, words))
+    }
+
+    async fn add(&mut self, depot: u32) {
+        let record = Records::from([(key(depot), "added".into())]);
+        put_all(&self.cluster.client().await, &record).await;
+        self.records.extend(record);
+    }
+
+    async fn add_and_await(&mut self, follower: &mut Job) {
+        self.add(2).await;
+        let all = format!("holds 1,{:03} records", self.records.len() - 1_000);
+        until("the follower has stored the record", || {
+            follower.assert_running();
+            self.run("backup --verify").stdout.contains(&all)
+        })
+        .await;
+    }
+
+    async fn assert_restores(&self) {
+        self.cluster.client().await.clear(Bytes::new(), None).await.unwrap();
+        self.run("restore").succeeds();
+        assert_holds_exactly(&self.cluster, &self.records).await;
+    }
+}
+
+/// The second starts from the full copy, and the third from the base of the first, of which it keeps a part.
+#[tokio::test]
+async fn three_prunes_that_start_from_different_bases_leave_a_whole_backup() {
+    let (site, times) = Site::with_links().await;
+    let prune = |who, link: usize| site.start(who, &format!("backup --prune-before {}", times[link]));
+    let [holds_second, holds_third] =
+        ["second PUT", "third PUT"].map(|words| site.bucket.trap(words, Fault::Hold, ALL));
+    let second = prune("second", 1);
+    holds_second.sprung().await;
+    prune("first", 0).succeeds();
+    let third = prune("third", 2);
+    holds_third.sprung().await;
+    drop(holds_second);
+    second.succeeds();
+    drop(holds_third);
+    third.succeeds();
+    site.assert_restores().await;
+}
+
+#[tokio::test]
+async fn of_two_runs_that_make_one_full_copy_the_first_to_finish_holds() {
+    let mut site = Site::new().await;
+    // With a key, the two runs' parts have different names.
+    let key_file = site.cluster.dir().join("key");
+    std::fs::write(&key_file, "5e".repeat(32)).unwrap();
+    site.flags = format!("--key-file {}", key_file.display());
+    let [holds_first, holds_second] =
+        ["first PUT .part", "second PUT manifest"].map(|words| site.bucket.trap(words, Fault::Hold, ALL));
+    let first = site.start("first", "backup --incremental");
+    holds_first.sprung().await;
+    let second = site.start("second", "backup --incremental");
+    holds_second.sprung().await;
+    drop(holds_first);
+    first.succeeds();
+    site.run("backup --prune-before 2020-01-01T00:00:00Z").succeeds();
+    drop(holds_second);
+    second.succeeds();
+    site.assert_restores().await;
+}
+
+#[tokio::test]
+async fn a_command_whose_files_are_pruned_as_it_reads_them_begins_again() {
+    let (mut site, times) = Site::with_links().await;
+    let empty = Cluster::up(1, "");
+    let traps = ["verifier GET .part", "restorer GET .part", "follower GET .link"]
+        .map(|words| site.bucket.trap(words, Fault::Hold, ALL));
+    let (verify, mut follower) =
+        (site.start("verifier", "backup --verify"), site.start("follower", "backup --follow"));
+    let restore = Job::of(site.bucket.admit("restorer", empty.command("restore s3://scans/north")));
+    for trap in &traps {
+        trap.sprung().await;
+    }
+    site.run(&format!("backup --prune-before {}", times[2])).succeeds();
+    drop(traps);
+    verify.succeeds();
+    restore.succeeds();
+    assert_holds_exactly(&empty, &site.records).await;
+    site.add_and_await(&mut follower).await;
+}
+
+/// The name of its link is free again by then, but nobody would read that.
+#[tokio::test]
+async fn a_writer_that_was_passed_by_another_and_by_a_prune_stores_its_changes_again() {
+    let (mut site, _) = Site::with_links().await;
+    let hold = site.bucket.trap("slow PUT .link", Fault::Hold, ALL);
+    let mut slow = site.start("slow", "backup --follow");
+    hold.sprung().await;
+    site.add(3).await;
+    site.run("backup --incremental").succeeds();
+    site.run(&format!("backup --prune-before {}", now())).succeeds();
+    drop(hold);
+    site.add_and_await(&mut slow).await;
+    drop(slow);
+    site.assert_restores().await;
+}
+
+#[tokio::test]
+async fn a_link_is_sent_again_after_a_reset_or_a_conflict() {
+    let (mut site, _) = Site::with_links().await;
+    for fault in [Fault::Reset, Fault::Status(409)] {
+        let trap = site.bucket.trap("PUT .link", fault, 1);
+        site.add(2).await;
+        site.run("backup --incremental").succeeds();
+        trap.sprung().await;
+    }
+    site.assert_restores().await;
+}
+
+#[tokio::test]
+async fn a_follower_outlasts_outages_of_the_bucket_and_another_writer() {
+    let mut site = Site::new().await;
+    // The library gives up on this status at once, and on a 503 after a minute.
+    let outage = site.bucket.trap("follower .part", Fault::Status(403), ALL);
+    let mut follower = site.start("follower", "backup --follow");
+    follower.says("The full copy is not finished").await;
+    drop(outage);
+    follower.says("Following").await;
+
+    let outage = site.bucket.trap("follower", Fault::Status(403), ALL);
+    follower.says("Nothing is being backed up").await;
+    drop(outage);
+    follower.says("All keys are backed up again").await;
+    site.run("backup --incremental").succeeds();
+    site.add_and_await(&mut follower).await;
+    drop(follower);
+    site.assert_restores().await;
+}
+
+#[tokio::test]
+async fn a_large_part_may_take_over_half_a_minute_to_upload() {
+    let (cluster, bucket) = (Cluster::up(1, ""), MockBucket::start());
+    let noise = || Bytes::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(60_000));
+    put_all(&cluster.client().await, &(0..40).map(|_| (key(1), noise())).collect()).await;
+    let (hold, _again) =
+        (bucket.trap("PUT .part", Fault::Hold, 1), bucket.trap("PUT .part", Fault::Status(403), ALL));
+    let job = Job::of(bucket.admit("slow", cluster.command("backup s3://scans/north")));
+    hold.sprung().await;
+    tokio::time::sleep(Duration::from_secs(32)).await;
+    drop(hold);
+    job.succeeds();
+}
+
+#[test]
+fn a_mistyped_variable_is_named() {
+    let bucket = MockBucket::start();
+    for (name, value) in [
+        ("AWS_ENDPOINT", "127.0.0.1:PORT"),
+        ("AWS_ENDPOINT", "localhost:PORT"),
+        ("AWS_ENDPOINT", "http://127.0.0.1:PORT "),
+        ("AWS_ACCESS_KEY_ID", "dummy\n"),
+        ("AWS_SESSION_TOKEN", "dummy\r"),
+        ("AWS_REGION", "north\n"),
+        ("AWS_ALLOW_HTTP", "false"),
+    ] {
+        let mut command = bucket.admit("anyone", Command::new(BINARY));
+        command.env(name, value.replace("PORT", &bucket.address.port().to_string()));
+        run(command.args(["backup", "s3://scans/north", "--verify"]), "").fails(2, name);
+    }
+}
