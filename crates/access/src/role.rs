@@ -121,7 +121,7 @@ impl Role {
             },
             (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),
 
-            (_, Op::Write { write, .. }) if self.is_add_only() && !destroys_nothing(write) => {
+            (_, Op::Write { write, .. }) if self.is_add_only() && !write.only_adds() => {
                 Err("may only add records, and not overwrite or delete them")
             }
             // A machine cannot tell whom a proxy speaks for, so the proxy needs the right as well as its caller.
@@ -144,12 +144,6 @@ impl Role {
             }
         }
     }
-}
-
-/// Whether the write leaves every value that it finds in place.
-fn destroys_nothing(write: &Write) -> bool {
-    matches!(write, Write::Reserve { .. })
-        || matches!(write.condition(), Some(Condition::Absent | Condition::AddsOnly))
 }
 
 /// Checks that an operation uses only keys of these depots.

@@ -46,6 +46,21 @@ impl Conditional {
     }
 }
 
+impl Write {
+    /// Whether the write can destroy nothing. No delete is such a write, not even one of a key that has no record: the feed
+    /// reports it, so it removes what a backup or a mirror has kept under that key.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn only_adds(&self) -> bool {
+        match self {
+            Write::PutIfAbsent { .. } | Write::Fill(_) | Write::Reserve { .. } => true,
+            Write::Put { .. } | Write::Delete { .. } | Write::Clear { .. } => false,
+            Write::Conditional(Conditional { value, condition, .. }) => {
+                value.is_some() && matches!(condition, Some(Condition::Absent | Condition::AddsOnly))
+            }
+        }
+    }
+}
+
 impl Condition {
     /// Whether a write of `value` may be made to a key that has this record.
     pub fn holds(self, record: Option<Record<'_>>, value: Option<&[u8]>) -> bool {

@@ -42,6 +42,12 @@ async fn an_add_only_role_stores_and_repeats_its_records_and_changes_no_other() 
         ] {
             assert_eq!(failure(&call(write.clone())), Some(FailureKind::Denied), "{write:?}");
         }
+        // A delete of a key that has no record reaches the feed, and so removes what a backup still has under that key.
+        for condition in [Condition::Absent, Condition::AddsOnly] {
+            let vacant = [&key[..], b"vacant"].concat().into();
+            let delete = Write::Conditional(Conditional::new(vacant, None, Some(condition)));
+            assert_eq!(failure(&call(delete)), Some(FailureKind::Denied), "{condition:?}");
+        }
         assert_eq!(call(conditional(Some("other"), Some(Condition::Absent))).outcome, Outcome::Kept);
         let overwrite = proto::PutRequest { key: key.clone(), value: "other".into(), ..Default::default() };
         let web = caller.connect_to_web().await.unwrap();
