@@ -91,6 +91,13 @@ impl Depots {
         self.0.len()
     }
 
+    /// Whether it names a depot, and has its runs in order. One that was decoded from a request may not.
+    pub fn is_well_formed(&self) -> bool {
+        !self.0.is_empty()
+            && !self.0.iter().any(RangeInclusive::is_empty)
+            && self.0.is_sorted_by(|run, next| run.end().saturating_add(1) < *next.start())
+    }
+
     /// Whether every key in `[from, to)` is in one of these depots.
     pub fn cover(&self, from: &[u8], to: Option<&[u8]>) -> bool {
         self.run_around_bound(from).is_some_and(|run| match run.end().checked_add(1) {

@@ -23,6 +23,7 @@
 //! | `endings` | whether a replica of a removed group had that group's history |
 
 mod amendment;
+pub mod bounds;
 pub(crate) mod change;
 mod drain;
 #[cfg(test)]

@@ -49,7 +49,7 @@ impl Retention {
     /// Returns the time before which records have expired, or `None` if the clocks disagree and nothing may expire.
     pub fn horizon(&self, now: ClockReading) -> Option<TimeOfDay> {
         (self.gained(now).unsigned_abs() <= Retention::CLOCK_TOLERANCE.as_micros())
-            .then(|| now.time_of_day.earlier_by(self.delay(now) + self.span))
+            .then(|| now.time_of_day.earlier_by(self.delay(now).saturating_add(self.span)))
     }
 
     /// How late records expire, because the time of day has passed by more than the cluster's clock has counted.

@@ -176,6 +176,7 @@ impl Machine {
                 own_roster()
             }
             AdminRequest::Join(applicant) => {
+                applicant.validate().map_err(invalid)?;
                 roster.check_admission(&applicant.address).map_err(invalid)?;
                 let is_new = self.admissions.hold(asker, applicant.address.clone(), &self.env);
                 if is_new { change(Change::Join(applicant)) } else { Sequel::Held }

@@ -125,11 +125,10 @@ impl Waiting {
                 self.list(now)
             }
             // This machine cannot know that the caller is revoked, and its peers would take a later edition for news.
-            Ok(AdminRequest::Found(roster) | AdminRequest::Draft(roster)) if !roster.is_first_edition() => {
-                failed(
-                    FailureKind::Invalid,
-                    "the roster is not that of a new cluster. Nothing was changed.".into(),
-                )
+            Ok(AdminRequest::Found(roster) | AdminRequest::Draft(roster))
+                if let Err(problem) = roster.validate_founding() =>
+            {
+                failed(FailureKind::Invalid, problem)
             }
             Ok(AdminRequest::Draft(roster)) => self.draft(*roster),
             Ok(AdminRequest::Found(roster)) => self.found(*roster),
