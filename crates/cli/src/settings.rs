@@ -20,6 +20,11 @@ use crate::output::{list, note};
 /// The commands that run as services.
 const SERVICES: [&str; 2] = ["node", "proxy"];
 const CONFIG: &str = "config";
+/// The flags that have a variable in every command.
+const SHARED: [&str; 3] = ["cluster", "cluster_id", "tls"];
+/// The variables of a service that have no flag.
+const WITHOUT_FLAG: [&str; 2] = ["log", "io_threads"];
+const PREFIX: &str = "RIGHTLINK_";
 
 /// Whether a flag means anything to the service. Every command has some that do not.
 fn is_setting(service: &Command, flag: &Arg) -> bool {
@@ -30,22 +35,47 @@ fn is_setting(service: &Command, flag: &Arg) -> bool {
     }
 }
 
-/// Gives each service its variables and its `--config`.
+/// Gives the flags their variables, and each service its `--config`.
 pub fn extend(program: Command) -> Command {
     let config = Arg::new(CONFIG)
         .long(CONFIG)
         .value_name("FILE")
         .value_parser(clap::value_parser!(PathBuf))
         .help("A TOML file of these settings, named as the flags are. A flag or a variable overrides it");
-    let with_variable = |flag: Arg| {
-        let name = format!("RIGHTLINK_{}", flag.get_id().as_str().to_uppercase());
-        // A template leaves a variable empty when it has no value for it.
-        let is_empty = std::env::var(&name).is_ok_and(|value| value.trim().is_empty());
-        if is_empty { flag } else { flag.env(name).hide_env_values(true) }
-    };
+    let program = program
+        .mut_args(|flag| if SHARED.contains(&flag.get_id().as_str()) { with_variable(flag) } else { flag });
     SERVICES.iter().fold(program, |program, name| {
         program.mut_subcommand(name, |service| service.arg(config.clone()).mut_args(with_variable))
     })
+}
+
+fn variable_of(setting: &str) -> String {
+    format!("{PREFIX}{}", setting.to_uppercase())
+}
+
+/// Lets the flag's variable stand in for it. One that is empty counts as unset, since a template leaves it so when it has no value.
+fn with_variable(flag: Arg) -> Arg {
+    let name = variable_of(flag.get_id().as_str());
+    let is_empty = std::env::var(&name).is_ok_and(|value| value.trim().is_empty());
+    if is_empty { flag } else { flag.env(name).hide_env_values(true) }
+}
+
+/// Refuses a variable whose name is nearly a setting's. Others are left alone, since Kubernetes and users' scripts set
+/// variables of their own with the same prefix.
+fn refuse_misspelt_variables(program: &Command) -> Result {
+    let services = SERVICES.iter().filter_map(|name| program.find_subcommand(name));
+    let flags = services.flat_map(Command::get_arguments).map(|flag| flag.get_id().as_str());
+    let known: Vec<_> = flags.chain(SHARED).chain(WITHOUT_FLAG).map(variable_of).collect();
+    let given = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    for name in given.filter(|name| !known.contains(name)) {
+        let slips = |meant: &&String| strsim::damerau_levenshtein(&name.to_uppercase(), meant);
+        let near = known.iter().filter(|meant| slips(meant) <= (meant.len() - PREFIX.len() + 1) / 3);
+        if let Some(meant) = near.min_by_key(slips) {
+            return Err(Exit::BadInput
+                .because(format!("{name} is not a setting. Did you mean {meant}? Nothing was changed.")));
+        }
+    }
+    Ok(())
 }
 
 /// Reads a value without the blanks around it.
@@ -68,7 +98,10 @@ pub fn directory() -> impl TypedValueParser<Value = PathBuf> {
 
 /// Exits if the command line is wrong or asks for help, as `clap` does.
 pub fn parse(program: Command) -> Result<ArgMatches> {
-    let matches = parse_with_file(program)?;
+    let matches = parse_with_file(program.clone())?;
+    if matches.subcommand_name().is_some_and(|name| SERVICES.contains(&name)) {
+        refuse_misspelt_variables(&program)?;
+    }
     if let Some(("node", node)) = matches.subcommand()
         && node.value_source("cluster") == Some(ValueSource::CommandLine)
         && !node.contains_id("join")

@@ -8,27 +8,20 @@ use std::time::Duration;
 use clap::ArgMatches;
 use rightlink_census::Fleet;
 use rightlink_client::{Binding, Client, ClusterAddress, ClusterId, Credentials, Options};
+use rightlink_protocol::roster::bounds::MAX_SPAN;
 use rightlink_wire::{Address, parse_address};
 
 use crate::failure::{Exit, Result};
-
-const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reaching a cluster")]
 pub struct Target {
     /// The cluster's address, as `init` printed it: its id, and some of its machines as HOST:PORT. Only `status`, and
     /// a cluster on loopback without TLS, need no id
-    #[arg(
-        long,
-        global = true,
-        env = "RIGHTLINK_CLUSTER",
-        value_name = "ID@ADDR,...",
-        hide_env_values = true
-    )]
+    #[arg(long, global = true, value_name = "ID@ADDR,...")]
     cluster: Option<String>,
     /// The cluster's id, if its address does not have it
-    #[arg(long, global = true, env = "RIGHTLINK_CLUSTER_ID", value_name = "ID", hide_env_values = true)]
+    #[arg(long, global = true, value_name = "ID")]
     cluster_id: Vec<String>,
     /// Shared by all of the command's connections, so that they all reach the same cluster.
     #[arg(skip)]
@@ -37,7 +30,7 @@ pub struct Target {
     #[arg(long, global = true, value_name = "DURATION", default_value = "5s", value_parser = duration)]
     pub timeout: Duration,
     /// Who you are, in a cluster with TLS: a directory from `rightlink cert issue`
-    #[arg(long, global = true, env = "RIGHTLINK_TLS", value_name = "DIR", hide_env_values = true)]
+    #[arg(long, global = true, value_name = "DIR")]
     tls: Option<OsString>,
 }
 
@@ -139,7 +132,5 @@ pub fn address(text: &str) -> std::result::Result<Address, String> {
 /// Above zero, and short enough to add to any clock.
 pub fn duration(text: &str) -> std::result::Result<Duration, &'static str> {
     let duration = humantime::parse_duration(text).ok();
-    duration
-        .filter(|d| !d.is_zero() && *d <= MAX_DURATION)
-        .ok_or("write a time above zero, such as 500ms or 5s")
+    duration.filter(|d| !d.is_zero() && *d <= MAX_SPAN).ok_or("write a time above zero, such as 500ms or 5s")
 }

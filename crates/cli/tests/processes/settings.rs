@@ -76,6 +76,38 @@ fn a_value_from_a_template_is_read_as_it_was_meant_or_refused() {
     node(file, &[], &["--cluster", "127.0.0.1:7400"]).fails(2, "with --join, and not with --cluster");
 }
 
+#[test]
+fn an_empty_variable_cancels_no_line_of_the_file() {
+    for (line, variable, complaint) in [
+        ("tls = 'no-such-directory'", "RIGHTLINK_TLS", "no-such-directory"),
+        ("cluster-id = 'from-file'", "RIGHTLINK_CLUSTER_ID", "`from-file` is not an id"),
+        ("advertise = 'from-file'", "RIGHTLINK_ADVERTISE", "`from-file`"),
+    ] {
+        let file = format!("dir = 'd'\nlisten = '192.0.2.1:7400'\n{line}");
+        for empty in ["", " \r"] {
+            node(&file, &[(variable, empty)], &[]).fails(2, complaint);
+        }
+    }
+}
+
+#[test]
+fn a_misspelt_variable_is_named_and_those_of_other_programs_are_left_alone() {
+    let file = "dir = 'd'\nlisten = '192.0.2.1:7400'";
+    for (slip, meant) in [
+        ("RIGHTLINK_ZONES", "RIGHTLINK_ZONE"),
+        ("RIGHTLINK_WATERMARKDIR", "RIGHTLINK_WATERMARK_DIR"),
+        ("RIGHTLINK_TSL", "RIGHTLINK_TLS"),
+        ("RIGHTLINK_CACHE", "RIGHTLINK_CACHE_MB"),
+        ("rightlink_cluster-id", "RIGHTLINK_CLUSTER_ID"),
+        ("RIGHTLINK_IO_THREAD", "RIGHTLINK_IO_THREADS"),
+    ] {
+        node(file, &[(slip, "1")], &[]).fails(2, &format!("{slip} is not a setting. Did you mean {meant}?"));
+    }
+    // Kubernetes sets the first three for services that are named after the program.
+    let others = ["RIGHTLINK_PORT", "RIGHTLINK_SERVICE_HOST", "RIGHTLINK_CLUSTER_PORT", "RIGHTLINK_VERSION"];
+    node(file, &others.map(|name| (name, "1")), &[]).fails(2, "can be reached from other machines");
+}
+
 #[tokio::test]
 async fn an_empty_level_of_the_log_hides_nothing() {
     let cluster = Cluster::up(1, "");
