@@ -2,6 +2,8 @@
 //!
 //! `ca.pem` lists the certificates to trust, and `ca-key.pem` is the key of the first, or of a later one if a rotation
 //! was interrupted. Each identity gets a directory beside them, which [`Credentials`](crate::Credentials) reads.
+//!
+//! Whatever changes the directory holds its lock, and reads the authority again once it has that.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -21,6 +23,9 @@ use crate::credentials::{CERTIFICATE_FILE, KEY_FILE, TRUSTED_FILE, read};
 use crate::{AccessError, Identity};
 
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
+/// These names begin with a dot, as no identity's can.
+const LOCK_FILE: &str = ".lock";
+const DRAFT_FILE: &str = ".draft";
 const AUTHORITY_LIFE: Duration = Duration::from_secs(20 * 365 * 24 * 60 * 60);
 /// Certificates are dated back by this much, so that a machine whose clock is slow takes them too.
 const CLOCK_ERROR: Duration = Duration::from_secs(24 * 60 * 60);
@@ -41,6 +46,7 @@ impl Authority {
     pub const USUAL_LIFE: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
     pub fn create(dir: &Path) -> Result<Authority, AccessError> {
+        let _lock = lock(dir)?;
         if dir.join(AUTHORITY_KEY_FILE).exists() {
             return Err(AccessError::BadRequest(format!("{} holds an authority already", dir.display())));
         }
@@ -63,12 +69,20 @@ impl Authority {
 
     /// Signs with a new key from now on. What the old ones signed is still trusted.
     pub fn rotate(self) -> Result<Authority, AccessError> {
-        Authority::begin(&self.dir, &self.trusted)?.spread_trust()
+        let (_lock, current) = self.locked()?;
+        Authority::begin(&self.dir, &current.trusted)?.spread_trust()
     }
 
     /// Stops trusting what any key but the newest signed.
     pub fn retire_old_keys(self) -> Result<Authority, AccessError> {
-        if !self.trusted.starts_with(&self.own) {
+        let (_lock, current) = self.locked()?;
+        if current.own != self.own {
+            return Err(AccessError::BadRequest(
+                "another command has just rotated the key, so nothing is signed with the new one. Nothing was changed"
+                    .into(),
+            ));
+        }
+        if !current.trusted.starts_with(&self.own) {
             return Err(AccessError::BadRequest(
                 "the last rotation was interrupted, and the old key still signs. Nothing was changed. Begin again \
                  with `rightlink cert rotate`"
@@ -112,11 +126,11 @@ impl Authority {
         if role.serves_clients() {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = new_key();
-        let certificate = params.signed_by(&key, &self.issuer).map_err(bad)?;
+        let ((_lock, current), key) = (self.locked()?, new_key());
+        let certificate = params.signed_by(&key, &current.issuer).map_err(bad)?;
 
         let dir = self.dir.join(name);
-        replace(&dir.join(TRUSTED_FILE), &self.trusted, PUBLIC)?;
+        replace(&dir.join(TRUSTED_FILE), &current.trusted, PUBLIC)?;
         replace(&dir.join(KEY_FILE), &key.serialize_pem(), SECRET)?;
         replace(&dir.join(CERTIFICATE_FILE), &certificate.pem(), PUBLIC)?;
         Ok(dir)
@@ -125,6 +139,11 @@ impl Authority {
     /// Whether the directory still holds a certificate of this name.
     pub fn has_issued(&self, name: &str) -> bool {
         self.dir.join(name).join(CERTIFICATE_FILE).exists()
+    }
+
+    /// Waits for the lock, and returns it with the authority as the last holder has left it.
+    fn locked(&self) -> Result<(File, Authority), AccessError> {
+        Ok((lock(&self.dir)?, Authority::open(&self.dir)?))
     }
 
     fn begin(dir: &Path, also_trusted: &str) -> Result<Authority, AccessError> {
@@ -154,6 +173,17 @@ impl Authority {
     }
 }
 
+/// Waits until no other command is changing the directory, and keeps them out until the file is dropped.
+fn lock(dir: &Path) -> Result<File, AccessError> {
+    let path = dir.join(LOCK_FILE);
+    let take = || -> io::Result<File> {
+        fs::create_dir_all(dir)?;
+        let file = File::options().append(true).create(true).mode(SECRET).open(&path)?;
+        file.lock().map(|()| file)
+    };
+    take().map_err(|error| AccessError::Unwritten { path, reason: error.to_string() })
+}
+
 /// Not the library's default of P-384, with which a handshake costs many times as much.
 fn new_key() -> KeyPair {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
@@ -179,7 +209,7 @@ fn replace(path: &Path, text: &str, mode: u32) -> Result<(), AccessError> {
     let write = || -> io::Result<()> {
         let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
         fs::create_dir_all(dir)?;
-        let draft = path.with_extension("new");
+        let draft = dir.join(DRAFT_FILE).with_extension(path.file_stem().unwrap_or_default());
         let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;

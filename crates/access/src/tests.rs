@@ -196,3 +196,38 @@ fn a_rotation_that_stops_between_its_two_files_leaves_an_authority_that_works() 
     let authority = open().rotate().unwrap().retire_old_keys().unwrap();
     connect(&issue(&authority, "gate-4", "reader"), &issue(&authority, "m1", "machine"), ADDRESS).unwrap();
 }
+
+#[test]
+fn commands_on_one_authority_at_once_leave_keys_that_fit() {
+    let dir = tempfile::tempdir().unwrap();
+    let at_once = |command: &(dyn Fn() -> bool + Sync)| {
+        let threads =
+            std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(command)).map(|thread| thread.join()));
+        threads.into_iter().filter(|succeeded| *succeeded.as_ref().unwrap()).count()
+    };
+    let (open, ann) =
+        (|| Authority::open(dir.path()), Identity { name: "ann".into(), role: crate::Role::Admin });
+    assert_eq!(at_once(&|| Authority::create(dir.path()).is_ok()), 1);
+    for _ in 0..10 {
+        assert_eq!(at_once(&|| open().and_then(Authority::rotate).is_ok()), 4);
+        assert_eq!(at_once(&|| open().unwrap().issue(&ann, &[], Authority::USUAL_LIFE).is_ok()), 4);
+        Credentials::load(&dir.path().join("ann")).unwrap();
+    }
+}
+
+#[test]
+fn a_command_that_another_has_overtaken_drops_no_key_from_trust() {
+    let dir = tempfile::tempdir().unwrap();
+    Authority::create(dir.path()).unwrap();
+    let [first, second, third] = [(); 3].map(|()| Authority::open(dir.path()).unwrap());
+    first.rotate().and(second.rotate()).unwrap();
+    let own = third.issue(
+        &Identity { name: "ca.new".into(), role: crate::Role::Admin },
+        &[],
+        Authority::USUAL_LIFE,
+    );
+    for dir in [dir.path(), &own.unwrap()] {
+        assert_eq!(std::fs::read_to_string(dir.join("ca.pem")).unwrap().matches("BEGIN").count(), 3);
+    }
+    third.rotate().expect("no identity's name is that of a draft");
+}
