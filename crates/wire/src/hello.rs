@@ -35,6 +35,8 @@ pub struct PeerHello {
     pub address: Address,
     /// Which process of its machine the sender is.
     pub start: u64,
+    /// That of the greeting. If both greetings have one, so has every later frame.
+    pub checksum: Option<u32>,
 }
 
 impl Hello {
@@ -91,6 +93,7 @@ impl Hello {
             to: p.to,
             address: p.address.to_string(),
             start: p.start,
+            checksum: p.checksum,
         });
         frame::write_message(
             out,
@@ -126,8 +129,13 @@ impl Hello {
             writes: f.writes,
             reads: Versions { oldest: f.reads_from, newest: f.reads_to },
         });
-        let peer =
-            peer.map(|p| PeerHello { from: p.from, to: p.to, address: p.address.into(), start: p.start });
+        let peer = peer.map(|p| PeerHello {
+            from: p.from,
+            to: p.to,
+            address: p.address.into(),
+            start: p.start,
+            checksum: p.checksum,
+        });
         Ok(Hello { versions, format, cluster, peer, error, wants_progress, is_adopted, shard })
     }
 }

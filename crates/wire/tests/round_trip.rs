@@ -240,7 +240,7 @@ proptest! {
 
     #[test]
     fn hellos_survive(versions: (u32, u32), format: Option<(u32, (u32, u32))>, cluster in option::of(number()), peer: Option<(u32, u32, String)>, error: Option<String>) {
-        let peer = peer.map(|(from, to, address)| PeerHello { from, to, address: address.into(), start: u64::from(from) << 32 });
+        let peer = peer.map(|(from, to, address)| PeerHello { from, to, address: address.into(), start: u64::from(from) << 32, checksum: u32::checked_sub(from, to) });
         let range = |(oldest, newest)| Versions { oldest, newest };
         let format = format.map(|(writes, reads)| Format { writes, reads: range(reads) });
         let hello = Hello { shard: 3, versions: range(versions), format, cluster, peer, error, wants_progress: cluster.is_some(), is_adopted: cluster.is_some_and(|id| id % 2 == 0) };

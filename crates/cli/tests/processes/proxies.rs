@@ -76,7 +76,7 @@ async fn commands_work_through_a_proxy_or_say_what_to_do() {
 
     let id = u64::from_str_radix(cluster.status()["cluster"].as_str().unwrap(), 16).unwrap();
     assert!(refusal_of(&address, Hello::new(Some(!id))).contains("is in cluster"));
-    let peer = Some(PeerHello { from: 1, to: 2, address: "127.0.0.1:1".into(), start: 1 });
+    let peer = Some(PeerHello { from: 1, to: 2, address: "127.0.0.1:1".into(), start: 1, checksum: None });
     assert!(refusal_of(&address, Hello { peer, ..Hello::of_machine(Some(id)) }).contains("this is a proxy"));
 
     proxy.signal(Signal::Terminate);

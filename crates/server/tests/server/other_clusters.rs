@@ -16,7 +16,7 @@ use crate::harness::*;
 
 /// Calls `node` as a machine of `roster` that listens at `from`.
 fn call(node: &Node, roster: &Roster, from: &str) -> Wire {
-    let peer = PeerHello { from: 2, to: 1, address: from.into(), start: 1 };
+    let peer = PeerHello { from: 2, to: 1, address: from.into(), start: 1, checksum: None };
     let mut wire = Wire::open(node.address());
     wire.send(|out| {
         Hello { peer: Some(peer), ..Hello::of_machine(Some(roster.cluster.0)) }.encode_frame(out)

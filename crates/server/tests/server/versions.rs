@@ -23,7 +23,8 @@ fn a_peer_is_admitted_only_if_each_reads_what_the_other_writes() {
     let node = Node::start(options(dir.path()));
     let cluster = node.found_alone().0;
     let refusal_of = |format| {
-        let peer = Some(PeerHello { from: 2, to: 1, address: free_address().into(), start: 1 });
+        let peer =
+            Some(PeerHello { from: 2, to: 1, address: free_address().into(), start: 1, checksum: None });
         Wire::open(node.address()).greet(Hello { format, peer, ..Hello::new(Some(cluster)) }).error
     };
     let (ours, unknown) = (FORMAT.reads.newest, FORMAT.reads.newest + 1);
@@ -49,7 +50,7 @@ fn known_101_a_peer_of_the_previous_release_is_admitted() {
     let node = Node::start(options(dir.path()));
     let cluster = node.found_alone().0;
     let format = Some(Format { writes: 6, reads: Versions { oldest: 6, newest: 6 } });
-    let peer = Some(PeerHello { from: 2, to: 1, address: free_address().into(), start: 1 });
+    let peer = Some(PeerHello { from: 2, to: 1, address: free_address().into(), start: 1, checksum: None });
     let answer = Wire::open(node.address()).greet(Hello { format, peer, ..Hello::new(Some(cluster)) });
     assert_eq!(answer.error, None, "a machine of the previous release was refused");
 }

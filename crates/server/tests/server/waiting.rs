@@ -69,7 +69,13 @@ fn a_machine_with_no_seeds_joins_through_a_peer_that_calls_and_then_answers_it()
     let dir = tempdir().unwrap();
     let node = Node::start(options(dir.path()));
     let roster = new_roster(&node.applicants());
-    let peer = PeerHello { from: 2, to: 1, address: stand_in_member(roster.clone()).into(), start: 1 };
+    let peer = PeerHello {
+        from: 2,
+        to: 1,
+        address: stand_in_member(roster.clone()).into(),
+        start: 1,
+        checksum: None,
+    };
     let hello = Hello { peer: Some(peer), ..Hello::of_machine(Some(roster.cluster.0)) };
 
     let answer = Wire::open(node.address()).greet(hello);
@@ -113,7 +119,7 @@ fn a_call_from_a_cluster_that_does_not_list_it_is_no_invitation() {
     let dirs = [tempdir().unwrap(), tempdir().unwrap()];
     let [member, node] = dirs.each_ref().map(|dir| Node::start(options(dir.path())));
     let cluster = member.found_alone();
-    let peer = PeerHello { from: 1, to: 2, address: member.address().into(), start: 1 };
+    let peer = PeerHello { from: 1, to: 2, address: member.address().into(), start: 1, checksum: None };
     let mut wire = Wire::open(node.address());
     wire.send(|out| Hello { peer: Some(peer), ..Hello::new(Some(cluster.0)) }.encode_frame(out));
     std::thread::sleep(std::time::Duration::from_secs(1));
@@ -125,7 +131,7 @@ fn a_member_turns_away_other_versions_other_clusters_and_calls_for_other_machine
     let dir = tempdir().unwrap();
     let node = Node::start(options(dir.path()));
     let cluster = node.found_alone().0;
-    let call = |to| Some(PeerHello { from: 2, to, address: free_address().into(), start: 1 });
+    let call = |to| Some(PeerHello { from: 2, to, address: free_address().into(), start: 1, checksum: None });
     for (hello, reason) in [
         (Hello { versions: Versions { oldest: 99, newest: 99 }, ..Hello::new(None) }, "version"),
         (Hello::new(Some(cluster ^ 1)), "in cluster"),

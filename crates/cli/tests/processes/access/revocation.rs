@@ -141,7 +141,7 @@ async fn a_node_without_the_list_takes_a_key_for_a_peers_only_if_it_answers_at_i
     eventually("it listens", async || thief.connect().ok()).await;
 
     let greet = |caller: &Intruder, address: String| {
-        let peer = PeerHello { from: 99, to: 3, address: address.into(), start: 1 };
+        let peer = PeerHello { from: 99, to: 3, address: address.into(), start: 1, checksum: None };
         caller.greet(Hello { peer: Some(peer), ..Hello::of_machine(Some(id)) }).map(drop)
     };
     // Nobody answers at the first address, and another name at the second.

@@ -67,8 +67,13 @@ async fn no_client_can_speak_as_a_machine() {
     let Outcome::Admin(reply) = line.call(&admin(&AdminRequest::Roster)).unwrap().outcome else { panic!() };
     let Ok(AdminReply::Roster(roster)) = codec::decode(&reply) else { panic!() };
     let number = |node| roster.machine_at(&cluster.local.address(node)).unwrap().0;
-    let peer =
-        PeerHello { from: number(1), to: number(0), address: cluster.local.address(1).into(), start: 1 };
+    let peer = PeerHello {
+        from: number(1),
+        to: number(0),
+        address: cluster.local.address(1).into(),
+        start: 1,
+        checksum: None,
+    };
     let hello = Hello { peer: Some(peer), ..Hello::of_machine(Some(roster.cluster.0)) };
     let join =
         AdminRequest::Join(Applicant { address: "127.0.0.1:1".into(), zone: "".into(), start: Start(1) });

@@ -9,13 +9,14 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use rightlink_protocol::{Format, MachineId, Start};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, WireError, frame};
 use rustix::io::fcntl_dupfd_cloexec;
 use socket2::SockRef;
 
 use super::Me;
+use super::checksum::{self, Damaged};
 use crate::net::stream::{Input, Stream};
 
 /// TCP doubles its wait after each loss, so a connection that outlived a long partition would stay silent
@@ -29,7 +30,7 @@ const ABOVE_CLIENTS: Range<i32> = 16_000..16_128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     Connecting,
-    /// We dialled and greeted. Envelopes follow our greeting without waiting for the answer.
+    /// We dialled and greeted. Under TLS, envelopes follow our greeting without waiting for the answer.
     Greeted,
     Open,
 }
@@ -46,6 +47,8 @@ pub enum LinkError {
     Impostor,
     #[error("{0}")]
     Garbage(#[from] WireError),
+    #[error("{0}")]
+    Damaged(#[from] Damaged),
 }
 
 impl LinkError {
@@ -58,6 +61,21 @@ impl LinkError {
     }
 }
 
+/// Whether the frames that follow the greetings have [checksums](checksum).
+enum Checksums {
+    /// TLS has its own, or the peer's release knows none.
+    Off,
+    /// These frames wait for the answer to our offer.
+    Offered(Vec<u8>),
+    On,
+}
+
+impl Checksums {
+    fn agreed(is_on: bool) -> Checksums {
+        if is_on { Checksums::On } else { Checksums::Off }
+    }
+}
+
 pub struct Link {
     pub peer: MachineId,
     /// The process at the other end, once it has greeted.
@@ -66,6 +84,7 @@ pub struct Link {
     format: Format,
     pub stream: Stream,
     pub stage: Stage,
+    checksums: Checksums,
     pub born: Instant,
     pub last_used: Instant,
     said_goodbye: bool,
@@ -76,7 +95,8 @@ pub struct Link {
 
 impl Link {
     pub fn dialled(now: Instant, peer: MachineId, stream: Stream) -> io::Result<Link> {
-        Link::new(now, peer, stream, Stage::Connecting)
+        let checksums = if stream.pass().is_some() { Checksums::Off } else { Checksums::Offered(Vec::new()) };
+        Link::new(now, peer, stream, Stage::Connecting, checksums)
     }
 
     pub fn answer(
@@ -84,13 +104,23 @@ impl Link {
         me: &Me,
         peer: MachineId,
         start: Start,
+        has_checksums: bool,
         mut stream: Stream,
     ) -> io::Result<Link> {
-        me.hello_to(peer).encode_frame(stream.output());
-        Ok(Link { start: Some(start), ..Link::new(now, peer, stream, Stage::Open)? })
+        me.hello_to(peer, has_checksums).encode_frame(stream.output());
+        Ok(Link {
+            start: Some(start),
+            ..Link::new(now, peer, stream, Stage::Open, Checksums::agreed(has_checksums))?
+        })
     }
 
-    fn new(now: Instant, peer: MachineId, stream: Stream, stage: Stage) -> io::Result<Link> {
+    fn new(
+        now: Instant,
+        peer: MachineId,
+        stream: Stream,
+        stage: Stage,
+        checksums: Checksums,
+    ) -> io::Result<Link> {
         stream.socket().set_nodelay(true)?;
         SockRef::from(stream.socket()).set_tcp_user_timeout(Some(GIVE_UP_AFTER))?;
         let _high_number = fcntl_dupfd_cloexec(stream.socket(), ABOVE_CLIENTS.start)
@@ -102,6 +132,7 @@ impl Link {
             format: Format::OLDEST,
             stream,
             stage,
+            checksums,
             born: now,
             last_used: now,
             said_goodbye: false,
@@ -117,7 +148,8 @@ impl Link {
         }
         match self.stream.socket().peer_addr() {
             Ok(_) => {
-                me.hello_to(self.peer).encode_frame(self.stream.output());
+                let offers_checksums = matches!(self.checksums, Checksums::Offered(_));
+                me.hello_to(self.peer, offers_checksums).encode_frame(self.stream.output());
                 self.stage = Stage::Greeted;
                 Ok(true)
             }
@@ -142,6 +174,7 @@ impl Link {
         // Even after an error: frames may have come in with the greeting.
         while let Some(frame) = self.stream.next_frame(MAX_PEER_FRAME)? {
             self.last_used = now;
+            let frame = if self.has_checksums() { checksum::open(frame)? } else { frame };
             if self.stage == Stage::Greeted {
                 self.take_answer(me, frame)?;
             } else if frame.is_empty() {
@@ -150,6 +183,9 @@ impl Link {
             } else {
                 deliver(frame, self.format);
             }
+        }
+        if self.has_checksums() {
+            checksum::check_length(self.stream.input())?;
         }
         if input? == Input::Ended { Err(LinkError::Closed) } else { Ok(()) }
     }
@@ -162,9 +198,41 @@ impl Link {
         me.format.on_wire().check(hello.format).map_err(LinkError::Refused)?;
         self.note_format(hello.format);
         let peer = hello.peer.filter(|peer| peer.from == self.peer.0 && hello.cluster == Some(me.cluster.0));
-        self.start = Some(Start(peer.ok_or(LinkError::Impostor)?.start));
+        let peer = peer.ok_or(LinkError::Impostor)?;
+        let agreed = Checksums::agreed(checksum::is_offered(&peer, hello.format)?);
+        self.start = Some(Start(peer.start));
         self.stage = Stage::Open;
+        if let Checksums::Offered(frames) = std::mem::replace(&mut self.checksums, agreed) {
+            self.send_all(frames);
+        }
         Ok(())
+    }
+
+    fn has_checksums(&self) -> bool {
+        matches!(self.checksums, Checksums::On)
+    }
+
+    /// Queues a frame whose payload is whatever `payload` appends.
+    pub fn send(&mut self, payload: impl FnOnce(&mut Vec<u8>)) {
+        match &mut self.checksums {
+            Checksums::Off => frame::write(self.stream.output(), payload),
+            Checksums::Offered(frames) => frame::write(frames, payload),
+            Checksums::On => checksum::write_frame(self.stream.output(), payload),
+        }
+    }
+
+    /// Queues frames that were written without checksums.
+    pub fn send_all(&mut self, frames: Vec<u8>) {
+        let mut frames = BytesMut::from(Bytes::from(frames));
+        while let Some(payload) = frame::split(&mut frames, MAX_PEER_FRAME).expect("this machine wrote them")
+        {
+            self.send(|out| out.extend_from_slice(&payload));
+        }
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        let waiting = if let Checksums::Offered(frames) = &self.checksums { frames.len() } else { 0 };
+        waiting + self.stream.unsent_bytes()
     }
 
     /// Takes the format from the peer's greeting, which has been checked.
@@ -180,7 +248,7 @@ impl Link {
 
     pub fn say_goodbye(&mut self, now: Instant) {
         if !self.said_goodbye {
-            frame::write(self.stream.output(), |_| {});
+            self.send(|_| {});
             self.said_goodbye = true;
             self.last_used = now;
         }
@@ -245,7 +313,7 @@ mod tests {
         stream.fill(&mut scratch).unwrap();
 
         guard.set_revoked(&["stolen".to_owned()].into());
-        let mut link = Link::answer(now, &me, MachineId(2), Start(2), stream).unwrap();
+        let mut link = Link::answer(now, &me, MachineId(2), Start(2), false, stream).unwrap();
         assert!(link.read(now, &me, &mut scratch, |frame, _| panic!("it delivered {frame:?}")).is_err());
     }
 }

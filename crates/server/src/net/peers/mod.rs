@@ -1,6 +1,7 @@
 //! Connections to other machines: made when there is something to send, and closed when there has long been
 //! nothing. They belong to the driver's thread, so a round of replication crosses no other.
 
+mod checksum;
 mod dialler;
 mod link;
 mod peer;
@@ -60,14 +61,17 @@ pub struct Me {
 }
 
 impl Me {
-    fn hello_to(&self, peer: MachineId) -> Hello {
-        let peer = PeerHello {
+    fn hello_to(&self, peer: MachineId, offers_checksums: bool) -> Hello {
+        let hello = self.format.hello(Some(self.cluster));
+        let mut peer = PeerHello {
             from: self.machine.0,
             to: peer.0,
             address: self.address.clone(),
             start: self.start.0,
+            checksum: None,
         };
-        Hello { peer: Some(peer), ..self.format.hello(Some(self.cluster)) }
+        peer.checksum = offers_checksums.then(|| checksum::of_greeting(&peer, hello.format));
+        Hello { peer: Some(peer), ..hello }
     }
 }
 
@@ -152,14 +156,18 @@ impl Peers {
         if let Err(reason) = self.me.format.on_wire().check(format) {
             return listener::refuse(stream, reason);
         }
+        let has_checksums = match checksum::is_offered(&hello, format) {
+            Ok(is_offered) => is_offered,
+            Err(damage) => return listener::refuse(stream, damage.to_string()),
+        };
         let (id, wanted) = (MachineId(hello.from), MachineId(hello.to));
         let Me { cluster: ours, machine, .. } = self.me;
         if (cluster, wanted) != (ours, machine) {
             let reason = format!("this is {machine} of cluster {ours}, not {wanted} of cluster {cluster}");
             return listener::refuse(stream, reason);
         }
-        let Ok(slot) =
-            Link::answer(now, &self.me, id, Start(hello.start), stream).and_then(|link| self.add(link))
+        let Ok(slot) = Link::answer(now, &self.me, id, Start(hello.start), has_checksums, stream)
+            .and_then(|link| self.add(link))
         else {
             return;
         };
@@ -219,24 +227,31 @@ impl Peers {
         let peer = self.peers.entry(to).or_insert_with(|| Peer::new(now, address.clone()));
         peer.note_address(address);
         let to_start = peer.links.iter().rfind(|&&slot| self.links[slot].may_reach(start));
-        let (unsent, out) = if let Some(&slot) = to_start.or(peer.links.last()) {
+        let encode = |out: &mut Vec<u8>| {
+            let start = out.len();
+            encode(out);
+            let bytes = out.len() - start + checksum::BYTES;
+            assert!(bytes <= MAX_PEER_FRAME, "an envelope of {bytes} bytes was not sent in pieces");
+        };
+        if let Some(&slot) = to_start.or(peer.links.last()) {
             self.to_write.insert(slot);
             let link = &mut self.links[slot];
             link.last_used = now;
-            (link.stream.unsent_bytes(), link.stream.output())
+            if link.unsent_bytes() < MAX_UNSENT_BYTES {
+                link.send(encode);
+            }
         } else {
             self.wanted.insert(to);
-            (peer.queue.len(), &mut peer.queue)
-        };
-        if unsent < MAX_UNSENT_BYTES {
-            write_envelope(out, encode);
+            if peer.queue.len() < MAX_UNSENT_BYTES {
+                frame::write(&mut peer.queue, encode);
+            }
         }
     }
 
     /// Writes what the sockets have room for again, and returns the peers that are still far behind.
     pub fn congested(&mut self) -> impl Iterator<Item = MachineId> {
         self.links.iter_mut().filter_map(|(_, link)| {
-            let is_behind = |link: &Link| link.stream.unsent_bytes() > CONGESTED_BYTES;
+            let is_behind = |link: &Link| link.unsent_bytes() > CONGESTED_BYTES;
             if is_behind(link) {
                 // The next flush meets any error again, and acts on it.
                 let _ = link.stream.flush();
@@ -316,6 +331,9 @@ impl Peers {
             self.newest_format_heard = self.newest_format_heard.max(format);
             self.events.push_back(PeerEvent::Frame(id, frame))
         })?;
+        if link.stage != stage {
+            self.to_write.insert(slot);
+        }
         if link.is_parting() {
             self.part(now, slot);
         } else if link.stage != stage {
@@ -336,7 +354,7 @@ impl Peers {
         let crossed = peer.links.last().is_some_and(|&ours| self.links[ours].stage == Stage::Greeted);
         let place = if crossed && self.me.machine < id { 0 } else { peer.links.len() };
         peer.links.insert(place, slot);
-        self.links[slot].stream.output().extend_from_slice(&mem::take(&mut peer.queue));
+        self.links[slot].send_all(mem::take(&mut peer.queue));
         self.wanted.remove(&id);
         self.to_write.insert(slot);
     }
@@ -432,11 +450,4 @@ impl Peers {
     fn peer(&mut self, id: MachineId) -> &mut Peer {
         self.peers.get_mut(&id).expect("every link has its peer")
     }
-}
-
-fn write_envelope(out: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
-    let start = out.len();
-    frame::write(out, encode);
-    let bytes = out.len() - start;
-    assert!(bytes <= MAX_PEER_FRAME, "an envelope of {bytes} bytes was not sent in pieces");
 }

@@ -232,7 +232,7 @@ fn surplus_links_are_closed_but_not_one_in_use() {
         let mut socket = std::net::TcpStream::connect(&*a.name().1).unwrap();
         let mut hello = Vec::new();
         b.peers.me.machine = MachineId(id);
-        b.peers.me.hello_to(MachineId(1)).encode_frame(&mut hello);
+        b.peers.me.hello_to(MachineId(1), false).encode_frame(&mut hello);
         io::Write::write_all(&mut socket, &hello).unwrap();
         std::thread::spawn(move || io::copy(&mut socket, &mut io::sink()));
     }
@@ -274,4 +274,35 @@ fn a_peer_can_be_named_and_must_be_the_one_that_was_meant() {
         (a.heard, b.heard),
         (vec![PeerEvent::LinkClosed(MachineId(3), None)], vec![frame(1, b"for b")])
     );
+}
+
+/// Returns an address that leads to `to` once, and flips one bit of what is sent there, counted from the end of the greeting.
+fn faulty_switch(to: Address, bit: usize) -> Address {
+    use io::{Read, Write};
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string().into();
+    std::thread::spawn(move || -> io::Result<()> {
+        let (mut near, mut far) = (listener.accept()?.0, std::net::TcpStream::connect(&*to)?);
+        let (mut source, mut sink) = (far.try_clone()?, near.try_clone()?);
+        std::thread::spawn(move || io::copy(&mut source, &mut sink));
+        far.set_nodelay(true)?;
+        let mut length = [0; 4];
+        near.read_exact(&mut length)?;
+        far.write_all(&length)?;
+        let place = u32::from_be_bytes(length) as usize + bit / 8;
+        let mut bytes = io::BufReader::new(near).bytes().enumerate();
+        bytes.try_for_each(|(at, byte)| far.write_all(&[byte? ^ u8::from(at == place) << (bit % 8)]))
+    });
+    address
+}
+
+#[test]
+fn a_flipped_bit_ends_the_link_and_delivers_nothing() {
+    // These are bits of the length, of the checks and of the envelope.
+    for bit in (0..20 * 8).rev().step_by(3) {
+        let (mut a, mut b) = (End::new(1), End::new(2));
+        a.send((MachineId(2), faulty_switch(b.name().1, bit)), b"deliver to dock 4");
+        until([&mut a, &mut b], |[_, b]| !b.heard.is_empty());
+        assert_eq!(b.heard, [PeerEvent::LinkClosed(MachineId(1), Some(Start(0)))], "bit {bit}");
+    }
 }
