@@ -109,6 +109,11 @@ impl History {
         self.0.back().map(|first| first.index)
     }
 
+    /// Whether the prefix has the hash of a term that began only after its end. No log has ever had such a prefix.
+    pub fn is_before_its_term(&self, prefix: Prefix) -> bool {
+        self.0.iter().any(|first| first.hash == prefix.hash && prefix.index < first.index)
+    }
+
     /// Returns the prefix that ends at `index`, which must have been applied, unless its term is forgotten.
     pub fn up_to(&self, index: Index) -> Option<Prefix> {
         self.0.iter().rfind(|first| first.index <= index).map(|first| Prefix { index, ..*first })

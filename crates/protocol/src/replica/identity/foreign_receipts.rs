@@ -77,10 +77,15 @@ impl Core {
         Outcome::Admin(codec::encode(&kept_up_to).into())
     }
 
-    /// Whether another group asks about a receipt of the present term. If that was invented, its entry may be yet to come.
-    /// The asker would remember a refusal, and turn away those who are given that receipt later.
-    pub(crate) fn is_asked_about_own_term(&self, ask: &Ask) -> bool {
-        matches!(ask, Ask::CheckReceipt(receipt) if self.leads_term_of(receipt))
+    /// Whether another group asks about a receipt that cannot be one for lost entries. The asker takes a refusal to hold for
+    /// the rest of that term, and would turn away those who have true receipts of it.
+    pub(crate) fn is_asked_about_invented_receipt(&self, ask: &Ask) -> bool {
+        matches!(ask, Ask::CheckReceipt(receipt) if self.cannot_have_lost(receipt))
+    }
+
+    /// Whether the receipt was never given, if this leader's log lacks it: it is of the present term, or from before its own.
+    pub(super) fn cannot_have_lost(&self, receipt: &Receipt) -> bool {
+        self.leads_term_of(receipt) || self.consensus.history().is_before_its_term(Prefix::of(receipt))
     }
 
     fn leads_term_of(&self, receipt: &Receipt) -> bool {

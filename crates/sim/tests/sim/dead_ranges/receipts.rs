@@ -50,6 +50,26 @@ fn a_receipt_for_an_entry_that_is_yet_to_come_refuses_nobody_once_that_has_come(
 }
 
 #[test]
+fn a_receipt_for_an_entry_from_before_its_term_refuses_nobody_who_was_served_in_that_term() -> Result {
+    let mut cluster = Cluster::with_a_leaf_in_each_group()?;
+    let elect = |cluster: &mut Cluster| {
+        let leader = cluster.members(FIRST_GROUP).0;
+        cluster.world.inject(Fault::Pause(leader))?;
+        cluster.world.run_for(3 * SECOND)?;
+        cluster.world.inject(Fault::Resume(leader))?;
+        cluster.world.run_for(3 * SECOND)
+    };
+    elect(&mut cluster)?;
+    let given = cluster.receipt_for_a_write(0)?;
+    elect(&mut cluster)?;
+    let invented = cluster.present_to_third_group(Receipt { index: 1, ..given });
+    cluster.world.wait(invented)?;
+
+    let sound = cluster.present_to_third_group(given);
+    cluster.assert_served(sound)
+}
+
+#[test]
 fn a_dead_groups_receipt_does_not_stop_a_group_that_keeps_taking_leaves() -> Result {
     let mut cluster = Cluster::with_a_leaf_in_each_group()?;
     let receipt = cluster.receipt_for_a_write(1)?;
