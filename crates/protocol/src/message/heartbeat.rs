@@ -67,6 +67,8 @@ extension! {
         75 => pub steal_percent: u8,
         /// It is short of memory, and lays out segments more slowly than they are sealed.
         79 => pub lags_in_layouts: bool,
+        /// It [needs a pause](crate::replica::overload::background) in the entries of the parcel index.
+        94 => pub needs_pause: bool,
     }
 }
 

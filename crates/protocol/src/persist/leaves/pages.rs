@@ -72,6 +72,8 @@ pub struct Pages {
     pub gathered_rows: usize,
     /// Until this time, the machine asks its leaders to seal no segments.
     pub layouts_lag_until: Time,
+    /// Until then, some replica counts as having a long queue of leaves to tidy.
+    pub tidying_lags_until: Time,
     last_id: u64,
     released: Arc<Mutex<Vec<PageId>>>,
     /// Saved and not yet durable, with their sizes in `unstored_bytes`.

@@ -5,6 +5,9 @@
 //!
 //! A segment takes nearly as much memory as its leaves did until it is laid out. So a replica that lags in this and is short of
 //! memory tells its leaders, and a bulk load then waits for it.
+//!
+//! A follower cannot make a write wait, and each page that it has not tidied counts as metadata. So a replica with a long queue
+//! tells its leaders too, and the parcel index then waits for it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -23,6 +26,9 @@ const TIDIES_A_SEGMENT: usize = 16;
 const LAGGING_UNTIDY: usize = 64;
 /// It says so only for this long after it has finished a layout, so one whose disk has stopped holds nobody up.
 const LAG_LASTS: Duration = Duration::from_millis(200);
+/// The parcel index waits while a replica has more in its queue, and for a moment afterwards, which outlasts a slow turn.
+const LONG_QUEUE: usize = 1024;
+const LONG_QUEUE_LASTS: Duration = Duration::from_millis(500);
 const MAX_UNTIDY: usize = 1 << 16;
 /// Among how many leaves one tick looks for those that are missing from the queue.
 const LOOKS_A_TICK: usize = 4096;
@@ -98,6 +104,9 @@ impl LeafCompactor {
             if let Err(unread @ Unread::Reading(_)) = begun {
                 self.reading.push((low, weight, unread));
             }
+        }
+        if self.untidy.len() > LONG_QUEUE {
+            env.storage.pages.tidying_lags_until = env.now + LONG_QUEUE_LASTS;
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rightlink_tree::{Level, Point};
 use rightlink_wire::{FailureKind, Op, Write};
 
+use super::background;
 use super::session_reserve::SessionReserve;
 use crate::admin::Chore;
 use crate::base::raft::{Payload, RaftMessage};
@@ -80,6 +81,11 @@ impl Admission {
         core: &Core,
         env: &Env,
     ) -> Option<Answer> {
+        if let Ask::Roster(change) = &query.ask
+            && let Err(problem) = change.validate()
+        {
+            return Some(Answer::failed(FailureKind::Invalid, problem));
+        }
         let is_overloaded = match &query.ask {
             Ask::Op(Op::Write { write, .. }) => {
                 if let Some((kind, reason)) = self.obstacle_to_write(query, write, core, env) {
@@ -109,7 +115,7 @@ impl Admission {
                     return Some(Answer::failed(FailureKind::DiskFull, "the index's group has no room"));
                 }
                 // Entries give way before the group's own writes would be refused.
-                proposals.pending_bytes() > env.limits.queue_bytes / 4 || Checkpoints::is_backlog(env)
+                proposals.pending_bytes() > env.limits.queue_bytes / 4 || background::must_wait(core, env)
             }
             Ask::Op(_) | Ask::Index(_) | Ask::CheckReceipt(_) => rounds.is_full(),
             // A descent needs no entry, and the key below may be in a healthy group.

@@ -1,5 +1,6 @@
 //! Admission control in one group.
 
 pub(crate) mod admission;
+pub mod background;
 pub(crate) mod read_backlog;
 mod session_reserve;

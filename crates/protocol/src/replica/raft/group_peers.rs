@@ -10,6 +10,7 @@ use crate::env::Env;
 use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat, ReplicaHeartbeatExt};
 use crate::persist::SWAMPED;
 use crate::replica::Core;
+use crate::replica::overload::background;
 use crate::{ClockReading, Index, MachineId, Retention, Time};
 
 /// A machine that is heard from but no longer mentions the group has dropped its replica.
@@ -56,6 +57,7 @@ impl ReplicaHeartbeat {
             store_full: !env.storage.log.room.store_takes(0),
             ext: ReplicaHeartbeatExt {
                 lags_in_layouts: env.now < env.storage.pages.layouts_lag_until,
+                needs_pause: background::needs_pause(env),
                 ..Default::default()
             },
         }
