@@ -7,7 +7,7 @@
 **Cause.** The commands took no lock, shared the names of their drafts, and wrote back what they had read before the other's change.
 
 **Fix.** `init`, `issue`, `rotate` and `retire` wait for a lock on `.lock` in the directory, and read the authority again once they have it. A `retire` that a rotation has overtaken is refused, since it would drop the key that signed everything.
-Drafts begin with a dot, so an identity named `ca.new` no longer blocks a rotation.
+The names `ca.new` and `ca-key.new` are refused, since such an identity blocked every rotation.
 
 **Cost.** The directory must be on a file system that has locks.
 

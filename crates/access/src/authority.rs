@@ -23,9 +23,10 @@ use crate::credentials::{CERTIFICATE_FILE, KEY_FILE, TRUSTED_FILE, read};
 use crate::{AccessError, Identity};
 
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
-/// These names begin with a dot, as no identity's can.
+/// This name begins with a dot, as no identity's can.
 const LOCK_FILE: &str = ".lock";
-const DRAFT_FILE: &str = ".draft";
+/// The extension of a file that is about to replace another.
+const DRAFT: &str = "new";
 const AUTHORITY_LIFE: Duration = Duration::from_secs(20 * 365 * 24 * 60 * 60);
 /// Certificates are dated back by this much, so that a machine whose clock is slow takes them too.
 const CLOCK_ERROR: Duration = Duration::from_secs(24 * 60 * 60);
@@ -102,6 +103,12 @@ impl Authority {
     ) -> Result<PathBuf, AccessError> {
         let Identity { name, role } = identity;
         check_name(name).map_err(AccessError::BadRequest)?;
+        let is_draft_of = |file| Path::new(file).with_extension(DRAFT) == Path::new(name);
+        if is_draft_of(TRUSTED_FILE) || is_draft_of(AUTHORITY_KEY_FILE) {
+            return Err(AccessError::BadRequest(format!(
+                "the authority needs the name `{name}` for a file of its own"
+            )));
+        }
         let hosts: Vec<_> = hosts.iter().flat_map(|list| split_list(list)).map(String::from).collect();
         if let Some(host) = hosts.iter().find(|host| !is_host(host.trim_start_matches("*."))) {
             let problem = format!(
@@ -209,7 +216,7 @@ fn replace(path: &Path, text: &str, mode: u32) -> Result<(), AccessError> {
     let write = || -> io::Result<()> {
         let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
         fs::create_dir_all(dir)?;
-        let draft = dir.join(DRAFT_FILE).with_extension(path.file_stem().unwrap_or_default());
+        let draft = path.with_extension(DRAFT);
         let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;

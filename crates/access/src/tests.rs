@@ -221,13 +221,12 @@ fn a_command_that_another_has_overtaken_drops_no_key_from_trust() {
     Authority::create(dir.path()).unwrap();
     let [first, second, third] = [(); 3].map(|()| Authority::open(dir.path()).unwrap());
     first.rotate().and(second.rotate()).unwrap();
-    let own = third.issue(
-        &Identity { name: "ca.new".into(), role: crate::Role::Admin },
-        &[],
-        Authority::USUAL_LIFE,
-    );
+    let issue = |name: &str| {
+        third.issue(&Identity { name: name.into(), role: crate::Role::Admin }, &[], Authority::USUAL_LIFE)
+    };
+    let own = issue("ann");
     for dir in [dir.path(), &own.unwrap()] {
         assert_eq!(std::fs::read_to_string(dir.join("ca.pem")).unwrap().matches("BEGIN").count(), 3);
     }
-    third.rotate().expect("no identity's name is that of a draft");
+    assert!(issue("ca.new").is_err(), "its directory would block the next rotation");
 }
