@@ -28,7 +28,7 @@ in a temporary directory, in rounds of 32 to 256.
 **Computers share a backup by keys,** each with a chain of its own. The other design, one chain whose full copy several computers fill, needed them to read each other's parts, and would not have shared `--follow`. The division is fixed when the backup begins, so it can become uneven.
 
 **Nothing is locked in a bucket.** A link or a pruned base is committed by a conditional create. Parts carry their link's number in their names, so pruning up to link N removes only names up to N, and cannot touch what a follower is writing.
-Of two prunes, the one that goes further keeps only parts that the other keeps too.
+We held that of two prunes, the one that goes further keeps only parts that the other keeps too. [That was wrong](overlapping-backups.md).
 
 **Encryption is symmetric,** with `ring`, which the program had already. A public key would let the backup's computer hold no secret, but continuing and pruning must read the backup.
 
@@ -46,7 +46,6 @@ Of two prunes, the one that goes further keeps only parts that the other keeps t
 ## What is left
 
 - Records that retention removes are never pruned, since the feed does not report expiry. Pruning could drop them by the retention's setting, but would then trust the clock of its computer with the only copy.
-- A pruning or a merging restore that is killed leaves its temporary directory.
 - [The figures](../docs/operations.md#how-long-it-takes) are of single runs, at sizes only five times apart. The larger run was twice stopped by its time limit, and we feared that the restore hung. It was the tool's comparison: each `scan --json` took 45 s. On another computer, with a slightly earlier build, 12.7 million records were restored exactly in 8.2 s.
 - Amazon's S3 and HTTPS were never tried. CI uses SeaweedFS over HTTP.
 

@@ -180,3 +180,22 @@ async fn a_range_that_is_down_as_a_backup_begins_or_goes_on_loses_none_of_its_la
     cluster.run(&format!("backup {path} --incremental")).succeeds();
     assert!(rightlink(&format!("backup {path} --verify")).succeeds().contains("199 records"));
 }
+
+#[test]
+fn a_backup_that_ddb46317_pruned_is_restored_and_pruned_further() {
+    let (cluster, copy) = (Cluster::up(1, ""), TempDir::new().unwrap());
+    let path = copy.path().display();
+    run(
+        std::process::Command::new("cp").args(["-r", "tests/backups-ddb46317/pruned/."]).arg(copy.path()),
+        "",
+    )
+    .succeeds();
+    for links in ["1 link", "0 links"] {
+        cluster.run("delete --from 0 --yes").succeeds();
+        cluster.run(&format!("restore {path}")).succeeds();
+        let scanned = cluster.run("scan").succeeds();
+        assert_eq!(scanned, "1/2027-01-01T00:00:00.000002Z/P\tbelt\n2/2027-01-01T00:00:00.000001Z/P\tbelt\n");
+        let said = rightlink(&format!("backup {path} --prune-before 2100-01-01T00:00:00Z")).succeeds();
+        assert!(said.contains(links), "{said}");
+    }
+}
