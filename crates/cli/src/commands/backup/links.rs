@@ -248,6 +248,9 @@ impl<'a> Linker<'a> {
             return Ok(Some(Pass::Outdated));
         }
         self.is_outdated = false;
+        if complete_to.is_some() {
+            self.observer.handle_whole_pass();
+        }
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
         Ok(None)

@@ -123,6 +123,8 @@ pub struct Observer {
     lapsed: Vec<Expired>,
     /// The ranges that users have asked to delete, and that the feed has not replaced since.
     erasing: RangeSet,
+    /// What that held when the last whole pass ended.
+    was_erasing: RangeSet,
 }
 
 impl Observer {
@@ -171,6 +173,7 @@ impl Observer {
                 && Some(entry.id) > watch.newest_entry
             {
                 self.erasing.insert(keys);
+                self.was_erasing.remove(keys);
             } else if let Some(keys) = given_up(entry).filter(|_| watch.known_entries.insert(entry.id)) {
                 watch.giving_up.push(keys.clone());
                 news = News::OfLosses;
@@ -198,6 +201,17 @@ impl Observer {
         news
     }
 
+    /// Forgets the range deletes that a whole pass has brought no further. They failed or found nothing, and must not be taken for
+    /// the cause of a later removal.
+    pub fn handle_whole_pass(&mut self) {
+        for range in self.was_erasing.iter() {
+            if self.erasing.encloses(&range) {
+                self.erasing.remove(&range);
+            }
+        }
+        self.was_erasing = self.erasing.clone();
+    }
+
     /// Returns why records have left these ranges, which the feed has replaced as a whole, for a link that ends now. If there are
     /// any, a look must have found no news since their pages were read.
     pub fn explain(&mut self, replaced: &RangeSet, now: SystemTime) -> Causes {
@@ -221,4 +235,21 @@ impl Observer {
             (giving_up.iter().collect(), horizons.max().max(watch.expired_before));
         Causes { erased, spared, expired }
     }
+}
+
+#[test]
+fn a_range_delete_explains_removals_only_while_it_goes_on() {
+    let keys = |low: u8, high: u8| Fences::new(&[low], Some(&[high]));
+    let mut observer =
+        Observer { watch: Some(Watch::default()), erasing: range_set([&keys(1, 9)]), ..Observer::default() };
+    let mut pass = |replaced: &[Fences]| {
+        let causes = observer.explain(&range_set(replaced), SystemTime::UNIX_EPOCH);
+        observer.handle_whole_pass();
+        causes.erased
+    };
+    assert_eq!(pass(&[]), []);
+    assert_eq!(pass(&[keys(0, 3)]), [keys(1, 3)]);
+    assert_eq!(pass(&[keys(2, 5)]), [keys(3, 5)]);
+    assert_eq!(pass(&[]), []);
+    assert_eq!(pass(&[keys(0, 9)]), []);
 }
