@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, fs, io};
 
 use rustls::client::{Resumption, WebPkiServerVerifier};
@@ -266,8 +266,9 @@ impl Edition {
         Ok(Session::new(connection.map_err(io::Error::other)?.into(), self.number))
     }
 
-    pub fn trusts(&self, chain: &[CertificateDer<'_>]) -> bool {
-        verify(chain, &*self.verifier, UnixTime::now()).is_ok()
+    pub fn trusts(&self, chain: &[CertificateDer<'_>], now: SystemTime) -> bool {
+        let since_1970 = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        verify(chain, &*self.verifier, UnixTime::since_unix_epoch(since_1970)).is_ok()
     }
 }
 

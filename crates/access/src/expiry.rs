@@ -38,7 +38,7 @@ impl Expiry {
         Some(earlier.filter(ends_chain).min_by_key(|expiry| expiry.at).unwrap_or(own))
     }
 
-    fn of_one(certificate: &CertificateDer<'_>) -> Option<Expiry> {
+    pub(crate) fn of_one(certificate: &CertificateDer<'_>) -> Option<Expiry> {
         let (_, x509) = x509_parser::parse_x509_certificate(certificate).ok()?;
         Some(Expiry { at: crate::certificate::end_of(&x509), authority: Some(x509.subject().to_string()) })
     }

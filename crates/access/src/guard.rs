@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rightlink_core::admin::AdminRequest;
 use rightlink_core::codec;
@@ -13,6 +13,7 @@ use rightlink_wire::Op;
 use rustls::pki_types::CertificateDer;
 
 use crate::credentials::lock;
+use crate::expiry::Expiry;
 use crate::{Certificate, Credentials, Denied, Identity, Role, Session};
 
 /// Why a request on a [provisional](Pass::is_provisional) pass is refused.
@@ -44,6 +45,8 @@ struct List {
 pub struct Pass {
     certificate: Certificate,
     chain: Vec<CertificateDer<'static>>,
+    /// The last seconds of the chain's intermediates. When one has passed, the chain is verified again.
+    ends: Mutex<Vec<SystemTime>>,
     /// The latest edition of the credentials under which the chain was found good.
     edition: AtomicU64,
     /// Why it is no longer good.
@@ -115,8 +118,10 @@ impl Guard {
         if certificate.expires < SystemTime::now() {
             return Err(expired(identity));
         }
-        if session.has_outlived_chain(SystemTime::now()) && !self.credentials.current().trusts(&chain) {
-            return Err(Denied(format!("a certificate in the chain of {identity} is out of date")));
+        if session.has_outlived_chain(SystemTime::now())
+            && !self.credentials.current().trusts(&chain, SystemTime::now())
+        {
+            return Err(chain_expired(identity));
         }
 
         let mut list = lock(&self.list);
@@ -128,7 +133,9 @@ impl Guard {
             return Ok(None);
         }
         let (edition, void, hang_up) = (session.edition.into(), OnceLock::new(), Mutex::default());
-        let pass = Arc::new(Pass { certificate, chain, edition, void, hang_up, trust: self.trust.clone() });
+        let ends = Mutex::new(chain[1..].iter().filter_map(Expiry::of_one).map(|expiry| expiry.at).collect());
+        let pass =
+            Arc::new(Pass { certificate, chain, ends, edition, void, hang_up, trust: self.trust.clone() });
         list.passes.push(Arc::downgrade(&pass));
         Ok(Some(pass))
     }
@@ -151,7 +158,9 @@ impl Guard {
             let is_stale = pass.edition.swap(edition.number, Relaxed) != edition.number;
             if pass.certificate.expires < now {
                 pass.make_void(expired(pass.identity()));
-            } else if is_stale && !edition.trusts(&pass.chain) {
+            } else if pass.take_ends_before(now) && !edition.trusts(&pass.chain, now) {
+                pass.make_void(chain_expired(pass.identity()));
+            } else if is_stale && !edition.trusts(&pass.chain, now) {
                 pass.make_void(Denied(format!("the authority of {} is no longer trusted", pass.identity())));
             }
         }
@@ -218,6 +227,11 @@ impl Pass {
         if self.check().is_ok() { *place = Some(Box::new(hang_up)) } else { hang_up() }
     }
 
+    /// Whether an intermediate has expired since this was last asked. Chains are verified in whole seconds.
+    fn take_ends_before(&self, now: SystemTime) -> bool {
+        lock(&self.ends).extract_if(.., |end| *end + Duration::from_secs(1) <= now).count() > 0
+    }
+
     fn make_void(&self, reason: Denied) {
         tracing::debug!("closing a connection: {reason}");
         let _ = self.void.set(reason);
@@ -229,6 +243,10 @@ impl Pass {
 
 fn expired(identity: &Identity) -> Denied {
     Denied(format!("the certificate of {identity} has expired"))
+}
+
+fn chain_expired(identity: &Identity) -> Denied {
+    Denied(format!("a certificate in the chain of {identity} is out of date"))
 }
 
 fn revoked(identity: &Identity) -> Denied {

@@ -1,5 +1,6 @@
 //! Handshakes in memory, between identities that one authority or another has issued.
 
+mod intermediates;
 mod redial;
 
 use std::collections::VecDeque;
