@@ -77,6 +77,11 @@ impl Client {
 }
 
 impl Feed {
+    /// Returns into how many ranges a cursor divides its keys, without decoding them. A feed's memory grows with that number.
+    pub fn pieces_in(cursor: &[u8]) -> usize {
+        Cursor::count_pieces(cursor)
+    }
+
     /// Waits for the next update, or returns `None` if the feed has ended. Dropping the future loses nothing.
     pub async fn next_update(&mut self) -> Result<Option<Update>, Error> {
         while !self.poller.has_ended() {

@@ -40,6 +40,9 @@ impl Selection {
 
     /// Returns ranges that hold the selection, in order. Reading it takes the right to scan these.
     pub fn ranges(&self) -> Vec<Fences> {
+        if self.times_at(0).is_empty() {
+            return Vec::new();
+        }
         let Some(depots) = &self.depots else {
             return self.keys.intersect(&Fences::all()).into_iter().collect();
         };

@@ -161,6 +161,7 @@ pub enum FailureKind {
 impl Outcome {
     /// Returns the size of the part that can be large, and that a small request can ask for. See [`Rows::most_bytes`].
     #[inline]
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn payload_bytes(&self) -> usize {
         match self {
             Outcome::Value(Some(bytes)) | Outcome::Found { value: bytes, .. } | Outcome::Admin(bytes) => {
@@ -172,7 +173,36 @@ impl Outcome {
             Outcome::Summary(page) => {
                 page.cuts.iter().map(Bytes::len).sum::<usize>() + size_of_val(&page.counts[..])
             }
-            _ => 0,
+            Outcome::Value(None)
+            | Outcome::Written
+            | Outcome::Cleared { .. }
+            | Outcome::Located { .. }
+            | Outcome::Failed(_)
+            | Outcome::Pong
+            | Outcome::Kept
+            | Outcome::Revised(_) => 0,
+        }
+    }
+
+    /// Whether it answers a read of records, and so may be replaced with a refusal when there is no room to send it.
+    #[inline]
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn is_read(&self) -> bool {
+        match self {
+            Outcome::Value(_)
+            | Outcome::Found { .. }
+            | Outcome::Page(_)
+            | Outcome::Changes(_)
+            | Outcome::Summary(_)
+            | Outcome::Whereabouts(_) => true,
+            Outcome::Written
+            | Outcome::Cleared { .. }
+            | Outcome::Located { .. }
+            | Outcome::Admin(_)
+            | Outcome::Failed(_)
+            | Outcome::Pong
+            | Outcome::Kept
+            | Outcome::Revised(_) => false,
         }
     }
 

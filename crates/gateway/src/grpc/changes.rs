@@ -18,6 +18,8 @@ const HEARTBEAT: Duration = Duration::from_millis(500);
 const PAGE_BYTES: u32 = 32 * 1024;
 /// A feed takes about so many bytes of memory for each byte of its cursor.
 const CURSOR_GROWTH: usize = 16;
+/// It takes this much for each piece of the cursor that it begins with, however few bytes a caller has written that in.
+const PIECE_BYTES: usize = 448;
 /// A cursor grows with the number of extents. A larger one than this is sent once as many bytes of rows have been, and with
 /// each heartbeat.
 const SMALL_CURSOR_BYTES: usize = 1024;
@@ -28,13 +30,15 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
     let ChangesRequest { start, end, cursor, follow } = request;
     let mut whole = Op::Scan(Scan::of(&Fences::new(&start, end.as_deref())));
     let until = if follow { Until::Dropped } else { Until::CaughtUp };
+    let charged = PIECE_BYTES * Feed::pieces_in(&cursor);
+    caller.keep(charged)?;
     let cursor = Some(&cursor[..]).filter(|cursor| !cursor.is_empty());
     let feed = caller.admit(&mut whole)?.changes(&start, end.as_deref(), cursor, until)?;
     let mut reader = Reader {
         feed: feed.with_page_bytes(PAGE_BYTES),
         caller,
         whole,
-        charged: 0,
+        charged,
         cursor: SentCursor::default(),
     };
     // The first is sent even if it is empty, since it tells the caller that its cursor was accepted.

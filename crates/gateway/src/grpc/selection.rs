@@ -16,6 +16,8 @@ use super::{receipts, scan};
 const EXPORT_BYTES: usize = 4 << 20;
 /// What the pieces of a count hold at most.
 const COUNT_BYTES: usize = 2 << 20;
+/// The ranges of so many entries in a list of depots take under 1 MiB.
+const MAX_DEPOT_RUNS: usize = 10_000;
 
 pub type Responses<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -64,13 +66,19 @@ fn admit(
     bytes: usize,
 ) -> Result<(&Client, Selection), Failure> {
     let proto::Selection { start, end, depots, since, until } = selection.unwrap_or_default();
+    if depots.split(',').nth(MAX_DEPOT_RUNS).is_some() {
+        return Err(Failure::invalid(format!(
+            "a selection may list at most {MAX_DEPOT_RUNS} depots or runs of depots"
+        )));
+    }
     let depots =
         (!depots.is_empty()).then(|| depots.parse::<Depots>()).transpose().map_err(Failure::invalid)?;
     let selection = Selection { keys: Fences::new(&start, end.as_deref()), depots, since, until };
-    for keys in selection.ranges() {
-        caller.admit(&mut Op::Scan(Scan::of(&keys)))?;
+    let ranges = selection.ranges();
+    for keys in &ranges {
+        caller.admit(&mut Op::Scan(Scan::of(keys)))?;
     }
-    caller.keep(bytes)?;
+    caller.keep(bytes + size_of_val(&ranges[..]))?;
     Ok((caller.admit(&mut Op::Ping)?, selection))
 }
 

@@ -8,6 +8,7 @@ mod floods;
 mod forging_proxy;
 mod frames;
 mod intruder;
+mod long_lists;
 mod own_authority;
 mod proxies;
 mod renewal;

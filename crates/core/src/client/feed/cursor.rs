@@ -84,6 +84,14 @@ impl Cursor {
         tiles.then_some(Cursor { range, epoch, pieces }).ok_or(DamagedCursor)
     }
 
+    /// Returns the most pieces that decoding these bytes can make. Each takes at least three of them.
+    pub fn count_pieces(bytes: &[u8]) -> usize {
+        let head = postcard::from_bytes::<(Fences, Option<Epoch>, usize)>(
+            bytes.get(MAGIC.len()..).unwrap_or_default(),
+        );
+        head.map_or(0, |(.., pieces)| pieces.min(bytes.len() / 3))
+    }
+
     pub(super) fn epoch(&self) -> Option<Epoch> {
         self.epoch
     }

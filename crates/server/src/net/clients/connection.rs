@@ -390,10 +390,7 @@ impl Connection {
     /// Says why there is no room for this outcome, if there is none. Only a read can be refused after it was served.
     fn reason_to_drop(&self, outcome: &Outcome) -> Option<&'static str> {
         let (unsent, bytes) = (self.stream.unsent_bytes(), outcome.payload_bytes());
-        if !matches!(
-            outcome,
-            Outcome::Value(_) | Outcome::Found { .. } | Outcome::Page(_) | Outcome::Changes(_)
-        ) {
+        if !outcome.is_read() {
             None
         } else if unsent > MAX_UNSENT_BYTES {
             Some("too many replies are waiting to be read on this connection. Nothing was changed.")

@@ -295,11 +295,7 @@ impl Outbox {
             self.unwritten_bytes = self.exchange.unwritten_bytes.load(Relaxed);
         }
         let bytes = large_reply_bytes(&response);
-        let is_read = matches!(
-            response.outcome,
-            Outcome::Value(_) | Outcome::Found { .. } | Outcome::Page(_) | Outcome::Changes(_)
-        );
-        if bytes > 0 && is_read && !self.claim_room(client.party(), bytes) {
+        if bytes > 0 && response.outcome.is_read() && !self.claim_room(client.party(), bytes) {
             let message = "this machine has more rows to send than it can. Nothing was changed.";
             response.outcome = Outcome::failed(FailureKind::Overloaded, message);
         } else {
@@ -372,6 +368,22 @@ mod tests {
         };
         assert_eq!(admitted_bytes(0, Appetite::ModestParty), 2 * VALUE_BUDGET_BYTES);
         assert!((1 << 20..3 << 20).contains(&admitted_bytes(1, Appetite::Large)));
+    }
+
+    #[test]
+    fn unread_replies_to_lookups_of_parcels_and_to_summaries_are_bounded() {
+        let mut rows = rightlink_tree::RowsBuilder::default();
+        rows.push(b"key", &[7; 1 << 16]);
+        let scans = rightlink_wire::Whereabouts { scans: rows.finish(), ..Default::default() };
+        let cuts = rightlink_wire::SummaryPage { cuts: vec![vec![7; 1024].into(); 64], ..Default::default() };
+        for outcome in [Outcome::Whereabouts(scans.into()), Outcome::Summary(cuts.into())] {
+            let mut outbox = Outbox::new(Arc::default());
+            let mut is_served = || {
+                outbox.reply(ClientId(1), Response::plain(1, outcome.clone()));
+                outbox.batches[1].pop_back().unwrap().1.outcome == outcome
+            };
+            assert!((0..2000).filter(|_| is_served()).count() < 1100);
+        }
     }
 
     #[test]

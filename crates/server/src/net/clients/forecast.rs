@@ -28,11 +28,14 @@ impl Forecast {
         self.bytes
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn note_request(&mut self, op: &Op) {
         self.bytes += match op {
             Op::Get { .. } | Op::Lookup { .. } => self.typical_value_bytes.max(LEAST_REPLY_BYTES),
-            Op::Scan(_) | Op::Changes(_) => self.typical_page_bytes.max(LEAST_REPLY_BYTES),
-            _ => LEAST_REPLY_BYTES,
+            Op::Scan(_) | Op::Changes(_) | Op::Summary(_) | Op::Where(_) => {
+                self.typical_page_bytes.max(LEAST_REPLY_BYTES)
+            }
+            Op::Write { .. } | Op::Locate { .. } | Op::Admin(_) | Op::Ping => LEAST_REPLY_BYTES,
         };
     }
 
@@ -41,7 +44,7 @@ impl Forecast {
         self.bytes -= self.bytes / in_flight;
         let typical = match outcome {
             Outcome::Value(_) | Outcome::Found { .. } => &mut self.typical_value_bytes,
-            Outcome::Page(_) | Outcome::Changes(_) => &mut self.typical_page_bytes,
+            page if page.is_read() => &mut self.typical_page_bytes,
             _ => return,
         };
         *typical = (7 * *typical + outcome.payload_bytes()) / 8;

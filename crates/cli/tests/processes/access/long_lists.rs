@@ -1,0 +1,53 @@
+//! Lists of depots and cursors that would take far more memory than their requests do.
+
+use rightlink_client::Selection;
+use rightlink_gateway::proto;
+use rightlink_protocol::codec;
+use rightlink_tree::Fences;
+
+use super::intruder::Intruder;
+use super::issue;
+use crate::support::Cluster;
+
+const OK: u8 = 0;
+const INVALID_ARGUMENT: u8 = 3;
+const RESOURCE_EXHAUSTED: u8 = 8;
+
+#[tokio::test]
+async fn a_list_of_depots_beyond_the_limit_is_refused() {
+    let cluster = Cluster::up(1, "--secure");
+    let reader = issue(&cluster, "ann", "reader");
+    let web = Intruder::new(&cluster, 0, Some(&reader)).connect_to_web().await.unwrap();
+    for (runs, status) in [(10_000, OK), (10_001, INVALID_ARGUMENT), (200_000, INVALID_ARGUMENT)] {
+        let depots = (0..runs).map(|run| (2 * run).to_string()).collect::<Vec<_>>().join(",");
+        let selection =
+            Some(proto::Selection { depots, end: Some(super::start_of(9)), ..Default::default() });
+        let count = proto::CountRequest { selection: selection.clone(), ..Default::default() };
+        assert_eq!(web.call("Count", &count).await.unwrap().0, status, "{runs}");
+        let export = proto::ExportRequest { selection, ..Default::default() };
+        assert_eq!(web.call("Export", &export).await.unwrap().0, status, "{runs}");
+    }
+}
+
+/// No request would be made for any of them, so going through them would never yield the thread.
+#[test]
+fn a_selection_of_no_times_has_no_depots_to_go_through() {
+    for (since, until) in [(Some(5), Some(5)), (Some(6), Some(5)), (None, Some(0)), (Some(u64::MAX), None)] {
+        let selection = Selection { depots: "0-1000".parse().ok(), since, until, ..Selection::default() };
+        assert_eq!(selection.ranges(), []);
+    }
+}
+
+#[tokio::test]
+async fn a_cursor_is_charged_for_its_pieces_before_it_is_decoded() {
+    let cluster = Cluster::up(1, "--secure");
+    let reader = issue(&cluster, "ann", "reader");
+    let web = Intruder::new(&cluster, 0, Some(&reader)).connect_to_web().await.unwrap();
+    // Both are damaged, which only decoding would show.
+    for (pieces, status) in [(1000usize, INVALID_ARGUMENT), (300_000, RESOURCE_EXHAUSTED)] {
+        let head = codec::encode(&(Fences::all(), None::<()>, pieces));
+        let cursor = [&b"rlcursor1"[..], &head, &vec![0; 4 * pieces]].concat().into();
+        let request = proto::ChangesRequest { cursor, ..Default::default() };
+        assert_eq!(web.call("Changes", &request).await.unwrap().0, status, "{pieces}");
+    }
+}
