@@ -129,6 +129,8 @@ pub fn prefetch(commands: &[Command<'_>], state: &mut GroupState) {
 #[derive(Debug)]
 pub enum Applied {
     Done(Outcome),
+    /// The write was taken for a retry with this outcome, but only on [another proxy's word](records::hearsay).
+    Hearsay(Outcome),
     /// The facts, or parts of facts, that belong to nodes of other groups.
     Rest(Vec<Fact>),
     /// The key has left this group since the command was proposed.

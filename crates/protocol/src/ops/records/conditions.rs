@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_tree::{Fences, Point};
+use rightlink_tree::{Fences, Key, Point, RangeSet};
 use rightlink_wire::{Condition, FailureKind, Op, Outcome, Write};
 
 use super::expire::Expiry;
@@ -132,8 +132,8 @@ fn write_of(query: &Query) -> &Write {
 /// What the commands that are not applied yet may do to some keys.
 struct Unapplied {
     keys: BTreeMap<Bytes, Threat>,
-    /// The range of each fill, and whether a key in it may be given a record.
-    ranges: Vec<(Fences, bool)>,
+    /// The keys that may be given a record. They are noted only if a fill waits.
+    taken: Option<RangeSet>,
 }
 
 /// The most that may happen to a key's record. Each breaks more conditions than the one before.
@@ -147,11 +147,10 @@ enum Threat {
 impl Unapplied {
     /// Looks through the proposals for the keys of these writes.
     fn among(writes: &[Query], proposals: &Proposals) -> Unapplied {
-        let range =
-            |query| if let Write::Fill(fill) = write_of(query) { Some((fill.range(), false)) } else { None };
+        let has_fill = writes.iter().any(|query| matches!(write_of(query), Write::Fill(_)));
         let mut unapplied = Unapplied {
             keys: writes.iter().map(|query| (write_of(query).key().clone(), Threat::None)).collect(),
-            ranges: writes.iter().filter_map(range).collect(),
+            taken: has_fill.then(RangeSet::default),
         };
         for command in proposals.pending_commands() {
             match command {
@@ -180,26 +179,26 @@ impl Unapplied {
 
     fn note(&mut self, key: &[u8], threat: Threat) {
         self.keys.get_mut(key).into_iter().for_each(|known| *known = threat.max(*known));
-        self.ranges
-            .iter_mut()
-            .for_each(|(range, is_taken)| *is_taken |= threat == Threat::Put && range.contains(key));
+        if let (Some(taken), Threat::Put) = (&mut self.taken, threat) {
+            taken.insert(&Fences::new(key, Some(&Key::after(key))));
+        }
     }
 
     fn note_range(&mut self, keys: &Fences, threat: Threat) {
         let within =
             self.keys.range_mut(Bytes::from(keys.low.clone())..).take_while(|(key, _)| keys.contains(key));
         within.for_each(|(_, known)| *known = threat.max(*known));
-        self.ranges
-            .iter_mut()
-            .for_each(|(range, is_taken)| *is_taken |= threat == Threat::Put && range.overlaps(keys));
+        if let (Some(taken), Threat::Put) = (&mut self.taken, threat) {
+            taken.insert(keys);
+        }
     }
 
     /// Whether the condition of this write, which holds now, may fail at the end of the log.
     fn may_break(&self, write: &Write) -> bool {
         let key = write.key();
         match (write, write.condition()) {
-            (Write::Fill(_), _) => {
-                self.ranges.iter().any(|(range, is_taken)| *is_taken && range.low[..] == key[..])
+            (Write::Fill(fill), _) => {
+                self.taken.as_ref().is_some_and(|taken| taken.overlapping(&fill.range()).next().is_some())
             }
             (_, Some(Condition::Revision(_))) => self.keys[key] >= Threat::Removal,
             _ => self.keys[key] >= Threat::Put,

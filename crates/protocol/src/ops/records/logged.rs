@@ -148,6 +148,8 @@ pub fn answer(
 ) -> Applied {
     let is_step = |ending: &Ending| matches!(ending, Ending::Cleared(_));
     let forgotten = |reason| Applied::Done(Outcome::failed(FailureKind::Forgotten, reason));
+    let is_hearsay = matches!(&verdict, Verdict::AlreadyApplied(first) if state.ledger.sessions.is_hearsay(attempt, key, first));
+    let applied = if is_hearsay { Applied::Hearsay } else { Applied::Done };
     let ending = match verdict {
         Verdict::New => ending,
         Verdict::AlreadyApplied(_) if planted!(RetryIsJudgedAfresh) => ending,
@@ -172,7 +174,7 @@ pub fn answer(
             );
         }
     };
-    Applied::Done(match ending {
+    applied(match ending {
         Ending::Revised(revision) if attempt.wants_revision => Outcome::Revised(revision),
         Ending::Written | Ending::Revised(_) => Outcome::Written,
         Ending::Kept => Outcome::Kept,

@@ -7,6 +7,7 @@ pub mod conditions;
 pub mod expire;
 pub(crate) mod expired_puts;
 pub mod fill;
+pub mod hearsay;
 pub mod logged;
 pub mod read;
 pub mod revisions;

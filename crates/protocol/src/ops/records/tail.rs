@@ -36,6 +36,8 @@ const KEPT_UNREAD: Duration = Duration::from_secs(5);
 /// See the [module](self). It costs nothing until it is first read.
 #[derive(Default)]
 pub struct Tail {
+    /// See [`Tail::take_work`].
+    looked_at: usize,
     /// Oldest first. There are none while nobody follows.
     blocks: VecDeque<Block>,
     /// From this revision on, the blocks have all that has happened to the group's records.
@@ -163,6 +165,7 @@ impl Tail {
         if least < self.first().max(self.whole_from) {
             return None;
         }
+        self.looked_at += self.slots_since(least, &keys).map(|(_, slots)| slots.len()).sum::<usize>();
         let is_unseen = |change: &Record<'_>| {
             change.revision >= request.least_unseen(change.key) || planted!(FeedIgnoresSteps)
         };
@@ -224,15 +227,32 @@ impl Tail {
 
     /// Returns the changes of these keys that have at least this revision, in no order.
     fn since<'a>(&'a self, least: Revision, keys: &Fences) -> impl Iterator<Item = Record<'a>> {
-        let passed = self.blocks.partition_point(|block| block.first <= least).saturating_sub(1);
-        let changes = self.blocks.range(passed..).flat_map(move |block| {
-            let slots = depots_of(keys).take(BUCKETS).flat_map(move |depot| {
-                let bucket = &block.buckets[depot % BUCKETS];
-                &bucket[bucket.partition_point(|slot| slot.revision < least)..]
-            });
-            slots.map(|slot| Record::unpack(&block.packed[slot.offset..]).expect("this module packed it"))
+        let changes = self.slots_since(least, keys).flat_map(|(block, slots)| {
+            slots
+                .iter()
+                .map(|slot| Record::unpack(&block.packed[slot.offset..]).expect("this module packed it"))
         });
         changes.filter(|change| keys.contains(change.key))
+    }
+
+    /// Returns the slots among which those changes are, with their blocks.
+    fn slots_since<'a>(
+        &'a self,
+        least: Revision,
+        keys: &Fences,
+    ) -> impl Iterator<Item = (&'a Block, &'a [Slot])> {
+        let passed = self.blocks.partition_point(|block| block.first <= least).saturating_sub(1);
+        self.blocks.range(passed..).flat_map(move |block| {
+            depots_of(keys).take(BUCKETS).map(move |depot| {
+                let bucket = &block.buckets[depot % BUCKETS];
+                (block, &bucket[bucket.partition_point(|slot| slot.revision < least)..])
+            })
+        })
+    }
+
+    /// Returns how many changes reads have looked through since this was last asked.
+    pub fn take_work(&mut self) -> usize {
+        std::mem::take(&mut self.looked_at)
     }
 }
 

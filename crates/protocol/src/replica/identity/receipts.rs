@@ -61,6 +61,20 @@ impl Core {
     }
 }
 
+/// Refuses a request whose receipt this confirmed leader lacks. One that was never given raises no alarm.
+pub fn refuse_for_own_receipt(query: Query, core: &Core, env: &mut Env) {
+    let group = core.state.group();
+    let mut own = query.seen.receipts().iter().filter(|receipt| receipt.group == group);
+    if own.any(|receipt| {
+        !core.consensus.compare(Prefix::of(receipt)).is_covered() && !core.cannot_have_lost(receipt)
+    }) {
+        return refuse_as_rolled_back(query, group, env);
+    }
+    env.counters.refusals += 1;
+    let reason = format!("group {group} has never given the receipt that the request presents");
+    env.answer(query, Answer::failed(FailureKind::Invalid, reason));
+}
+
 /// Refuses a request whose receipt a confirmed leader of `group` lacks, and raises the alarm.
 pub fn refuse_as_rolled_back(query: Query, group: GroupId, env: &mut Env) {
     env.counters.refusals += 1;

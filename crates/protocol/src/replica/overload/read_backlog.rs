@@ -21,6 +21,8 @@ const BYTES_A_TURN: usize = 256 << 10;
 const LEAST_SCAN_BYTES: usize = 1024;
 /// Finding a key takes as long as copying this much.
 const LEAST_READ_BYTES: usize = 512;
+/// Likewise for looking at one of a leader's latest changes.
+const BYTES_A_CHANGE: usize = 32;
 /// An asker's reads are refused beyond this many, or once they have waited for so long. A search then has time to report that.
 const MAX_READS_A_QUEUE: usize = 32_768;
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -46,8 +48,11 @@ impl AnswerBudget {
             Outcome::Summary(_) => BYTES_A_TURN,
             _ => LEAST_READ_BYTES,
         };
-        let (cost, earlier) =
-            (outcome.payload_bytes().max(least), if self.poll == env.polls { self.spent } else { 0 });
+        self.charge(outcome.payload_bytes().max(least), env)
+    }
+
+    fn charge(&mut self, cost: usize, env: &Env) -> usize {
+        let earlier = if self.poll == env.polls { self.spent } else { 0 };
         *self = AnswerBudget { poll: env.polls, spent: earlier + cost };
         cost
     }
@@ -125,6 +130,12 @@ impl ReadBacklog {
     /// Returns the reads that [`ReadBacklog::next`] will probably hand out next.
     pub fn upcoming(&self) -> impl Iterator<Item = &Query> {
         self.turns.front().into_iter().flat_map(|id| &self.queues[id])
+    }
+
+    /// Notes that the read which was handed out last has looked through so many changes, whatever its answer holds.
+    pub fn spend_on_changes(&mut self, changes: usize, env: &Env) {
+        let cost = self.budget.charge(BYTES_A_CHANGE * changes, env);
+        self.spent_in_turn += if self.turns.is_empty() { 0 } else { cost };
     }
 
     /// Notes the answer to the read that was handed out last.

@@ -17,6 +17,7 @@ mod session;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
@@ -105,6 +106,13 @@ pub enum Ending {
     Cleared(Option<Key>),
 }
 
+impl Ending {
+    /// Returns the key by which the id of a write with this ending is kept, if it is routed by `key`.
+    fn whole_key<'a>(&self, key: &'a [u8]) -> Cow<'a, [u8]> {
+        if matches!(self, Ending::Cleared(_)) { bound_as_key(key) } else { key.into() }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     New,
@@ -154,7 +162,7 @@ impl Sessions {
         // No write from before a recovery is applied after one from after it. An import relies on that, since its
         // repeat may then be of another session.
         self.raise_floor(RecoveryNumber::first_stamp_before(id.stamp));
-        let whole_key = if matches!(ending, Ending::Cleared(_)) { bound_as_key(key) } else { key.into() };
+        let whole_key = ending.whole_key(key);
         let depot = id_depot_of_key(&whole_key);
         let scope = attempt.scope(depot);
         let position = self.by_id.get_index_of(&scope);
@@ -188,6 +196,17 @@ impl Sessions {
     /// Returns whether an attempt with this id has been applied to `key`, or may have been. Another then changes no record.
     pub fn may_have_applied(&self, id: &WriteId, key: &[u8]) -> bool {
         id.stamp < self.floor || self.judge(id, self.concerning(id, id_depot_of_key(key))) != Verdict::New
+    }
+
+    /// Whether it rests on the word of a proxy that this attempt has not come through, that an earlier one was applied to `key`.
+    pub fn is_hearsay(&self, attempt: &Attempt, key: &[u8], ending: &Ending) -> bool {
+        let Some(via) = attempt.via else { return false };
+        let is_on_way = |proxy| proxy != ProxyId::UNKNOWN && via.proxies.iter().any(|own| own == proxy);
+        let scopes = self.concerning(&attempt.id, id_depot_of_key(&ending.whole_key(key)));
+        !scopes.into_iter().flatten().flat_map(|parts| &parts.by_chain).any(|(chain, session)| {
+            chain.iter().all(is_on_way)
+                && session.judge(attempt.id.number) == Verdict::AlreadyApplied(ending.clone())
+        })
     }
 
     /// Returns all that counts for a write with this id to `depot`.

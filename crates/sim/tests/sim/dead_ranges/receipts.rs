@@ -70,6 +70,16 @@ fn a_receipt_for_an_entry_from_before_its_term_refuses_nobody_who_was_served_in_
 }
 
 #[test]
+fn an_invented_receipt_of_the_present_term_is_refused_and_raises_no_alarm() -> Result {
+    let mut cluster = Cluster::with_a_leaf_in_each_group()?;
+    let given = cluster.receipt_for_a_write(2)?;
+    let invented = cluster.present_to_third_group(Receipt { index: 1 << 40, ..given });
+    assert!(cluster.world.wait(invented)?.result.is_err());
+    // The world fails at any alarm, since nothing has been rolled back.
+    cluster.world.run_for(SECOND)
+}
+
+#[test]
 fn a_dead_groups_receipt_does_not_stop_a_group_that_keeps_taking_leaves() -> Result {
     let mut cluster = Cluster::with_a_leaf_in_each_group()?;
     let receipt = cluster.receipt_for_a_write(1)?;

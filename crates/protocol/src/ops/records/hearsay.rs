@@ -1,0 +1,94 @@
+//! Retries that only a proxy's word shows to be retries.
+//!
+//! A proxy passes ids on as they come, so a stolen one can use up a client's next ids for writes of its own. If such an id then
+//! arrives by another way, the group cannot tell that from an honest retry, and must not apply the write (Rule 8). But it need not
+//! believe the proxy either. The leader confirms the write only if the records are as it would have left them, and otherwise
+//! says that its outcome is unknown.
+
+use std::time::Duration;
+
+use rightlink_wire::{Condition, FailureKind, Op, Outcome, Page, Scan, Write};
+
+use super::read::{Miss, Reader};
+use crate::env::Env;
+use crate::message::query::{Ask, Query};
+use crate::state::GroupState;
+
+/// How long a retry waits for its leaf to be read, and how many may wait.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const MAX_WAITING: usize = 4096;
+
+/// The leader's retries that are yet to be compared with the records, each with the outcome that its id has.
+#[derive(Default)]
+pub struct Hearsay(Vec<(Query, Outcome)>);
+
+impl Hearsay {
+    pub fn push(&mut self, query: Query, outcome: Outcome) {
+        self.0.push((query, outcome));
+    }
+
+    /// Returns the retries that can be answered, with their answers.
+    pub fn poll(&mut self, state: &mut GroupState, env: &mut Env) -> Vec<(Query, Outcome)> {
+        let mut answers = Vec::new();
+        for (query, outcome) in std::mem::take(&mut self.0) {
+            let Ask::Op(Op::Write { write, .. }) = &query.ask else { unreachable!("only writes have ids") };
+            let answer = match is_borne_out(write, &outcome, &mut Reader::of(state, env)) {
+                Ok(true) => outcome,
+                Ok(false) => Outcome::failed(
+                    FailureKind::Forgotten,
+                    "a proxy has used the write's id, and the records do not show the write. It was overwritten or never made",
+                ),
+                Err(Miss::Unread(_))
+                    if env.now - query.arrived < LONGEST_WAIT && self.0.len() < MAX_WAITING =>
+                {
+                    self.push(query, outcome);
+                    continue;
+                }
+                Err(_) => Outcome::failed(
+                    FailureKind::Unknown,
+                    "a proxy has used the write's id, and the key's leaf is moving or could not be read in time",
+                ),
+            };
+            answers.push((query, answer));
+        }
+        answers
+    }
+
+    pub fn abandon(self) -> impl Iterator<Item = Query> {
+        self.0.into_iter().map(|(query, _)| query)
+    }
+}
+
+/// Whether the records are as they would be just after the write had ended with this outcome.
+fn is_borne_out(write: &Write, outcome: &Outcome, reader: &mut Reader<'_>) -> Result<bool, Miss> {
+    match (write, outcome) {
+        // This says nothing of any record.
+        (Write::Fill(_), Outcome::Kept) | (Write::Reserve { .. }, _) => Ok(true),
+        (_, Outcome::Kept) => Ok(match (write.condition(), reader.lookup(write.key())?) {
+            (Some(Condition::Absent), Outcome::Found { .. }) => true,
+            (Some(Condition::AddsOnly), Outcome::Found { value, .. }) => Some(&value) != write.value(),
+            (Some(Condition::Revision(wanted)), Outcome::Found { revision, .. }) => revision != wanted,
+            (condition, _) => matches!(condition, Some(Condition::Revision(_))),
+        }),
+        (Write::Fill(fill), _) => fill.rows().iter().try_fold(true, |so_far, (key, value)| {
+            Ok(so_far && matches!(reader.get(key)?, Outcome::Value(Some(found)) if found == value))
+        }),
+        (Write::Clear { from, to }, Outcome::Cleared { cursor }) => {
+            // The client goes on from the cursor, so one outside the range would have it remove other keys.
+            let is_within = |cursor| from < cursor && to.as_ref().is_none_or(|to| cursor <= to);
+            let to = cursor.clone().or(to.clone());
+            let scan = Scan { from: from.clone(), to, reverse: false, max_rows: 1, max_bytes: 0 };
+            Ok(cursor.as_ref().is_none_or(is_within) && is_vacant(scan, reader)?)
+        }
+        _ => Ok(reader.get(write.key())? == Outcome::Value(write.value().cloned())),
+    }
+}
+
+fn is_vacant(mut scan: Scan, reader: &mut Reader<'_>) -> Result<bool, Miss> {
+    loop {
+        match reader.scan(&scan, true)? {
+            Outcome::Page(Page { rows, cursor: Some(cursor) }) if rows.is_empty() => scan.resume(cursor),
+            page => return Ok(matches!(page, Outcome::Page(page) if page.rows.is_empty())),
+        }
+    }
+}
