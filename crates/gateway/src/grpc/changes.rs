@@ -20,6 +20,7 @@ const PAGE_BYTES: u32 = 32 * 1024;
 const CURSOR_GROWTH: usize = 16;
 /// It takes this much for each piece of the cursor that it begins with, however few bytes a caller has written that in.
 const PIECE_BYTES: usize = 448;
+const MAX_PIECES: usize = 100_000;
 /// A cursor grows with the number of extents. A larger one than this is sent once as many bytes of rows have been, and with
 /// each heartbeat.
 const SMALL_CURSOR_BYTES: usize = 1024;
@@ -30,7 +31,13 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
     let ChangesRequest { start, end, cursor, follow } = request;
     let mut whole = Op::Scan(Scan::of(&Fences::new(&start, end.as_deref())));
     let until = if follow { Until::Dropped } else { Until::CaughtUp };
-    let charged = PIECE_BYTES * Feed::pieces_in(&cursor);
+    let pieces = Feed::pieces_in(&cursor);
+    if pieces > MAX_PIECES {
+        return Err(Failure::invalid(format!(
+            "the cursor has more than {MAX_PIECES} pieces. Follow the keys with several feeds"
+        )));
+    }
+    let charged = PIECE_BYTES * pieces;
     caller.keep(charged)?;
     let cursor = Some(&cursor[..]).filter(|cursor| !cursor.is_empty());
     let feed = caller.admit(&mut whole)?.changes(&start, end.as_deref(), cursor, until)?;

@@ -11,7 +11,6 @@ use crate::support::Cluster;
 
 const OK: u8 = 0;
 const INVALID_ARGUMENT: u8 = 3;
-const RESOURCE_EXHAUSTED: u8 = 8;
 
 #[tokio::test]
 async fn a_list_of_depots_beyond_the_limit_is_refused() {
@@ -39,14 +38,15 @@ fn a_selection_of_no_times_has_no_depots_to_go_through() {
 }
 
 #[tokio::test]
-async fn a_cursor_is_charged_for_its_pieces_before_it_is_decoded() {
+async fn a_cursor_with_too_many_pieces_is_refused() {
     let cluster = Cluster::up(1, "--secure");
     let reader = issue(&cluster, "ann", "reader");
     let web = Intruder::new(&cluster, 0, Some(&reader)).connect_to_web().await.unwrap();
-    // Both are damaged, which only decoding would show.
-    for (pieces, status) in [(1000usize, INVALID_ARGUMENT), (300_000, RESOURCE_EXHAUSTED)] {
-        let head = codec::encode(&(Fences::all(), None::<()>, pieces));
-        let cursor = [&b"rlcursor1"[..], &head, &vec![0; 4 * pieces]].concat().into();
+    for (pieces, status) in [(1000u32, OK), (100_001, INVALID_ARGUMENT)] {
+        let low = |number: u32| if number == 0 { Vec::new() } else { number.to_be_bytes().to_vec() };
+        let list: Vec<_> = (0..pieces).map(|number| (low(number), 0u64, None::<()>)).collect();
+        let contents = [&b"rlcursor1"[..], &codec::encode(&(Fences::all(), None::<()>, list))].concat();
+        let cursor = [&contents[..], &xxhash_rust::xxh3::xxh3_64(&contents).to_be_bytes()].concat().into();
         let request = proto::ChangesRequest { cursor, ..Default::default() };
         assert_eq!(web.call("Changes", &request).await.unwrap().0, status, "{pieces}");
     }

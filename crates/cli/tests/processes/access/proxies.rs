@@ -58,7 +58,11 @@ async fn roles_revocations_and_write_ids_hold_through_a_proxy() {
     };
     let keys = [key(2), key(2)];
     write(&scanner, 1, &keys[0], value_of(&keys[0]));
-    write(&direct, 1, &keys[0], "again".into());
+    write(&direct, 1, &keys[0], value_of(&keys[0]));
+    // Another value under an id that a proxy has used is neither stored nor confirmed.
+    let id = Some(WriteId { session: SessionId(7), number: 1, stamp, settled_below: 1 });
+    let other = Op::Write { id, write: Write::Put { key: keys[0].clone(), value: "again".into() } };
+    assert_eq!(failure(&direct.connect().unwrap().call(&other).unwrap()), Some(FailureKind::Forgotten));
     write(&direct, 2, &keys[1], value_of(&keys[1]));
     write(&scanner, 2, &keys[1], "again".into());
     let id = Some(proto::WriteId { session: 7, number: 2, stamp: stamp.0.max(1), settled_below: 1 });
