@@ -67,8 +67,8 @@ fn to_text(survey: &Survey) -> String {
     let mut rows = vec![["ADDRESS", "RELEASE", "FORMAT", "READS"].map(String::from)];
     for member in &survey.members {
         let release = match &member.status {
+            _ if member.runs_earlier_release() => "earlier".into(),
             Ok(status) => status.release.escape_debug().to_string(),
-            Err(_) if member.runs_earlier_release() => "earlier".into(),
             Err(_) => "NO ANSWER".into(),
         };
         let [writes, reads] = match member.formats {

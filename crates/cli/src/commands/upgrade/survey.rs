@@ -82,11 +82,11 @@ impl Member {
     fn obstacle(&self) -> Option<String> {
         let address = &self.address;
         match &self.status {
+            _ if self.runs_earlier_release() => {
+                Some(format!("{address} runs an earlier release. Restart it with this one."))
+            }
             Ok(status) => {
                 status.obstacle.as_ref().map(|obstacle| format!("{address} is not ready: {obstacle}."))
-            }
-            Err(_) if self.runs_earlier_release() => {
-                Some(format!("{address} runs an earlier release. Restart it with this one."))
             }
             Err(reason) => Some(format!("{address} gives no report: {reason}. Bring it back, or drain it.")),
         }
