@@ -141,7 +141,9 @@ def test_a_write_in_doubt_is_sent_again_only_under_the_same_name(
         ("machine", "admin", False),
         ("proxy", "scanner:22", False),
         ("scanner:22", "admin", True),
-        ("proxy:22", "machine", True),
+        # The first attempt is only a proxy's word, and the record no longer shows its value.
+        ("proxy:22", "machine", False),
+        ("proxy:21-22", "proxy", True),
     ],
 )
 def test_a_write_in_doubt_is_not_sent_again_under_a_role_with_other_ids(
