@@ -28,6 +28,8 @@ pub enum Update {
 pub struct Feed {
     client: Client,
     poller: Poller,
+    /// It began from a cursor, and so its reader may have a copy already.
+    is_resumed: bool,
     began: Instant,
     page_bytes: u32,
     calls: FuturesUnordered<BoxFuture<'static, (Span, Result<Answer, Error>)>>,
@@ -43,6 +45,7 @@ impl Client {
         cursor: Option<&[u8]>,
         until: Until,
     ) -> Result<Feed, Error> {
+        let is_resumed = cursor.is_some();
         let cursor = cursor.map_or(Ok(Cursor::new(from, to)), Cursor::decode);
         let cursor = cursor.map_err(|damaged| Error::Invalid { reason: damaged.to_string() })?;
         if *cursor.range() != Fences::new(from, to) {
@@ -53,6 +56,7 @@ impl Client {
         Ok(Feed {
             client: self.clone(),
             poller,
+            is_resumed,
             began: Instant::now(),
             page_bytes: Scan::MAX_BYTES,
             calls: FuturesUnordered::new(),
@@ -146,10 +150,13 @@ impl Feed {
     fn handle_page(
         &mut self,
         span: Span,
-        page: Box<ChangePage>,
+        mut page: Box<ChangePage>,
         receipt: Option<Receipt>,
     ) -> Result<Update, Error> {
         let keys = span.keys().clone();
+        if self.is_resumed {
+            self.poller.cursor().replace_unseen(&keys, &mut page);
+        }
         match self.poller.handle_page(self.now(), span, &page, receipt) {
             Ok(()) => Ok(Update::Page(page)),
             Err(wrong @ WrongEpoch::GroupIsBehind) => {

@@ -31,6 +31,7 @@ mod failures;
 mod fork;
 mod forwarded_port;
 mod growth;
+mod interrupted_readers;
 mod keys;
 mod late_commands;
 mod late_writes;

@@ -92,6 +92,19 @@ impl Cursor {
         head.map_or(0, |(.., pieces)| pieces.min(bytes.len() / 3))
     }
 
+    /// Adds to what `page` replaces those of its keys of which this cursor has seen nothing. A group reports no delete among
+    /// them, but a reader that goes on from a stored cursor may have applied more than that says.
+    pub fn replace_unseen(&self, asked: &Fences, page: &mut ChangePage) {
+        let covered = page.covered(asked);
+        let first = self.piece_at(&covered.low);
+        let pieces = [(&covered.low, &first)].into_iter().chain(self.pieces_inside(&covered));
+        let highs =
+            self.pieces_inside(&covered).map(|(low, _)| High::Key(low.clone())).chain([covered.high.clone()]);
+        let unseen = pieces.zip(highs).filter(|((_, piece), _)| piece.since == Revision::NONE);
+        page.replaced.extend(unseen.map(|((low, _), high)| Fences { low: low.clone(), high }));
+        page.replaced.sort_by(|left, right| left.low.cmp(&right.low));
+    }
+
     pub(super) fn epoch(&self) -> Option<Epoch> {
         self.epoch
     }

@@ -1,23 +1,20 @@
 //! `rightlink changes`
 
-use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+mod saver;
 
-use rightlink_client::{ChangePage, Feed, Until, Update};
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
+use rightlink_client::{ChangePage, Until, Update};
 use rightlink_tree::Fences;
-use tempfile::NamedTempFile;
 
+use self::saver::{Saver, save};
 use crate::failure::{Exit, Result};
 use crate::notation::Notation;
 use crate::output::{self, Reader};
 use crate::record;
 use crate::target::Target;
 use crate::time_unit::TimeUnit;
-
-/// Saving the cursor takes a sync, so it is not done for every page.
-const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -69,10 +66,11 @@ pub async fn run(
         match update {
             Update::Page(page) if page.is_empty() => {}
             Update::Page(page) => {
-                if output::write(lines(&page, json, notation).as_bytes())? == Reader::Gone {
+                let lines = lines(&page, json, notation);
+                if output::write(lines.as_bytes())? == Reader::Gone {
                     return Ok(());
                 }
-                saver.has_printed = true;
+                saver.note_printed(lines.len());
             }
             Update::HeldBack { keys, error } => {
                 output::note(format!("{} is held back: {}", notation.show_range(&keys), error.reason()));
@@ -81,53 +79,10 @@ pub async fn run(
         }
         saver.save_if_due(&feed).map_err(|error| file_error(Exit::Unknown, error))?;
     }
-    saver
-        .wait()
-        .and_then(|()| save(&feed.cursor(), &path))
-        .map_err(|error| file_error(Exit::Unknown, error))?;
+    saver.finish(&feed).map_err(|error| file_error(Exit::Unknown, error))?;
     let advice =
         "Some keys could not be read, and nothing was skipped. Run the same command again for their changes.";
     is_complete.then_some(()).ok_or_else(|| Exit::Refused.because(advice))
-}
-
-/// Saves the cursor on a thread of its own, so that a slow sync holds up no line.
-struct Saver {
-    path: PathBuf,
-    began_at: Instant,
-    /// Whether there have been lines since then. An idle follower writes nothing.
-    has_printed: bool,
-    thread: Option<JoinHandle<io::Result<()>>>,
-}
-
-impl Saver {
-    fn new(path: &Path) -> Saver {
-        Saver { path: path.into(), began_at: Instant::now(), has_printed: false, thread: None }
-    }
-
-    fn save_if_due(&mut self, feed: &Feed) -> io::Result<()> {
-        if self.thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
-            return Ok(());
-        }
-        self.wait()?;
-        if self.has_printed && self.began_at.elapsed() >= SAVE_EVERY {
-            let (cursor, path) = (feed.cursor(), self.path.clone());
-            let thread = Some(thread::Builder::new().spawn(move || save(&cursor, &path))?);
-            *self = Saver { thread, ..Saver::new(&self.path) };
-        }
-        Ok(())
-    }
-
-    fn wait(&mut self) -> io::Result<()> {
-        self.thread.take().map_or(Ok(()), |thread| thread.join().expect("saving does not panic"))
-    }
-}
-
-/// Replaces the file in one step, so that a crash leaves the old cursor or the new one.
-fn save(cursor: &[u8], path: &Path) -> io::Result<()> {
-    let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-    file.write_all(cursor)?;
-    file.as_file().sync_data()?;
-    Ok(file.persist(path).map(drop)?)
 }
 
 fn lines(page: &ChangePage, json: bool, notation: Notation) -> String {

@@ -1,0 +1,105 @@
+//! Saves the cursor of `rightlink changes`, but never past a line that could still be lost on its way to the reader.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use rightlink_client::Feed;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FileType, fstat, fsync};
+use rustix::io::{ioctl_fionread, retry_on_intr};
+use tempfile::NamedTempFile;
+
+/// Saving the cursor takes a sync, so it is not done for every page.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// No event says that a pipe has become empty, so it is looked at this often.
+const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 5_000_000 };
+
+/// Saves on a thread of its own, so that a slow sync holds up no line.
+pub struct Saver {
+    path: PathBuf,
+    printed_bytes: Arc<AtomicU64>,
+    began_at: Instant,
+    /// What had been printed by then. An idle follower writes nothing.
+    covered_bytes: u64,
+    thread: Option<JoinHandle<io::Result<()>>>,
+}
+
+impl Saver {
+    pub fn new(path: &Path) -> Saver {
+        Saver {
+            path: path.into(),
+            printed_bytes: Arc::default(),
+            began_at: Instant::now(),
+            covered_bytes: 0,
+            thread: None,
+        }
+    }
+
+    pub fn note_printed(&self, bytes: usize) {
+        self.printed_bytes.fetch_add(bytes as u64, SeqCst);
+    }
+
+    pub fn save_if_due(&mut self, feed: &Feed) -> io::Result<()> {
+        if self.thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
+            return Ok(());
+        }
+        self.wait()?;
+        if self.printed_bytes.load(SeqCst) > self.covered_bytes && self.began_at.elapsed() >= SAVE_EVERY {
+            self.begin(feed)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until every line is delivered and saves the cursor, unless the reader leaves first.
+    pub fn finish(mut self, feed: &Feed) -> io::Result<()> {
+        self.wait()?;
+        self.begin(feed)?;
+        self.wait()
+    }
+
+    fn begin(&mut self, feed: &Feed) -> io::Result<()> {
+        let (cursor, path, printed) = (feed.cursor(), self.path.clone(), self.printed_bytes.clone());
+        let covered = printed.load(SeqCst);
+        let work = move || if await_delivery(covered, &printed)? { save(&cursor, &path) } else { Ok(()) };
+        self.thread = Some(thread::Builder::new().spawn(work)?);
+        (self.began_at, self.covered_bytes) = (Instant::now(), covered);
+        Ok(())
+    }
+
+    fn wait(&mut self) -> io::Result<()> {
+        self.thread.take().map_or(Ok(()), |thread| thread.join().expect("saving does not panic"))
+    }
+}
+
+/// Waits until the first `bytes` of the output are synced in their file or have left their pipe. Returns false if they never will.
+fn await_delivery(bytes: u64, printed: &AtomicU64) -> io::Result<bool> {
+    let output = io::stdout();
+    match FileType::from_raw_mode(fstat(&output)?.st_mode) {
+        FileType::RegularFile => fsync(&output)?,
+        FileType::Fifo => {
+            let mut has_reader = true;
+            // The count is read first, so lines that are printed meanwhile can only make this wait longer.
+            while printed.load(SeqCst) < bytes + ioctl_fionread(&output)? {
+                if !has_reader {
+                    return Ok(false);
+                }
+                let mut pipe = [PollFd::new(&output, PollFlags::empty())];
+                has_reader = retry_on_intr(|| poll(&mut pipe, Some(&LOOK_EVERY)))? == 0;
+            }
+        }
+        _ => {}
+    }
+    Ok(true)
+}
+
+/// Replaces the file in one step, so that a crash leaves the old cursor or the new one.
+pub fn save(cursor: &[u8], path: &Path) -> io::Result<()> {
+    let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    file.write_all(cursor)?;
+    file.as_file().sync_data()?;
+    Ok(file.persist(path).map(drop)?)
+}
