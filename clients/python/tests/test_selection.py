@@ -3,7 +3,9 @@
 import signal
 from datetime import date, datetime, timedelta, timezone
 from itertools import islice
+from typing import Any
 
+import pytest
 from cluster import Cluster
 
 from rightlink import Key, Selection
@@ -26,3 +28,16 @@ def test_counts_and_exports_agree_and_outlast_their_machine(cluster: Cluster) ->
         found = list(islice(export, 10))
         cluster.send_signal(cluster.serving(client), signal.SIGKILL)
         assert [*found, *export] == [(key, value) for key, value in records.items() if key.time >= MIDNIGHT]
+
+
+def test_depots_that_can_be_read_only_once_select_the_same_each_time(cluster: Cluster) -> None:
+    with cluster.client() as client:
+        client.put_many({Key(depot, MIDNIGHT, "P"): b"v" for depot in (1, 3, 17)})
+        for selection in Selection(depots=map(int, ["3", "17"])), Selection()._replace(depots=iter([3, 17])):
+            assert [client.count(selection), client.count(selection), len(list(client.export(selection)))] == [2, 2, 2]
+
+
+@pytest.mark.parametrize("depots", ["17", b"17", 17, [17.5]])
+def test_depots_of_a_wrong_type_are_refused(depots: Any) -> None:
+    with pytest.raises(TypeError):
+        Selection(depots=depots)

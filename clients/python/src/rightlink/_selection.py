@@ -8,7 +8,7 @@ from __future__ import annotations
 from collections import Counter
 from collections.abc import Iterable
 from datetime import date, datetime
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from . import store_pb2 as pb
 from ._handle import Handle
@@ -18,18 +18,47 @@ from ._machines import Machine, Machines
 from ._pages import Rows
 
 
-class Selection(NamedTuple):
+class Conditions(NamedTuple):
+    start: bytes = b""
+    end: bytes | None = None
+    depots: Iterable[int] | None = None
+    since: date | int | None = None
+    until: date | int | None = None
+
+
+class Selection(Conditions):
     """The records that meet all the conditions that are given.
 
     Those are the keys from `start` up to but not including `end`, the `depots`, and at each depot the times from `since` up to
     but not including `until`. A time is a datetime with a zone, a date in UTC, or microseconds since 1970.
     """
 
-    start: bytes = b""
-    end: bytes | None = None
-    depots: Iterable[int] | None = None
-    since: date | int | None = None
-    until: date | int | None = None
+    __slots__ = ()
+
+    def __new__(
+        cls,
+        start: bytes = b"",
+        end: bytes | None = None,
+        depots: Iterable[int] | None = None,
+        since: date | int | None = None,
+        until: date | int | None = None,
+    ) -> Selection:
+        return super().__new__(cls, start, end, None if depots is None else numbers_of(depots), since, until)
+
+    @classmethod
+    def _make(cls, iterable: Iterable[Any]) -> Selection:  # type: ignore[override, unused-ignore]
+        """`_replace` calls this, which would otherwise go round `__new__`."""
+        return cls(*iterable)
+
+
+def numbers_of(depots: Iterable[int]) -> tuple[int, ...]:
+    """Reads the depots once, since an iterator has nothing left for a second use."""
+    if isinstance(depots, (str, bytes, bytearray)):
+        raise TypeError(f"depots must be numbers, such as [17], and not the text {depots!r}")
+    given = tuple(depots)
+    if any(int(depot) != float(depot) for depot in given):
+        raise TypeError("depots must be whole numbers")
+    return tuple(map(int, given))
 
 
 def message_of(selection: Selection | None) -> pb.Selection | None:
