@@ -12,6 +12,7 @@
 use std::fmt::Write;
 
 use bytes::Bytes;
+use jiff::civil::Date;
 use rightlink_tree::Fences;
 use rightlink_wire::scan_fields;
 
@@ -26,6 +27,9 @@ impl ScanKey {
 
     /// Reads `DEPOT`, `DEPOT/DATE`, `DEPOT/TIME`, `DEPOT/TIME~LENGTH` or a key.
     pub fn parse_bound(text: &str) -> Result<Bytes, KeyError> {
+        if is_misleading(text) {
+            return Err(KeyError::Bound(text.into()));
+        }
         let (depot, rest) = match text.split_once('/') {
             Some(split) => split,
             None if is_number(text) => (text, ""),
@@ -62,8 +66,8 @@ impl ScanKey {
             return scan.to_string();
         }
         let text = escape(key).replace('/', r"\x2f");
-        // As they stand, digits would be taken for a depot, and a hyphen for a flag.
-        if is_number(&text) || text.starts_with('-') {
+        // As they stand, digits would be taken for a depot or a date, and a hyphen for a flag.
+        if is_number(&text) || is_misleading(&text) || text.starts_with('-') {
             format!(r"\x{:02x}{}", key[0], &text[1..])
         } else {
             text
@@ -80,6 +84,7 @@ impl ScanKey {
         filled[..bound.len()].copy_from_slice(bound);
         let ScanKey { depot, micros, .. } = ScanKey::decode(&filled).expect("it was filled up");
         match (bound.len(), to_timestamp(micros)) {
+            (DEPOT_BYTES, _) if is_misleading(&depot.to_string()) => format!("{depot}/"),
             (DEPOT_BYTES, _) => depot.to_string(),
             (PREFIX_BYTES, Some(time)) => format!("{depot}/{time}"),
             (length, Some(time)) => format!("{depot}/{time}~{length}"),
@@ -96,6 +101,19 @@ impl ScanKey {
             None => format!("{low}.."),
         }
     }
+}
+
+/// Whether a bound reads as a date, a time or a list of depots. Taken literally, it would lie far from the keys that were meant.
+fn is_misleading(bound: &str) -> bool {
+    let first_word = bound.trim_ascii_start().split([' ', 'T', 't']).next().unwrap_or_default();
+    let is_date = |format: &str| {
+        Date::strptime(format, first_word).is_ok_and(|date| (2000..2100).contains(&date.year()))
+    };
+    let is_list = bound.trim_ascii_start().starts_with(|c: char| c.is_ascii_digit())
+        && bound.chars().all(|c| c.is_ascii_digit() || c.is_ascii_whitespace() || "-,.:;".contains(c));
+    (is_list && !is_number(bound))
+        || (first_word.len() >= 8
+            && ["%Y-%m-%d", "%Y%m%d", "%Y/%m/%d", "%d/%m/%Y", "%m/%d/%Y"].into_iter().any(is_date))
 }
 
 /// Writes `\xNN` for each byte that could not be shown, or could not stand between a shell's single quotes.

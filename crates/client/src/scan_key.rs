@@ -35,6 +35,11 @@ pub struct ScanKey {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum KeyError {
     #[error(
+        "the bound `{0}` reads as a date or as a list of depots. A bound begins with one depot, as in DEPOT/DATE. If you mean \
+         a depot, end it with a slash. If you mean text, write its first character as \\xNN"
+    )]
+    Bound(String),
+    #[error(
         "`{0}` is not a key: write DEPOT/TIME/PARCEL, such as 17/2027-01-01T08:00:00Z/1Z9, or plain text with \\x2f \
          for each slash"
     )]

@@ -74,3 +74,18 @@ async fn a_scan_that_meets_a_range_that_is_down_resumes_exactly_there() {
         assert!(!begun.stdout.is_empty() && begun.stdout + &rest == whole, "{flags} {advice}");
     }
 }
+
+#[test]
+fn a_bound_that_reads_as_a_date_or_as_depots_erases_nothing() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put 18/2027-01-05T08:00:00Z/1Z9 v").succeeds();
+    for bound in
+        ["2027-01-02", "2027-01-02T08:00:00Z", "02.01.2027", "2027/01/02", "20270102", "3,17", "40-49"]
+    {
+        cluster.run(&format!("delete --from 17 --to {bound} --yes")).fails(2, "DEPOT/DATE");
+        cluster.run(&format!("count --from {bound}")).fails(2, "DEPOT/DATE");
+    }
+    assert_eq!(cluster.run("count --to 20270102/").succeeds().trim(), "1");
+    cluster.run("put 2027-01-02 text").succeeds();
+    assert_eq!(cluster.run(r"scan --from \x32027-01-02").succeeds().trim(), "\\x32027-01-02\ttext");
+}
