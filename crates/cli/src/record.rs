@@ -10,6 +10,8 @@ use jiff::fmt::temporal::DateTimePrinter;
 use rightlink_client::{Revision, ScanKey};
 use rightlink_wire::scan_fields;
 
+use crate::time_unit;
+
 pub const CSV_HEADER: &str = "depot,time,parcel,value,key_hex,value_hex";
 /// It tells bytes that are empty from a cell that is, and keeps other programs from taking the digits for a number.
 pub const CSV_HEX_PREFIX: &str = r"\x";
@@ -19,7 +21,7 @@ pub fn write_json(out: &mut String, key: &[u8], value: &[u8], revision: Option<R
     let is_key_exact = match scan_fields(key) {
         Some((depot, micros, parcel)) => {
             _ = write!(out, r#"{{"depot":{depot},"micros":{micros},"parcel":"#);
-            push_json_text(out, parcel)
+            push_json_text(out, parcel) && !time_unit::is_ambiguous(micros)
         }
         None => {
             *out += r#"{"depot":null,"micros":null,"parcel":null,"key":"#;
@@ -86,8 +88,9 @@ pub fn write_csv(out: &mut String, key: &[u8], value: &[u8], hex: bool) {
     } else {
         out.push(',');
     }
-    let parcel =
-        scan.and_then(|(.., parcel)| csv_text(parcel)).filter(|parcel| !hex && !parcel.contains('\n'));
+    let parcel = scan
+        .and_then(|(.., parcel)| csv_text(parcel))
+        .filter(|parcel| !hex && !parcel.contains('\n') && !is_rounded_number(parcel));
     let text = csv_text(value).filter(|_| !hex);
     for cell in [parcel, text] {
         out.push(',');
@@ -101,6 +104,13 @@ pub fn write_csv(out: &mut String, key: &[u8], value: &[u8], hex: bool) {
         }
     }
     out.push('\n');
+}
+
+/// Whether this is how a spreadsheet writes a long number whose last digits it has dropped, such as 3.40434E+17.
+pub fn is_rounded_number(text: &str) -> bool {
+    let Some((mantissa, exponent)) = text.split_once('+') else { return false };
+    let is_decimal = |digits: &str| digits.replace(',', ".").parse::<f64>().is_ok_and(|number| number < 10.0);
+    mantissa.strip_suffix(['E', 'e']).is_some_and(is_decimal) && exponent.parse::<u8>().is_ok()
 }
 
 /// Returns the bytes as text, if a cell can hold them. `import` refuses a cell whose further lines could be rows themselves.

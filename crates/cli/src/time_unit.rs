@@ -10,6 +10,14 @@ use crate::failure::{Exit, Result};
 /// The years in which a scan is plausible, and the same in seconds since 1970.
 const PRESENT_YEARS: Range<i16> = 2000..2100;
 const PRESENT_SECONDS: Range<u128> = 946_684_800..4_102_444_800;
+/// The same years in days since the end of 1899, as spreadsheets count them.
+const PRESENT_DAY_NUMBERS: Range<u64> = 36_526..73_051;
+
+/// Whether `import` would ask for the unit of this number.
+pub fn is_ambiguous(micros: u64) -> bool {
+    let is_present = PRESENT_SECONDS.contains(&(u128::from(micros) / Unit::Us.per_second()));
+    !is_present && TimeUnit::default().imported_micros(&micros.to_string()).is_err()
+}
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Unit {
@@ -39,9 +47,16 @@ pub struct TimeUnit {
 }
 
 impl TimeUnit {
-    /// Takes numbers for microseconds unless the flag was given, as befits a field that names its unit.
-    pub fn or_micros(self) -> TimeUnit {
-        TimeUnit { time_unit: self.time_unit.or(Some(Unit::Us)) }
+    /// Reads a time from a file, where a spreadsheet may have left a date as its day number.
+    pub fn imported_micros(self, text: &str) -> std::result::Result<u64, String> {
+        let number = decimal(text).and_then(|(whole, _)| whole.parse().ok());
+        if self.time_unit.is_none() && number.is_some_and(|number| PRESENT_DAY_NUMBERS.contains(&number)) {
+            return Err(format!(
+                "`{text}` is a present-day time only as a spreadsheet's day number. Save that column as dates, or give \
+                 --time-unit us if it does count microseconds"
+            ));
+        }
+        self.micros(text)
     }
 
     /// Reads a number or RFC 3339, and returns microseconds since 1970.
@@ -135,7 +150,7 @@ mod tests {
         }
         for date in ["20270102", "202701020800", "20270102080000", "20270102080000250"] {
             assert!(TimeUnit::default().micros(date).unwrap_err().contains("--time-format"), "{date}");
-            assert_eq!(TimeUnit::default().or_micros().micros(date), Ok(date.parse().unwrap()));
+            assert_eq!(TimeUnit { time_unit: Some(Unit::Us) }.micros(date), Ok(date.parse().unwrap()));
         }
     }
 

@@ -9,19 +9,21 @@ use super::csv_syntax::{BadQuote, Cell, cells, stays_open};
 use super::fields::{Field, Reading, Role};
 use super::parse::{Parsed, in_parallel};
 use super::text::{MAX_RECORD_TEXT, Text};
-use crate::record::{CSV_HEADER, CSV_HEX_PREFIX};
+use crate::record::{CSV_HEX_PREFIX, is_rounded_number};
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 const USUAL_COLUMNS: [&str; 4] = ["depot", "time", "parcel", "value"];
 /// The header is looked for in this many lines.
 const MAX_TITLE_LINES: usize = 100;
 
-/// Turns each row into a record, numbered by the line on which it begins.
-pub fn rows(mut text: Text, reading: &Reading) -> impl Iterator<Item = Parsed> {
+/// Returns how many lines are a title, and each row as a record, numbered by the line on which it begins.
+pub fn rows(mut text: Text, reading: &Reading) -> (usize, impl Iterator<Item = Parsed>) {
     let mut head: Vec<_> = text.by_ref().take(MAX_TITLE_LINES).collect();
     let (title_lines, layout) =
         Layout::find(head.iter().map(|(_, line)| line.as_deref().unwrap_or_default()));
-    let mut lines = head.split_off(title_lines).into_iter().chain(text);
+    let body = head.split_off(title_lines);
+    // A line that could not be read may be a record.
+    let mut lines = head.into_iter().filter(|(_, line)| line.is_err()).chain(body).chain(text);
     let (shared_layout, shared_reading) = (layout.clone(), reading.clone());
     let rows = iter::from_fn(move || {
         let (number, first) = lines.next()?;
@@ -30,7 +32,23 @@ pub fn rows(mut text: Text, reading: &Reading) -> impl Iterator<Item = Parsed> {
             first.and_then(|first| layout.complete(first, lines.by_ref().map(|(_, line)| line), reading)),
         ))
     });
-    in_parallel(rows, move |row| shared_layout.read(row, &shared_reading))
+    (title_lines, in_parallel(rows, move |row| shared_layout.read(row, &shared_reading)))
+}
+
+/// Returns a column's role. An empty cell under `key` could not be told from the empty key, so CSV has no such column.
+fn role_of_column(name: &str) -> Role {
+    Some(Role::of(name)).filter(|&role| role != Role::Key).unwrap_or(Role::Extra)
+}
+
+/// Returns which cell of the line has a depot or exported bytes, if the line could begin a record. Its quotes need not pair up.
+fn sign_of_a_record(line: &str, separator: char) -> Option<usize> {
+    let row: Vec<Cow<str>> = match cells(line, separator) {
+        Ok(row) => row.into_iter().map(|cell| cell.text).collect(),
+        Err(_) => line.split(separator).map(|text| text.replace('"', "").into()).collect(),
+    };
+    let texts = || row.iter().map(|text| text.trim());
+    let is_wide = texts().filter(|text| !text.is_empty()).count() >= 3;
+    texts().position(|text| (is_wide && text.parse::<u32>().is_ok()) || text.starts_with(CSV_HEX_PREFIX))
 }
 
 fn stray_quote(problem: &str) -> String {
@@ -58,11 +76,8 @@ struct Layout {
 
 impl Layout {
     fn new<'a>(separator: char, names: impl Iterator<Item = &'a str> + Clone) -> Layout {
-        let is_from_scan = names.clone().eq(CSV_HEADER.split(','));
-        let column = |(index, name): (usize, &str)| match (name.trim(), Role::of(name)) {
+        let column = |(index, name): (usize, &str)| match (name.trim(), role_of_column(name)) {
             ("", _) => (format!("column {}", index + 1), Role::Extra),
-            // An empty cell in such a column could not be told from an empty key or value, but for the prefix that `scan` writes.
-            (name, Role::Key | Role::KeyHex | Role::ValueHex) if !is_from_scan => (name.into(), Role::Extra),
             (name, role) => (name.into(), role),
         };
         Layout {
@@ -77,19 +92,16 @@ impl Layout {
     fn find<'a>(lines: impl Iterator<Item = &'a str>) -> (usize, Layout) {
         let usual = |separator| (0, Layout::new(separator, USUAL_COLUMNS.into_iter()));
         for (index, line) in lines.enumerate() {
-            let splits = || {
-                SEPARATORS.into_iter().filter_map(|separator| Some((separator, cells(line, separator).ok()?)))
-            };
-            let mut headers =
-                splits().map(|(separator, row)| Layout::new(separator, row.iter().map(|cell| &*cell.text)));
+            let mut headers = SEPARATORS.into_iter().filter_map(|separator| {
+                Some(Layout::new(separator, cells(line, separator).ok()?.iter().map(|cell| &*cell.text)))
+            });
             if let Some(layout) = headers.find(Layout::names_a_key) {
                 return (index, layout);
             }
-            let wide = splits().filter(|(_, row)| row.iter().filter(|cell| !is_blank(cell)).count() >= 3);
-            let depot_in = |row: &[Cell]| row.iter().position(|cell| cell.text.trim().parse::<u32>().is_ok());
-            if let Some((_, separator)) =
-                wide.filter_map(|(separator, row)| Some((depot_in(&row)?, separator))).min()
-            {
+            let signs = SEPARATORS
+                .into_iter()
+                .filter_map(|separator| Some((sign_of_a_record(line, separator)?, separator)));
+            if let Some((_, separator)) = signs.min() {
                 return usual(separator);
             }
         }
@@ -124,9 +136,8 @@ impl Layout {
     /// Reads a row. An empty one has no record, and nor has the header, wherever it is repeated.
     fn read(&self, text: &str, reading: &Reading) -> Result<Option<(Bytes, Bytes)>, String> {
         let row = cells(text, self.separator).map_err(|_| stray_quote("does not end with one"))?;
-        let roles = row.iter().map(|cell| Role::of(&cell.text)).chain(iter::repeat(Role::Extra));
-        let is_header =
-            iter::zip(&self.columns, roles).all(|(column, role)| [Role::Extra, role].contains(&column.1));
+        let roles = row.iter().map(|cell| role_of_column(&cell.text)).chain(iter::repeat(Role::Extra));
+        let is_header = iter::zip(&self.columns, roles).all(|(column, role)| column.1 == role);
         if is_header || row.iter().all(is_blank) { Ok(None) } else { self.record(&row, reading).map(Some) }
     }
 
@@ -147,19 +158,32 @@ impl Layout {
                 matches!(role, Role::Depot | Role::Time | Role::Micros) && is_padded(&cell.text)
             });
         let is_hex = |role: &Role| matches!(role, Role::KeyHex | Role::ValueHex);
-        let has = |wanted: Role| cells().any(|((_, role), cell)| *role == wanted && !cell.text.is_empty());
-        if (has(Role::KeyHex) && has(Role::Parcel)) || (has(Role::ValueHex) && has(Role::Value)) {
-            return Err("give a parcel or a value either as text or in hexadecimal, but not both".into());
-        }
         let fields: Vec<_> = cells()
-            .filter(|((_, role), cell)| !(is_hex(role) && cell.text.is_empty()))
+            .filter(|((_, role), cell)| !(is_hex(role) && is_blank(cell)))
             .map(|((name, role), cell)| {
-                let is_trimmed = !cell.is_quoted && (pads_values || *role == Role::Parcel);
+                let is_trimmed = is_hex(role) || (!cell.is_quoted && (pads_values || *role == Role::Parcel));
                 let text = if is_trimmed { cell.text.trim() } else { &cell.text };
                 let text = text.strip_prefix(CSV_HEX_PREFIX).filter(|_| is_hex(role)).unwrap_or(text);
                 Field { name, role: *role, text: text.into(), json: None }
             })
             .collect();
+        let given = |role: Role| {
+            fields.iter().find(|field| field.role == role && (is_hex(&role) || !field.text.is_empty()))
+        };
+        if given(Role::KeyHex)
+            .and(given(Role::Parcel))
+            .or(given(Role::ValueHex).and(given(Role::Value)))
+            .is_some()
+        {
+            return Err("give a parcel or a value either as text or in hexadecimal, but not both".into());
+        }
+        if let Some(Field { text, .. }) = given(Role::Parcel).filter(|parcel| is_rounded_number(&parcel.text))
+        {
+            return Err(format!(
+                "the parcel `{text}` is a number that a spreadsheet has rounded. Open the original file with that column as \
+                 text. If this is the id, import it as JSON"
+            ));
+        }
         reading.record(&fields)
     }
 

@@ -101,7 +101,7 @@ impl Reading {
         let depot = depot.ok_or_else(|| missing("depot"))?.trim();
         let depot = depot.parse().map_err(|_| KeyError::Depot(depot.into()).to_string())?;
         let micros = match (micros, time) {
-            (Some(micros), None) => self.times.unit.or_micros().micros(micros.trim())?,
+            (Some(micros), None) => self.times.unit.imported_micros(micros.trim())?,
             (None, Some(time)) => self.times.micros(time.trim())?,
             (Some(_), Some(_)) => return Err("give either `micros` or `time`, but not both".into()),
             (None, None) => return Err(missing("micros` or `time")),

@@ -56,12 +56,16 @@ pub struct Args {
 pub async fn run(target: &Target, args: Args) -> Result {
     target.addresses()?;
     let mut source = Source::open(args.file.as_deref())?;
-    let total = source.preview(|input| validate(parse::lines(input, &args.reading)))?;
+    let total = source.preview(|input| validate(parse::lines(input, &args.reading).1))?;
     let clients = try_join_all((0..LANES).map(|_| target.client())).await?;
 
     let (sender, input) = mpsc::channel(1);
     let reader = std::thread::spawn(move || {
-        stretches(parse::lines(source.read(), &args.reading), |stretch| sender.blocking_send(stretch).is_ok())
+        let (title_lines, lines) = parse::lines(source.read(), &args.reading);
+        if title_lines > 0 {
+            note(format!("Skipped {} before the header as a title.", count(title_lines, "line")));
+        }
+        stretches(lines, |stretch| sender.blocking_send(stretch).is_ok())
     });
     let (progress, patience) = (Progress::begin("Importing", total), Patience::new(target.timeout));
     let mut tally = store_all(&clients, input, progress.into(), patience.into()).await;

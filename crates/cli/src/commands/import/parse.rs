@@ -48,20 +48,28 @@ impl fmt::Display for BadLine {
 
 pub type Parsed = Result<Line, BadLine>;
 
-/// Tells the format by how the input begins, and reads its records.
-pub fn lines<'a>(input: impl Read + 'a, reading: &'a Reading) -> Box<dyn Iterator<Item = Parsed> + 'a> {
+/// Tells the format by how the input begins. Returns how many lines are skipped as a title, and the records.
+pub fn lines<'a>(
+    input: impl Read + 'a,
+    reading: &'a Reading,
+) -> (usize, Box<dyn Iterator<Item = Parsed> + 'a>) {
     let mut text = Text::new(input, reading.encoding);
     let head = match text.peek() {
         Ok(head) => head,
-        Err(error) => return Box::new([checked(1, Err(format!("cannot be read: {error}")))].into_iter()),
+        Err(error) => {
+            return (0, Box::new([checked(1, Err(format!("cannot be read: {error}")))].into_iter()));
+        }
     };
     match head.trim_ascii_start() {
         [b'[', rest @ ..] if matches!(rest.trim_ascii_start(), [b'{' | b']', ..]) => {
-            Box::new(json::objects(text, reading))
+            (0, Box::new(json::objects(text, reading)))
         }
-        [b'{', b'\r' | b'\n', ..] => Box::new(json::objects(text, reading)),
-        [b'{', ..] => Box::new(json::lines(text, reading)),
-        _ => Box::new(csv_rows::rows(text, reading)),
+        [b'{', b'\r' | b'\n', ..] => (0, Box::new(json::objects(text, reading))),
+        [b'{', ..] => (0, Box::new(json::lines(text, reading))),
+        _ => {
+            let (title_lines, rows) = csv_rows::rows(text, reading);
+            (title_lines, Box::new(rows))
+        }
     }
 }
 

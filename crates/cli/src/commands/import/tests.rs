@@ -77,7 +77,7 @@ fn records_beyond_the_limits_are_bad_lines() {
 fn read(input: &[u8], flags: &str) -> Vec<Parsed> {
     let command = Reading::augment_args(Command::new("import").no_binary_name(true));
     let flags = command.get_matches_from(flags.split_whitespace().map(|flag| flag.replace('_', " ")));
-    lines(input, &Reading::from_arg_matches(&flags).unwrap()).collect()
+    lines(input, &Reading::from_arg_matches(&flags).unwrap()).1.collect()
 }
 
 /// Returns the value of the input's one record, whose key must be the usual one, or else the first fault.
@@ -227,4 +227,89 @@ fn a_row_that_gives_its_value_as_text_and_in_hexadecimal_is_refused() {
 #[test]
 fn a_line_that_gives_its_key_in_two_ways_is_refused() {
     assert_eq!(parsed(r#"{"depot":17,"micros":0,"parcel":"1Z9","value":"v","key":"scan"}"#), ["1 bad"]);
+}
+
+#[test]
+fn an_export_comes_back_exactly_after_its_columns_were_edited() {
+    let values = [&b"belt 4"[..], b"", b"Acme Ltd\r\n12 Dock Road", b"4201\x1d9405", b"\xff"];
+    let keys = [&b"1Z9"[..], b"\xff", b"3.4E+17"].map(|parcel| ScanKey::new(17, 5, parcel).encode());
+    for seed in 0..200 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (key, value) = (rng.choice(&keys).unwrap(), rng.choice(values).unwrap());
+        let mut export = format!("{}\n", crate::record::CSV_HEADER);
+        if rng.bool() {
+            export.make_ascii_uppercase();
+        }
+        crate::record::write_csv(&mut export, key, value, false);
+        let (mut order, separator) = ([0, 1, 2, 3, 4, 5, 6], rng.choice([",", ", ", ";", "\t"]).unwrap());
+        rng.shuffle(&mut order);
+        let edit = |line: &str| {
+            let cells: Vec<_> = line.split(',').chain(["row"]).collect();
+            order.map(|column| cells[column]).join(separator) + "\r\n"
+        };
+        let edited: String = export.lines().map(edit).collect();
+        let record = Line { number: 2, key: key.clone(), value: value.into() };
+        assert_eq!(read(edited.as_bytes(), "--extra-fields drop"), [Ok(record)], "{edited}");
+    }
+}
+
+#[test]
+fn the_header_of_an_export_does_not_pass_for_a_repeat_of_another() {
+    let joined = format!("depot,time,parcel,value,a,b\n{}\n17,0,1Z9,,,\\xff\n", crate::record::CSV_HEADER);
+    assert!(read(joined.as_bytes(), "--extra-fields drop")[0].is_err());
+}
+
+#[test]
+fn rows_before_a_header_are_stored_or_refused() {
+    let before_a_header = |row: &[u8]| read(&[row, b"\ndepot,time,parcel,value\n2,0,p,v\n"].concat(), "");
+    assert_eq!(before_a_header(b"1,0,p,\"a\nb\"").iter().flatten().count(), 2);
+    assert_eq!(before_a_header(b"\"1\",\"0\",\"p\",\"a\nb\"").iter().flatten().count(), 2);
+    for row in [&b"1,0,p,K\xf6ln"[..], b"1,0,p,\"9\" box", br",,,v,\x61,"] {
+        assert_eq!(before_a_header(row)[0].as_ref().unwrap_err().number, 1);
+    }
+}
+
+#[test]
+fn a_zone_whose_sign_has_two_readings_is_refused() {
+    for zone in ["UTC+1", "GMT+1", "UTC+01:00", "utc-5", "CET-1"] {
+        let command = Reading::augment_args(Command::new("import"));
+        let refusal = command.try_get_matches_from(["import", "--time-zone", zone]).unwrap_err();
+        assert!(refusal.to_string().contains("+01:00 for"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_time_is_in_the_zone_that_it_names() {
+    for flags in ["--time-format %F_%T_%Q", "--time-format %F_%T_%Q --time-zone UTC"] {
+        assert!(value_of("17,2027-01-02 03:00:00 America/New_York,1Z9,v", flags).is_ok());
+        assert!(value_of("17,2027-01-02 08:00:00 Mars/Olympus,1Z9,v", flags).is_err());
+    }
+}
+
+#[test]
+fn a_day_number_or_another_unit_under_micros_needs_the_flag() {
+    for time in ["46389", "46389.3333"] {
+        assert!(value_of(format!("17,{time},1Z9,v"), "").unwrap_err().contains("day number"));
+    }
+    assert!(read(b"17,46389,1Z9,v", "--time-unit us")[0].is_ok());
+    let millis = r#"{"depot":17,"micros":1798876800000,"parcel":"1Z9","value":"v"}"#;
+    assert!(value_of(millis, "").unwrap_err().contains("--time-unit ms"));
+    assert!(value_of(millis, "--time-unit ms").is_ok());
+}
+
+#[test]
+fn a_parcel_id_that_a_spreadsheet_has_rounded_is_refused() {
+    for parcel in ["3.40434161094043E+017", "3,40434E+17", "\"3.40434e+17\"", "1E+18"] {
+        assert_eq!(parsed(&format!("17;0;{parcel};v")), ["1 bad"]);
+    }
+    assert_eq!(parsed("17,0,12E45,v"), ["1 17/1970-01-01T00:00:00Z/12E45 v"]);
+}
+
+#[test]
+fn a_leap_second_is_refused_however_it_is_written() {
+    for (time, format) in [("2016-06-06 23:59:", ""), ("201606062359", "--time-format %Y%m%d%H%M%S")] {
+        let lines = format!("17,{time}59,p,v\n17,{time}60,p,v\n");
+        let outcomes = read(lines.as_bytes(), &format!("--time-zone UTC {format}"));
+        assert!(outcomes[0].is_ok() && outcomes[1].is_err(), "{outcomes:?}");
+    }
 }

@@ -3,7 +3,7 @@
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::strtime;
 use jiff::fmt::temporal::{DateTimeParser, Pieces};
-use jiff::tz::{Offset, TimeZone};
+use jiff::tz::TimeZone;
 use rightlink_client::KeyError;
 
 use crate::time_unit::TimeUnit;
@@ -15,35 +15,71 @@ pub struct Times {
     pub unit: TimeUnit,
     /// The zone of the times that give none, such as UTC, Europe/Berlin or +01:00
     #[arg(long, value_name = "ZONE", allow_hyphen_values = true)]
-    #[arg(value_parser = |zone: &str| DateTimeParser::new().parse_time_zone(zone))]
+    #[arg(value_parser = parse_zone)]
     time_zone: Option<TimeZone>,
     /// How times are written, as for strptime, such as '%d/%m/%Y %H:%M:%S'
     #[arg(long, value_name = "FORMAT", conflicts_with = "time_unit")]
     time_format: Option<String>,
 }
 
+/// Reads an offset or a name from the time zone database. It takes no POSIX rule, by which UTC+1 is an hour behind UTC.
+fn parse_zone(zone: &str) -> Result<TimeZone, &'static str> {
+    let parsed = if zone.starts_with(['+', '-']) {
+        DateTimeParser::new().parse_time_zone(zone)
+    } else {
+        TimeZone::get(zone)
+    };
+    parsed.map_err(
+        |_| "give a name such as UTC or Europe/Berlin, or an offset such as +01:00 for an hour ahead of UTC",
+    )
+}
+
 impl Times {
     /// Reads a time, and returns microseconds since 1970.
     pub fn micros(&self, text: &str) -> Result<u64, String> {
-        if let Some(format) = &self.time_format {
-            let parsed =
-                strtime::parse(format, text).and_then(|time| Ok((time.to_datetime()?, time.offset())));
-            let (local, offset) =
-                parsed.map_err(|error| format!("`{text}` does not fit --time-format: {error}"))?;
-            return self.place(text, local, offset);
-        }
-        self.unit.micros(text).or_else(|problem| match Pieces::parse(text) {
-            Ok(time) if time.offset().is_none() && time.time_zone_annotation().is_none() => {
-                self.place(text, time.date().to_datetime(time.time().unwrap_or(Time::midnight())), None)
+        let (local, zone) = match (&self.time_format, self.unit.imported_micros(text)) {
+            (Some(_), _) => self
+                .local_time(text)
+                .map_err(|error| format!("`{text}` does not fit --time-format: {error}"))?,
+            (None, Ok(micros)) => return Ok(micros),
+            (None, Err(problem)) if text.parse::<f64>().is_ok() && Pieces::parse(text).is_err() => {
+                return Err(problem);
             }
-            Err(_) if text.parse::<f64>().is_err() => Err(format!("{problem}, or give its --time-format")),
-            _ => Err(problem),
+            (None, Err(problem)) => match Pieces::parse(text) {
+                Ok(time) if time.offset().is_some() || time.time_zone_annotation().is_some() => {
+                    return Err(problem);
+                }
+                _ => self.local_time(text).map_err(|_| format!("{problem}, or give its --time-format"))?,
+            },
+        };
+        if local.second() == 59 && self.is_leap_second(text) {
+            return Err(KeyError::LeapSecond(text.into()).to_string());
+        }
+        self.place(text, local, zone)
+    }
+
+    /// Reads what clocks showed, and the zone if `--time-format` finds one.
+    fn local_time(&self, text: &str) -> Result<(DateTime, Option<TimeZone>), jiff::Error> {
+        let Some(format) = &self.time_format else {
+            let time = Pieces::parse(text)?;
+            return Ok((time.date().to_datetime(time.time().unwrap_or(Time::midnight())), None));
+        };
+        let time = strtime::parse(format, text)?;
+        let named = time.iana_time_zone().map(TimeZone::get).transpose()?;
+        Ok((time.to_datetime()?, time.offset().map(TimeZone::fixed).or(named)))
+    }
+
+    /// The parsers read second 60 as 59 and do not say so. This changes each 60 in turn, to see whether it is the second.
+    fn is_leap_second(&self, text: &str) -> bool {
+        text.match_indices("60").any(|(at, _)| {
+            let earlier = format!("{}58{}", &text[..at], &text[at + 2..]);
+            self.local_time(&earlier).is_ok_and(|(local, _)| local.second() == 58)
         })
     }
 
     /// Finds the moment at which clocks showed `local`.
-    fn place(&self, text: &str, local: DateTime, offset: Option<Offset>) -> Result<u64, String> {
-        let zone = offset.map(TimeZone::fixed).or_else(|| self.time_zone.clone()).ok_or_else(|| {
+    fn place(&self, text: &str, local: DateTime, zone: Option<TimeZone>) -> Result<u64, String> {
+        let zone = zone.or_else(|| self.time_zone.clone()).ok_or_else(|| {
             format!("`{text}` has no time zone. Name it, as in --time-zone UTC or --time-zone Europe/Berlin")
         })?;
         let moment = zone.to_ambiguous_timestamp(local);
