@@ -30,6 +30,8 @@ const (
 	firstPause     = 10 * time.Millisecond
 	longestPause   = time.Second
 	stampLife      = time.Minute
+	// A write lapses this much before the client gives it up, in case the clocks differ.
+	clockMargin = 250 * time.Millisecond
 )
 
 // No other machine would give a different answer than one of these.
@@ -42,7 +44,7 @@ type client struct {
 	current   int
 	session   uint64
 	writes    uint64
-	stamp     uint64
+	stamp     *pb.GetStampResponse
 	stampedAt time.Time
 }
 
@@ -107,25 +109,39 @@ func (c *client) retry(call func(context.Context, pb.StoreClient) error) error {
 	}
 }
 
-// put stores a record. Every attempt carries the same id, so the write takes effect at most once.
-func (c *client) put(key, value []byte) error {
-	if time.Since(c.stampedAt) > stampLife {
-		err := c.retry(func(ctx context.Context, store pb.StoreClient) error {
-			reply, err := store.GetStamp(ctx, &pb.GetStampRequest{Key: key})
-			c.stamp = reply.GetStamp()
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("nothing was stored: %w", err)
-		}
-		c.stampedAt = time.Now()
+// fetchStamp reads the cluster's clock, unless the client has a recent stamp.
+func (c *client) fetchStamp(ctx context.Context, store pb.StoreClient, key []byte) error {
+	if time.Since(c.stampedAt) <= stampLife {
+		return nil
 	}
-	c.writes++
-	id := &pb.WriteId{Session: c.session, Number: c.writes, Stamp: c.stamp, SettledBelow: c.writes}
+	stamp, err := store.GetStamp(ctx, &pb.GetStampRequest{Key: key})
+	if err == nil {
+		c.stamp, c.stampedAt = stamp, time.Now()
+	}
+	return err
+}
+
+// put stores a record. Every attempt carries the same id, so the write takes effect at most once. Each also carries a
+// deadline, so once callTimeout has passed, the write cannot replace a later one.
+func (c *client) put(key, value []byte) error {
+	lapsesAt := time.Now().Add(callTimeout - clockMargin)
+	var id *pb.WriteId
 	allRefused := true
 	err := c.retry(func(ctx context.Context, store pb.StoreClient) error {
+		if err := c.fetchStamp(ctx, store, key); err != nil {
+			return err
+		}
+		if id == nil {
+			c.writes++
+			id = &pb.WriteId{Session: c.session, Number: c.writes, Stamp: c.stamp.Stamp, SettledBelow: c.writes}
+		}
+		notAfter := max(0, int64(c.stamp.Stamp)+lapsesAt.Sub(c.stampedAt).Milliseconds())
+		deadline := &pb.Deadline{NotAfter: uint64(notAfter), Run: c.stamp.Run}
 		var trailer metadata.MD
-		_, err := store.Put(ctx, &pb.PutRequest{Key: key, Value: value, Id: id}, grpc.Trailer(&trailer))
+		_, err := store.Put(ctx, &pb.PutRequest{Key: key, Value: value, Id: id, Deadline: deadline}, grpc.Trailer(&trailer))
+		if status.Code(err) == codes.DeadlineExceeded {
+			c.stampedAt = time.Time{}
+		}
 		allRefused = allRefused && slices.Contains(trailer.Get("rightlink-outcome"), "refused")
 		return err
 	})

@@ -6,6 +6,7 @@ mod commands;
 mod confirm;
 mod crew;
 mod divide;
+mod ending;
 mod erase;
 mod failure;
 mod files;
@@ -26,6 +27,8 @@ mod wait;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+
+use crate::commands::Command;
 
 const EPILOGUE: &str = "\
 Getting started:
@@ -49,13 +52,15 @@ Exit codes:
 #[command(name = "rightlink", version, after_help = EPILOGUE, max_term_width = 110)]
 struct Cli {
     #[command(subcommand)]
-    command: commands::Command,
+    command: Command,
     #[command(flatten)]
     target: target::Target,
 }
 
 fn main() -> ExitCode {
-    match run() {
+    let result = run();
+    ending::prepare();
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => {
             output::note(failure.message);
@@ -69,6 +74,9 @@ fn run() -> failure::Result {
     let Cli { command, mut target } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     target.take_ids_of_machines(&program(), &matches);
     files::make_room();
+    if !matches!(command, Command::Node(_) | Command::Proxy(_) | Command::Demo(_)) {
+        ending::catch_signals();
+    }
     command.run(&target)
 }
 

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::binding::OtherCluster;
 use crate::client::MAX_TIMEOUT;
 use crate::connection::Connection;
+use crate::under_way::{Change, HALTED};
 use crate::{Binding, ClusterAddress, Error};
 
 /// The pause before a command that has changed nothing is sent again.
@@ -195,14 +196,19 @@ impl AdminConnection {
         drawn_by: Instant,
         deadline: Instant,
     ) -> Result<Response, Error> {
-        let Response { outcome, stamp, ticket, .. } =
-            self.exchange(&AdminRequest::Status, Validity::default(), drawn_by).await?;
-        if let Outcome::Failed(failure) = outcome {
-            return Err(Error::from_failure(false, &failure));
+        let status = self.exchange(&AdminRequest::Status, Validity::default(), drawn_by).await?;
+        if let Outcome::Failed(failure) = &status.outcome {
+            return Err(Error::from_failure(false, failure));
         }
-        let not_after = stamp.map(|stamp| not_after(stamp, Duration::ZERO, deadline - Instant::now()));
+        let not_after = status.reading().map(|now| not_after(now, deadline - Instant::now()));
         let attribution = Some(Box::new(Attribution { author: None, command: Some(id.0) }));
-        self.exchange(request, Validity { not_after, ticket, attribution }, deadline).await
+        let validity = Validity { ticket: status.ticket, attribution, ..Validity::until(not_after) };
+        let mut change = Change::begin(Some(deadline.into_std())).ok_or_else(|| Error::unanswered(HALTED))?;
+        let response = self.exchange(request, validity, deadline).await?;
+        if !matches!(&response.outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Unknown) {
+            change.lapses_at.take();
+        }
+        Ok(response)
     }
 
     async fn exchange(

@@ -9,11 +9,12 @@ use rightlink_access::Credentials;
 use rightlink_core::admin::{AdminReply, AdminRequest};
 use rightlink_core::client::{Lane, Router};
 use rightlink_tree::{Fact, Fences};
-use rightlink_wire::{Op, Outcome, Page, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
+use rightlink_wire::{Op, Outcome, Page, Reading, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::driver::{Answer, Call, Caller, Driver};
+use crate::under_way::{Change, HALTED};
 use crate::{AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, ScanKey, ScanRange};
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
@@ -64,6 +65,7 @@ pub struct Client {
     patience: Duration,
     /// See [`Client::outwaiting_writes`].
     outwaits_writes: bool,
+    not_after: Option<Reading>,
     tls: Option<Credentials>,
     binding: Binding,
     principal: Option<Arc<dyn Principal>>,
@@ -96,6 +98,7 @@ impl Client {
             timeout: timeout.min(MAX_TIMEOUT),
             patience: Duration::ZERO,
             outwaits_writes: false,
+            not_after: None,
             tls,
             binding,
             principal: None,
@@ -131,6 +134,12 @@ impl Client {
     /// if it stops trying sooner. A write that is begun after that is never overtaken by the one in doubt.
     pub fn outwaiting_writes(&self, outwaits_writes: bool) -> Client {
         Client { outwaits_writes, ..self.clone() }
+    }
+
+    /// Returns a clone for passing on the writes of an author who has named their deadline, from a [`Client::reading`].
+    #[doc(hidden)]
+    pub fn with_deadline(&self, not_after: Reading) -> Client {
+        Client { not_after: Some(not_after), ..self.clone() }
     }
 
     /// A clone whose calls wait their turn only among themselves.
@@ -288,9 +297,15 @@ impl Client {
 
     /// A recent stamp for a write's id. Only the group of `key` need be up.
     pub async fn stamp(&self, key: impl Into<Bytes>) -> Result<Stamp, Error> {
-        let Answer { stamp, .. } = self.call(Op::Locate { key: key.into() }).await?;
+        Ok(self.reading(key).await?.stamp)
+    }
+
+    /// Does the same, and tells whose clock gave the stamp.
+    #[doc(hidden)]
+    pub async fn reading(&self, key: impl Into<Bytes>) -> Result<Reading, Error> {
+        let Answer { reading, .. } = self.call(Op::Locate { key: key.into() }).await?;
         let kind = Some(rightlink_wire::FailureKind::Busy);
-        stamp.ok_or_else(|| Error::Refused { reason: "the machine is starting".into(), kind })
+        reading.ok_or_else(|| Error::Refused { reason: "the machine is starting".into(), kind })
     }
 
     fn call(&self, op: Op) -> impl Future<Output = Result<Answer, Error>> {
@@ -307,14 +322,16 @@ impl Client {
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
         let wants_failure = matches!(op, Op::Changes(_));
-        let caller =
-            Caller { reply, lane: self.lane, principal: self.principal.clone(), seen, wants_failure };
+        let change = (writes && self.outwaits_writes).then(|| Change::begin(None));
+        let is_halted = matches!(change, Some(None));
+        let (principal, not_after, change) = (self.principal.clone(), self.not_after, change.flatten());
+        let caller = Caller { reply, lane: self.lane, principal, seen, wants_failure, not_after, change };
         let grace = self.patience.saturating_sub(self.timeout);
-        let is_sent = self.calls.send(Call { op, deadline, grace, caller }).is_ok();
+        let is_sent = !is_halted && self.calls.send(Call { op, deadline, grace, caller }).is_ok();
         let Client { outwaits_writes, timeout, .. } = *self;
         async move {
             if !is_sent {
-                return Err(Error::unanswered(STOPPED));
+                return Err(Error::unanswered(if is_halted { HALTED } else { STOPPED }));
             }
             let answer = answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)));
             if outwaits_writes && matches!(answer, Err(Error::Unknown { .. })) {

@@ -50,6 +50,8 @@ mod scan_key;
 mod selection;
 #[cfg(test)]
 mod tests;
+#[doc(hidden)]
+pub mod under_way;
 
 pub use admin::{AdminConnection, CommandId, admin};
 pub use binding::{Binding, Host};

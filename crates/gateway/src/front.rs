@@ -30,7 +30,7 @@ pub struct Front {
 impl Front {
     /// Takes the request from its place. If it were passed by value, each future below would have room for two copies.
     pub async fn answer(&self, party: &Party, request: &mut Request) -> Response {
-        let is_call = grpc::is_call(request);
+        let (is_call, is_repeat) = (grpc::is_call(request), grpc::is_repeated_write(request));
         let checked = browsers::check(request, &self.hosts).map_err(Refusal::CrossSite);
         let mut response = match checked.and_then(|()| cluster::refuse_another(request, &self.cluster)) {
             Ok(()) => cluster::name_in(self.route(party, request).await, &self.cluster),
@@ -39,7 +39,7 @@ impl Front {
         if !is_call {
             browsers::guard(&mut response);
         }
-        response
+        if is_repeat { grpc::withdraw_refusal(response) } else { response }
     }
 
     async fn route(&self, party: &Party, request: &mut Request) -> Response {

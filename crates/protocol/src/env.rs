@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rightlink_tree::{Fences, GroupId};
-use rightlink_wire::{Address, FailureKind, Outcome, Response, Route};
+use rightlink_wire::{Address, FailureKind, Outcome, Response, Route, Run};
 
 use crate::admin::{Chore, Counters};
 use crate::base::clock::Clock;
@@ -220,6 +220,7 @@ impl Env {
         let stamp = self.clock.issue(self.now).filter(|_| !withholds);
         Response {
             stamp,
+            run: stamp.map_or(Run::UNNAMED, |_| Run(self.start.0)),
             offload_percent: self.load.offload.percent(),
             on_probation: self.health.probation(self.now).is_some(),
             ..Response::plain(id, outcome)
@@ -238,6 +239,13 @@ impl Env {
     #[inline]
     pub fn has_receipts(&self) -> bool {
         self.format() >= Format::V8
+    }
+
+    /// Whether this machine's clock has been brought up to that of `run`, and so can judge its deadlines. A clock that has
+    /// only been read back from the disk may be far behind.
+    #[inline]
+    pub fn has_heard_clock_of(&self, run: Run) -> bool {
+        run == Run(self.start.0) || run == Run::UNNAMED || self.peers.knows_start(Start(run.0))
     }
 
     /// Whether the query asks for a change that its sender has stopped waiting for. It must then not be begun, since a

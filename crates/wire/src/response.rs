@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Revision, Rows};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ChangePage, Receipt, Stamp, SummaryPage, Whereabouts};
+use crate::{Address, ChangePage, Reading, Receipt, Run, Stamp, SummaryPage, Whereabouts};
 
 /// Begins the message of the [`FailureKind::Invalid`] that refuses a put whose key is older than its depot's retention. A
 /// kind of its own would not do, since older clients and proxies take any new kind for an unknown outcome.
@@ -15,6 +15,8 @@ pub struct Response {
     pub id: u64,
     /// The cluster's clock, for the ids of later writes. A failure has none, nor has a machine just started.
     pub stamp: Option<Stamp>,
+    /// Whose clock gave the stamp.
+    pub run: Run,
     /// How many times the machine had to ask another on the client's behalf.
     pub forwards: u32,
     /// How many times its search ran out of leads and began again from the root.
@@ -37,6 +39,10 @@ pub struct Response {
 }
 
 impl Response {
+    pub fn reading(&self) -> Option<Reading> {
+        self.stamp.map(|stamp| Reading { stamp, run: self.run })
+    }
+
     /// A response that took no search and teaches nothing.
     #[inline]
     pub fn plain(id: u64, outcome: Outcome) -> Response {
@@ -52,6 +58,7 @@ impl Response {
             queue_millis: 0,
             receipt: None,
             ticket: None,
+            run: Run::UNNAMED,
             outcome,
         }
     }

@@ -2,14 +2,33 @@
 
 use crate::{Attribution, Author, Failure, FailureKind, Stamp};
 
-const LAPSED: &str = "the request's time ran out on its way";
+/// The message of [`Failure::lapsed`].
+pub const LAPSED: &str = "the request's time ran out on its way";
 const OVERTAKEN: &str = "the request was overtaken by another operator's, or by an election";
+
+/// Names the process whose copy of the cluster's clock gave a stamp. A restart stops that copy and sets it back, so a
+/// deadline means something only to the machines that have been in touch with that process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Run(pub u64);
+
+impl Run {
+    pub const UNNAMED: Run = Run(0);
+}
+
+/// A moment by the cluster's clock, as one process keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reading {
+    pub stamp: Stamp,
+    pub run: Run,
+}
 
 /// The terms on which a change may begin: its limits, and who answers for it. By default there are none.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Validity {
     /// The last reading of the cluster's clock at which the sender is sure to be waiting.
     pub not_after: Option<Stamp>,
+    /// The run of the stamp from which `not_after` was reckoned.
+    pub run: Run,
     /// For an operator's request, a [ticket](crate::Response::ticket) from the machine that it is sent to.
     pub ticket: Option<u64>,
     /// Only range deletes and operators' requests have one.
@@ -17,6 +36,16 @@ pub struct Validity {
 }
 
 impl Validity {
+    /// Returns the terms of a change that must not begin after `deadline`, if there is one.
+    pub fn until(deadline: Option<Reading>) -> Validity {
+        let (not_after, run) = deadline.map(|Reading { stamp, run }| (stamp, run)).unzip();
+        Validity { not_after, run: run.unwrap_or_default(), ..Validity::default() }
+    }
+
+    pub fn deadline(&self) -> Option<Reading> {
+        self.not_after.map(|stamp| Reading { stamp, run: self.run })
+    }
+
     pub fn author(&self) -> Option<&Author> {
         self.attribution.as_ref()?.author.as_ref()
     }

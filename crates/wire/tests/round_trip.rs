@@ -100,6 +100,7 @@ fn request() -> impl Strategy<Value = Request> {
                 })
             }),
             not_after: id.checked_mul(2).map(Stamp),
+            run: rightlink_wire::Run(id / 2),
             ticket: id.checked_mul(3),
         },
         id,
@@ -197,6 +198,7 @@ fn response() -> impl Strategy<Value = Response> {
             offload_percent: (id % 101) as u8,
             queue_is_full: id % 3 == 0,
             queue_millis: id as u16,
+            run: rightlink_wire::Run(id / 2),
             ticket: id.checked_mul(2),
             on_probation: id % 2 == 1,
             receipt: (id % 5 > 0).then(|| receipt(id)),

@@ -6,6 +6,7 @@ than to send it, so the usual path makes few passes over a batch.
 
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from itertools import islice
 from operator import attrgetter
 from typing import NamedTuple
@@ -100,6 +101,7 @@ async def perform(machines: Machines, batch: Batch, deadline: float) -> Outcomes
         return troubled.setdefault(place, Setbacks(writes=not batch.operations[place].HasField("get")))
 
     trouble, owner = Trouble(), b""
+    kind = batch.operations[0].WhichOneof("request") if pending else "get"
 
     async def attempt(machine: Machine, patience: float, is_retry: bool) -> bool:
         nonlocal pending, owner
@@ -107,7 +109,16 @@ async def perform(machines: Machines, batch: Batch, deadline: float) -> Outcomes
         if is_retry and machine.owner_of_ids != owner and any(troubled[place].in_doubt for place in pending):
             return True
         owner = machine.owner_of_ids
-        results = await ask_with_receipts(machine, part_of(batch, pending), machines.receipts, patience)
+        part = part_of(batch, pending)
+        if kind != "get":
+            # After a restart or a leap of the cluster's clock, only a new stamp gives a deadline that is accepted.
+            if is_retry and (lapsed := [place for place in pending if troubled[place].has_lapsed]):
+                with suppress(CallFailed):
+                    await machines.ask_for_stamp(attrgetter(f"{kind}.key")(batch.operations[lapsed[0]]), machine, patience)
+                if (patience := min(patience, deadline - time.monotonic())) <= 0:
+                    return True
+            part.deadline.CopyFrom(machines.clock.deadline(deadline))
+        results = await ask_with_receipts(machine, part, machines.receipts, patience)
         if is_retry and not any(result.HasField("failure") for result in results):
             machines.budget.refund()
         asked, pending = pending, []

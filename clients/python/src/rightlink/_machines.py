@@ -17,6 +17,7 @@ from . import store_pb2 as pb
 from ._binding import HEADER, Binding
 from ._budget import RetryBudget
 from ._certificate import owner_of_ids
+from ._clock import Clock
 from ._io import Io, Queue, Stream
 from ._receipts import Receipts
 from ._setbacks import CallFailed, Setbacks
@@ -121,6 +122,7 @@ class Machines:
         self._current = 0
         self.budget = RetryBudget(io)
         self.receipts = Receipts()
+        self.clock = Clock()
         self._is_closed = False
 
     async def retry(self, attempt: Attempt, deadline: float, trouble: Trouble) -> None:
@@ -177,6 +179,11 @@ class Machines:
         if not answers:
             raise setbacks.error(trouble.text)
         return answers.pop()
+
+    async def ask_for_stamp(self, key: bytes, machine: Machine, patience: float) -> int:
+        reading: pb.GetStampResponse = await machine.call(machine.stamp, pb.GetStampRequest(key=key), patience)
+        self.clock.hear(reading)
+        return reading.stamp
 
     async def read_on(
         self, stream: Stream[T] | None, begin: Callable[[Machine], Stream[T]], timeout: float

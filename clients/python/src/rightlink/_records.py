@@ -15,7 +15,6 @@ from ._batch import Batch, Outcomes, lookups_of, required
 from ._errors import ConditionFailed, Error, Incomplete, Invalid, Refused
 from ._handle import Handle
 from ._key import Key
-from ._machines import Machine
 from ._setbacks import Outdated
 
 AnyKey = TypeVar("AnyKey", bound=bytes)
@@ -161,7 +160,7 @@ async def _fetch_stamp(client: Handle, keys: list[bytes], deadline: float) -> in
     place: int | None = 0
     while place is not None:
         try:
-            return await client._machines.read(partial(_ask_for_stamp, keys[place]), deadline)
+            return await client._machines.read(partial(client._machines.ask_for_stamp, keys[place]), deadline)
         except Refused as refusal:
             refusals[place] = refusal
         if place == 0 and len(keys) > 1:
@@ -170,8 +169,3 @@ async def _fetch_stamp(client: Handle, keys: list[bytes], deadline: float) -> in
             refusals |= {place + 1: error for place, error in errors.items()}
         place = next((place for place in range(len(keys)) if place not in refusals), None)
     raise NoStamp(refusals)
-
-
-async def _ask_for_stamp(key: bytes, machine: Machine, patience: float) -> int:
-    response: pb.GetStampResponse = await machine.call(machine.stamp, pb.GetStampRequest(key=key), patience)
-    return response.stamp

@@ -25,18 +25,20 @@ class GetResponse(_message.Message):
     def __init__(self, value: _Optional[bytes] = ..., revision: _Optional[int] = ..., receipt: _Optional[bytes] = ...) -> None: ...
 
 class PutRequest(_message.Message):
-    __slots__ = ("key", "value", "id", "wants_revision", "receipts")
+    __slots__ = ("key", "value", "id", "wants_revision", "deadline", "receipts")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     WANTS_REVISION_FIELD_NUMBER: _ClassVar[int]
+    DEADLINE_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     id: WriteId
     wants_revision: bool
+    deadline: Deadline
     receipts: bytes
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., wants_revision: bool = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., wants_revision: bool = ..., deadline: _Optional[_Union[Deadline, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class PutResponse(_message.Message):
     __slots__ = ("revision", "receipt")
@@ -47,14 +49,16 @@ class PutResponse(_message.Message):
     def __init__(self, revision: _Optional[int] = ..., receipt: _Optional[bytes] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("key", "id", "receipts")
+    __slots__ = ("key", "id", "deadline", "receipts")
     KEY_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    DEADLINE_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     id: WriteId
+    deadline: Deadline
     receipts: bytes
-    def __init__(self, key: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., deadline: _Optional[_Union[Deadline, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class DeleteResponse(_message.Message):
     __slots__ = ("receipt",)
@@ -71,30 +75,34 @@ class Condition(_message.Message):
     def __init__(self, absent: bool = ..., revision: _Optional[int] = ...) -> None: ...
 
 class PutIfRequest(_message.Message):
-    __slots__ = ("key", "value", "id", "condition", "receipts")
+    __slots__ = ("key", "value", "id", "condition", "deadline", "receipts")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
+    DEADLINE_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     id: WriteId
     condition: Condition
+    deadline: Deadline
     receipts: bytes
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., condition: _Optional[_Union[Condition, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., condition: _Optional[_Union[Condition, _Mapping]] = ..., deadline: _Optional[_Union[Deadline, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class DeleteIfRequest(_message.Message):
-    __slots__ = ("key", "id", "condition", "receipts")
+    __slots__ = ("key", "id", "condition", "deadline", "receipts")
     KEY_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
+    DEADLINE_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     id: WriteId
     condition: Condition
+    deadline: Deadline
     receipts: bytes
-    def __init__(self, key: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., condition: _Optional[_Union[Condition, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., id: _Optional[_Union[WriteId, _Mapping]] = ..., condition: _Optional[_Union[Condition, _Mapping]] = ..., deadline: _Optional[_Union[Deadline, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class PutIfResponse(_message.Message):
     __slots__ = ("written", "revision", "receipt")
@@ -126,6 +134,14 @@ class WriteId(_message.Message):
     settled_below: int
     def __init__(self, session: _Optional[int] = ..., number: _Optional[int] = ..., stamp: _Optional[int] = ..., settled_below: _Optional[int] = ...) -> None: ...
 
+class Deadline(_message.Message):
+    __slots__ = ("not_after", "run")
+    NOT_AFTER_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    not_after: int
+    run: int
+    def __init__(self, not_after: _Optional[int] = ..., run: _Optional[int] = ...) -> None: ...
+
 class GetStampRequest(_message.Message):
     __slots__ = ("key",)
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -133,10 +149,12 @@ class GetStampRequest(_message.Message):
     def __init__(self, key: _Optional[bytes] = ...) -> None: ...
 
 class GetStampResponse(_message.Message):
-    __slots__ = ("stamp",)
+    __slots__ = ("stamp", "run")
     STAMP_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
     stamp: int
-    def __init__(self, stamp: _Optional[int] = ...) -> None: ...
+    run: int
+    def __init__(self, stamp: _Optional[int] = ..., run: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
     __slots__ = ("start", "end", "reverse", "limit", "max_bytes", "receipts")
@@ -319,12 +337,14 @@ class Gap(_message.Message):
     def __init__(self, reason: _Optional[str] = ..., complete_until: _Optional[int] = ...) -> None: ...
 
 class BatchRequest(_message.Message):
-    __slots__ = ("operations", "receipts")
+    __slots__ = ("operations", "deadline", "receipts")
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
+    DEADLINE_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
+    deadline: Deadline
     receipts: bytes
-    def __init__(self, operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., deadline: _Optional[_Union[Deadline, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ("get", "put", "delete", "put_if", "delete_if")

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::codec;
 use rightlink_wire::{Op, Outcome, Request, Response};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::late_writes::start_relay_of_requests;
 use crate::support::*;
@@ -58,6 +59,43 @@ async fn a_command_that_timed_out_removes_no_record_that_was_stored_since() {
         assert_eq!(cluster.run(&format!("get {KEY}")).code, Some(0), "{words}");
         assert!(cluster.status()["retention_ms"].is_null());
         assert!(matches!(&outcome, Outcome::Failed(failure) if failure.is_lapsed()), "{words}: {outcome:?}");
+    }
+}
+
+/// The restart sets the cluster's clock back, to before the deadline.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deadline_from_before_a_restart_of_all_nodes_has_lapsed() {
+    let cluster = Cluster::up(1, "");
+    let (machine, proxy) = (cluster.local.address(0), cluster.proxy(0, None).await);
+    for address in [&machine[..], proxy.address()] {
+        let mut late = timed_out(&cluster, address, "put k given-up").await;
+        // This stands for a long outage, during which the clock does not run.
+        late.validity.not_after.as_mut().unwrap().0 += 300_000;
+        cluster.local.kill(&[0]).and_then(|()| cluster.local.start(&[0])).unwrap();
+        let later = format!("put k confirmed --cluster {address}");
+        until("the later put is confirmed", || cluster.run(&later).code == Some(0)).await;
+        let outcome = RawConnection::open(address).deliver(&late).outcome;
+        assert_eq!(cluster.run("get k").succeeds().trim(), "confirmed");
+        assert!(matches!(&outcome, Outcome::Failed(failure) if failure.is_lapsed()), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_command_that_is_interrupted_waits_out_its_change() {
+    let cluster = Cluster::up(1, "");
+    let machine = cluster.local.address(0);
+    for (words, signal) in
+        [("put k given-up", Signal::INT), ("set retention 1h --depots 17 --yes", Signal::TERM)]
+    {
+        let (relay, delayed) = start_delaying(&machine);
+        let words = format!("{words} --timeout 5s --cluster {relay}");
+        let mut command = cluster.command(&words).stderr(Stdio::null()).spawn().unwrap();
+        let late = delayed.recv_timeout(PATIENCE);
+        kill_process(Pid::from_child(&command), signal).unwrap();
+        let code = command.wait().unwrap().code();
+        let outcome = RawConnection::open(&machine).deliver(&late.unwrap()).outcome;
+        assert!(matches!(&outcome, Outcome::Failed(failure) if failure.is_lapsed()), "{words}: {outcome:?}");
+        assert_eq!(code, Some(4));
     }
 }
 

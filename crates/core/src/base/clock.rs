@@ -26,6 +26,11 @@ impl Clock {
         Stamp(self.reading.0.saturating_add((now - self.read_at).as_millis() as u64))
     }
 
+    /// Returns a reading from after everything that the machine has read. Deadlines are judged by this.
+    pub fn read_latest(&self, now: Time) -> Stamp {
+        self.read(now.max(self.arrived_at))
+    }
+
     /// The stamp to give a client.
     pub fn issue(&self, now: Time) -> Option<Stamp> {
         self.is_set.then(|| self.read(now))

@@ -20,7 +20,7 @@ impl Deadline {
 
     #[inline]
     pub fn has_lapsed(self, now: Time, clock: &Clock) -> bool {
-        self.not_after.is_some_and(|last| last < clock.read(now))
+        self.not_after.is_some_and(|last| last < clock.read_latest(now))
     }
 
     /// Returns the time that is left by the earlier of the two limits, if there is any limit.

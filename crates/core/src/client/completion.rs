@@ -3,6 +3,8 @@
 use rightlink_tree::GroupId;
 use rightlink_wire::{Failure, Outcome, Receipt, Route};
 
+use crate::Time;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Completion {
     /// Never `Ok(Outcome::Failed(_))`.
@@ -17,6 +19,8 @@ pub struct Completion {
     pub group: Option<GroupId>,
     /// The receipt that came with the successful answer, for a proxy or a gateway to pass on.
     pub receipt: Option<Receipt>,
+    /// No attempt that the router has dated can begin after this.
+    pub deadline: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -328,7 +328,7 @@ impl<T> Operation<T> {
         }
     }
 
-    /// Notes that an attempt came too late by the cluster's clock. If the router dates the attempts itself, the next gets
+    /// Notes that an attempt came too late by the cluster's clock. If the router can date the next anew, that gets
     /// all the time that the operation may take, since the link may be slow. If not, no other can do better.
     pub fn handle_lapse(&mut self, can_redate: bool) {
         if can_redate {

@@ -8,18 +8,27 @@ use futures_util::{FutureExt, TryFutureExt};
 use tonic::Code;
 
 use super::caller::Caller;
+use super::operation::Asked;
+use super::proto::operation::Request;
 use super::proto::{BatchRequest, BatchResponse, Failure, OperationResult};
 use super::{operation, receipts};
 
 /// gRPC libraries drop a response beyond 4 MiB, and with it the outcomes of the batch's writes.
 const MAX_FOUND_BYTES: usize = 3 << 20;
+/// A thousand failures fit into what is left.
+const MAX_MESSAGE_BYTES: usize = 900;
 
-pub async fn perform(caller: &Caller, request: BatchRequest) -> Result<BatchResponse, Failure> {
+pub async fn perform(
+    caller: &Caller,
+    request: BatchRequest,
+    is_repeat: bool,
+) -> Result<BatchResponse, Failure> {
     let shared = receipts::decode(&request.receipts)?;
     let found_bytes = AtomicUsize::new(0);
     let begin = |operation| {
-        let (op, own) = operation::any(operation)?;
-        caller.begin((op, if own.is_empty() { shared.clone() } else { own }))
+        let Asked { op, seen, deadline } = operation::any(operation)?;
+        let seen = if seen.is_empty() { shared.clone() } else { seen };
+        caller.begin(Asked { op, seen, deadline: deadline.or(request.deadline) })
     };
     let end = |result: Result<OperationResult, Failure>| {
         let result = result?;
@@ -27,14 +36,24 @@ pub async fn perform(caller: &Caller, request: BatchRequest) -> Result<BatchResp
         Ok(OperationResult { value, ..result })
     };
     // All at once, so that those for a dead range hold up no others.
-    let calls =
-        request.operations.into_iter().map(|operation| ready(begin(operation)).try_flatten().map(end));
-    let results = join_all(calls).await;
-    let results = results.into_iter().map(|result| match result {
-        Ok(result) => result,
-        Err(failure) => OperationResult { failure: Some(failure), ..Default::default() },
+    let calls = request.operations.into_iter().map(|operation| {
+        let may_have_written = is_repeat && !matches!(operation.request, Some(Request::Get(_)));
+        ready(begin(operation)).try_flatten().map(end).unwrap_or_else(move |failure: Failure| {
+            let mut failure = if may_have_written { failure.after_earlier_attempts() } else { failure };
+            shorten(&mut failure.message);
+            OperationResult { failure: Some(failure), ..Default::default() }
+        })
     });
-    Ok(BatchResponse { results: results.collect() })
+    Ok(BatchResponse { results: join_all(calls).await })
+}
+
+/// Cuts the middle out of a long message. It is the keys that make one long, and its reason follows them.
+fn shorten(message: &mut String) {
+    if message.len() > MAX_MESSAGE_BYTES {
+        let [from, to] = [MAX_MESSAGE_BYTES / 4, message.len() - MAX_MESSAGE_BYTES * 2 / 3]
+            .map(|at| message.floor_char_boundary(at));
+        *message = format!("{}...{}", &message[..from], &message[to..]);
+    }
 }
 
 fn fit(value: Bytes, found_bytes: &AtomicUsize, caller: &Caller) -> Result<Bytes, Failure> {

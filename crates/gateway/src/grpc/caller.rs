@@ -6,10 +6,11 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use rightlink_access::{Identity, UNINFORMED};
 use rightlink_client::{Client, Error, FailureKind};
-use rightlink_wire::{Op, Seen};
+use rightlink_wire::{Op, Reading, Run, Stamp};
 use tonic::Request;
 
-use super::proto::{Failure, OperationResult};
+use super::operation::Asked;
+use super::proto::{Deadline, Failure, OperationResult};
 use super::receipts;
 use crate::visitor::Visitor;
 
@@ -58,10 +59,17 @@ impl Caller {
     /// Begins a lookup, a put or a delete.
     pub fn begin(
         &self,
-        (mut op, seen): (Op, Seen),
+        Asked { mut op, seen, deadline }: Asked,
     ) -> Result<impl Future<Output = Result<OperationResult, Failure>> + use<>, Failure> {
-        let call = self.admit(&mut op)?.pass_on(op, seen);
-        Ok(call.err_into().map_ok(|answer| OperationResult {
+        let client = self.admit(&mut op)?;
+        let call = match deadline {
+            Some(Deadline { not_after, run }) => {
+                client.with_deadline(Reading { stamp: Stamp(not_after), run: Run(run) }).pass_on(op, seen)
+            }
+            None => client.pass_on(op, seen),
+        };
+        let failure = if deadline.is_some() { Failure::of_dated_write } else { Failure::from };
+        Ok(call.map_err(failure).map_ok(|answer| OperationResult {
             failure: None,
             value: answer.value,
             revision: answer.revision.unwrap_or_default().0,

@@ -30,6 +30,7 @@ use tonic_health::pb::health_server::HealthServer;
 use tonic_reflection::server::Builder;
 
 use crate::gateway::Store;
+pub(crate) use failure::{is_repeated_write, withdraw_refusal};
 use proto::store_server::StoreServer;
 
 pub mod proto {

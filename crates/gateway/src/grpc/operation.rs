@@ -9,39 +9,47 @@ use super::proto::{
 };
 use super::receipts;
 
-pub fn get(GetRequest { key, receipts }: GetRequest) -> Result<(Op, Seen), Failure> {
-    Ok((Op::Lookup { key }, receipts::decode(&receipts)?))
+pub struct Asked {
+    pub op: Op,
+    pub seen: Seen,
+    pub deadline: Option<proto::Deadline>,
+}
+
+pub fn get(GetRequest { key, receipts }: GetRequest) -> Result<Asked, Failure> {
+    Ok(Asked { op: Op::Lookup { key }, seen: receipts::decode(&receipts)?, deadline: None })
 }
 
 pub fn put(
-    PutRequest { key, value, id, wants_revision, receipts }: PutRequest,
-) -> Result<(Op, Seen), Failure> {
+    PutRequest { key, value, id, wants_revision, deadline, receipts }: PutRequest,
+) -> Result<Asked, Failure> {
     let write = match wants_revision {
         true => Write::Conditional(Conditional::new(key, Some(value), None)),
         false => Write::Put { key, value },
     };
     let op = Op::Write { id: id.map(write_id).transpose()?, write };
-    Ok((op, receipts::decode(&receipts)?))
+    Ok(Asked { op, seen: receipts::decode(&receipts)?, deadline })
 }
 
-pub fn delete(DeleteRequest { key, id, receipts }: DeleteRequest) -> Result<(Op, Seen), Failure> {
+pub fn delete(DeleteRequest { key, id, deadline, receipts }: DeleteRequest) -> Result<Asked, Failure> {
     let op = Op::Write { id: id.map(write_id).transpose()?, write: Write::Delete { key } };
-    Ok((op, receipts::decode(&receipts)?))
+    Ok(Asked { op, seen: receipts::decode(&receipts)?, deadline })
 }
 
 pub fn put_if(
-    PutIfRequest { key, value, id, condition, receipts }: PutIfRequest,
-) -> Result<(Op, Seen), Failure> {
+    PutIfRequest { key, value, id, condition, deadline, receipts }: PutIfRequest,
+) -> Result<Asked, Failure> {
     let write = Write::Conditional(Conditional::new(key, Some(value), Some(required(condition)?)));
-    Ok((Op::Write { id: id.map(write_id).transpose()?, write }, receipts::decode(&receipts)?))
+    let op = Op::Write { id: id.map(write_id).transpose()?, write };
+    Ok(Asked { op, seen: receipts::decode(&receipts)?, deadline })
 }
 
 pub fn delete_if(
-    DeleteIfRequest { key, id, condition, receipts }: DeleteIfRequest,
-) -> Result<(Op, Seen), Failure> {
+    DeleteIfRequest { key, id, condition, deadline, receipts }: DeleteIfRequest,
+) -> Result<Asked, Failure> {
     let condition = Some(required(condition)?);
     let write = Write::Conditional(Conditional { key, value: None, condition, wants_revision: false });
-    Ok((Op::Write { id: id.map(write_id).transpose()?, write }, receipts::decode(&receipts)?))
+    let op = Op::Write { id: id.map(write_id).transpose()?, write };
+    Ok(Asked { op, seen: receipts::decode(&receipts)?, deadline })
 }
 
 /// Reads a condition. One that was left out must not pass for none.
@@ -53,7 +61,7 @@ fn required(condition: Option<proto::Condition>) -> Result<Condition, Failure> {
     }
 }
 
-pub fn any(operation: Operation) -> Result<(Op, Seen), Failure> {
+pub fn any(operation: Operation) -> Result<Asked, Failure> {
     match operation.request {
         Some(Request::Get(request)) => get(request),
         Some(Request::Put(request)) => put(request),

@@ -1,9 +1,10 @@
 //! The methods of `Store`.
 
-use rightlink_wire::Op;
+use rightlink_wire::{Op, Reading};
 use tonic::{Request, Response, Status};
 
 use super::caller::Caller;
+use super::failure::EARLIER_ATTEMPTS;
 use super::proto::*;
 use super::{batch, changes, operation, parcels, scan, selection};
 
@@ -80,15 +81,16 @@ impl store_server::Store for Service {
     }
 
     async fn batch(&self, request: Request<BatchRequest>) -> Reply<BatchResponse> {
+        let is_repeat = request.metadata().contains_key(EARLIER_ATTEMPTS);
         let (caller, request) = Caller::of(request);
-        Ok(Response::new(batch::perform(&caller, request).await?))
+        Ok(Response::new(batch::perform(&caller, request, is_repeat).await?))
     }
 
     async fn get_stamp(&self, request: Request<GetStampRequest>) -> Reply<GetStampResponse> {
         let (caller, GetStampRequest { key }) = Caller::of(request);
         let client = caller.admit(&mut Op::Locate { key: key.clone() })?;
-        let stamp = client.stamp(key).await.map_err(Failure::from)?;
+        let Reading { stamp, run } = client.reading(key).await.map_err(Failure::from)?;
         // Zero is what a caller sends who forgot the stamp.
-        Ok(Response::new(GetStampResponse { stamp: stamp.0.max(1) }))
+        Ok(Response::new(GetStampResponse { stamp: stamp.0.max(1), run: run.0 }))
     }
 }

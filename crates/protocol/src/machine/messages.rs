@@ -266,10 +266,11 @@ impl Machine {
             *now,
             roster,
             limits.frame_bytes - Envelope::HEADER_BYTES,
-            |to, address, to_start, messages, fit| {
+            |to, address, to_start, mut messages, fit| {
                 if is_silent {
                     return;
                 }
+                messages.iter_mut().for_each(|message| self.searches.redate(message, *now, clock));
                 let envelope = Envelope {
                     from: *me,
                     from_start: *start,

@@ -446,7 +446,8 @@ impl Machine {
     /// Polls the parts and delivers what they have for each other, until they have nothing more or the rounds are used up.
     fn run_rounds(&mut self) {
         for _ in 0..MAX_ROUNDS {
-            for message in std::mem::take(&mut self.to_self) {
+            for mut message in std::mem::take(&mut self.to_self) {
+                self.searches.redate(&mut message, self.env.now, &self.env.clock);
                 self.handle_message(self.env.me, self.env.clock.read(self.env.now), message);
             }
             self.env.wake = self.beat.due_at(self.env.wants_tick);

@@ -17,7 +17,9 @@ impl Machine {
     /// Every request gets exactly one reply.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.set_time(now);
-        if request.op.needs_author() {
+        if !self.env.has_heard_clock_of(request.validity.run) {
+            self.env.reply(client, request.id, Outcome::Failed(Failure::lapsed()))
+        } else if request.op.needs_author() {
             self.beat.stir(now, self.env.is_crowded);
             self.record_and_serve(client, request)
         } else {

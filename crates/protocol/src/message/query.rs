@@ -237,7 +237,7 @@ impl Ask {
     /// Whether it may change something.
     pub fn is_change(&self) -> bool {
         self.is_write()
-            || !(matches!(self, Ask::Op(_) | Ask::Descend(..) | Ask::CheckReceipt(_))
+            || !(matches!(self, Ask::Op(_) | Ask::Presenting(_) | Ask::Descend(..) | Ask::CheckReceipt(_))
                 || self.listing().is_some())
     }
 

@@ -28,7 +28,7 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use rightlink_tree::MAX_KEY_BYTES;
 use rightlink_wire::{
-    Address, Attribution, Caller, Failure, FailureKind, Op, Outcome, Request, Response, Seen, Stamp,
+    Address, Attribution, Caller, Failure, FailureKind, Op, Outcome, Reading, Request, Response, Run, Seen,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -86,7 +86,7 @@ enum Origin {
         caller: Option<Caller>,
         /// The number of its party, or of the caller that a gateway has named.
         party: u16,
-        not_after: Option<Stamp>,
+        not_after: Option<Reading>,
         attribution: Option<Box<Attribution>>,
         bytes: usize,
         came: Time,
@@ -213,7 +213,7 @@ impl Proxy {
                 id,
                 caller,
                 party,
-                not_after: validity.not_after,
+                not_after: validity.deadline(),
                 attribution: validity.attribution,
                 bytes,
                 came: now,
@@ -330,8 +330,10 @@ impl Proxy {
             Outcome::Failed(failure) => failure.kind == FailureKind::Forgotten || failure.is_lapsed(),
             _ => true,
         };
+        let reading = self.router.reading(now).filter(|_| is_stamp_new);
         Response {
-            stamp: self.router.stamp(now).filter(|_| is_stamp_new),
+            stamp: reading.map(|reading| reading.stamp),
+            run: reading.map_or(Run::UNNAMED, |reading| reading.run),
             // The client counts its own request as one hop, so its total is the number of machines that were asked.
             forwards: hops.saturating_sub(1),
             root_restarts,

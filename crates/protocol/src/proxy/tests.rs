@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rightlink_tree::MAX_VALUE_BYTES;
-use rightlink_wire::{Scan, SessionId, Write, WriteId};
+use rightlink_wire::{Scan, SessionId, Stamp, Write, WriteId};
 
 use super::*;
 use crate::admin::{AdminReply, RevocationsVersion};

@@ -13,11 +13,13 @@ use rightlink_wire::{Caller, FailureKind, Op, Outcome, Receipt, Seen, SessionId,
 use super::SearchContext;
 use super::crowds::Crowds;
 use super::search::{Next, Search};
+use crate::base::clock::Clock;
 use crate::base::deadline::Deadline;
 use crate::base::overload::retry_budget::RetryBudget;
 use crate::base::overload::value_budget;
 use crate::base::overload::value_budget::VALUE_BUDGET_BYTES;
 use crate::env::Env;
+use crate::message::Message;
 use crate::message::query::{Answer, Ask, Found, InternalQueryId, SearchId, Ticket};
 use crate::{ClientId, MachineId, PartyId, Time};
 
@@ -133,6 +135,17 @@ impl Searches {
         let next = search.advance(id, guide);
         self.active.insert(id, search);
         self.proceed(id, next, guide.env);
+    }
+
+    /// Corrects the time that a change has left, just as its query leaves. Its receiver adds that to the clock's present
+    /// reading, which may have jumped since the query was made.
+    pub fn redate(&self, message: &mut Message, now: Time, clock: &Clock) {
+        if let Message::Query { ticket, ask, time_left: Some(left), .. } = message
+            && ask.is_change()
+        {
+            let search = self.active.get(&ticket.search);
+            *left = search.and_then(|search| search.deadline.time_left(now, clock)).unwrap_or_default();
+        }
     }
 
     /// A write stays in its search while its leader says that its disk is behind, so a swamped disk fills searches too.

@@ -265,13 +265,15 @@ impl Driver {
     fn turn(&mut self, deadline: Option<Instant>) -> Result<(), ServerError> {
         self.follow_roster()?;
         self.wait(deadline);
-        let now = Instant::now();
+        let began = Instant::now();
 
         self.host.notices.take_all(&mut self.notices);
         while let Some(notice) = self.notices.pop_front() {
-            self.handle_notice(now, notice)?;
+            self.handle_notice(began, notice)?;
         }
         self.host.clients.receive(&mut self.requests);
+        // The process may have been paused meanwhile, and a request must not be judged by a time from before it came.
+        let now = Instant::now();
         self.answer_while_waiting(now)?;
 
         self.due = None;
@@ -289,7 +291,7 @@ impl Driver {
             member.check_not_evicted()?;
         }
         self.host.clients.flush();
-        self.end_turn(now, laps, waiting);
+        self.end_turn(began, laps, waiting);
         if let Phase::Member(member) = &mut self.phase
             && self.requests.is_empty()
             && !self.host.events.was_full()

@@ -10,7 +10,7 @@ use crate::proto::request::Op as ProtoOp;
 use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
     Attribution, Author, Caller, CallerNumber, Condition, Conditional, Fill, Op, ProxyId, Request, Revision,
-    Scan, SessionId, Stamp, Validity, Via, Where, WireError, Write, WriteId, frame, proto,
+    Run, Scan, SessionId, Stamp, Validity, Via, Where, WireError, Write, WriteId, frame, proto,
 };
 
 impl Request {
@@ -49,6 +49,7 @@ impl Request {
                 wants_revision,
                 time_left_ms: self.time_left_ms(),
                 not_after: self.validity.not_after.map(|stamp| stamp.0),
+                run: self.validity.run.0,
                 ticket: self.validity.ticket,
                 attribution: self.validity.attribution.as_deref().map(attribution_to_proto),
                 write_id,
@@ -89,6 +90,7 @@ impl Request {
             wants_revision,
             time_left_ms,
             not_after,
+            run,
             ticket,
             attribution,
             write_id,
@@ -106,6 +108,7 @@ impl Request {
         let seen = receipt::seen_from_proto(recovery, &receipts);
         let validity = Validity {
             not_after: not_after.map(Stamp),
+            run: Run(run),
             ticket,
             attribution: attribution.map(attribution_from_proto),
         };

@@ -6,7 +6,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Level, Revision, Rows, Version};
 use super::{receipt, shortcut};
 use crate::proto::failure::Kind;
 use crate::proto::response::Outcome as ProtoOutcome;
-use crate::{Failure, FailureKind, Outcome, Page, Response, Route, Stamp, WireError, frame, proto};
+use crate::{Failure, FailureKind, Outcome, Page, Response, Route, Run, Stamp, WireError, frame, proto};
 
 impl Response {
     /// Takes the response, since sharing its bytes would cost more than copying them.
@@ -31,6 +31,7 @@ impl Response {
             queue_millis: self.queue_millis.into(),
             receipt: self.receipt.map(receipt::to_proto),
             ticket: self.ticket,
+            run: self.run.0,
             outcome: Some(outcome_to_proto(self.outcome)),
         };
         frame::write_message(out, &message);
@@ -58,6 +59,7 @@ impl Response {
             queue_millis: message.queue_millis.try_into().unwrap_or(u16::MAX),
             receipt: message.receipt.map(receipt::from_proto),
             ticket: message.ticket,
+            run: Run(message.run),
             outcome: outcome_from_proto(required(message.outcome, "the response's outcome")?)?,
         })
     }

@@ -10,7 +10,7 @@ use rightlink_tree::{GroupId, Rows};
 
 use super::fields::{Reader, Writer, bytes_key, fixed_key, number_key};
 use crate::{
-    Caller, CallerNumber, Op, Outcome, Page, Receipt, Request, Response, Scan, Seen, SessionId, Stamp,
+    Caller, CallerNumber, Op, Outcome, Page, Receipt, Request, Response, Run, Scan, Seen, SessionId, Stamp,
     Validity, Via, Write, WriteId, frame,
 };
 
@@ -26,6 +26,7 @@ const TIME_LEFT: u64 = number_key(12);
 const CALLER: u64 = number_key(14);
 const RECOVERY: u64 = number_key(25);
 const NOT_AFTER: u64 = number_key(40);
+const RUN: u64 = fixed_key(42);
 
 const STAMP: u64 = number_key(2);
 const WRITTEN: u64 = bytes_key(6);
@@ -48,6 +49,7 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
     let caller = fields.optional(CALLER, Reader::small)?.and_then(CallerNumber::new);
     let recovery = fields.optional(RECOVERY, Reader::small)?.unwrap_or(0);
     let not_after = fields.optional(NOT_AFTER, Reader::number)?.map(Stamp);
+    let run = Run(fields.optional(RUN, Reader::fixed)?.unwrap_or(0));
     fields.end()?;
 
     let mut fields = Reader::new(body);
@@ -76,7 +78,7 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
         caller: caller.map(|number| Caller { number: Some(number), via: Via::DIRECT }),
         time_left: time_left.map(|millis| Duration::from_millis(millis.into())),
         seen: Seen::new(recovery, Vec::new()),
-        validity: Validity { not_after, ticket: None, attribution: None },
+        validity: Validity { not_after, run, ticket: None, attribution: None },
         op,
     })
 }
@@ -101,7 +103,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         caller,
         time_left: _,
         seen,
-        validity: Validity { not_after, ticket: None, attribution: None },
+        validity: Validity { not_after, run, ticket: None, attribution: None },
         op: op @ (Op::Get { .. } | Op::Scan(_) | Op::Write { write: Write::Put { .. }, .. }),
     } = request
     else {
@@ -143,6 +145,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         caller.iter().for_each(|number| fields.number(CALLER, number.get().into()));
         fields.unless_zero(RECOVERY, seen.recovery.into());
         not_after.iter().for_each(|stamp| fields.number(NOT_AFTER, stamp.0));
+        fields.fixed_unless_zero(RUN, run.0);
     });
     true
 }
@@ -157,6 +160,7 @@ pub fn read_response(payload: &Bytes) -> Option<Response> {
     let offload_percent = fields.optional(OFFLOAD_PERCENT, Reader::small::<u8>)?.unwrap_or(0).min(100);
     let receipt = fields.optional(RECEIPT, |fields| read_receipt(fields.bytes()?))?;
     let queue_millis = fields.optional(QUEUE_MILLIS, Reader::small)?.unwrap_or(0);
+    let run = Run(fields.optional(RUN, Reader::fixed)?.unwrap_or(0));
     fields.end()?;
 
     let (mut fields, keep) = (Reader::new(body), |part| payload.slice_ref(part));
@@ -170,7 +174,7 @@ pub fn read_response(payload: &Bytes) -> Option<Response> {
         _ => return None,
     };
     fields.end()?;
-    Some(Response { stamp, offload_percent, queue_millis, receipt, ..Response::plain(id, outcome) })
+    Some(Response { stamp, run, offload_percent, queue_millis, receipt, ..Response::plain(id, outcome) })
 }
 
 #[inline(always)]
@@ -190,6 +194,7 @@ pub fn write_response(response: &Response, out: &mut Vec<u8>) -> bool {
     let Response {
         id,
         stamp,
+        run,
         forwards: 0,
         root_restarts: 0,
         route: None,
@@ -226,6 +231,7 @@ pub fn write_response(response: &Response, out: &mut Vec<u8>) -> bool {
             });
         }
         fields.unless_zero(QUEUE_MILLIS, (*queue_millis).into());
+        fields.fixed_unless_zero(RUN, run.0);
     });
     true
 }
@@ -274,7 +280,12 @@ mod tests {
                     .map(|number| Caller { number: Some(number), via: Via::DIRECT }),
                 time_left: millis.map(|millis| Duration::from_millis(1 + millis % (1 << 31))),
                 seen: Seen::new(recovery as u16, Vec::new()),
-                validity: Validity { not_after: not_after.map(Stamp), ticket: None, attribution: None },
+                validity: Validity {
+                    not_after: not_after.map(Stamp),
+                    run: Run(recovery),
+                    ticket: None,
+                    attribution: None,
+                },
                 op,
             },
         )
@@ -299,6 +310,7 @@ mod tests {
         (number(), option::of(number()), 0..=100u8, number(), option::of(receipt), outcome).prop_map(
             |(id, stamp, offload_percent, millis, receipt, outcome)| Response {
                 stamp: stamp.map(Stamp),
+                run: Run(millis),
                 offload_percent,
                 queue_millis: millis as u16,
                 receipt,

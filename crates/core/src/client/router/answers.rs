@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Failure, FailureKind, Op, Outcome, Response, Route};
+use rightlink_wire::{Failure, FailureKind, Op, Outcome, Reading, Response, Route};
 
 use super::Router;
 use crate::Time;
@@ -19,6 +19,7 @@ use crate::client::{Cause, Effect, Error};
 const DOUBT_STAMP_AFTER: Duration = Duration::from_secs(1);
 
 impl<T> Router<T> {
+    /// `now` must be from after the response was read, since deadlines are reckoned from its stamp.
     pub fn handle_response(&mut self, now: Time, connection: ConnectionId, mut response: Response) {
         if !self.connections.is_current(connection) {
             return;
@@ -48,7 +49,7 @@ impl<T> Router<T> {
             response.stamp.filter(|&stamp| !is_for_operator || Some(stamp) >= self.session.stamp(now))
         {
             self.session.hear(now, stamp);
-            self.clock_sample = Some((stamp, now));
+            self.clocks.hear(now, peer, Reading { stamp, run: response.run });
         }
         if served {
             self.connections.note_offload(now, peer, response.offload_percent);
@@ -216,6 +217,10 @@ impl<T> Router<T> {
         if failure.kind == FailureKind::Overloaded {
             self.handle_overload(now, slot);
         }
+        if failure.is_lapsed() {
+            let can_redate = self.relayed_deadline(slot).is_none_or(|given| self.clocks.is_ahead(now, given));
+            self.operations[slot.0].handle_lapse(can_redate);
+        }
         let operation = &mut self.operations[slot.0];
         // A stamp from the future is turned away as busy, and a failure brings no other.
         if failure.kind == FailureKind::Busy
@@ -223,9 +228,6 @@ impl<T> Router<T> {
             && now - operation.submitted >= DOUBT_STAMP_AFTER
         {
             self.session.doubt_stamp(operation.submitted);
-        }
-        if failure.is_lapsed() {
-            operation.handle_lapse(self.not_after_of.is_none());
         }
         let pause = operation.fail(now, attempt, failure, &mut self.rng);
         self.heed_overload(now, slot);

@@ -13,7 +13,7 @@ use crate::client::flow::Feedback;
 use crate::client::operation::{Attempt, Charge, Operation, Purpose, Step};
 use crate::client::receipts::Expected;
 use crate::client::routes::Members;
-use crate::client::{Completion, Effect, Error, not_after};
+use crate::client::{Completion, Effect, Error};
 
 /// How long writes wait for the stamp that another is fetching. That one's range may be down, and theirs not.
 const STAMP_WAIT: Duration = Duration::from_millis(50);
@@ -148,6 +148,7 @@ impl<T> Router<T> {
     }
 
     fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>, any_replica: bool) {
+        let relayed = self.relayed_deadline(slot);
         let operation = &mut self.operations[slot.0];
         let connection = self.connections.id(peer);
         if let Op::Write { id, .. } = &mut operation.op
@@ -211,16 +212,14 @@ impl<T> Router<T> {
             Purpose::Caller(tag) if writes => (self.caller_of)(tag),
             _ => None,
         };
-        let not_after = match (&operation.purpose, self.not_after_of) {
-            _ if !writes => None,
-            (Purpose::Caller(tag), Some(not_after_of)) => not_after_of(tag),
-            _ => self.clock_sample.map(|(stamp, at)| not_after(stamp, now - at, operation.deadline - now)),
-        };
+        let deadline =
+            writes.then(|| relayed.or_else(|| self.clocks.deadline(now, operation.deadline))).flatten();
+        let deadline = deadline.map(|deadline| self.clocks.restate(now, deadline, peer));
         let attribution = match &operation.purpose {
             Purpose::Caller(tag) if op.needs_author() => (self.attribution_of)(tag),
             _ => None,
         };
-        let validity = Validity { not_after, ticket: None, attribution };
+        let validity = Validity { attribution, ..Validity::until(deadline) };
         let request = Request { id: request, group, any_replica, caller, time_left, validity, seen, op };
         self.effects.push(Effect::Send(connection, request));
         self.await_answer(now, slot, peer);
@@ -291,8 +290,8 @@ impl<T> Router<T> {
             }
         };
         let group = route.as_ref().map(|route| route.group).or(operation.group);
-        let Operation { hops, root_restarts, .. } = operation;
-        let completion = Completion { result, hops, root_restarts, route, group, receipt };
+        let Operation { hops, root_restarts, deadline, .. } = operation;
+        let completion = Completion { result, hops, root_restarts, route, group, receipt, deadline };
         self.effects.push(Effect::Done(tag, completion));
     }
 }

@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use fastrand::Rng;
-use rightlink_wire::{Address, Attribution, Caller, Op, Seen, SessionId, Stamp};
+use rightlink_wire::{Address, Attribution, Caller, Op, Reading, Seen, SessionId, Stamp};
 use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Slot};
+use super::clock_sample::ClockSamples;
 use super::connections::{ConnectionId, Connections, Lapse, Transfer};
 use super::detours::Detours;
 use super::flow::{Admission, Call, Lane};
@@ -53,10 +54,9 @@ pub struct Router<T> {
     pub(super) effects: Vec<Effect<T>>,
     /// See [`Router::abandoning_if`].
     is_abandoned: fn(&T) -> bool,
-    /// The latest stamp that any machine sent, and when it came.
-    clock_sample: Option<(Stamp, Time)>,
+    clocks: ClockSamples,
     /// See [`Router::relaying_deadlines`].
-    not_after_of: Option<fn(&T) -> Option<Stamp>>,
+    not_after_of: fn(&T) -> Option<Reading>,
     /// See [`Router::naming_callers`].
     caller_of: fn(&T) -> Option<Caller>,
     /// See [`Router::naming_authors`].
@@ -97,8 +97,8 @@ impl<T> Router<T> {
             caller_of: |_| None,
             attribution_of: |_| None,
             seen_by: |_| None,
-            clock_sample: None,
-            not_after_of: None,
+            clocks: ClockSamples::default(),
+            not_after_of: |_| None,
         }
     }
 
@@ -134,10 +134,10 @@ impl<T> Router<T> {
         Router { seen_by, ..self }
     }
 
-    /// Asks this of a write's tag for its [`Validity::not_after`], in place of the operation's own deadline. It is for
+    /// Asks this of a write's tag for its [`Validity::not_after`], which replaces the operation's own deadline. It is for
     /// passing on the writes of others, who know best how long they will wait.
-    pub fn relaying_deadlines(self, not_after_of: fn(&T) -> Option<Stamp>) -> Router<T> {
-        Router { not_after_of: Some(not_after_of), ..self }
+    pub fn relaying_deadlines(self, not_after_of: fn(&T) -> Option<Reading>) -> Router<T> {
+        Router { not_after_of, ..self }
     }
 
     /// Adds a machine that may be asked if those that the router knows fail it.
@@ -168,6 +168,17 @@ impl<T> Router<T> {
     /// The stamp for a new write, if any came in the last minute.
     pub fn stamp(&self, now: Time) -> Option<Stamp> {
         self.session.stamp(now)
+    }
+
+    /// Returns the stamp that came last, for others to reckon deadlines from. A greater one may be from before a restart.
+    pub fn reading(&self, now: Time) -> Option<Reading> {
+        self.clocks.latest().filter(|_| self.session.has_stamp(now))
+    }
+
+    /// Returns the deadline that came with an operation which the router passes on.
+    fn relayed_deadline(&self, slot: Slot) -> Option<Reading> {
+        let Purpose::Caller(tag) = &self.operations[slot.0].purpose else { return None };
+        (self.not_after_of)(tag)
     }
 
     /// Begins an operation, which ends by `deadline` in an [`Effect::Done`] with this `tag`. Operations that
@@ -214,6 +225,15 @@ impl<T> Router<T> {
         self.advance(now, slot);
     }
 
+    /// Lists the tags of the writes that may have been applied or may yet be, each with its deadline.
+    pub fn writes_in_doubt(&mut self) -> impl Iterator<Item = (&mut T, Time)> {
+        let in_doubt = self.operations.iter_mut().filter(|(_, operation)| operation.may_have_written());
+        in_doubt.filter_map(|(_, operation)| match &mut operation.purpose {
+            Purpose::Caller(tag) => Some((tag, operation.deadline)),
+            Purpose::Probe(_) => None,
+        })
+    }
+
     /// Lists the tags of the operations that wait for a link which has shown slow progress after `since`.
     pub fn held_up_since(&self, since: Time) -> impl Iterator<Item = &T> {
         self.connections.held_up_since(since).filter_map(|slot| match &self.operations[slot.0].purpose {
@@ -240,6 +260,7 @@ impl<T> Router<T> {
             route: None,
             group: None,
             receipt: None,
+            deadline: Time::ZERO,
         };
         self.effects.push(Effect::Done(tag, completion));
     }
@@ -271,6 +292,7 @@ impl<T> Router<T> {
         if !self.connections.is_current(connection) {
             return;
         }
+        self.clocks.forget(connection.peer);
         let lost = self.connections.closed(now, connection.peer);
         for (&request, slot) in &lost {
             self.operations[slot.0].lose(request);

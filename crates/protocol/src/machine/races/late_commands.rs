@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use rightlink_wire::{Op, Outcome, Validity, Write};
+use rightlink_wire::{Condition, Conditional, Op, Outcome, Request, Stamp, Validity, Write};
 
-use super::trio::{Trio, found, get};
-use crate::MachineId;
+use super::trio::{Trio, found, get, put};
 use crate::admin::{AdminRequest, Setting};
 use crate::message::Message;
+use crate::{ClientId, Effect, MachineId};
 
 fn roster_leader(trio: &Trio, among: &[MachineId]) -> Option<MachineId> {
     among.iter().copied().find(|&id| {
@@ -88,4 +88,67 @@ fn a_range_delete_whose_time_runs_out_while_it_waits_for_the_audit_trail_is_refu
     trio.hold(|_| false);
     assert!(matches!(trio.wait(clear), Outcome::Failed(_)));
     assert_eq!(trio.call(leader, get()), found("later"));
+}
+
+fn is_forwarded_write(message: &Message) -> bool {
+    matches!(message, Message::Query { ask, .. } if ask.is_write())
+}
+
+#[test]
+fn a_write_that_is_read_after_a_pause_is_not_judged_by_the_time_before_it() {
+    let mut trio = Trio::new();
+    let [leader, follower, _] = trio.roles();
+    trio.write(leader, "kept");
+    trio.hold(|packet| is_forwarded_write(packet.message()));
+    trio.submit_within(Duration::from_millis(100), follower, put("given up"));
+    trio.run_until_sent(|packet| is_forwarded_write(packet.message()));
+    let woken_at = trio.now(leader) + Duration::from_secs(1);
+    trio.machine_mut(leader).note_arrival(woken_at);
+    trio.release(|_| true);
+    trio.run_ms(200);
+    assert_eq!(trio.call(leader, get()), found("kept"));
+}
+
+#[test]
+fn a_forwarded_write_gains_no_time_when_the_clock_jumps_before_its_envelope_leaves() {
+    let mut trio = Trio::new();
+    let [_, follower, _] = trio.roles();
+    trio.write(follower, "kept");
+    let (now, mut effects) = (trio.now(follower), Vec::new());
+    let machine = trio.machine_mut(follower);
+    let not_after = machine.env.clock.read(now).0 + 1000;
+    let validity = Validity { not_after: Some(Stamp(not_after)), ..Validity::default() };
+    machine.handle_request(now, ClientId(1), Request { validity, ..Request::new(1, put("late")) });
+    machine.env.clock.hear(now, Stamp(not_after - 100));
+    machine.poll(now, &mut effects);
+    let named = effects.iter().find_map(|effect| {
+        let Effect::Send { envelope, .. } = effect else { return None };
+        let Message::Query { time_left, .. } =
+            envelope.messages.iter().find(|sent| is_forwarded_write(sent))?
+        else {
+            return None;
+        };
+        Some(envelope.clock.0 + time_left.as_ref()?.as_millis() as u64)
+    });
+    assert_eq!(named, Some(not_after));
+}
+
+#[test]
+fn a_condition_does_not_fail_by_a_record_that_an_earlier_delete_is_about_to_remove() {
+    for condition in [Condition::Absent, Condition::AddsOnly] {
+        let mut trio = Trio::new();
+        let [leader, ..] = trio.roles();
+        trio.write(leader, "first claim");
+        let Op::Get { key } = get() else { unreachable!() };
+        trio.hold(|packet| packet.raft().is_some());
+        trio.submit(leader, Op::Write { id: None, write: Write::Delete { key: key.clone() } });
+        trio.run_ms(20);
+        let claim = Conditional::new(key, Some("second claim".into()), Some(condition));
+        let claim = trio.submit(leader, Op::Write { id: None, write: Write::Conditional(claim) });
+        trio.run_ms(20);
+        trio.hold(|_| false);
+        trio.release(|_| true);
+        trio.wait(claim);
+        assert_eq!(trio.call(leader, get()), found("second claim"));
+    }
 }

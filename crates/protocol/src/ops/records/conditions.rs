@@ -1,9 +1,9 @@
 //! Writes that are made only if their key's record meets a condition.
 //!
 //! A replica applies its log without reading its disk, so it cannot tell what record a key has. The leader can: it has applied
-//! all of the log but its own proposals. A condition that fails in that state has failed, at this moment. One that holds still
-//! does at the end of the log, unless a proposal may change the key, and then the write waits for that to be applied. The command
-//! carries the finding, and Raft commits it behind exactly those entries or not at all.
+//! all of the log but its own proposals. What it finds in that state is still so at the end of the log, unless a proposal
+//! may change the finding, and then the write waits for that to be applied. The command carries the finding, and
+//! Raft commits it behind exactly those entries or not at all.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -89,6 +89,8 @@ impl ConditionalWrites {
                 }
                 // A follower may already have shown the client a later record.
                 Some(false) if is_behind => self.push(query, env),
+                // The author of that proposal may have given up before this write began.
+                Some(false) if unapplied.may_mend(write) => self.push(query, env),
                 Some(holds) => proposals.push_for(query, |query| {
                     let write = write_of(query);
                     let effect =
@@ -131,17 +133,31 @@ fn write_of(query: &Query) -> &Write {
 
 /// What the commands that are not applied yet may do to some keys.
 struct Unapplied {
-    keys: BTreeMap<Bytes, Threat>,
+    keys: BTreeMap<Bytes, Threats>,
     /// The keys that may be given a record. They are noted only if a fill waits.
     taken: Option<RangeSet>,
+    /// The same for the keys that may lose their records.
+    freed: Option<RangeSet>,
 }
 
-/// The most that may happen to a key's record. Each breaks more conditions than the one before.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Threat {
-    None,
     Removal,
     Put,
+}
+
+/// What may happen to a key or a range.
+#[derive(Clone, Copy, Default)]
+struct Threats {
+    has_put: bool,
+    has_removal: bool,
+}
+
+impl Threats {
+    fn add(&mut self, threat: Threat) {
+        self.has_put |= threat == Threat::Put;
+        self.has_removal |= threat == Threat::Removal;
+    }
 }
 
 impl Unapplied {
@@ -149,8 +165,9 @@ impl Unapplied {
     fn among(writes: &[Query], proposals: &Proposals) -> Unapplied {
         let has_fill = writes.iter().any(|query| matches!(write_of(query), Write::Fill(_)));
         let mut unapplied = Unapplied {
-            keys: writes.iter().map(|query| (write_of(query).key().clone(), Threat::None)).collect(),
+            keys: writes.iter().map(|query| (write_of(query).key().clone(), Threats::default())).collect(),
             taken: has_fill.then(RangeSet::default),
+            freed: has_fill.then(RangeSet::default),
         };
         for command in proposals.pending_commands() {
             match command {
@@ -178,30 +195,46 @@ impl Unapplied {
     }
 
     fn note(&mut self, key: &[u8], threat: Threat) {
-        self.keys.get_mut(key).into_iter().for_each(|known| *known = threat.max(*known));
-        if let (Some(taken), Threat::Put) = (&mut self.taken, threat) {
-            taken.insert(&Fences::new(key, Some(&Key::after(key))));
+        self.keys.get_mut(key).into_iter().for_each(|known| known.add(threat));
+        if let Some(ranges) = self.ranges_under(threat) {
+            ranges.insert(&Fences::new(key, Some(&Key::after(key))));
         }
     }
 
     fn note_range(&mut self, keys: &Fences, threat: Threat) {
         let within =
             self.keys.range_mut(Bytes::from(keys.low.clone())..).take_while(|(key, _)| keys.contains(key));
-        within.for_each(|(_, known)| *known = threat.max(*known));
-        if let (Some(taken), Threat::Put) = (&mut self.taken, threat) {
-            taken.insert(keys);
+        within.for_each(|(_, known)| known.add(threat));
+        if let Some(ranges) = self.ranges_under(threat) {
+            ranges.insert(keys);
         }
     }
 
     /// Whether the condition of this write, which holds now, may fail at the end of the log.
     fn may_break(&self, write: &Write) -> bool {
-        let key = write.key();
-        match (write, write.condition()) {
-            (Write::Fill(fill), _) => {
-                self.taken.as_ref().is_some_and(|taken| taken.overlapping(&fill.range()).next().is_some())
-            }
-            (_, Some(Condition::Revision(_))) => self.keys[key] >= Threat::Removal,
-            _ => self.keys[key] >= Threat::Put,
+        let threats = self.threats_to(write);
+        threats.has_put || (threats.has_removal && matches!(write.condition(), Some(Condition::Revision(_))))
+    }
+
+    /// Whether the condition of this write, which fails now, may hold at the end of the log. No revision ever comes back.
+    fn may_mend(&self, write: &Write) -> bool {
+        let threats = self.threats_to(write);
+        match write.condition() {
+            Some(Condition::Revision(_)) => false,
+            Some(Condition::AddsOnly) => threats.has_removal || threats.has_put,
+            _ => threats.has_removal,
         }
+    }
+
+    fn threats_to(&self, write: &Write) -> Threats {
+        let Write::Fill(fill) = write else { return self.keys[write.key()] };
+        let meets = |ranges: &Option<RangeSet>| {
+            ranges.as_ref().is_some_and(|ranges| ranges.overlapping(&fill.range()).next().is_some())
+        };
+        Threats { has_put: meets(&self.taken), has_removal: meets(&self.freed) }
+    }
+
+    fn ranges_under(&mut self, threat: Threat) -> &mut Option<RangeSet> {
+        if threat == Threat::Put { &mut self.taken } else { &mut self.freed }
     }
 }
