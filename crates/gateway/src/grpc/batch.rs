@@ -63,3 +63,13 @@ fn fit(value: Bytes, found_bytes: &AtomicUsize, caller: &Caller) -> Result<Bytes
     let message = "the batch's response is full. Ask for this key again.".into();
     Err(Failure { code: Code::ResourceExhausted.into(), message, refused: true })
 }
+
+#[test]
+fn a_full_batch_of_long_failures_fits_beside_the_values() {
+    let mut message = format!("refused: {}: the group has no majority", "é".repeat(4000));
+    shorten(&mut message);
+    assert!(message.starts_with("refused: ") && message.ends_with("the group has no majority"));
+    let failure = Some(Failure { code: Code::Unavailable.into(), message, refused: true });
+    let response = BatchResponse { results: vec![OperationResult { failure, ..Default::default() }; 1000] };
+    assert!(prost::Message::encoded_len(&response) + MAX_FOUND_BYTES + (64 << 10) < 4 << 20);
+}
