@@ -51,7 +51,7 @@ pub async fn perform(
 fn shorten(message: &mut String) {
     if message.len() > MAX_MESSAGE_BYTES {
         let [from, to] = [MAX_MESSAGE_BYTES / 4, message.len() - MAX_MESSAGE_BYTES * 2 / 3]
-            .map(|at| message.floor_char_boundary(at));
+            .map(|at| (0..=at).rfind(|&at| message.is_char_boundary(at)).unwrap_or(0));
         *message = format!("{}...{}", &message[..from], &message[to..]);
     }
 }
