@@ -13,7 +13,6 @@ mod stack;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::{GroupId, LeafLimits, Records};
@@ -31,9 +30,6 @@ pub const LOG_SECTOR_BYTES: u64 = 4096;
 pub const LOG_RESERVE_BYTES: u64 = 1 << 20;
 /// A disk keeps at least twice this much room for the store. The last of it is for checkpoints that free pages.
 pub const STORE_RESERVE_BYTES: u64 = 1 << 20;
-
-/// A power cut may leave the watermark without the [routine](LogBatch::is_routine) batches of so long a time.
-pub const LONGEST_WATERMARK_LAG: Duration = Duration::from_secs(1);
 
 /// The number of a log batch. The first is 1, and there are no gaps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -189,27 +185,12 @@ pub enum DiskRequest {
 }
 
 /// Append the batch, sync it, save the mark, sync the watermark, and only then report [`DiskEvent::Logged`]. Batches that are
-/// queued together may share one sync, one mark and one report. If they [may outrun](LogBatch::may_outrun) the watermark, it is
-/// only written before the report, and synced later.
+/// queued together may share one sync, one mark and one report.
 #[derive(Clone, Debug)]
 pub struct LogBatch {
     pub seq: LogSeq,
     pub bytes: Bytes,
     pub mark: Mark,
-    /// It holds no start, vote, claim or roster. A disk that loses it unnoticed is one rollback, which a group tolerates.
-    pub is_routine: bool,
-}
-
-impl LogBatch {
-    /// Whether the batch may be reported while a power cut would leave `watermark`. That must then prove the same, and name the
-    /// same start and pledge, so that it differs only in how far the log has got.
-    pub fn may_outrun(&self, watermark: &Mark) -> bool {
-        let Mark { start, synced: _, proven, provisional, watermarked, untouched, pledge } = &self.mark;
-        self.is_routine
-            && (start, pledge, untouched) == (&watermark.start, &watermark.pledge, &watermark.untouched)
-            && [proven, provisional, watermarked]
-                == [&watermark.proven, &watermark.provisional, &watermark.watermarked]
-    }
 }
 
 /// One atomic, durable change to the store. Each is carried out in order and reported with one

@@ -14,8 +14,8 @@
 //! | `ballast` | Nothing. It is given up when the disk is full |
 //! | `damaged/` | The files that were found to be unusable. They are given up when the disk is full, once the machine has released them |
 //!
-//! One thread writes the log, one writes the store, one the watermark if there is one, one lays out segments, and a few read pages.
-//! None wakes without work to do. There is no clean shutdown: every start recovers as if from a crash.
+//! One thread writes the log and the watermark, one writes the store, one lays out segments, and a few read pages.
+//! Only the log's wakes without work to do. There is no clean shutdown: every start recovers as if from a crash.
 
 mod ballast;
 mod context;
@@ -47,7 +47,6 @@ use rightlink_protocol::storage::{DiskEvent, DiskRequest, FileTrouble, LogBatch,
 use crate::context::Context;
 pub use crate::error::DiskError;
 use crate::fs::{FileSystem, OsFs};
-use crate::identity::keeper::Keeper;
 pub use crate::identity::mark::{mark_dir, mark_path, mark_path_in};
 pub use crate::identity::shows_unfit_place;
 use crate::identity::watermark::Watermark;
@@ -142,10 +141,7 @@ impl Disk {
             writers: Vec::new(),
             _lock: lock,
         };
-        let (keeper, thread) =
-            watermark.map(|watermark| Keeper::start(watermark, &context)).transpose()?.unzip();
-        disk.writers.extend(thread);
-        disk.writers.push(context.spawn("log", move || log.run(&batches, keeper))?);
+        disk.writers.push(context.spawn("log", move || log.run(&batches, watermark))?);
         disk.writers.push(context.spawn("store", move || store.run(&jobs, &small_files))?);
         Ok((disk, recovered))
     }

@@ -70,7 +70,6 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         Duration::from_secs(line.option_or("repair-s", Settings::default().repair_after.as_secs())?);
     let settings = Settings { leaf_records, fanout, repair_after, ..Settings::default() };
     let trusts_watermarks = line.option_or("trust-watermarks", usual.trusts_watermarks)?;
-    let watermarks_lag = line.option_or("watermarks-lag", usual.watermarks_lag)?;
     let recovery_grace = Duration::from_millis(line.option_or("recovery-grace-ms", 0)?);
     let format = Format::numbered(line.option_or("format", usual.format.number())?)
         .ok_or_else(|| malformed("this release knows no such format"))?;
@@ -80,7 +79,6 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         machines,
         shards,
         trusts_watermarks,
-        watermarks_lag,
         recovery_grace,
         settings,
         limits,

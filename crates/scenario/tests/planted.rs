@@ -96,7 +96,6 @@ mod hunt {
             Bug::UnmarkedDiskIsSound => "rule9-old-disk-and-late-mount",
             Bug::WatermarkExcusesLostDisk => "rule9-image-and-lost-disk",
             Bug::WatermarkExcusesSilence => "rule9-image-waits-for-every-voter",
-            Bug::TrustedWatermarkLags => "rule9-trusted-watermark-does-not-lag",
             Bug::ClaimBeforeMark => "rule9-power-fails-again-and-again",
             Bug::HeedReplacedProcess => "rule12-replaced-machine-wakes",
             Bug::ActivateEarly => "upgrade-not-yet-finalized",

@@ -1,4 +1,4 @@
-"""A watermark that is synced some time after the writes that it counts."""
+"""A watermark must not lag behind the writes that it counts."""
 
 import random
 from time import sleep
@@ -11,7 +11,7 @@ from .steps import settle_with_operator, story, vouch_as_advised
 def lagging_watermarks(r: Rig) -> None:
     """The power fails, and a data directory goes back by a moment or by seconds. Its only partner lags, and the third member is away.
 
-    A watermark may have lost that moment too, so nobody vouches for it. After seconds the disk is known to be old, and any advice is safe."""
+    The watermark shows that the disk is old, so any advice is safe."""
     r.found(range(3))
     r.disk(*r.members, slow=3000)
     r.load("-pause=5ms", ways="native native hasty grpc".split() * 3)
@@ -27,7 +27,7 @@ def lagging_watermarks(r: Rig) -> None:
         r.roll_back(spoilt)
         r.start(lagging, spoilt)
         sleep(6)  # which is longer than a trusted watermark waits for a silent member
-        if lost_seconds > 2 and vouch_as_advised(r):
+        if vouch_as_advised(r):
             sleep(2)
         r.start(witness)
         settle_with_operator(r, "D23 D30 B17")  # The third member has rebooted beside an old disk.

@@ -62,7 +62,8 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
             .and("Nothing was changed. See `rightlink status`."));
     }
     let origin = Origin { cluster: census.roster.cluster, began: SystemTime::now(), retention: None };
-    for (done, &group) in groups.iter().enumerate() {
+    let (mut dropped, mut saved_in_part, mut failures) = (0, Vec::new(), Vec::new());
+    for &group in &groups {
         let keeper = shards.iter_mut().find(|(status, _)| status.unsalvaged.contains(&group));
         let (status, connection) = keeper.expect("some shard keeps each of the groups");
         if let Some(dir) = &save {
@@ -70,21 +71,57 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
             let last_logged = listed.ok_or_else(|| unexpected(&machine))?.last_logged;
             let mut replica = Replica { connection, group, last_logged, patience: target.timeout };
             let dir = dir.join(format!("group-{group}-of-{}", status.machine));
-            let kept =
-                |failure: Failure| failure.and(&format!("{name} still keeps its replica of group {group}."));
-            replica.save(&dir, origin).await.map_err(kept)?;
+            // Whatever is wrong with one replica, the others may be sound.
+            let failure = match replica.save(&dir, origin).await {
+                Ok(unreadable) if unreadable.is_empty() => None,
+                Ok(unreadable) => {
+                    saved_in_part.push(group.to_string());
+                    Some(left_out(&unreadable))
+                }
+                Err(failure) => Some(failure.and("Do not discard what has not been saved.")),
+            };
+            if let Some(failure) = failure {
+                failures.push(failure.and(&format!("{name} still keeps its replica of group {group}.")));
+                continue;
+            }
         }
         let discard = AdminRequest::Recover(RecoveryRequest::Discard(group));
-        connection.call(discard).await.map_err(|error| partway(done, error))?;
-        note(format!("{name} has dropped its replica of group {group}."));
+        match connection.call(discard).await {
+            Ok(_) => {
+                dropped += 1;
+                note(format!("{name} has dropped its replica of group {group}."));
+            }
+            Err(error) => failures.push(
+                partway(dropped, error).and(&format!("{name} may still keep its replica of group {group}.")),
+            ),
+        }
     }
-    if save.is_some() {
+    if save.is_some() && dropped + saved_in_part.len() > 0 {
         note(
             "For each of those directories, `rightlink restore DIR --merge --partial` adds the keys that the cluster \
              lacks. That also brings back what has been deleted in their ranges since.",
         );
     }
-    Ok(())
+    let Some(mut failure) = failures.into_iter().reduce(|all, next| all.and(&next.message)) else {
+        return Ok(());
+    };
+    if dropped > 0 && failure.exit == Exit::Refused {
+        failure.exit = Exit::Unknown;
+    }
+    if saved_in_part.is_empty() {
+        return Err(failure);
+    }
+    Err(failure.and(&format!(
+        "If the disk may recover, save again into another directory. Otherwise use --discard for the replicas of which \
+         all that can be read was saved: `rightlink remains {machine} --groups {} --discard --cluster-id {}`",
+        saved_in_part.join(","),
+        census.roster.cluster
+    )))
+}
+
+fn left_out(unreadable: &[Fences]) -> Failure {
+    let ranges: String = unreadable.iter().map(|keys| format!("\n  {}", ScanKey::show_range(keys))).collect();
+    Exit::Negative.because(format!("these keys have damaged pages, whose writes were left out:{ranges}"))
 }
 
 /// One machine's unsalvaged replica of one group.
@@ -96,16 +133,26 @@ struct Replica<'a> {
     patience: Duration,
 }
 
+/// What has been written of a replica.
+struct Copied {
+    parts: Vec<Entry>,
+    /// The leaves that could not be read whole.
+    unreadable: Vec<Fences>,
+    /// The disk delivered what is sound of all those leaves.
+    is_responsive: bool,
+}
+
 impl Replica<'_> {
-    /// Succeeds only if every leaf is in a finished backup in `dir`, which has been read back.
-    async fn save(&mut self, dir: &Path, origin: Origin) -> Result {
+    /// Succeeds only if every sound page is in a finished backup in `dir`, which has been read back. Returns the leaves that
+    /// have damaged pages.
+    async fn save(&mut self, dir: &Path, origin: Origin) -> Result<Vec<Fences>> {
         let archive = Archive::open(dir)?;
         archive.claim()?;
         if let Some(name) = archive.occupant()? {
             return Err(Exit::BadInput
                 .because(format!("{} already holds `{name}`. Choose another directory.", dir.display())));
         }
-        let (parts, unreadable) = self.copy(&archive, origin).await?;
+        let Copied { parts, unreadable, is_responsive } = self.copy(&archive, origin).await?;
         archive.write_manifest(&Manifest { origin, parts: Some(parts), start: None })?;
         let parts = archive.finished()?.parts.unwrap_or_default();
         parts
@@ -113,18 +160,17 @@ impl Replica<'_> {
             .try_for_each(|entry| archive.part(&Listed { link: 0, entry: entry.clone() }).map(drop))?;
         let records = count(parts.iter().map(|entry| entry.records).sum::<u64>(), "record");
         output::line(format!("Saved {records} of group {} in {}.", self.group, dir.display()))?;
-        if unreadable.is_empty() {
-            return Ok(());
+        if is_responsive {
+            return Ok(unreadable);
         }
-        let ranges: String =
-            unreadable.iter().map(|keys| format!("\n  {}", ScanKey::show_range(keys))).collect();
-        Err(Exit::Negative
-            .because(format!("these keys have damaged pages, whose writes were left out:{ranges}"))
-            .and("If the disk may recover, save again into another directory. Otherwise use --discard."))
+        Err(left_out(&unreadable).and(
+            "The disk has stopped answering, so sound pages may have been left out too. Restart the node, and save \
+             again into another directory.",
+        ))
     }
 
-    /// Writes a part for each run of neighbouring leaves. Returns the parts, and the leaves that could not be read.
-    async fn copy(&mut self, archive: &Archive, origin: Origin) -> Result<(Vec<Entry>, Vec<Fences>)> {
+    /// Writes a part for each run of neighbouring leaves.
+    async fn copy(&mut self, archive: &Archive, origin: Origin) -> Result<Copied> {
         let (mut parts, mut unreadable, mut cursor) = (Vec::new(), Vec::new(), Some(Key::first()));
         let (mut open, mut bytes): (Option<Part>, _) = (None, 0);
         let mut is_responsive = true;
@@ -160,7 +206,7 @@ impl Replica<'_> {
             cursor = next;
         }
         parts.extend(open.map(|part| archive.write_part(0, &part)).transpose()?.map(|part| part.entry));
-        Ok((parts, unreadable))
+        Ok(Copied { parts, unreadable, is_responsive })
     }
 
     /// Adds to `remnants` the writes that lie beside the damaged pages of a leaf.

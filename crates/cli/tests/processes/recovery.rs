@@ -3,6 +3,9 @@
 use std::fs;
 use std::net::TcpListener;
 
+use rightlink_protocol::admin::{AdminRequest, Move};
+use rightlink_tree::{GroupId, Level};
+
 use crate::support::*;
 
 /// The words of the command for accepting a loss, if `status` gives one.
@@ -215,4 +218,76 @@ async fn remains_drops_no_replica_of_a_machine_that_was_not_meant() {
         .run(&format!("remains {first} --groups {group} --discard"))
         .fails(3, &format!("which the cluster knows as {second}"));
     until("the second still has its replica", || keeps(&second)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_page_of_one_group_does_not_keep_remains_from_saving_the_next() {
+    const DOOMED: &str = "QwJzKvYmHgUtRsLp";
+    let cluster = Cluster::up(3, "--leaf-records 8");
+    let home = |key: &str| cluster.run(&format!("locate {key} --json")).json()["group"].clone();
+    let put = async |key: &str, value: &str| {
+        until("the put is acknowledged", || cluster.run(&format!("put {key} {value}")).code == Some(0)).await
+    };
+    cluster.run("hold balance 1h").succeeds();
+    put("a-first-key", DOOMED).await;
+    for key in keys() {
+        put(&key, "scanned").await;
+    }
+    let client = cluster.client().await;
+    eventually("the last leaf is in group 2", async || {
+        for node in 0..3 {
+            let wish =
+                Move { level: Level::LEAF, key: b"the-last-key"[..].into(), neighbours: 0, to: GroupId(2) };
+            _ = client.admin(&cluster.local.address(node), AdminRequest::Move(wish)).await;
+        }
+        (home("the-last-key") == 2).then_some(())
+    })
+    .await;
+    assert_eq!(home("a-first-key"), 1);
+    let (data, disk) = (cluster.local.data_dir(0), cluster.dir().join("disk"));
+    let folders = fs::read_dir(&data).unwrap();
+    let pages =
+        folders.map(|folder| folder.unwrap().path().join("pages")).find(|path| path.exists()).unwrap();
+    let find = |file: &[u8]| file.windows(DOOMED.len()).position(|at| at == DOOMED.as_bytes());
+    until("the value is in a page", || find(&fs::read(&pages).unwrap()).is_some()).await;
+    // One checkpoint ends before the next begins, so the page counts by the time that a later value has one.
+    put("parcel-5", "ZxCvBnMaSdFgHjKl").await;
+    until("a later value is in a page", || {
+        fs::read(&pages).unwrap().windows(16).any(|at| at == b"ZxCvBnMaSdFgHjKl")
+    })
+    .await;
+    cluster.at_rest(3).await;
+
+    cluster.local.kill(&[2]).unwrap();
+    put("parcel-2-late", "scanned").await;
+    put("the-last-key", "scanned").await;
+    cluster.local.kill(&[0, 1]).unwrap();
+    let mut file = fs::read(&pages).unwrap();
+    while let Some(offset) = find(&file) {
+        file[offset] = 0;
+    }
+    fs::write(&pages, file).unwrap();
+    fs::rename(&data, &disk).unwrap();
+    fs::remove_dir_all(cluster.local.data_dir(1)).unwrap();
+    let start = |node: usize| cluster.local_command(&format!("start --node {node}")).succeeds();
+    _ = [0, 1, 2].map(start);
+    until("the loss is accepted", || {
+        advised_command(&cluster).is_some_and(|words| cluster.run(&words).code == Some(0))
+    })
+    .await;
+    cluster.local.kill(&[0]).unwrap();
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&disk, &data)).unwrap();
+    start(0);
+
+    let remains = format!("remains {} --groups 1,2", cluster.local.address(0));
+    until("status reports both replicas", || cluster.run("status").stdout.contains(&remains)).await;
+    let saved = cluster.dir().join("saved");
+    let ran = cluster.run(&format!("{remains} --save {}", saved.display())).fails(1, "left out");
+    for backup in fs::read_dir(&saved).unwrap() {
+        cluster.run(&format!("restore {} --merge --partial", backup.unwrap().path().display())).succeeds();
+    }
+    for key in ["parcel-2-late", "the-last-key"] {
+        assert_eq!(cluster.run(&format!("get {key}")).succeeds().trim(), "scanned");
+    }
+    ran.fails(1, "--groups 1 --discard");
 }

@@ -53,7 +53,6 @@ mod switch {
         VoteIgnoresWitnesses,
         WitnessLogsNothing,
         RosterIsNoWitness,
-        TrustedWatermarkLags,
         RosterProvenBeforeCheck,
         CheckpointLacksReceipts,
         LostReceiptIsKept,

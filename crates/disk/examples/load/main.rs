@@ -101,7 +101,7 @@ fn run(
             untouched: Vec::new(),
             pledge: Default::default(),
         };
-        disk.submit(DiskRequest::Append(LogBatch { seq, bytes: bytes.clone(), mark, is_routine: true }));
+        disk.submit(DiskRequest::Append(LogBatch { seq, bytes: bytes.clone(), mark }));
         if !storing {
             readable = workload.lasting.len();
         }

@@ -1,6 +1,5 @@
 //! The small files that tell a current disk from an old one.
 
-pub(crate) mod keeper;
 pub(crate) mod mark;
 pub(crate) mod superblock;
 pub(crate) mod watermark;

@@ -1,7 +1,7 @@
 //! The watermark: a copy of the mark that is synced to another disk, and so outlives a reboot.
 //!
-//! It is written after the log's sync and before that sync is reported, so it covers everything that the machine
-//! has promised and nothing that the log may lack. Most batches do not wait for its sync: see [`super::keeper`].
+//! It is synced after the log's sync and before that sync is reported, so it covers everything that the machine
+//! has promised and nothing that the log may lack.
 //!
 //! A watermark that some start did not keep would vouch for an old copy of the disk. So each start that keeps it
 //! raises an epoch in the watermark, and then in a file of the data directory, the *link*. A watermark whose epoch
@@ -37,7 +37,7 @@ use crate::seal::{seal, unseal};
 const LINK_FILE: &str = "watermark.link";
 /// The file has two slots of this size, which are written in turn, so that a torn write spares the last value.
 const SLOT_BYTES: usize = 64 << 10;
-/// Neither slot uses its last sector. That of the second holds the [`Progress`].
+/// Neither slot uses its last sector. In that of the second, earlier builds noted their [progress](read_progress).
 const PROGRESS_OFFSET: usize = 2 * SLOT_BYTES - SECTOR_BYTES;
 /// The types that `statfs` gives for ext4, XFS and tmpfs, on which a file is known to keep its time of creation. On Btrfs,
 /// older kernels lose that time when they replay the log after a power cut, and an overlay may hide any file system.
@@ -82,7 +82,7 @@ struct Slot {
 pub(crate) struct Watermark {
     context: Arc<Context>,
     path: PathBuf,
-    file: Arc<dyn File>,
+    file: Box<dyn File>,
     /// The second in which the file was created, if its file system is known to keep that.
     created: Option<u64>,
     /// What was found in the file had been written to another.
@@ -166,7 +166,7 @@ impl Watermark {
         });
         let blank = || (Slot { id: WatermarkId(fastrand::u64(..)), epoch: 0, number: 0, mark: None }, None);
         let (mut slot, recorded) = slots.max_by_key(|(slot, _)| slot.number).unwrap_or_else(blank);
-        if let Some((mark, (start, synced))) = slot.mark.as_mut().zip(Progress::read(&*file))
+        if let Some((mark, (start, synced))) = slot.mark.as_mut().zip(read_progress(&*file))
             && mark.start == start
         {
             mark.synced = mark.synced.max(synced);
@@ -184,7 +184,7 @@ impl Watermark {
             is_copy: recorded.zip(created).is_some_and(|(recorded, created)| recorded != created),
             context: context.clone(),
             path: path.to_owned(),
-            file: file.into(),
+            file,
             slot,
             link,
             _lock,
@@ -211,9 +211,28 @@ impl Watermark {
         }
     }
 
-    /// Returns the sector in which the log's progress is noted between two syncs.
-    pub fn progress(&self) -> Progress {
-        Progress { file: self.file.clone(), path: self.path.clone() }
+    /// Writes the watermark again if it was removed, since no start would find it. Fails if it was moved, hidden or replaced:
+    /// a file that might come back must not fall behind, and another may belong to another process.
+    pub fn check_name(&mut self) -> Result<()> {
+        // A look that fails shows nothing, and the next may succeed.
+        let (Ok(found), Ok(own)) = (self.context.fs.look_up(&self.path), self.file.id()) else {
+            return Ok(());
+        };
+        match found {
+            Some((id, _)) if id == own => Ok(()),
+            None if self.file.is_nameless().doing("examine", &self.path)? => {
+                // The lock on a file that has no name keeps nobody out.
+                self._lock = Box::new(());
+                let new = Watermark::read(&self.context, &self.path, self.link.clone())?;
+                *self = Watermark { slot: self.slot.clone(), ..new };
+                tracing::warn!(
+                    event = "watermark_restored",
+                    "the watermark was removed, and is written again"
+                );
+                self.write_both_slots()
+            }
+            _ => Err(DiskError::Gone { path: self.path.clone() }),
+        }
     }
 
     /// Makes `mark` durable.
@@ -222,17 +241,11 @@ impl Watermark {
         self.write_next_slot(SECTOR_BYTES)
     }
 
-    /// Makes it durable that the start of the last mark has synced this batch.
-    pub fn advance(&mut self, synced: LogSeq) -> Result<()> {
-        let behind = self.slot.mark.clone().filter(|mark| mark.synced < synced);
-        behind.map_or(Ok(()), |mark| self.save(Mark { synced, ..mark }))
-    }
-
     /// Also gives the file all of its space, so that no later write needs any.
     fn write_both_slots(&mut self) -> Result<()> {
         self.write_next_slot(SLOT_BYTES - SECTOR_BYTES)?;
         // What this held is durable in that slot now.
-        self.progress().write(&[])?;
+        self.file.write(PROGRESS_OFFSET as u64, &[0; SECTOR_BYTES]).doing("write", &self.path)?;
         self.write_next_slot(SLOT_BYTES - SECTOR_BYTES)
     }
 
@@ -245,7 +258,6 @@ impl Watermark {
             "a machine has far fewer groups than fit in a slot"
         );
         sealed.resize(sealed.len().next_multiple_of(unit), 0);
-        // A direct write would lock the file against the log's thread for as long as the device takes.
         self.file.write(next.number % 2 * SLOT_BYTES as u64, &sealed).doing("write", &self.path)?;
         self.context.before_sync(&self.path).and_then(|()| self.file.sync()).doing("sync", &self.path)?;
         self.slot = next;
@@ -253,31 +265,12 @@ impl Watermark {
     }
 }
 
-/// The watermark's last sector, which names the latest batch and its start. It is written only to the system's cache, and
-/// so outlives a crash and an orderly reboot. It can only raise the batch of a slot that names the same start.
-pub(crate) struct Progress {
-    file: Arc<dyn File>,
-    path: PathBuf,
-}
-
-impl Progress {
-    pub fn note(&self, mark: &Mark) -> Result<()> {
-        self.write(&seal(&(mark.start, mark.synced)))
-    }
-
-    /// Writes the whole sector, so that the system never has to read it first.
-    fn write(&self, sealed: &[u8]) -> Result<()> {
-        let mut sector = [0; SECTOR_BYTES];
-        sector[..sealed.len()].copy_from_slice(sealed);
-        self.file.write(PROGRESS_OFFSET as u64, &sector).doing("write", &self.path)
-    }
-
-    /// Returns `None` if there is none, or a power cut has torn it, in which case the read may fail too.
-    fn read(file: &dyn File) -> Option<(Start, LogSeq)> {
-        let mut sector = [0; SECTOR_BYTES];
-        retry_read(|| file.read_device(PROGRESS_OFFSET as u64, &mut sector)).ok()?;
-        unseal(&sector).ok()
-    }
+/// Returns the latest batch and its start, if an earlier build has noted them since it last wrote a slot. A power cut may
+/// have torn that sector, in which case the read may fail too.
+fn read_progress(file: &dyn File) -> Option<(Start, LogSeq)> {
+    let mut sector = [0; SECTOR_BYTES];
+    retry_read(|| file.read_device(PROGRESS_OFFSET as u64, &mut sector)).ok()?;
+    unseal(&sector).ok()
 }
 
 /// Removes a watermark that is no longer kept, unless this directory is a copy and the original is running with it.

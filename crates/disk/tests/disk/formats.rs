@@ -20,12 +20,7 @@ fn open(fs: &MemoryFs) -> (Disk, Recovered) {
 
 fn with_one_batch(seed: u64) -> MemoryFs {
     let fs = MemoryFs::new(64 << 20, seed);
-    open(&fs).0.submit(DiskRequest::Append(LogBatch {
-        seq: LogSeq(1),
-        bytes: batch(1),
-        mark: mark(1),
-        is_routine: false,
-    }));
+    open(&fs).0.submit(DiskRequest::Append(LogBatch { seq: LogSeq(1), bytes: batch(1), mark: mark(1) }));
     fs
 }
 

@@ -35,7 +35,7 @@ fn a_call_that_fails_during_a_start_does_not_cost_the_mark() {
             Options { fs: Arc::new(fs.clone()), mark_path: Some(path.into()), ..Options::default() };
         Disk::open("/data", options, drop)
     };
-    let batch = LogBatch { seq: LogSeq(1), bytes: batch(1), mark: mark(1), is_routine: false };
+    let batch = LogBatch { seq: LogSeq(1), bytes: batch(1), mark: mark(1) };
     start().unwrap().0.submit(DiskRequest::Append(batch));
     for failing in [Call::Stat, Call::Open, Call::Read] {
         fs.set_hook(move |call, at| match (call, at) == (failing, path) {
@@ -60,12 +60,7 @@ fn a_batch_is_marked_by_the_time_that_it_is_reported() {
         }
     };
     let (disk, _) = Disk::open(&rig.dir, options, copy_mark).unwrap();
-    disk.submit(DiskRequest::Append(LogBatch {
-        seq: LogSeq(1),
-        bytes: batch(1),
-        mark: mark(1),
-        is_routine: false,
-    }));
+    disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(1), bytes: batch(1), mark: mark(1) }));
     let copy = copies.recv().unwrap();
     drop(disk);
     fs::write(&rig.mark, copy).unwrap();

@@ -165,12 +165,7 @@ impl Open {
     }
 
     pub fn submit_batch(&self, seq: u64, bytes: Bytes) {
-        self.disk.submit(DiskRequest::Append(LogBatch {
-            seq: LogSeq(seq),
-            bytes,
-            mark: mark(seq),
-            is_routine: false,
-        }));
+        self.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(seq), bytes, mark: mark(seq) }));
     }
 
     pub fn append(&self, seq: u64, bytes: Bytes) {

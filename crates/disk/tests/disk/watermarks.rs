@@ -9,9 +9,7 @@ use std::time::Duration;
 
 use rightlink_disk::fs::{Call, FileSystem, MemoryFs, read_whole, replace_durably};
 use rightlink_disk::{Disk, DiskError, Options};
-use rightlink_protocol::storage::{
-    DiskEvent, DiskRequest, LONGEST_WATERMARK_LAG, LogBatch, LogSeq, Mark, Pledge, Recovered,
-};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, Pledge, Recovered};
 use rightlink_tree::GroupId;
 
 use crate::rig::{Open, batch, mark};
@@ -189,12 +187,7 @@ fn one_that_was_copied_to_a_new_file_proves_nothing() -> io::Result<()> {
     };
     let proof = Mark { proven: vec![GroupId(1)], pledge: Pledge::Recovery(Default::default()), ..mark(1) };
     let (open, _) = start();
-    open.disk.submit(DiskRequest::Append(LogBatch {
-        seq: LogSeq(1),
-        bytes: batch(1),
-        mark: proof.clone(),
-        is_routine: false,
-    }));
+    open.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(1), bytes: batch(1), mark: proof.clone() }));
     drop(open);
     // Times of creation count in whole seconds.
     std::thread::sleep(std::time::Duration::from_millis(1100));
@@ -254,7 +247,7 @@ fn a_start_that_does_not_continue_it_has_no_proof_from_the_mark_either() {
     ] {
         let computer = Computer::new(0);
         let start = |watermark| computer.try_start_with("/data", watermark, Some("/run/mark")).unwrap();
-        let first = LogBatch { seq: LogSeq(1), bytes: batch(1), mark: proof.clone(), is_routine: false };
+        let first = LogBatch { seq: LogSeq(1), bytes: batch(1), mark: proof.clone() };
         start(Some(WATERMARK)).0.disk.submit(DiskRequest::Append(first));
         if is_unmounted {
             computer.0.remove(Path::new("/other")).unwrap();
@@ -276,7 +269,6 @@ fn one_that_the_disk_has_left_is_not_revived_by_the_starts_of_another() {
         seq: LogSeq(1),
         bytes: batch(1),
         mark: proof,
-        is_routine: false,
     }));
     let left_behind = computer.read_watermark().unwrap();
     computer.0.remove(Path::new("/other")).unwrap();
@@ -339,12 +331,7 @@ fn it_shows_that_a_copy_from_before_it_was_begun_is_behind_and_proves_nothing() 
         computer.copy_directory("/data", "/copy");
         let (open, _) = computer.start();
         let proof = Mark { proven: vec![GroupId(1)], provisional: vec![GroupId(2)], ..mark(3) };
-        open.disk.submit(DiskRequest::Append(LogBatch {
-            seq: LogSeq(3),
-            bytes: batch(3),
-            mark: proof,
-            is_routine: false,
-        }));
+        open.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(3), bytes: batch(3), mark: proof }));
         drop(open);
         for _ in 0..2 {
             let (_, recovered) = computer.try_start("/copy", Some(WATERMARK)).unwrap();
@@ -379,12 +366,7 @@ fn an_unreadable_sector_of_the_log_is_rewritten_only_if_the_watermark_shows_it_t
         let (open, _) = computer.start();
         open.append_all(1..=2);
         let mark = Mark { proven: vec![GroupId(1)], ..mark(3) };
-        open.disk.submit(DiskRequest::Append(LogBatch {
-            seq: LogSeq(3),
-            bytes: batch(3),
-            mark,
-            is_routine: false,
-        }));
+        open.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(3), bytes: batch(3), mark }));
         assert!(matches!(open.event(), DiskEvent::Logged(LogSeq(3))));
         computer
     };
@@ -418,77 +400,41 @@ fn with_syncs_under_lock(computer: &Computer) -> (Open, Arc<Mutex<()>>) {
     (open, lock)
 }
 
-fn submit_routine(open: &Open, mark: Mark) {
-    let (seq, bytes) = (mark.synced, batch(mark.synced.0));
-    open.disk.submit(DiskRequest::Append(LogBatch { seq, bytes, mark, is_routine: true }));
-}
-
 #[test]
-fn a_routine_batch_does_not_wait_for_its_sync_and_outlives_a_kill() {
+fn no_batch_is_reported_before_its_watermark_is_synced() {
     let computer = Computer::new(0);
     let (open, lock) = with_syncs_under_lock(&computer);
     let hang = lock.lock();
-    submit_routine(&open, mark(2));
+    open.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(2), bytes: batch(2), mark: mark(2) }));
+    assert!(open.events.recv_timeout(Duration::from_millis(200)).is_err());
+    drop(hang);
     assert!(matches!(open.event(), DiskEvent::Logged(LogSeq(2))));
-    computer.0.halt();
-    drop((hang, open));
-    computer.0.restart();
-    drop(computer.start());
-    computer.0.power_cut();
-    assert_eq!(computer.start().1.watermark, Some(mark(2)));
 }
 
 #[test]
-fn a_batch_waits_for_its_sync_if_the_mark_changes_or_it_lags_by_a_second() {
-    let proof = Mark { proven: vec![GroupId(1)], ..mark(3) };
-    for (pause, third) in [(Duration::ZERO, proof), (LONGEST_WATERMARK_LAG, mark(3))] {
-        let computer = Computer::new(0);
-        let (open, lock) = with_syncs_under_lock(&computer);
-        let hang = lock.lock();
-        submit_routine(&open, mark(2));
-        assert!(matches!(open.event(), DiskEvent::Logged(LogSeq(2))));
-        std::thread::sleep(pause);
-        submit_routine(&open, third.clone());
-        assert!(open.events.recv_timeout(Duration::from_millis(200)).is_err());
-        drop(hang);
-        assert!(matches!(open.event(), DiskEvent::Logged(LogSeq(3))));
+fn a_power_cut_takes_no_reported_batch_from_it() {
+    for seed in 0..40 {
+        let computer = Computer::new(seed);
+        let (open, _) = computer.start();
+        open.append_all(1..=5);
         computer.0.halt();
         drop(open);
         computer.0.power_cut();
-        assert_eq!(computer.start().1.watermark, Some(third));
+        assert_eq!(computer.start().1.watermark, Some(mark(5)), "seed {seed}");
     }
 }
 
 #[test]
-fn a_failed_sync_behind_a_routine_batch_is_a_failure_of_the_disk_too() {
-    let computer = Computer::new(0);
-    let (open, _) = computer.start();
-    open.append_all(1..=1);
-    computer.0.set_hook(|call, path| match call == Call::Sync && path == Path::new(WATERMARK) {
-        true => Err(io::Error::other("worn out")),
-        false => Ok(()),
-    });
-    submit_routine(&open, mark(2));
-    let error = std::iter::repeat_with(|| open.any_event()).find_map(Result::err).unwrap();
-    assert!(error.to_string().contains(WATERMARK));
-}
-
-#[test]
-fn a_power_cut_among_routine_batches_costs_no_proof_and_a_stop_costs_no_batch() {
-    for (seed, is_cut) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let computer = Computer::new(seed);
+fn it_is_written_again_if_it_is_removed_under_a_busy_or_an_idle_disk() {
+    for last in [1, 3] {
+        let computer = Computer::new(0);
         let (open, _) = computer.start();
         open.append_all(1..=1);
-        for seq in 2..=5 {
-            submit_routine(&open, mark(seq));
-            open.event();
-        }
-        if is_cut {
-            computer.0.halt();
-        }
+        computer.0.remove(Path::new(WATERMARK)).unwrap();
+        computer.0.sync_dir(Path::new("/other")).unwrap();
+        (2..=last).for_each(|seq| open.append_all(seq..=seq));
         drop(open);
         computer.0.power_cut();
-        let synced = computer.start().1.watermark.unwrap().synced.0;
-        assert!((if is_cut { 1 } else { 5 }..=5).contains(&synced), "seed {seed}: {synced}");
+        assert_eq!(computer.start().1.watermark, Some(mark(last)));
     }
 }

@@ -8,7 +8,6 @@ use rightlink_wire::Op;
 
 use super::identity::roll_call::RollCall;
 use crate::Format;
-use crate::base::planted::planted;
 use crate::base::raft::Membership;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::RecoveredReplica;
@@ -365,8 +364,6 @@ impl Replicas {
         };
         if let Some(mut batch) = env.storage.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.watermarked = groups(Replica::has_only_watermark);
-            // With the word given in advance, a disk that fits its watermark may serve without a silent voter.
-            batch.is_routine &= !env.health.trusts_watermark || planted!(TrustedWatermarkLags);
             let in_format_7 = UnanimousCheck::pledge(env);
             batch.mark.pledge = env.identity.elector.pledge(batch.seq, env.me, &env.roster, in_format_7);
             if env.identity.twins.is_replaced() {

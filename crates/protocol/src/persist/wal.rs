@@ -100,19 +100,6 @@ pub enum LogRecord<'a> {
     Audit(Box<AuditEntry>),
 }
 
-impl LogRecord<'_> {
-    /// See [`LogBatch::is_routine`].
-    fn is_routine(&self) -> bool {
-        matches!(
-            self,
-            LogRecord::Entries { .. }
-                | LogRecord::Witnessed { .. }
-                | LogRecord::Receipts(_)
-                | LogRecord::Audit(_)
-        )
-    }
-}
-
 /// With syncs this slow, a handoff or a change of leader would stop its keys for half a second.
 pub const SWAMPED: Duration = Duration::from_millis(100);
 const LATELY: Duration = Duration::from_secs(2);
@@ -121,7 +108,6 @@ pub struct Log {
     pub room: LogRoom,
     /// The records of the batch after `sealed`.
     open: Vec<u8>,
-    is_open_routine: bool,
     sealed: LogSeq,
     synced: LogSeq,
     /// The last batch that the start found.
@@ -148,7 +134,6 @@ impl Log {
         Log {
             room: LogRoom::default(),
             open: Vec::new(),
-            is_open_routine: true,
             sealed: last,
             synced: last,
             recovered: last,
@@ -196,7 +181,6 @@ impl Log {
     /// Returns the batch that will hold the record.
     pub fn append(&mut self, record: &LogRecord<'_>) -> LogSeq {
         codec::encode_into(record, &mut self.open);
-        self.is_open_routine &= record.is_routine();
         self.sealed.next()
     }
 
@@ -227,12 +211,7 @@ impl Log {
             pledge: Pledge::Unknown,
         };
         let room = Vec::with_capacity((2 * self.open.len()).min(LARGEST_GUESS_BYTES));
-        Some(LogBatch {
-            seq: self.sealed,
-            bytes: std::mem::replace(&mut self.open, room).into(),
-            mark,
-            is_routine: std::mem::replace(&mut self.is_open_routine, true),
-        })
+        Some(LogBatch { seq: self.sealed, bytes: std::mem::replace(&mut self.open, room).into(), mark })
     }
 
     pub fn handle_logged(&mut self, seq: LogSeq, now: Time) {

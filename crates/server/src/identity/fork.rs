@@ -33,6 +33,10 @@ pub fn settle_options(options: &mut Options, contents: &Contents) -> Result<(), 
     if left.is_some() && (options.cluster.is_none() || options.cluster == left) {
         options.cluster = Some(ours);
     }
+    // A survivor's seeds may have entered the new cluster without it.
+    if options.leave_cluster == Some(ours) && matches!(contents, Contents::Member(_)) {
+        options.cluster.get_or_insert(ours);
+    }
     Ok(())
 }
 

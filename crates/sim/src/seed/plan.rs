@@ -159,7 +159,6 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
         costs: None,
         is_crowded: false,
         trusts_watermarks: false,
-        watermarks_lag: false,
         detail: Detail::Nothing,
     }
 }

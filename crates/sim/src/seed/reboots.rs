@@ -29,7 +29,6 @@ pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 9);
     let mut plan = Plan::draw_further(ONE_SEED_IN, &mut rng, |plan| (3..=6).contains(&plan.setup.machines))?;
     plan.setup.trusts_watermarks = rng.u8(..3) == 0;
-    plan.setup.watermarks_lag = true;
     Some((Plan { theme: Theme::Reboots, mischief: EnumSet::empty(), length: LEAD_IN, ..plan }, rng))
 }
 
@@ -39,7 +38,6 @@ pub fn draw_with_mix_ups(seed: u64) -> Option<(Plan, Rng)> {
     let suits = |plan: &Plan| (3..=5).contains(&plan.setup.machines) && !plan.upkeep;
     let mut plan = Plan::draw_further(3 * ONE_SEED_IN, &mut rng, suits)?;
     plan.setup.trusts_watermarks = rng.bool();
-    plan.setup.watermarks_lag = true;
     Some((Plan { theme: Theme::MixUps, mischief: EnumSet::empty(), length: LEAD_IN, ..plan }, rng))
 }
 

@@ -9,10 +9,10 @@ use fastrand::Rng;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::segment::{self, LayoutRequest, PartRequest, PartsRead};
 use rightlink_protocol::storage::{
-    Digest, DigestId, DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LONGEST_WATERMARK_LAG,
-    LogBatch, LogSeq, Mark, PageId, Recovered, STORE_RESERVE_BYTES, Stack, StoreWrite, WatermarkPlace,
+    Digest, DigestId, DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LogBatch, LogSeq, Mark,
+    PageId, Recovered, STORE_RESERVE_BYTES, Stack, StoreWrite, WatermarkPlace,
 };
-use rightlink_protocol::{Format, Start, Time, codec};
+use rightlink_protocol::{Format, Start, codec};
 use rightlink_tree::{LeafLimits, Records};
 
 use super::around;
@@ -292,8 +292,6 @@ pub struct Disk {
     pub old_watermark: Option<Watermark>,
     /// What is kept on the other computer to which the disk may move.
     pub elsewhere: (Option<Mark>, Option<Watermark>),
-    /// The last batch for which the watermark was synced, and when. A power cut may lose the later ones.
-    synced_watermark: Option<(Mark, Time)>,
     pub health: DiskHealth,
     /// Once so many reads hang, no other is begun until the process ends.
     pub most_hung_reads: usize,
@@ -328,7 +326,6 @@ impl Disk {
             watermark,
             old_watermark,
             elsewhere: (None, None),
-            synced_watermark: None,
             health,
             most_hung_reads: usize::MAX,
             hung_reads: 0,
@@ -365,7 +362,6 @@ impl Disk {
 
     pub fn recover(&mut self, start: Start) -> Recovered {
         self.open_watermark(start);
-        self.synced_watermark = None;
         let image = &self.image;
         Recovered {
             rows: image.rows.clone().into_iter().collect(),
@@ -496,21 +492,16 @@ impl Disk {
         Some((around(usual, rng), job))
     }
 
-    pub fn finish(&mut self, job: Job, now: Time) -> Result<DiskEvent, Violation> {
+    pub fn finish(&mut self, job: Job) -> Result<DiskEvent, Violation> {
         match job {
             Job::Sync(batches) => {
                 let written = frame_bytes(self.appends.iter().take(batches));
                 self.log_room_bytes = self.log_room_bytes.saturating_sub(written);
                 for batch in self.appends.drain(..batches) {
                     self.image.append(&batch)?;
-                    self.synced_watermark.take_if(|(synced, at)| {
-                        !batch.may_outrun(synced) || now - *at >= LONGEST_WATERMARK_LAG
-                    });
                     self.mark = Some(batch.mark);
                 }
                 self.watermark.iter_mut().for_each(|kept| kept.mark = self.mark.clone());
-                self.synced_watermark =
-                    self.synced_watermark.take().or_else(|| Some((self.mark.clone()?, now)));
                 // The machine's first batch records what it made of the damage.
                 (self.syncing, self.image.damaged) = (false, false);
                 self.image.application = None;
@@ -562,16 +553,6 @@ impl Disk {
                     },
                 ))
             }
-        }
-    }
-
-    /// Takes from the watermark all that a power cut may.
-    pub fn lose_unsynced_watermark(&mut self) {
-        let kept = self.watermark.as_mut().and_then(|kept| kept.mark.as_mut());
-        if let Some((kept, (synced, _))) = kept.zip(self.synced_watermark.take())
-            && kept.start == synced.start
-        {
-            kept.synced = kept.synced.min(synced.synced);
         }
     }
 

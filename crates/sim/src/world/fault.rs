@@ -238,9 +238,6 @@ impl World {
         let start = host.process.take().map(|process| process.start);
         host.refuses = crash == Crash::Kill;
         host.disk.mark.take_if(|_| crash == Crash::PowerCut);
-        if crash == Crash::PowerCut && self.setup.watermarks_lag {
-            host.disk.lose_unsynced_watermark();
-        }
         host.disk.crash(&mut self.rng)?;
         host.overruns.note(self.now, false);
         if let Some(start) = start.filter(|_| crash == Crash::Kill) {

@@ -535,8 +535,7 @@ impl World {
 
     pub(super) fn finish_disk_job(&mut self, id: MachineId, start: Start, job: Job) -> Result<(), Violation> {
         if self.host(id).start() == Some(start) {
-            let now = self.now;
-            let event = self.host(id).disk.finish(job, now)?;
+            let event = self.host(id).disk.finish(job)?;
             self.begin_disk_jobs(id);
             self.deliver(id, Input::Disk(event));
             if matches!(job, Job::Sync(_)) || self.hosts[&id].disk.health == super::DiskHealth::Exhausted {

@@ -92,8 +92,6 @@ pub struct Setup {
     pub is_crowded: bool,
     /// Whether the operator has said that they are never restored from images.
     pub trusts_watermarks: bool,
-    /// A power cut leaves each watermark as far behind as it may be. A disk that then goes back may be a rollback.
-    pub watermarks_lag: bool,
     /// How long a recovery waits for silent members of the lost groups. With none, faults that are timed from its
     /// beginning strike its steps and not its wait.
     pub recovery_grace: Duration,
@@ -118,7 +116,6 @@ impl Default for Setup {
             costs: None,
             is_crowded: false,
             trusts_watermarks: false,
-            watermarks_lag: false,
             recovery_grace: Duration::ZERO,
             detail: Detail::Nothing,
         }

@@ -40,13 +40,6 @@ fn every_seed_that_ever_failed_passes_with_its_basic_plan() {
     });
 }
 
-/// Expected to fail (bug 302). If a change to the protocol makes this seed pass, that is no proof of a fix.
-#[test]
-#[should_panic(expected = "a replica is MayBeImage")]
-fn known_302_a_group_serves_after_power_cuts_during_a_promotion() {
-    seed::run(99_102_092, Detail::Nothing).verdict.unwrap_or_else(|violation| panic!("{violation}"));
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {

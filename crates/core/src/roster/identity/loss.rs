@@ -5,8 +5,9 @@
 //! Nor is any machine removed, since the recovery may yet read the records that it has of a lost group.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
-use rightlink_tree::{GroupId, Version};
+use rightlink_tree::{Fences, GroupId, Version};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -156,6 +157,19 @@ impl Roster {
         &self.recoveries.at_risk
     }
 
+    /// Returns, for each recovery that may have ended since a leaf had this `version`, the keys that it may have rebuilt.
+    /// Those that the roster has forgotten count as one that rebuilt all keys.
+    pub fn rebuilt_since(&self, version: Version) -> impl Iterator<Item = &[Fences]> {
+        static ALL_KEYS: LazyLock<[Fences; 1]> = LazyLock::new(|| [Fences::all()]);
+        let Recoveries { latest, at_risk, .. } = &self.recoveries;
+        let forgotten = (at_risk.len() == RECOVERIES_KEPT).then(|| &ALL_KEYS[..]);
+        let lists = at_risk.iter().rev().map(|ranges| &ranges.list[..]).chain(forgotten);
+        // Each recovery had at least one run, so these are the highest numbers that they can have had.
+        let numbers =
+            (1..=latest.0).rev().take_while(move |&run| version < RecoveryNumber(run).first_version());
+        lists.zip(numbers).map(|(keys, _)| keys)
+    }
+
     /// The runs from which this roster descends.
     pub fn lineage(&self) -> &Lineage {
         &self.recoveries.lineage
@@ -214,6 +228,13 @@ impl Roster {
     /// Whether the group was lost, and what is left of it may still be needed.
     pub fn is_salvaging(&self, group: GroupId) -> bool {
         self.recovery().is_some_and(|recovery| recovery.lost.contains(&group))
+    }
+
+    /// Adds to the survivors that the open recovery has found.
+    pub fn note_survivors(&mut self, survivors: Survivors) {
+        if let Some(recovery) = &mut self.recoveries.open {
+            recovery.survivors.merge(survivors);
+        }
     }
 
     /// Gives the open recovery to this run, and opens one if there is none.

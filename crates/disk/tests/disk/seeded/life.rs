@@ -117,12 +117,7 @@ impl Life<'_> {
             let most = [300, 300, 5000, 5000, 20_000, 150_000][rng.usize(..6)];
             let bytes = noise(rng.u64(..), rng.usize(1..most));
             let seq = oracle.submit_batch(bytes.clone());
-            self.disk.submit(DiskRequest::Append(LogBatch {
-                seq: LogSeq(seq),
-                bytes,
-                mark: mark(seq),
-                is_routine: false,
-            }));
+            self.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(seq), bytes, mark: mark(seq) }));
         }
     }
 

@@ -9,7 +9,7 @@ use crate::base::planted::planted;
 use crate::recovery::link::{Attempt, Link, unexpected};
 use crate::recovery::plan::{self, LostGroup, TIME_TO_SETTLE, View};
 use crate::recovery::{Candidate, ForkRequest, Options, Progress, RecoveryReply};
-use crate::roster::{Applicant, Roster, RunId};
+use crate::roster::{Applicant, Roster, RunId, Survivors};
 use crate::{ClusterId, MachineId};
 
 /// What a fork is about to do.
@@ -162,9 +162,12 @@ impl Survey {
         Ok(Survey { view, others, members, spares })
     }
 
-    /// Returns the first roster of the new cluster.
+    /// Returns the first roster of the new cluster. It names the survivors, so that no later run leaves one out unasked.
     pub fn claim(&self, ids: (ClusterId, RunId)) -> Attempt<Roster> {
-        self.view.roster.begin_fork(ids, &self.others, &self.members, &self.spares)
+        let mut claim = self.view.roster.begin_fork(ids, &self.others, &self.members, &self.spares)?;
+        let lost = self.view.groups_without_intact_majority();
+        claim.note_survivors(Survivors::among(self.view.answering.values(), |group| lost.contains(&group)));
+        Ok(claim)
     }
 
     pub fn plan(&self, claim: &Roster) -> ForkPlan {

@@ -4,14 +4,36 @@
 //! read its leaves. One that holds more than the recovery read is *unsalvaged*, and only an operator can have it dropped.
 //! A [kept](super::fork) replica of a live group is saved and dropped by the same commands, and halts when it is first read.
 
-use rightlink_tree::{Fences, Level};
+use rightlink_tree::{Fences, Level, RangeSet};
 use rightlink_wire::Outcome;
 
 use crate::env::Env;
 use crate::ops::identity::recover;
 use crate::recovery::Listing;
 use crate::replica::{Core, Replica, apply};
-use crate::roster::is_roster_group;
+use crate::roster::{RecoveryNumber, is_roster_group};
+
+/// The keys for which recoveries have compared this process's replica with their other sources.
+#[derive(Default)]
+pub struct Compared {
+    keys: RangeSet,
+    latest_run: RecoveryNumber,
+}
+
+impl Compared {
+    fn note(&mut self, keys: &Fences, run: RecoveryNumber) {
+        // A run in between went without this replica, and may have rebuilt keys that an earlier one had only read.
+        if run > self.latest_run.next() {
+            self.keys = RangeSet::default();
+        }
+        self.keys.insert(keys);
+        self.latest_run = run;
+    }
+
+    fn covers(&self, keys: &Fences, env: &Env) -> bool {
+        self.latest_run == env.roster.recoveries() && self.keys.encloses(keys)
+    }
+}
 
 impl Replica {
     /// Makes the replica step down, and from now on neither send nor hear anything.
@@ -49,7 +71,11 @@ impl Replica {
             || self.committed_at_halt.is_some_and(|committed| !env.roster.accounts_for(group, committed));
         self.is_halted
             && !env.roster.is_salvaging(group)
-            && (goes_further() || may_have_forked() || self.is_kept() || self.may_hold_unfound_leaf(env))
+            && (goes_further()
+                || may_have_forked()
+                || self.is_kept()
+                || self.may_hold_unfound_leaf(env)
+                || self.may_hold_later_leaf(env))
             && self.may_hold_records()
     }
 
@@ -60,6 +86,27 @@ impl Replica {
             consensus.last().index > consensus.applied().index
                 || state.nodes.overlapping(Level::LEAF, keys).any(|leaf| leaf.header.version < replaced_at)
         })
+    }
+
+    /// Whether it has a leaf of keys that some recovery rebuilt without seeing that leaf, or log entries that may give it one.
+    ///
+    /// A log that is behind the one that was read shows nothing: the group may have given the leaf away in between, and the
+    /// recovery may have found only an older copy elsewhere.
+    fn may_hold_later_leaf(&self, env: &Env) -> bool {
+        let Core { consensus, state, .. } = &self.core;
+        // The recovery that read this very log has seen the same leaves.
+        let aware = usize::from(env.roster.salvaged_up_to(state.group()) == Some(consensus.last()));
+        let was_overlooked = |leaf: &Fences, version| {
+            let is_unseen =
+                |keys: &Fences| keys.intersect(leaf).is_some_and(|keys| !self.compared.covers(&keys, env));
+            env.roster.rebuilt_since(version).filter(|rebuilt| rebuilt.iter().any(is_unseen)).count() > aware
+        };
+        was_overlooked(&Fences::all(), Default::default())
+            && (consensus.last().index > consensus.applied().index
+                || state
+                    .nodes
+                    .overlapping(Level::LEAF, &Fences::all())
+                    .any(|leaf| was_overlooked(leaf.fences(), leaf.header.version)))
     }
 
     /// Passes on the reads that were waiting, and lets what is in the log reach the disk.
@@ -87,6 +134,9 @@ impl Replica {
         }
         if self.is_unsalvaged(env) {
             return recover::list_for_saving(&keys, &mut self.core.state.nodes, env).ok();
+        }
+        if env.roster.is_salvaging(self.core.state.group()) {
+            self.compared.note(&keys, env.roster.recoveries());
         }
         recover::list(&Listing::Leaves(keys), true, &mut self.core.state.nodes, env).ok()
     }

@@ -3,7 +3,7 @@
 mod clearance;
 pub(crate) mod foreign_receipts;
 pub(crate) mod fork;
-mod halt;
+pub(crate) mod halt;
 pub(crate) mod incarnation;
 pub(crate) mod receipts;
 pub(crate) mod rejoin;

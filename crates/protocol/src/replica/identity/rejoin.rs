@@ -52,8 +52,8 @@ struct Inquiry {
     /// Set once the reports suffice: the log that this replica must match.
     newest: Option<Position>,
     trust: Trust,
-    /// The batch which records that a forgetful replica has caught up.
-    recovered_in: Option<LogSeq>,
+    /// The batch which records that a replica which may have forgotten has caught up, and the moment of its proof.
+    recovered_in: Option<(LogSeq, Moment)>,
 }
 
 impl Report {
@@ -220,13 +220,15 @@ impl Rejoin {
         }
         let record = LogRecord::Forgetful { group: core.state.group(), forgetful: false };
         // A newcomer is promoted once it says that it is proven. If a crash could still undo that, it would
-        // come back as a voter that has lost data. For the same reason, that batch's mark speaks for the disk.
-        if std::mem::take(&mut inquiry.forgetful) {
-            inquiry.recovered_in = Some(env.storage.log.append(&record));
+        // come back as a voter that may have forgotten. For the same reason, that batch's mark speaks for the disk.
+        if inquiry.forgetful || !inquiry.trust.fits_watermark {
+            let had_lost_data = std::mem::take(&mut inquiry.forgetful);
+            let moment = if had_lost_data { Moment::ProvenAfterLoss } else { Moment::ProvenByWord };
+            inquiry.recovered_in = Some((env.storage.log.append(&record), moment));
             inquiry.trust.fits_watermark = true;
         }
-        if inquiry.recovered_in.is_none_or(|batch| batch <= env.storage.log.synced()) {
-            env.moments |= inquiry.recovered_in.map_or(Moment::ProvenByWord, |_| Moment::ProvenAfterLoss);
+        if inquiry.recovered_in.is_none_or(|(batch, _)| batch <= env.storage.log.synced()) {
+            env.moments |= inquiry.recovered_in.map_or(Moment::ProvenByWord, |(_, moment)| moment);
             self.inquiry = None;
             // The batch that holds this record also enters the group in the mark.
             core.consensus.record(&record, &mut env.storage.log);
