@@ -130,9 +130,13 @@ impl AdminConnection {
         self.format
     }
 
-    /// Whether the machine reads only format 7. A request that it would misread is refused without being sent.
+    /// Whether the machine does not read the newest format. A request that it would misread is refused without being sent.
     pub fn is_to_earlier_release(&self) -> bool {
-        self.format.is_some_and(|format| format.reads.newest <= Format::V7.number())
+        self.newest_read().is_some_and(|format| format < Format::NEWEST)
+    }
+
+    fn newest_read(&self) -> Option<Format> {
+        Format::numbered(self.format?.reads.newest)
     }
 
     pub async fn call(&mut self, request: AdminRequest) -> Result<AdminReply, Error> {
@@ -233,7 +237,7 @@ impl AdminConnection {
                 opened.map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?.0
             }
         };
-        if self.is_to_earlier_release() && compat::find_addition(&request).is_some() {
+        if self.newest_read().is_some_and(|format| compat::find_addition(format, &request).is_some()) {
             self.connection = Some(connection);
             let reason = format!(
                 "{address} runs an earlier release, which does not know this request. Upgrade it first"

@@ -10,7 +10,7 @@ use std::{env, fs};
 use quote::ToTokens;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, RevocationsVersion};
 use rightlink_protocol::codec;
-use rightlink_protocol::compat::FORMAT_7;
+use rightlink_protocol::compat::RELEASED;
 use rightlink_wire::FORMAT;
 use syn::parse::ParseStream;
 use syn::{Attribute, Fields, Ident, Item, LitInt, Token, Visibility};
@@ -18,6 +18,7 @@ use syn::{Attribute, Fields, Ident, Item, LitInt, Token, Visibility};
 const SOURCES: [&str; 7] =
     ["tree/src", "wire/src", "core/src", "protocol/src", "disk/src", "server/src", "cli/src/archive"];
 const PINNED: &str = "tests/formats";
+const EXTENSION: &str = "#[serde(skip)]ext: ";
 
 #[test]
 fn no_encoded_type_changes_unnoticed() {
@@ -44,19 +45,34 @@ fn no_encoded_type_changes_unnoticed() {
 }
 
 #[test]
-fn every_type_of_format_7_keeps_its_encoding() {
+fn every_type_of_a_released_format_keeps_its_encoding() {
     let source: String = listings().into_values().collect();
-    let changed = changes_since_format_7(&source);
-    assert!(
-        changed.is_empty(),
-        "These types of format 7 are gone, or have changed by more than a variant at the end or a tagged field: {changed:?}.\n\
-         If their bytes are the same all the same, as after a change of name, edit crates/core/src/base/compat/format-7.txt to match."
-    );
+    for (format, released) in RELEASED {
+        let changed = changes_since(released, &source);
+        assert!(
+            changed.is_empty(),
+            "These types of format {format} are gone, or have changed by more than a variant at the end or a tagged field: {changed:?}.\n\
+             If their bytes are the same all the same, as after a change of name, edit crates/core/src/base/compat/format-{format}.txt to match."
+        );
+    }
+}
+
+#[test]
+fn a_released_tag_keeps_its_number_and_its_type() {
+    let released = RELEASED[1].1;
+    let after = |old, new| changes_since(released, &released.replacen(old, new, 1));
+    let tag = "    1 => first_format: Format\n";
+    assert!(after(tag, "    2 => new: u8\n    1 => first_format: Format\n").is_empty());
+    for changed in ["    2 => first_format: Format\n", "    1 => first_format: u8\n", ""] {
+        assert_eq!(after(tag, changed), ["protocol::GroupEntryExt"]);
+    }
+    assert_eq!(after("    #[serde(skip)]ext: LoadExt\n", ""), ["protocol::Load"]);
 }
 
 #[test]
 fn only_an_appended_variant_or_a_tagged_field_leaves_format_7_intact() {
-    let after = |old, new| changes_since_format_7(&FORMAT_7.replacen(old, new, 1));
+    let released = RELEASED[0].1;
+    let after = |old, new| changes_since(released, &released.replacen(old, new, 1));
     assert!(after("| Reinstate(String)\n", "| Reinstate(String)\n    | New()\n").is_empty());
     assert!(after("fanout: u32\n", "fanout: u32\n    #[serde(skip)]ext: SettingsExt\n").is_empty());
     assert_eq!(after("| Reinstate(String)\n", "| New()\n    | Reinstate(String)\n"), ["protocol::Setting"]);
@@ -77,25 +93,31 @@ fn the_exchange_of_revocations_keeps_its_bytes() {
     assert_eq!(codec::encode(&reply), [9, 2, 0xac, 2, 1, 1, 2, b'a', b'b']);
 }
 
-/// Returns the names of the types of format 7 for which `listing` has none with the same encoding.
-fn changes_since_format_7(listing: &str) -> Vec<String> {
+/// Returns the names of the `released` types for which `listing` has none with the same encoding.
+fn changes_since(released: &str, listing: &str) -> Vec<String> {
     let present = encodings(listing);
+    let is_tagged = |line: &&str| line.contains(" => ") || line.starts_with(EXTENSION);
     let is_kept = |(name, was): &(String, Vec<&str>)| {
-        let only_adds_variants = |is: &[&str]| {
-            is.strip_prefix(&was[..]).is_some_and(|added| added.iter().all(|line| line.starts_with('|')))
+        let (tags, ordered): (Vec<&str>, Vec<&str>) = was.iter().copied().partition(is_tagged);
+        let only_grows = |is: &[&str]| {
+            let untagged = Vec::from_iter(is.iter().copied().filter(|line| !is_tagged(line)));
+            let added = untagged.strip_prefix(&ordered[..]);
+            tags.iter().all(|tag| is.contains(tag))
+                && added.is_some_and(|added| added.iter().all(|line| line.starts_with('|')))
         };
-        present.iter().any(|(other, is)| other == name && only_adds_variants(is))
+        present.iter().any(|(other, is)| other == name && only_grows(is))
     };
-    encodings(FORMAT_7).into_iter().filter(|old| !is_kept(old)).map(|(name, _)| name).collect()
+    encodings(released).into_iter().filter(|old| !is_kept(old)).map(|(name, _)| name).collect()
 }
 
-/// Splits a listing into its types, each with those of its lines that have a part in the encoding of format 7.
+/// Splits a listing into its types, each with those of its lines that have a part in the encoding.
 fn encodings(listing: &str) -> Vec<(String, Vec<&str>)> {
     let mut types: Vec<(String, Vec<&str>)> = Vec::new();
     for line in listing.lines().filter(|line| !line.starts_with('#')) {
         match line.strip_prefix("    ") {
             None => types.push((line.replace("#[serde(remote=\"Self\")]", ""), Vec::new())),
-            Some(member) if member.starts_with("#[serde(skip)]") || member.starts_with("ext: ") => {}
+            Some(member) if member.starts_with("#[serde(skip)]") && !member.starts_with(EXTENSION) => {}
+            Some(member) if member.starts_with("ext: ") => {}
             Some(member) => types.last_mut().unwrap().1.push(member),
         }
     }

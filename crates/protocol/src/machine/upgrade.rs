@@ -17,7 +17,7 @@ use crate::{Format, compat};
 /// Returns the format of the mark and the watermark. It is newer than the directory's if that is a copy from before an
 /// upgrade, and new marks repeat what these say.
 pub(super) fn format_of_marks(recovered: &Recovered) -> Format {
-    compat::find_addition(&(&recovered.mark, &recovered.watermark)).map_or(Format::V7, |_| Format::V8)
+    compat::format_of(&(&recovered.mark, &recovered.watermark))
 }
 
 impl Machine {

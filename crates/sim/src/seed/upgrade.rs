@@ -1,22 +1,36 @@
-//! A cluster that begins in format 7, and is moved to the newest format among the faults or after them.
+//! A cluster that begins in a released format, and is moved to the newest format among the faults or after them.
 
 use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_protocol::{Format, Time};
 
-use super::{Plan, Theme, millis, roughly};
+use super::{Plan, Theme, conditions, electorate, loss, millis, pick, roughly, shards};
 use crate::Violation;
 use crate::world::{Finalizer, World};
 
 const ONE_SEED_IN: u8 = 4;
 
-/// Draws the plan of a further cluster for some seeds.
+/// Draws the plan of a further cluster for some seeds, which begins in format 7.
 pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 78);
     let mut plan = Plan::draw_further(ONE_SEED_IN, &mut rng, |_| true)?;
     plan.setup.format = Format::V7;
     Some((plan, rng))
+}
+
+/// Draws one that begins in format 8, and may use conditions, shards, the feed or the index before it is finalized.
+pub fn draw_in_format_8(seed: u64) -> Option<(Plan, Rng)> {
+    let mut dice = Rng::with_seed(seed.rotate_left(32) ^ 89);
+    if dice.u8(..ONE_SEED_IN) > 0 {
+        return None;
+    }
+    let kind = pick(&[draw, draw, conditions::draw, shards::draw, electorate::draw, loss::draw], &mut dice);
+    let has_readers = dice.u8(..4) == 0;
+    let (mut plan, rng) =
+        std::iter::repeat_with(|| dice.u64(..)).find_map(if has_readers { draw } else { kind })?;
+    plan.setup.format = Format::V8;
+    Some((Plan { has_mirror: has_readers, has_tracker: has_readers, ..plan }, rng))
 }
 
 pub struct Upgrade {

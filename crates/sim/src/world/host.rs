@@ -279,7 +279,9 @@ impl World {
     /// Has a running process deal with an input. Returns whether it reached the machine, which must then be polled.
     pub(super) fn hand_over(&mut self, id: MachineId, input: Input) -> bool {
         // A machine that waits for a fork hears only requests, and only a newer tool can fork.
-        if input.is_from_newer_tool() || self.machine(id).is_some_and(Machine::is_leaving) {
+        if input.is_from_tool_beyond(self.directory_format(id))
+            || self.machine(id).is_some_and(Machine::is_leaving)
+        {
             return self.pass_to_machine(id, input);
         }
         self.watch_format(id, |world| world.pass_to_machine(id, input))

@@ -1,6 +1,6 @@
 //! Upgrades: the check that a machine keeps to the format of its directory, and the operator's `upgrade finalize`.
 //!
-//! While a directory is of format 7, the machine and its peers may go back to the release that reads no other. So it is
+//! While a directory is of a released format, the machine and its peers may go back to that release. So it is
 //! a violation for it to encode anything newer, for whatever purpose.
 
 use std::collections::BTreeSet;
@@ -20,11 +20,12 @@ const FINALIZE_TIMEOUT: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(20);
 
 impl Input {
-    /// Whether this is a request that only a newer tool sends. Such a tool can read a newer answer.
-    pub(super) fn is_from_newer_tool(&self) -> bool {
+    /// Whether this is a request that only a tool newer than `format` sends. Such a tool can read a newer answer.
+    pub(super) fn is_from_tool_beyond(&self, format: Format) -> bool {
         let (Input::FromOperator(request) | Input::Request(_, request)) = self else { return false };
         let Request { op: Op::Admin(encoded), .. } = request else { return false };
-        codec::decode(encoded).is_ok_and(|request: AdminRequest| compat::find_addition(&request).is_some())
+        codec::decode(encoded)
+            .is_ok_and(|request: AdminRequest| compat::find_addition(format, &request).is_some())
     }
 }
 
@@ -79,10 +80,11 @@ impl World {
 
     /// Runs `work`, which calls one machine, and notes what that encodes beyond its directory's format.
     pub(super) fn watch_format<T>(&mut self, id: MachineId, work: impl FnOnce(&mut World) -> T) -> T {
-        if self.directory_format(id) > Format::V7 {
+        let format = self.directory_format(id);
+        if format == Format::NEWEST {
             return work(self);
         }
-        let (result, addition) = compat::watch(|| work(self));
+        let (result, addition) = compat::watch(format, || work(self));
         if let Some(process) = &mut self.host(id).process {
             process.addition = process.addition.or(addition);
         }
@@ -93,21 +95,26 @@ impl World {
     pub(super) fn follow_format(&mut self, id: MachineId, effects: &[Effect]) -> Result<(), Violation> {
         let host = self.host(id);
         host.disk.image.format = host.machine().expect("it was just polled").directory_format();
-        if host.disk.image.format > Format::V7 {
+        let format = host.disk.image.format;
+        if format == Format::NEWEST {
             return Ok(());
         }
         let encoded = host.process.as_ref().and_then(|process| process.addition);
-        encoded.or_else(|| effects.iter().find_map(addition_in)).map_or(Ok(()), |addition| {
-            Err(Broken::Format.by(format!("{id} is in format 7, and has sent or stored {addition}")))
-        })
+        encoded.or_else(|| effects.iter().find_map(|effect| addition_in(format, effect))).map_or(
+            Ok(()),
+            |addition| {
+                Err(Broken::Format
+                    .by(format!("{id} is in format {format}, and has sent or stored {addition}")))
+            },
+        )
     }
 }
 
 /// Examines the parts of an effect that the driver encodes.
-fn addition_in(effect: &Effect) -> Option<Addition> {
+fn addition_in(format: Format, effect: &Effect) -> Option<Addition> {
     match effect {
-        Effect::Send { envelope, .. } => compat::find_addition(envelope),
-        Effect::Disk(DiskRequest::Append(batch)) => compat::find_addition(&batch.mark),
+        Effect::Send { envelope, .. } => compat::find_addition(format, envelope),
+        Effect::Disk(DiskRequest::Append(batch)) => compat::find_addition(format, &batch.mark),
         _ => None,
     }
 }

@@ -1,17 +1,20 @@
-//! A serializer that writes nothing, and stops with an error at the first addition to format 7.
+//! A serializer that writes nothing, and stops with an error at the first addition to a format.
 
 use serde::ser::{self, Serialize, Serializer};
 
-use super::{Addition, is_added_variant};
-use crate::base::extension::EXTENDED;
+use super::{Addition, Types};
+use crate::base::extension::{EXTENDED, TAGGED};
 
 type Name = &'static str;
 type Outcome<T = ()> = Result<T, Addition>;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Search {
+    types: &'static Types,
     /// The next struct has tagged fields, which have just been passed.
     is_extended: bool,
+    /// The struct whose fields are being searched.
+    owner: Name,
 }
 
 impl ser::Error for Addition {
@@ -21,8 +24,16 @@ impl ser::Error for Addition {
 }
 
 impl Search {
+    pub fn within(types: &'static Types) -> Search {
+        Search { types, is_extended: false, owner: "" }
+    }
+
     fn enter_variant(self, name: Name, variant: Name) -> Outcome<Search> {
-        if is_added_variant(name, variant) { Err(Addition::Variant(name, variant)) } else { Ok(self) }
+        if self.types.lacks_variant(name, variant) {
+            Err(Addition::Variant(name, variant))
+        } else {
+            Ok(Search::within(self.types))
+        }
     }
 }
 
@@ -60,8 +71,8 @@ impl Serializer for Search {
         value.serialize(self)
     }
 
-    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, value: &T) -> Outcome {
-        value.serialize(self)
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Outcome {
+        value.serialize(Search { is_extended: self.is_extended && name != TAGGED, ..self })
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Outcome<Search> {
@@ -77,11 +88,14 @@ impl Serializer for Search {
     }
 
     fn serialize_tuple_struct(self, name: Name, _: usize) -> Outcome<Search> {
-        Ok(Search { is_extended: name == EXTENDED })
+        Ok(Search { is_extended: name == EXTENDED, ..self })
     }
 
     fn serialize_struct(self, name: Name, _: usize) -> Outcome<Search> {
-        if self.is_extended { Err(Addition::TaggedField(name)) } else { Ok(self) }
+        if self.is_extended && !self.types.extended.contains(name) {
+            return Err(Addition::TaggedField(name));
+        }
+        Ok(Search { is_extended: false, owner: name, ..self })
     }
 
     fn serialize_unit_variant(self, name: Name, _: u32, variant: Name) -> Outcome {
@@ -130,6 +144,18 @@ search_each_member! {
     SerializeTupleStruct: serialize_field();
     SerializeTupleVariant: serialize_field();
     SerializeMap: serialize_key(), serialize_value();
-    SerializeStruct: serialize_field(Name);
     SerializeStructVariant: serialize_field(Name);
+}
+
+impl ser::SerializeStruct for Search {
+    type Ok = ();
+    type Error = Addition;
+
+    fn serialize_field<T: Serialize + ?Sized>(&mut self, field: Name, value: &T) -> Outcome {
+        if self.types.skips_field(self.owner, field) { Ok(()) } else { value.serialize(*self) }
+    }
+
+    fn end(self) -> Outcome {
+        Ok(())
+    }
 }

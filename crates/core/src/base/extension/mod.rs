@@ -25,11 +25,13 @@ use serde::{Deserializer, Serialize, Serializer};
 use serde_bytes::ByteBuf;
 
 use self::lookahead::{Lookahead, next};
-use super::codec;
+use super::{codec, compat};
 
 const MARKER: [u8; 2] = [0x80, 0x00];
 /// The name by which a serializer sees a struct together with its prefix.
 pub(super) const EXTENDED: &str = "Extended";
+/// The name by which a search for additions sees the values of the tagged fields.
+pub(super) const TAGGED: &str = "Tagged";
 
 /// The tags and encoded values of the fields that differ from their defaults.
 pub type Fields = Vec<(u32, ByteBuf)>;
@@ -124,8 +126,12 @@ pub trait Extensible: Sized {
 }
 
 pub fn unless_default<T: Default + PartialEq + Serialize>(tag: u32, value: &T) -> Option<(u32, ByteBuf)> {
-    (*value != T::default()).then(|| (tag, codec::encode(value).into()))
+    (*value != T::default()).then(|| (tag, compat::unwatched(|| codec::encode(value)).into()))
 }
+
+/// Sets the tagged fields apart from the struct that has them.
+#[derive(Serialize)]
+struct Tagged<E>(E);
 
 struct Base<'a, T>(&'a T);
 
@@ -153,6 +159,9 @@ pub fn serialize<T: Extensible, S: Serializer>(value: &T, serializer: S) -> Resu
         fields => {
             let mut extended = serializer.serialize_tuple_struct(EXTENDED, 1)?;
             extended.serialize_field(&(MARKER, fields, Base(value)))?;
+            if compat::is_searching() {
+                extended.serialize_field(&Tagged(value.extension()))?;
+            }
             extended.end()
         }
     }
