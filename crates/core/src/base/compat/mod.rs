@@ -44,7 +44,12 @@ impl Types {
         let (mut types, mut name) = (Types::default(), "");
         for line in listing.lines() {
             if let Some(variant) = line.strip_prefix("    | ") {
-                types.variants.entry(name).or_default().push(word(variant));
+                let attributes = variant.strip_prefix("#[").and_then(|rest| rest.rsplit_once(")]"));
+                types
+                    .variants
+                    .entry(name)
+                    .or_default()
+                    .push(word(attributes.map_or(variant, |(_, rest)| rest)));
             } else if let Some(extension) = line.strip_prefix("    #[serde(skip)]ext: ") {
                 types.extended.insert(name);
                 types.tagged.entry(extension).or_default();
