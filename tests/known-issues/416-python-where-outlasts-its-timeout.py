@@ -4,7 +4,7 @@ The dead range has none of the parcel's scans and none of its entries. The comma
 In the control the parcel's scans fit in one page.
 """
 
-# fails always
+# fails sometimes
 # passes: control
 
 import itertools
