@@ -17,7 +17,7 @@ impl Fleet {
     }
 }
 
-/// Returns the recent callers that format 8 would shut out, those of proxies included. It fails unless every machine
+/// Returns the recent callers that the newest format would shut out, those of proxies included. It fails unless every machine
 /// answers, and if the fleet itself names no cluster, unless that is a trial.
 pub async fn unnamed_callers(fleet: &Fleet, roster: &Roster) -> Result<Vec<UnnamedCaller>, Error> {
     // This gives the proxies time to report a caller that they have only just served.

@@ -54,5 +54,6 @@ mod surprises;
 mod system_calls;
 mod twins;
 mod upgrade;
+mod upgrade_from_8;
 mod users_text;
 mod versions;

@@ -108,7 +108,10 @@ async fn format_7_serves_callers_without_the_id_and_finalize_names_them_before_i
     let said = run_at(&cluster, &whole, "upgrade finalize --yes").fails(3, "--shut-out-callers").stderr;
     let through_proxy = format!("admin (native protocol) through the proxy at {}", proxy.address());
     assert!(said.contains("admin (native protocol), ") && said.contains(&through_proxy), "{said}");
-    assert_eq!(said.matches(" s ago").count(), 2, "{said}");
+    assert!(said.contains("forgot at its restart"), "{said}");
+    assert_eq!(said.matches(" s ago").count(), 3, "{said}");
+    let status = run_at(&cluster, &whole, "upgrade status").succeeds();
+    assert!(status.contains("cannot run yet") && status.contains(&through_proxy), "{status}");
     run_at(&cluster, &machine, "upgrade finalize --yes --shut-out-callers").fails(3, FORM);
 
     run_at(&cluster, &whole, "upgrade finalize --yes --shut-out-callers").succeeds();

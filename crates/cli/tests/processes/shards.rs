@@ -177,7 +177,7 @@ async fn the_one_survivor_of_a_secure_cluster_forks_with_all_its_shards() {
 
 #[tokio::test]
 async fn a_cluster_of_the_last_release_gets_its_shards_when_it_is_finalized() {
-    let mut cluster = Cluster::of_last_release();
+    let mut cluster = Cluster::of_release(release::FORMAT_7);
     cluster.local_command("down").succeeds();
     start_with_flag(&mut cluster, Some(2), "up");
     at_rest(&cluster, &[1; 4]).await;

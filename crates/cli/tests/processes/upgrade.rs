@@ -32,7 +32,7 @@ fn assert_outlasts_a_crash(cluster: &Cluster, format: u32, can_go_back: bool) {
 
 #[tokio::test]
 async fn the_directories_of_the_last_release_keep_every_record_through_each_step_of_an_upgrade() {
-    let cluster = Cluster::of_last_release();
+    let cluster = Cluster::of_release(release::FORMAT_7);
     release::assert_same_records(&cluster.run("scan --json").succeeds(), cluster.dir());
     cluster.check();
     let status = cluster.status();
@@ -74,7 +74,7 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
 /// The earlier release could accept that loss and keep the cluster's id, so the way back must stay open.
 #[tokio::test]
 async fn finalize_seals_nothing_while_the_rosters_group_is_lost() {
-    let (cluster, emptied) = (Cluster::of_last_release(), [0, 1, 2]);
+    let (cluster, emptied) = (Cluster::of_release(release::FORMAT_7), [0, 1, 2]);
     cluster.local.kill(&emptied).unwrap();
     emptied.into_iter().try_for_each(|node| std::fs::remove_dir_all(cluster.local.data_dir(node))).unwrap();
     cluster.local.start(&emptied).unwrap();
@@ -85,7 +85,7 @@ async fn finalize_seals_nothing_while_the_rosters_group_is_lost() {
 
 #[test]
 fn a_backup_of_the_last_release_is_restored_into_a_cluster_of_the_newest_format() {
-    let (cluster, files) = (Cluster::up(1, ""), release::unpack());
+    let (cluster, files) = (Cluster::up(1, ""), release::unpack(release::FORMAT_7));
     let status = cluster.run("upgrade status --json").json();
     assert_eq!(json!([status["finalized"], status["nodes"][0]["format"]]), json!([true, 9]));
     cluster.run(&format!("restore {}/backup", files.path().display())).succeeds();

@@ -29,7 +29,7 @@ pub enum NamingReply {
     Reported { requires_id: bool },
 }
 
-/// A caller that was served although it named no cluster.
+/// A caller that was served although it named no cluster, or is a proxy of an earlier release.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnnamedCaller {
     /// Its certificate's name or its IP address, and how it called.

@@ -7,6 +7,7 @@ pub(crate) mod clients;
 pub(crate) mod format;
 pub(crate) mod listener;
 pub(crate) mod naming;
+pub(crate) mod old_proxy;
 pub(crate) mod peers;
 pub(crate) mod stream;
 pub(crate) mod web;

@@ -33,13 +33,15 @@ pub struct Naming {
     requires_id: AtomicBool,
     /// Each caller, and when it ceases to be recent.
     callers: Mutex<BTreeMap<String, Instant>>,
+    /// Callers from before this are not known.
+    started: Instant,
 }
 
 impl Naming {
     pub(crate) fn new(listen: SocketAddr, has_tls: bool) -> Arc<Naming> {
         let is_trial = !has_tls && listen.ip().to_canonical().is_loopback();
         let (knows_format, requires_id, callers) = Default::default();
-        Arc::new(Naming { is_trial, knows_format, requires_id, callers })
+        Arc::new(Naming { is_trial, knows_format, requires_id, callers, started: Instant::now() })
     }
 
     pub(crate) fn is_trial(&self) -> bool {
@@ -63,10 +65,17 @@ impl Naming {
     pub fn admit(&self, party: &Party, protocol: &str) -> Result<(), Failure> {
         self.check()?;
         if !self.is_trial {
-            let (now, who) = (Instant::now(), format!("{party} ({protocol})"));
-            self.note(now, UnnamedCaller { who, idle_for: Duration::ZERO });
+            self.remember(party, protocol);
         }
         Ok(())
+    }
+
+    /// Remembers a caller that `upgrade finalize` would shut out.
+    pub(crate) fn remember(&self, party: &Party, how: &str) {
+        self.note(
+            Instant::now(),
+            UnnamedCaller { who: format!("{party} ({how})"), idle_for: Duration::ZERO },
+        );
     }
 
     fn check(&self) -> Result<(), Failure> {
@@ -82,7 +91,7 @@ impl Naming {
         let (who, mut callers) = (String::from_iter(who.chars().take(MAX_DESCRIPTION_CHARS)), self.lock());
         // No caller is dropped before the table is full, so this is logged a bounded number of times.
         if callers.len() < MAX_CALLERS && !callers.contains_key(&who) {
-            tracing::warn!(event = "unnamed_caller", caller = ?who, "a caller names no cluster, and will be refused after `upgrade finalize`");
+            tracing::warn!(event = "unnamed_caller", caller = ?who, "a caller names no cluster or is an old proxy, and will be refused after `upgrade finalize`");
         }
         let recent_until = callers.entry(who).or_insert(now);
         *recent_until = (now + RECENT.saturating_sub(idle_for)).max(*recent_until);
@@ -100,9 +109,18 @@ impl Naming {
         recent.map(|(who, &until)| UnnamedCaller { who: who.clone(), idle_for: idle_for(until) }).collect()
     }
 
+    /// Stands for the recent callers that the machine may have served before it started.
+    fn forgotten(&self, now: Instant) -> Option<UnnamedCaller> {
+        let (who, idle_for) = ("any that a machine forgot at its restart".into(), now - self.started);
+        let serves_unnamed = !self.is_trial && self.requires_id() == Some(false);
+        (serves_unnamed && idle_for < RECENT).then_some(UnnamedCaller { who, idle_for })
+    }
+
     pub(crate) fn answer(&self, now: Instant, request: NamingRequest) -> NamingReply {
         match request {
-            NamingRequest::ListUnnamed => NamingReply::Unnamed(self.recent(now)),
+            NamingRequest::ListUnnamed => {
+                NamingReply::Unnamed(self.recent(now).into_iter().chain(self.forgotten(now)).collect())
+            }
             NamingRequest::ReportUnnamed(callers) => {
                 callers.into_iter().take(MAX_CALLERS).for_each(|caller| self.note(now, caller));
                 NamingReply::Reported { requires_id: self.requires_id().expect("a member knows its format") }
@@ -195,6 +213,19 @@ mod tests {
         }
         let listed: Vec<_> = naming.recent(now).into_iter().map(|caller| caller.who).collect();
         assert_eq!(listed, ["standby (a proxy)"]);
+    }
+
+    #[test]
+    fn a_machine_in_format_7_vouches_for_its_list_only_once_it_has_run_for_ten_minutes() {
+        let naming = naming();
+        let listed = |after| match naming.answer(naming.started + after, NamingRequest::ListUnnamed) {
+            NamingReply::Unnamed(callers) => callers.len(),
+            other => panic!("{other:?}"),
+        };
+        naming.learn(false);
+        assert_eq!([listed(RECENT / 2), listed(RECENT)], [1, 0]);
+        naming.learn(true);
+        assert_eq!(listed(RECENT / 2), 0);
     }
 
     #[test]

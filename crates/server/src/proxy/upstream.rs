@@ -311,7 +311,7 @@ impl Link {
 /// Connects to a machine and greets it. Fails unless it is in the proxy's cluster.
 fn dial(address: &Address, binding: &Binding, guard: Option<&Guard>) -> io::Result<Stream> {
     let named = binding.cluster.get().map(|cluster| cluster.0);
-    let greeting = Hello { wants_progress: true, is_adopted: binding.is_adopted, ..Hello::new(named) };
+    let greeting = Hello { wants_progress: true, is_adopted: binding.is_adopted, ..Hello::of_machine(named) };
     let call = Call::open_with(address, guard.map(Guard::credentials), &greeting)?;
     let theirs = call.cluster.ok_or_else(|| io::Error::other("it is in no cluster yet"))?;
     let ours = *binding.cluster.get_or_init(|| theirs);

@@ -19,7 +19,7 @@ const FORMAT: Format = Format::NEWEST;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Go on although recent callers name no cluster. They are refused until they are given its id
+    /// Go on although recent callers name no cluster, or are old proxies. They are refused until they are given its id, or upgraded
     #[arg(long)]
     shut_out_callers: bool,
     #[command(flatten)]
@@ -62,7 +62,9 @@ async fn check_callers(fleet: &Fleet, survey: &Survey, may_shut_out: bool) -> Re
         return Ok(());
     }
     let lines: String = callers.iter().map(|caller| format!("\n  {caller}")).collect();
-    note(format!("These recent callers name no cluster, so format {FORMAT} refuses them:{lines}"));
+    note(format!(
+        "These recent callers name no cluster or are old proxies, so format {FORMAT} refuses them:{lines}"
+    ));
     if may_shut_out {
         return Ok(());
     }

@@ -3,6 +3,7 @@
 mod finalize;
 mod survey;
 
+use rightlink_census::{Fleet, unnamed_callers};
 use rightlink_protocol::Format;
 use serde_json::{Value, json};
 
@@ -36,13 +37,29 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let fleet = target.fleet()?;
     let survey = Survey::take(&fleet).await?;
     match args.action {
-        Action::Status { json: true } => output::line(to_json(&survey)),
-        Action::Status { json: false } => output::line(to_text(&survey)),
+        Action::Status { json: true } => output::line(to_json(&survey, &obstacles(&fleet, &survey).await)),
+        Action::Status { json: false } => output::line(to_text(&survey, &obstacles(&fleet, &survey).await)),
         Action::Finalize(args) => finalize::run(&fleet, survey, args).await,
     }
 }
 
-fn to_json(survey: &Survey) -> Value {
+/// Returns a sentence for each thing that `finalize` would stop at.
+async fn obstacles(fleet: &Fleet, survey: &Survey) -> Vec<String> {
+    let obstacles = survey.obstacles();
+    if !obstacles.is_empty() || survey.roster.format() == Format::NEWEST {
+        return obstacles;
+    }
+    match unnamed_callers(fleet, &survey.roster).await {
+        Ok(callers) => {
+            callers.iter().map(|caller| format!("It would shut out a recent caller: {caller}.")).collect()
+        }
+        Err(error) => {
+            vec![format!("The recent callers are not known: {}.", error.reason().trim_end_matches('.'))]
+        }
+    }
+}
+
+fn to_json(survey: &Survey, obstacles: &[String]) -> Value {
     let node = |member: &Member| {
         json!({
             "address": member.address,
@@ -58,12 +75,12 @@ fn to_json(survey: &Survey) -> Value {
         "newest_format": Format::NEWEST.number(),
         "finalized": survey.is_finalized(),
         "can_go_back": !survey.has_begun(),
-        "obstacles": survey.obstacles(),
+        "obstacles": obstacles,
         "nodes": survey.members.iter().map(node).collect::<Vec<_>>(),
     })
 }
 
-fn to_text(survey: &Survey) -> String {
+fn to_text(survey: &Survey, obstacles: &[String]) -> String {
     let mut rows = vec![["ADDRESS", "RELEASE", "FORMAT", "READS"].map(String::from)];
     for member in &survey.members {
         let release = match &member.status {
@@ -77,7 +94,7 @@ fn to_text(survey: &Survey) -> String {
         };
         rows.push([member.address.to_string(), release, writes, reads]);
     }
-    let obstacles: String = survey.obstacles().iter().map(|obstacle| format!("\n! {obstacle}")).collect();
+    let obstacles: String = obstacles.iter().map(|obstacle| format!("\n! {obstacle}")).collect();
     let verdict = if survey.is_finalized() {
         "That is the newest format."
     } else if survey.has_begun() {

@@ -41,9 +41,9 @@ impl Cluster {
         Cluster::running(&export, dir, Box::new(ports), turn)
     }
 
-    /// Starts four nodes on the directories that the last release left.
-    pub fn of_last_release() -> Cluster {
-        let (turn, dir) = (Turn::take(), release::unpack());
+    /// Starts four nodes on the directories that a release left.
+    pub fn of_release(archive: &str) -> Cluster {
+        let (turn, dir) = (Turn::take(), release::unpack(archive));
         let lock = release::pose_as_their_computer(dir.path());
         let export = rightlink(&format!("local up --dir {}", dir.path().display())).succeeds();
         Cluster::running(&export, dir, Box::new(lock), turn)

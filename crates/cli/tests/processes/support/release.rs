@@ -1,4 +1,4 @@
-//! The files that the release 53923e61 wrote. `tests/release-53923e61/make` says what they hold.
+//! The files that the releases wrote. `tests/release-COMMIT/make` says what they hold.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -9,16 +9,19 @@ use tempfile::TempDir;
 
 use super::run;
 
+pub const FORMAT_7: &str = "tests/release-53923e61/cluster.tar.gz";
+pub const FORMAT_8: &str = "tests/release-ddb46317/cluster.tar.xz";
+
 const HEADER_BYTES: usize = 16;
 const WATERMARK_SLOT_BYTES: usize = 64 << 10;
 /// The size of `Some(seconds since 1970)`.
 const TIME_OF_CREATION_BYTES: usize = 6;
 
 /// Returns a new directory with a copy of the files.
-pub fn unpack() -> TempDir {
+pub fn unpack(archive: &str) -> TempDir {
     let dir = tempfile::tempdir().unwrap();
     let mut tar = Command::new("tar");
-    run(tar.args(["-xzf", "tests/release-53923e61/cluster.tar.gz", "-C"]).arg(dir.path()), "").succeeds();
+    run(tar.args(["-xf", archive, "-C"]).arg(dir.path()), "").succeeds();
     dir
 }
 
@@ -35,7 +38,7 @@ pub fn assert_same_records(scanned: &str, dir: &Path) {
 /// copies. Their ports and marks are fixed, so it first waits for a lock, which it returns.
 pub fn pose_as_their_computer(dir: &Path) -> File {
     let mark_dir = rightlink_disk::mark_dir().unwrap().unwrap();
-    let lock = File::create(mark_dir.join("release-53923e61.lock")).unwrap();
+    let lock = File::create(mark_dir.join("release.lock")).unwrap();
     lock.lock().unwrap();
     let files_in = |dir: &Path| fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
 

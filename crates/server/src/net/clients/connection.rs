@@ -17,6 +17,7 @@ use super::incomplete::{HEADER_BYTES, Skipped, missing_bytes};
 use crate::meter::Meter;
 use crate::net::listener::{Budget, OVER_ALLOWANCE, Share, UNIT_BYTES};
 use crate::net::naming::Unnamed;
+use crate::net::old_proxy::OldProxyWatch;
 use crate::net::stream::{Input, Stream};
 
 const NEEDS_MAJORITY: &str = "It must hear that from a majority of the machines, so start more of them. If they are gone \
@@ -52,6 +53,7 @@ pub struct Arrival {
     pub future_cluster: Option<Arc<OnceLock<ClusterId>>>,
     /// Present if the greeting named no cluster, and that matters here.
     pub unnamed: Option<Box<Unnamed>>,
+    pub old_proxy: Option<Box<OldProxyWatch>>,
     /// The greeting asked for [reports of progress](Response::progress).
     pub wants_progress: bool,
     /// The shard that is to answer operators' requests. It is the first, or the one in whose room the client is seated.
@@ -80,6 +82,7 @@ pub struct Connection {
     /// See [`Arrival::future_cluster`].
     future_cluster: Option<Arc<OnceLock<ClusterId>>>,
     unnamed: Option<Box<Unnamed>>,
+    old_proxy: Option<Box<OldProxyWatch>>,
     wants_progress: bool,
     /// When to report, if the request that is incomplete is still arriving then.
     report_at: Option<Instant>,
@@ -97,11 +100,14 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(Arrival { stream, future_cluster, unnamed, wants_progress, .. }: Arrival) -> Connection {
+    pub fn new(
+        Arrival { stream, future_cluster, unnamed, old_proxy, wants_progress, .. }: Arrival,
+    ) -> Connection {
         Connection {
             stream,
             future_cluster,
             unnamed,
+            old_proxy,
             wants_progress,
             report_at: None,
             in_flight: 0,
@@ -194,7 +200,7 @@ impl Connection {
                 }
                 Ok((mut request, true)) => self
                     .deny(&mut request)
-                    .or_else(|| self.refuse_unnamed(now, &request))
+                    .or_else(|| self.refuse_shut_out(now, &request))
                     .or_else(|| refuse_oversized(&request))
                     .or_else(|| take(request, self.appetite(), meter)),
                 Err(refusal) => Some(refusal),
@@ -342,8 +348,11 @@ impl Connection {
         self.stream.socket().peer_addr().ok().map(|address| address.ip().to_canonical())
     }
 
-    fn refuse_unnamed(&mut self, now: Instant, request: &Request) -> Option<Response> {
-        let Failure { kind, message, .. } = self.unnamed.as_mut()?.admit(now, &request.op).err()?;
+    /// Refuses the callers that the cluster's format does not allow.
+    fn refuse_shut_out(&mut self, now: Instant, request: &Request) -> Option<Response> {
+        let too_old = self.old_proxy.as_ref().and_then(|watch| watch.admit(&request.op).err());
+        let Failure { kind, message, .. } =
+            too_old.or_else(|| self.unnamed.as_mut()?.admit(now, &request.op).err())?;
         Some(Response::plain(request.id, Outcome::failed(kind, format!("{message}. Nothing was changed."))))
     }
 

@@ -265,6 +265,7 @@ fn bytes_that_add_nothing_to_a_half_sent_request_do_not_hold_up_the_machine() {
         stream,
         future_cluster: None,
         unnamed: None,
+        old_proxy: None,
         wants_progress: false,
         shard: 0,
     });

@@ -12,5 +12,15 @@ pub fn connect() -> (TcpStream, Arrival) {
     let (accepted, _) = listener.accept().unwrap();
     accepted.set_nonblocking(true).and_then(|()| accepted.set_nodelay(true)).unwrap();
     let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-    (socket, Arrival { stream, future_cluster: None, unnamed: None, wants_progress: false, shard: 0 })
+    (
+        socket,
+        Arrival {
+            stream,
+            future_cluster: None,
+            unnamed: None,
+            old_proxy: None,
+            wants_progress: false,
+            shard: 0,
+        },
+    )
 }

@@ -16,6 +16,7 @@ use crate::meter::Readings;
 use crate::net::clients::{Arrival, Exchange};
 use crate::net::format::StatedFormat;
 use crate::net::naming::{Naming, Unnamed};
+use crate::net::old_proxy::OldProxyWatch;
 use crate::net::stream::Stream;
 use crate::net::web::{Web, WebCaller};
 use crate::runtime::mailbox::Mailbox;
@@ -123,6 +124,7 @@ impl Reception {
         } else {
             Unnamed::new(&self.rooms.naming, share.party())
         };
+        let old_proxy = OldProxyWatch::new(hello, &self.rooms.naming, &self.rooms.format, share.party());
         stream.charge_to(share);
         Hello { versions, ..self.rooms.format.hello(cluster) }.encode_frame(stream.output());
         if stream.flush().is_ok() {
@@ -131,6 +133,7 @@ impl Reception {
                 stream,
                 future_cluster,
                 unnamed,
+                old_proxy,
                 wants_progress: hello.wants_progress,
                 shard,
             });

@@ -1,0 +1,49 @@
+//! Listing the proxies of earlier releases, and refusing them once the upgrade is finalized.
+//!
+//! Such a proxy cannot connect to a finalized cluster. It would serve over the connections that it has, and fail at some
+//! later restart. It is known by its poll for revocations, after a greeting that states no format. A proxy whose polls
+//! are refused passes nothing on.
+
+use std::sync::Arc;
+
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::{Format, codec};
+use rightlink_wire::{Failure, FailureKind, Hello, Op};
+
+use crate::net::format::StatedFormat;
+use crate::net::listener::Party;
+use crate::net::naming::Naming;
+
+/// Watches one connection that may be that of an old proxy.
+pub struct OldProxyWatch {
+    naming: Arc<Naming>,
+    format: StatedFormat,
+    party: Party,
+}
+
+impl OldProxyWatch {
+    /// Returns `None` if the greeting is that of a proxy of this release.
+    pub fn new(
+        hello: &Hello,
+        naming: &Arc<Naming>,
+        format: &StatedFormat,
+        party: &Party,
+    ) -> Option<Box<Self>> {
+        let is_current = hello.format.is_some_and(|format| format.reads.contains(Format::NEWEST.number()));
+        (!is_current)
+            .then(|| Box::new(Self { naming: naming.clone(), format: format.clone(), party: party.clone() }))
+    }
+
+    pub fn admit(&self, op: &Op) -> Result<(), Failure> {
+        let Op::Admin(request) = op else { return Ok(()) };
+        let Ok(AdminRequest::Revocations { .. }) = codec::decode(request) else { return Ok(()) };
+        if self.format.get() == Format::NEWEST {
+            return Err(Failure::new(
+                FailureKind::Denied,
+                "this proxy runs an earlier release, and must be upgraded",
+            ));
+        }
+        self.naming.remember(&self.party, "a proxy of an earlier release");
+        Ok(())
+    }
+}
