@@ -16,4 +16,4 @@ A machine that does not read the newest format is an obstacle, whether or not it
 
 ## Test
 
-A rolling upgrade from `ddb46317` failed without the fix, and passed with it. CI does not run that upgrade yet.
+A rolling upgrade from `ddb46317` failed without the fix, and passed with it. `tools/rolling-upgrade` expects the refusal.
