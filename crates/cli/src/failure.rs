@@ -31,6 +31,11 @@ impl Exit {
 }
 
 impl Failure {
+    /// Returns why one request failed, without its claim that nothing was changed. Other requests may have changed much.
+    pub fn reason(&self) -> &str {
+        self.message.split_once("\nNothing was changed.").map_or(&self.message, |(reason, _)| reason)
+    }
+
     /// Adds a line on what was changed, or what to do next.
     pub fn and(self, line: &str) -> Failure {
         Failure { message: format!("{}\n{line}", self.message), ..self }

@@ -117,7 +117,17 @@ pub fn is_rounded_number(text: &str) -> bool {
 fn csv_text(bytes: &[u8]) -> Option<&str> {
     let text = str::from_utf8(bytes).ok()?;
     let is_printable = !text.contains(|c: char| c.is_control() && c != '\n' && c != '\t');
-    (is_printable && text.split('\n').skip(1).all(|line| line.matches(',').count() < 3)).then_some(text)
+    let has_rows = text.split('\n').skip(1).any(|line| line.matches(',').count() >= 3);
+    (is_printable && !has_rows && !has_formula(text)).then_some(text)
+}
+
+/// Whether a spreadsheet could run a part of the text. One that splits at another separator ignores our quotes.
+fn has_formula(text: &str) -> bool {
+    text.split([';', '\t', '\n']).any(|cell| {
+        let cell = cell.trim_start_matches(|c: char| c == '"' || c.is_whitespace());
+        let is_number = |digits: &str| digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
+        cell.starts_with(['=', '@']) || cell.strip_prefix(['+', '-']).is_some_and(|rest| !is_number(rest))
+    })
 }
 
 fn push_csv_cell(out: &mut String, text: &str) {

@@ -104,8 +104,7 @@ pub enum Command {
     Changes(changes::Args),
     /// Store records from JSON lines or CSV
     ///
-    /// The input is validated first, so one bad line imports nothing. Only a pipe that carries more than
-    /// 256 MiB is imported as it is read. Of lines with the same key, the last wins.
+    /// The input is validated first, so one bad line imports nothing. Of lines with the same key, the last wins.
     #[command(after_help = import::FORMATS)]
     Import(import::Args),
     /// Copy every record into a directory or a bucket, while the cluster serves

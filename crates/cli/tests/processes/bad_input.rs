@@ -158,3 +158,17 @@ fn a_local_cluster_that_fails_to_start_removes_no_file_that_it_did_not_make() {
         assert!(theirs.exists(), "{}", theirs.display());
     }
 }
+
+#[test]
+fn a_bad_line_at_the_end_of_a_long_pipe_imports_nothing() {
+    let cluster = Cluster::up(1, "");
+    let rows =
+        r#"seq -f "17,%.0f,P,$(printf %060000d 0)" 1798761600000001 1798761600004600; echo 17,noon,P,v"#;
+    let mut shell = std::process::Command::new("sh");
+    let mut writer = shell.args(["-c", rows]).stdout(std::process::Stdio::piped()).spawn().unwrap();
+    let output = cluster.command("import").stdin(writer.stdout.take().unwrap()).output().unwrap();
+    writer.wait().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(said.contains("line 4601") && said.contains("Nothing was imported"), "{said}");
+    assert_eq!(cluster.run("scan --limit 1").succeeds(), "");
+}

@@ -4,8 +4,8 @@ use crate::support::*;
 
 const INPUT: &str = "17,1,P,scanned\n";
 
-/// Imports one key. The dead range begins at that key, followed by `gap` and one low byte.
-async fn import_beside_a_dead_range(gap: &[u8]) -> Ran {
+/// Imports `input`. The dead range begins at the key of `INPUT`, followed by `gap` and one low byte.
+async fn import_beside_a_dead_range(gap: &[u8], input: &str) -> Ran {
     let cluster = Cluster::up(6, "--leaf-records 8");
     cluster.run("hold balance 1h").succeeds();
     run(&mut cluster.command("import"), INPUT).succeeds();
@@ -23,15 +23,22 @@ async fn import_beside_a_dead_range(gap: &[u8]) -> Ran {
     let victims = cluster.move_leaf_apart(&neighbour(8)).await;
     cluster.local.kill(&victims).unwrap();
     eventually("the key's own range serves", async || client.put(own.clone(), "other").await.ok()).await;
-    run(&mut cluster.command("import"), INPUT)
+    run(&mut cluster.command("import"), input)
 }
 
 #[tokio::test]
 async fn an_import_is_served_beside_a_dead_range_of_longer_keys() {
-    import_beside_a_dead_range(b"").await.succeeds();
+    import_beside_a_dead_range(b"", INPUT).await.succeeds();
 }
 
 #[tokio::test]
 async fn an_import_is_served_beside_a_dead_range_of_keys_that_go_on_with_zeros() {
-    import_beside_a_dead_range(b"\0\0").await.succeeds();
+    import_beside_a_dead_range(b"\0\0", INPUT).await.succeeds();
+}
+
+#[tokio::test]
+async fn an_import_that_has_stored_some_lines_does_not_say_that_nothing_was_changed() {
+    let ran =
+        import_beside_a_dead_range(b"", &format!("{INPUT}17,1,P\x08,scanned\n")).await.fails(4, "line 2");
+    assert!(!ran.stderr.contains("Nothing was changed"), "{}", ran.stderr);
 }

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use encoding_rs::Encoding;
 use rightlink_client::{KeyError, ScanKey};
+use rightlink_wire::scan_fields;
 
 use super::times::Times;
 
@@ -76,10 +77,48 @@ pub struct Field<'a> {
     pub json: Option<&'a str>,
 }
 
+impl Field<'_> {
+    /// A null counts as left out, except among the fields that are kept as an object.
+    fn is_null(&self) -> bool {
+        self.json == Some("null")
+    }
+
+    fn is_blank(&self) -> bool {
+        self.is_null() || self.text.trim().is_empty()
+    }
+}
+
 impl Reading {
     /// Returns the key and the value. No field is left out unless a flag says so.
     pub fn record(&self, fields: &[Field]) -> Result<(Bytes, Bytes), String> {
-        Ok((self.key(fields)?, self.value(fields)?))
+        let (key, value) = (self.key(fields)?, self.value(fields)?);
+        let key_hex = find(fields, Role::KeyHex)?.map(|_| &key[..]);
+        let value_hex = find(fields, Role::ValueHex)?.and_then(|hex| unhex(hex).ok());
+        let is_edited = |field: &&Field| match field.role {
+            Role::Value => {
+                value_hex.as_ref().is_some_and(|value| field.text != String::from_utf8_lossy(value))
+            }
+            _ => key_hex.is_some_and(|key| self.contradicts(field, key)),
+        };
+        match fields.iter().filter(is_edited).find(|field| !field.is_blank()) {
+            Some(Field { name, .. }) => Err(format!(
+                "`{name}` disagrees with the hexadecimal form beside it. Remove the one that is not meant"
+            )),
+            None => Ok((key, value)),
+        }
+    }
+
+    /// Whether the field says something else of the key than an export would.
+    fn contradicts(&self, Field { role, text, .. }: &Field, key: &[u8]) -> bool {
+        match (role, scan_fields(key)) {
+            (Role::Key, _) => ScanKey::parse_key(text).is_ok_and(|given| given != key),
+            (Role::Depot, Some((depot, ..))) => text.trim().parse() != Ok(depot),
+            // Many programs that pass JSON on round its numbers.
+            (Role::Micros, Some((_, micros, _))) => text.trim().parse() != Ok(micros as f64),
+            (Role::Time, Some((_, micros, _))) => self.times.micros(text.trim()) != Ok(micros),
+            (Role::Parcel, Some((.., parcel))) => *text != String::from_utf8_lossy(parcel),
+            _ => false,
+        }
     }
 
     fn key(&self, fields: &[Field]) -> Result<Bytes, String> {
@@ -113,7 +152,7 @@ impl Reading {
     }
 
     fn value(&self, fields: &[Field]) -> Result<Bytes, String> {
-        let extra = fields.iter().find(|field| field.role == Role::Extra && !field.text.trim().is_empty());
+        let extra = fields.iter().find(|field| field.role == Role::Extra && !field.is_blank());
         match (self.extra_fields, extra, find(fields, Role::ValueHex)?) {
             (Some(ExtraFields::Keep), ..) => object_of(fields),
             (None, Some(Field { name, .. }), _) => Err(format!(
@@ -128,7 +167,7 @@ impl Reading {
 
 /// Returns the text of the one field that has this role.
 fn find<'a>(fields: &'a [Field], role: Role) -> Result<Option<&'a str>, String> {
-    let mut found = fields.iter().filter(|field| field.role == role);
+    let mut found = fields.iter().filter(|field| field.role == role && !field.is_null());
     match (found.next(), found.next()) {
         (Some(first), Some(second)) => Err(twice(first, second)),
         (first, _) => Ok(first.map(|field| &*field.text)),

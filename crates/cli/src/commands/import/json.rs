@@ -82,7 +82,7 @@ fn record(object: &str, reading: &Reading) -> Result<(Bytes, Bytes), String> {
     let object = object.trim_start_matches('\u{feff}').trim_end();
     let Members(members) = serde_json::from_str(object).map_err(describe)?;
     let mut fields = Vec::with_capacity(members.len());
-    for (JsonString(name), json) in members.iter().filter(|(_, json)| json.get() != "null") {
+    for (JsonString(name), json) in &members {
         let text = match json.get().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
             Some(inside) if inside.contains('\\') => serde_json::from_str(json.get()).map_err(describe)?,
             inside => inside.unwrap_or(json.get()).into(),

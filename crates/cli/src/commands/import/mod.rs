@@ -56,24 +56,24 @@ pub struct Args {
 pub async fn run(target: &Target, args: Args) -> Result {
     target.addresses()?;
     let mut source = Source::open(args.file.as_deref())?;
-    let total = source.preview(|input| validate(parse::lines(input, &args.reading).1))?;
+    let total = validate(parse::lines(source.read()?, &args.reading).1)?;
     let clients = try_join_all((0..LANES).map(|_| target.client())).await?;
 
     let (sender, input) = mpsc::channel(1);
     let reader = std::thread::spawn(move || {
-        let (title_lines, lines) = parse::lines(source.read(), &args.reading);
+        let (title_lines, lines) = parse::lines(source.read()?, &args.reading);
         if title_lines > 0 {
             note(format!("Skipped {} before the header as a title.", count(title_lines, "line")));
         }
-        stretches(lines, |stretch| sender.blocking_send(stretch).is_ok())
+        stretches(lines, |stretch| sender.blocking_send(stretch).is_ok()).map_err(|error| cannot_sort(&error))
     });
-    let (progress, patience) = (Progress::begin("Importing", total), Patience::new(target.timeout));
+    let (progress, patience) = (Progress::begin("Importing", Some(total)), Patience::new(target.timeout));
     let mut tally = store_all(&clients, input, progress.into(), patience.into()).await;
     // The input also seems to end if its reader fails or panics. After a failure here, that thread may be waiting for a pipe.
     if tally.failure.is_none() {
         match reader.join().expect("the input was not read to its end") {
             Ok(bad_line) => tally.bad_line = bad_line,
-            Err(error) => tally.failure = Some((None, cannot_sort(&error))),
+            Err(failure) => tally.failure = Some((None, failure)),
         }
     }
     tally.conclude(total)
@@ -242,29 +242,26 @@ impl Tally {
         self.failure = self.failure.take().or(later.failure);
     }
 
-    /// `validated` is the number of records that the input had when it was first read, if it was.
-    fn conclude(self, validated: Option<u64>) -> Result {
+    /// `validated` is the number of records that the input had when it was first read.
+    fn conclude(self, validated: u64) -> Result {
         let Some(first) = self.first_expired_line else { return self.report_stored(validated) };
         let left_out = format!("{} The first is on line {first}.", bulk::describe_expired(self.expired));
         self.report_stored(validated).map_err(|failure| failure.and(&left_out))?;
         Err(Exit::Negative.because(left_out))
     }
 
-    fn report_stored(self, validated: Option<u64>) -> Result {
+    fn report_stored(self, validated: u64) -> Result {
         let stored = count(self.stored + self.superseded, "record");
         match (self.failure, &self.bad_line) {
-            (None, bad) if validated.is_some_and(|validated| validated != self.stored + self.superseded + self.expired || bad.is_some()) => Err(Exit::Unknown
+            (None, bad) if validated != self.stored + self.superseded + self.expired || bad.is_some() => Err(Exit::Unknown
                 .because(format!("the input changed while it was read. Its first {stored} were imported."))),
-            (None, None) => output::line(format!("Imported {stored}.")),
-            (None, Some(bad)) => Err(Exit::BadInput.because(format!(
-                "{bad}\nThe input was too long to validate first. The {stored} before that line were imported."
-            ))),
+            (None, _) => output::line(format!("Imported {stored}.")),
             (Some((_, failure)), _) if self.stored + self.unknown == 0 => Err(failure),
             (Some((place, failure)), _) => Err(Exit::Unknown.because(format!(
                 "{}{}\n{}. Importing the same input again is safe, and shuts out any puts of this run that are still on \
                  their way. With TLS, it shuts out only those that were sent under the same certificate name.",
                 place.map(|place| format!("line {}: ", place.line)).unwrap_or_default(),
-                failure.message,
+                failure.reason(),
                 match place.is_some_and(|place| place.is_in_order) {
                     true => "Every line before it was imported, and perhaps some after",
                     false => "Some lines may have been imported, in the order of their keys",
@@ -276,6 +273,6 @@ impl Tally {
 
 #[test]
 fn an_input_that_shrank_after_it_was_validated_is_no_success() {
-    let failure = Tally { stored: 9, ..Tally::default() }.conclude(Some(10)).unwrap_err();
+    let failure = Tally { stored: 9, ..Tally::default() }.conclude(10).unwrap_err();
     assert_eq!(failure.exit, Exit::Unknown);
 }

@@ -1,19 +1,23 @@
-//! The input of an import, read twice where that is possible: once to validate, once to store.
+//! The input of an import, which is read twice: once to validate, once to store.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Cursor, Read, Seek};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
 
 use crate::failure::{Exit, Failure, Result};
 use crate::output;
 
-/// A pipe that ends within this many bytes is validated first, like a file.
-const MAX_BUFFERED: u64 = 256 << 20;
+/// A longer pipe is kept in a temporary file, which has no name.
+const MAX_BUFFERED: usize = 256 << 20;
 
-pub enum Source {
-    File { file: File, start: u64 },
-    Pipe { head: Vec<u8>, rest: Option<File> },
+trait Input: Read + Seek + Send {}
+
+impl<T: Read + Seek + Send> Input for T {}
+
+pub struct Source {
+    input: Box<dyn Input>,
+    start: u64,
 }
 
 impl Source {
@@ -25,36 +29,24 @@ impl Source {
                 None => output::stdin()?.as_fd().try_clone_to_owned()?.into(),
             };
             if file.metadata()?.is_file() {
-                return Ok(Source::File { start: file.stream_position()?, file });
+                return Ok(Source { start: file.stream_position()?, input: Box::new(file) });
             }
-            let mut head = Vec::new();
-            let length = (&file).take(MAX_BUFFERED).read_to_end(&mut head)?;
-            Ok(Source::Pipe { head, rest: (length as u64 == MAX_BUFFERED).then_some(file) })
+            let mut copy = tempfile::spooled_tempfile(MAX_BUFFERED);
+            if io::copy(&mut (&file).take(MAX_BUFFERED as u64), &mut copy)? == MAX_BUFFERED as u64 {
+                io::copy(&mut file, &mut copy).map_err(|error| {
+                    io::Error::other(format!("{error}. A pipe of over 256 MiB needs room in TMPDIR"))
+                })?;
+            }
+            Ok(Source { input: Box::new(copy), start: 0 })
         };
         open().map_err(|error| unreadable(path.unwrap_or(Path::new("stdin")), error))
     }
 
-    /// Shows `look` the whole input, if that leaves it to be read again.
-    pub fn preview<T>(&mut self, look: impl FnOnce(&mut dyn BufRead) -> Result<T>) -> Result<Option<T>> {
-        match self {
-            Source::File { file, start } => {
-                let seen = look(&mut BufReader::new(&*file))?;
-                file.seek(io::SeekFrom::Start(*start)).map_err(|e| unreadable(Path::new("the input"), e))?;
-                Ok(Some(seen))
-            }
-            Source::Pipe { head, rest: None } => look(&mut &head[..]).map(Some),
-            Source::Pipe { .. } => Ok(None),
-        }
-    }
-
-    pub fn read(self) -> Box<dyn BufRead> {
-        match self {
-            Source::File { file, .. } => Box::new(BufReader::new(file)),
-            Source::Pipe { head, rest: None } => Box::new(Cursor::new(head)),
-            Source::Pipe { head, rest: Some(rest) } => {
-                Box::new(Cursor::new(head).chain(BufReader::new(rest)))
-            }
-        }
+    /// Reads the input from its start.
+    pub fn read(&mut self) -> Result<impl BufRead> {
+        let rewound = self.input.seek(SeekFrom::Start(self.start));
+        rewound.map_err(|error| unreadable(Path::new("the input"), error))?;
+        Ok(BufReader::new(&mut self.input))
     }
 }
 

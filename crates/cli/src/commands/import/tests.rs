@@ -313,3 +313,51 @@ fn a_leap_second_is_refused_however_it_is_written() {
         assert!(outcomes[0].is_ok() && outcomes[1].is_err(), "{outcomes:?}");
     }
 }
+
+#[test]
+fn a_null_is_kept_with_the_other_extra_fields() {
+    let line = r#"{"depot":1,"micros":0,"parcel":"p","key":null,"value":null,"belt":4,"door":null}"#;
+    assert_eq!(value_of(line, "--extra-fields keep").unwrap(), r#"{"value":null,"belt":4,"door":null}"#);
+    assert_eq!(value_of(r#"{"depot":1,"micros":0,"parcel":"p","value":"v","door":null}"#, "").unwrap(), "v");
+}
+
+#[test]
+fn an_edit_beside_the_hexadecimal_form_is_refused_and_not_ignored() {
+    let key = ScanKey::new(17, 1_798_761_600_000_000, "1Z9").encode();
+    let (mut json, mut text_key, mut csv) =
+        (String::new(), String::new(), format!("{}\n", crate::record::CSV_HEADER));
+    crate::record::write_json(&mut json, &key, b"belt", None, true);
+    crate::record::write_json(&mut text_key, b"door", b"belt", None, false);
+    crate::record::write_csv(&mut csv, &key, b"belt", true);
+    let edits = [
+        (&json, ":17,", ":18,"),
+        (&json, "7616", "7617"),
+        (&json, "1Z9", "1Z8"),
+        (&json, "belt", "van"),
+        (&text_key, "door", "gate"),
+        (&csv, "17,", "18,"),
+        (&csv, "2027-", "2028-"),
+    ];
+    for (export, old, new) in edits {
+        assert!(read(export.as_bytes(), "")[0].is_ok(), "{export}");
+        let refusal = read(export.replace(old, new).as_bytes(), "").remove(0).unwrap_err().to_string();
+        assert!(refusal.contains("disagrees with"), "{refusal}");
+    }
+}
+
+#[test]
+fn no_cell_of_an_export_begins_a_formula_whatever_a_spreadsheet_splits_at() {
+    for text in
+        ["=1+1", "+A1", "-A1", "@SUM(A1)", "\t=1", " =1", "a;=1+1", "a\t=1", "a\n=1", "a;\"=1", "-1+A1"]
+    {
+        let (key, mut row) = (ScanKey::new(1, 0, text).encode(), String::new());
+        crate::record::write_csv(&mut row, &key, text.as_bytes(), false);
+        let mut cells = row.split([',', ';', '\t', '\n']).map(|cell| cell.trim_start_matches(['"', ' ']));
+        assert!(!cells.any(|cell| cell.starts_with(['=', '+', '-', '@'])), "{row}");
+        let export = format!("{}\n{row}", crate::record::CSV_HEADER);
+        assert_eq!(read(export.as_bytes(), ""), [Ok(Line { number: 2, key, value: text.into() })]);
+    }
+    let mut row = String::new();
+    crate::record::write_csv(&mut row, &ScanKey::new(1, 0, "A-1").encode(), b"-18.5", false);
+    assert!(row.ends_with(",A-1,-18.5,,\n"), "{row}");
+}
