@@ -316,9 +316,13 @@ fn a_leap_second_is_refused_however_it_is_written() {
 
 #[test]
 fn a_null_is_kept_with_the_other_extra_fields() {
-    let line = r#"{"depot":1,"micros":0,"parcel":"p","key":null,"value":null,"belt":4,"door":null}"#;
+    let line = r#"{"depot":17,"micros":1798876800000000,"parcel":"1Z9","key":null,"value":null,"belt":4,"door":null}"#;
     assert_eq!(value_of(line, "--extra-fields keep").unwrap(), r#"{"value":null,"belt":4,"door":null}"#);
-    assert_eq!(value_of(r#"{"depot":1,"micros":0,"parcel":"p","value":"v","door":null}"#, "").unwrap(), "v");
+    assert_eq!(
+        value_of(r#"{"depot":17,"micros":1798876800000000,"parcel":"1Z9","value":"v","door":null}"#, "")
+            .unwrap(),
+        "v"
+    );
 }
 
 #[test]
