@@ -20,6 +20,7 @@ mod record;
 mod runtime;
 mod selection;
 mod settings;
+mod spreadsheet;
 mod target;
 mod time_unit;
 mod wait;

@@ -10,6 +10,7 @@ use jiff::fmt::temporal::DateTimePrinter;
 use rightlink_client::{Revision, ScanKey};
 use rightlink_wire::scan_fields;
 
+use crate::spreadsheet::{has_formula, is_rounded_number, may_change};
 use crate::time_unit;
 
 pub const CSV_HEADER: &str = "depot,time,parcel,value,key_hex,value_hex";
@@ -77,7 +78,8 @@ fn push_json_text(out: &mut String, bytes: &[u8]) -> bool {
     is_exact
 }
 
-/// Appends a row of CSV under [`CSV_HEADER`]. A parcel or a value is given either as text or in hexadecimal.
+/// Appends a row of CSV under [`CSV_HEADER`]. A parcel or a value is given as text or in hexadecimal. If a spreadsheet
+/// may change the text, it is given in both ways, so that `import` notices.
 pub fn write_csv(out: &mut String, key: &[u8], value: &[u8], hex: bool) {
     const TIMES: DateTimePrinter = DateTimePrinter::new().precision(Some(6));
     let scan = scan_fields(key);
@@ -98,19 +100,12 @@ pub fn write_csv(out: &mut String, key: &[u8], value: &[u8], hex: bool) {
     }
     for (bytes, as_text) in [(key, parcel), (value, text)] {
         out.push(',');
-        if as_text.is_none() {
+        if as_text.is_none_or(may_change) {
             *out += CSV_HEX_PREFIX;
             push_hex(out, bytes);
         }
     }
     out.push('\n');
-}
-
-/// Whether this is how a spreadsheet writes a long number whose last digits it has dropped, such as 3.40434E+17.
-pub fn is_rounded_number(text: &str) -> bool {
-    let Some((mantissa, exponent)) = text.split_once('+') else { return false };
-    let is_decimal = |digits: &str| digits.replace(',', ".").parse::<f64>().is_ok_and(|number| number < 10.0);
-    mantissa.strip_suffix(['E', 'e']).is_some_and(is_decimal) && exponent.parse::<u8>().is_ok()
 }
 
 /// Returns the bytes as text, if a cell can hold them. `import` refuses a cell whose further lines could be rows themselves.
@@ -119,15 +114,6 @@ fn csv_text(bytes: &[u8]) -> Option<&str> {
     let is_printable = !text.contains(|c: char| c.is_control() && c != '\n' && c != '\t');
     let has_rows = text.split('\n').skip(1).any(|line| line.matches(',').count() >= 3);
     (is_printable && !has_rows && !has_formula(text)).then_some(text)
-}
-
-/// Whether a spreadsheet could run a part of the text. One that splits at another separator ignores our quotes.
-fn has_formula(text: &str) -> bool {
-    text.split([';', '\t', '\n']).any(|cell| {
-        let cell = cell.trim_start_matches(|c: char| c == '"' || c.is_whitespace());
-        let is_number = |digits: &str| digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
-        cell.starts_with(['=', '@']) || cell.strip_prefix(['+', '-']).is_some_and(|rest| !is_number(rest))
-    })
 }
 
 fn push_csv_cell(out: &mut String, text: &str) {

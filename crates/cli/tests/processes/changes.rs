@@ -62,3 +62,19 @@ async fn a_follower_is_given_each_write_once_although_a_machine_dies() {
         assert_eq!(page.entries().collect::<Vec<_>>(), [(&[key][..], &b"v"[..], revision)]);
     }
 }
+
+#[test]
+fn an_unfinished_line_in_the_output_file_is_removed_before_the_next_run_prints() {
+    let cluster = Cluster::up(1, "");
+    let (log, cursor) = (cluster.dir().join("log"), cluster.dir().join("cursor"));
+    let changes = || {
+        let file = std::fs::File::options().append(true).create(true).open(&log).unwrap();
+        run(cluster.command(&format!("changes --cursor {}", cursor.display())).stdout(file), "").succeeds();
+        std::fs::read_to_string(&log).unwrap()
+    };
+    cluster.run("put a first").succeeds();
+    let whole = changes();
+    cluster.run("put b second").succeeds();
+    std::fs::write(&log, format!("{whole}put\tb\tsec")).unwrap();
+    assert_eq!(changes(), format!("{whole}put\tb\tsecond\n"));
+}

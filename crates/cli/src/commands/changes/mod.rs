@@ -1,7 +1,9 @@
 //! `rightlink changes`
 
 mod saver;
+mod whole_lines;
 
+use std::fs::TryLockError;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
@@ -47,6 +49,12 @@ pub async fn run(
     let to = to.map(|to| notation.bound(&unit.settle(&to)?)).transpose()?;
     let file_error =
         |exit: Exit, error| exit.because(format!("cannot keep the cursor in {}: {error}", path.display()));
+    let _lock = saver::lock(&path).map_err(|error| match error {
+        TryLockError::Error(error) => file_error(Exit::BadInput, error),
+        TryLockError::WouldBlock => {
+            Exit::Refused.because(format!("another run is using the cursor in {}.", path.display()))
+        }
+    })?;
     let cursor = match std::fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
         Ok(cursor) if cursor.is_empty() => {
@@ -61,16 +69,20 @@ pub async fn run(
     let mut feed = target.client().await?.changes(&from, to.as_deref(), cursor.as_deref(), until)?;
     // A cursor that cannot be saved should be found out before anything is printed.
     save(&feed.cursor(), &path).map_err(|error| file_error(Exit::BadInput, error))?;
+    if cursor.is_some() {
+        whole_lines::remove_unfinished().map_err(|error| {
+            Exit::BadInput.because(format!("cannot check the output's last line: {error}"))
+        })?;
+    }
     let (mut saver, mut is_complete) = (Saver::new(&path), true);
     while let Some(update) = feed.next_update().await? {
         match update {
             Update::Page(page) if page.is_empty() => {}
             Update::Page(page) => {
                 let lines = lines(&page, json, notation);
-                if output::write(lines.as_bytes())? == Reader::Gone {
+                if whole_lines::print(lines.as_bytes(), |bytes| saver.note_printed(bytes))? == Reader::Gone {
                     return Ok(());
                 }
-                saver.note_printed(lines.len());
             }
             Update::HeldBack { keys, error } => {
                 output::note(format!("{} is held back: {}", notation.show_range(&keys), error.reason()));

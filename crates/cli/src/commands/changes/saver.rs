@@ -1,5 +1,6 @@
 //! Saves the cursor of `rightlink changes`, but never past a line that could still be lost on its way to the reader.
 
+use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -79,21 +80,35 @@ impl Saver {
 fn await_delivery(bytes: u64, printed: &AtomicU64) -> io::Result<bool> {
     let output = io::stdout();
     match FileType::from_raw_mode(fstat(&output)?.st_mode) {
-        FileType::RegularFile => fsync(&output)?,
+        FileType::RegularFile => Ok(fsync(&output).map(|()| true)?),
         FileType::Fifo => {
-            let mut has_reader = true;
-            // The count is read first, so lines that are printed meanwhile can only make this wait longer.
-            while printed.load(SeqCst) < bytes + ioctl_fionread(&output)? {
-                if !has_reader {
-                    return Ok(false);
-                }
-                let mut pipe = [PollFd::new(&output, PollFlags::empty())];
-                has_reader = retry_on_intr(|| poll(&mut pipe, Some(&LOOK_EVERY)))? == 0;
-            }
+            // The count is read before the pipe, so lines that are printed meanwhile can only make this wait longer.
+            let mut count = printed.load(SeqCst);
+            await_pipe(|queued| std::mem::replace(&mut count, printed.load(SeqCst)) >= bytes + queued)
         }
-        _ => {}
+        _ => Ok(true),
+    }
+}
+
+/// Waits until `is_enough` accepts the number of bytes in the output's pipe. Returns false if its reader leaves first.
+pub fn await_pipe(mut is_enough: impl FnMut(u64) -> bool) -> io::Result<bool> {
+    let (output, mut has_reader) = (io::stdout(), true);
+    while !is_enough(ioctl_fionread(&output)?) {
+        if !has_reader {
+            return Ok(false);
+        }
+        let mut pipe = [PollFd::new(&output, PollFlags::empty())];
+        has_reader = retry_on_intr(|| poll(&mut pipe, Some(&LOOK_EVERY)))? == 0;
     }
     Ok(true)
+}
+
+/// Keeps other runs from this cursor while the returned file is open. The cursor's own file is replaced at each save.
+pub fn lock(path: &Path) -> Result<File, TryLockError> {
+    let mut name = path.as_os_str().to_owned();
+    name.push(".in-use");
+    let file = File::options().append(true).create(true).open(name).map_err(TryLockError::Error)?;
+    file.try_lock().map(|()| file)
 }
 
 /// Replaces the file in one step, so that a crash leaves the old cursor or the new one.

@@ -9,7 +9,8 @@ use super::csv_syntax::{BadQuote, Cell, cells, stays_open};
 use super::fields::{Field, Reading, Role};
 use super::parse::{Parsed, in_parallel};
 use super::text::{MAX_RECORD_TEXT, Text};
-use crate::record::{CSV_HEX_PREFIX, is_rounded_number};
+use crate::record::CSV_HEX_PREFIX;
+use crate::spreadsheet::is_rounded_number;
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 const USUAL_COLUMNS: [&str; 4] = ["depot", "time", "parcel", "value"];
@@ -82,7 +83,7 @@ impl Layout {
         };
         Layout {
             separator,
-            is_padded: names.clone().any(is_padded),
+            is_padded: names.clone().any(|name| is_padded(name) && role_of_column(name) != Role::Extra),
             columns: names.enumerate().map(column).collect(),
         }
     }
@@ -138,6 +139,18 @@ impl Layout {
         let row = cells(text, self.separator).map_err(|_| stray_quote("does not end with one"))?;
         let roles = row.iter().map(|cell| role_of_column(&cell.text)).chain(iter::repeat(Role::Extra));
         let is_header = iter::zip(&self.columns, roles).all(|(column, role)| column.1 == role);
+        let is_renamed = |((name, role), cell): &(&(String, Role), &Cell)| {
+            *role == Role::Extra && !is_blank(cell) && name != cell.text.trim()
+        };
+        if is_header
+            && reading.keeps_extra_fields()
+            && let Some(((name, _), cell)) = iter::zip(&self.columns, &row).find(is_renamed)
+        {
+            return Err(format!(
+                "this header has `{}` where the first has `{name}`. Import the files one at a time",
+                cell.text
+            ));
+        }
         if is_header || row.iter().all(is_blank) { Ok(None) } else { self.record(&row, reading).map(Some) }
     }
 
@@ -167,17 +180,8 @@ impl Layout {
                 Field { name, role: *role, text: text.into(), json: None }
             })
             .collect();
-        let given = |role: Role| {
-            fields.iter().find(|field| field.role == role && (is_hex(&role) || !field.text.is_empty()))
-        };
-        if given(Role::KeyHex)
-            .and(given(Role::Parcel))
-            .or(given(Role::ValueHex).and(given(Role::Value)))
-            .is_some()
-        {
-            return Err("give a parcel or a value either as text or in hexadecimal, but not both".into());
-        }
-        if let Some(Field { text, .. }) = given(Role::Parcel).filter(|parcel| is_rounded_number(&parcel.text))
+        if let Some(Field { text, .. }) =
+            fields.iter().find(|field| field.role == Role::Parcel && is_rounded_number(&field.text))
         {
             return Err(format!(
                 "the parcel `{text}` is a number that a spreadsheet has rounded. Open the original file with that column as \

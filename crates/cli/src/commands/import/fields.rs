@@ -102,10 +102,15 @@ impl Reading {
         };
         match fields.iter().filter(is_edited).find(|field| !field.is_blank()) {
             Some(Field { name, .. }) => Err(format!(
-                "`{name}` disagrees with the hexadecimal form beside it. Remove the one that is not meant"
+                "`{name}` disagrees with the hexadecimal form beside it. Remove the one that is not meant. If a \
+                 spreadsheet changed it, open the original file with that column as text"
             )),
             None => Ok((key, value)),
         }
+    }
+
+    pub fn keeps_extra_fields(&self) -> bool {
+        matches!(self.extra_fields, Some(ExtraFields::Keep))
     }
 
     /// Whether the field says something else of the key than an export would.
@@ -136,6 +141,15 @@ impl Reading {
                 return Err("give either `key`, or `depot`, `micros` and `parcel`, but not both".into());
             }
             None => {}
+        }
+        let mut parcels =
+            fields.iter().filter(|field| field.role == Role::Parcel).filter_map(|field| field.json);
+        if let Some(number) =
+            parcels.find(|json| json.contains(['.', 'e', 'E']) && json.parse::<f64>().is_ok())
+        {
+            return Err(format!(
+                "the parcel {number} is a number that may have been rounded. Give the id as a string"
+            ));
         }
         let depot = depot.ok_or_else(|| missing("depot"))?.trim();
         let depot = depot.parse().map_err(|_| KeyError::Depot(depot.into()).to_string())?;
