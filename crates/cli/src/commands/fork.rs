@@ -1,12 +1,14 @@
 //! `rightlink fork`: makes a new cluster of survivors that are too few for a recovery.
 
+use rightlink_census::Fleet;
+use rightlink_census::fleet::for_each;
 use rightlink_client::{Binding, ClusterId};
 use rightlink_protocol::recovery::{ForkPlan, ForkRequest, Procedure, Progress, Waivers};
 use rightlink_wire::Address;
 
 use super::accept_loss::{self, Driver};
 use crate::confirm::Consent;
-use crate::failure::Result;
+use crate::failure::{Exit, Result};
 use crate::output::{self, list, note};
 use crate::target::{self, Target};
 use crate::wait;
@@ -39,6 +41,7 @@ pub async fn run(target: &Target, Args { mut machines, without, unreadable, cons
                 machines.into_iter().zip(replies).filter_map(|(to, reply)| reply.ok().map(|_| to)).collect();
         }
     }
+    require_this_release(&fleet, &machines).await?;
     let options = accept_loss::options(machines, Waivers { stopped: Vec::new(), without, unreadable });
     let mut driver = Driver::new(Procedure::fork(target.cluster_id()?, ClusterId(rand::random()), options));
     while let Some(progress) = driver.next(&fleet).await? {
@@ -68,6 +71,23 @@ pub async fn run(target: &Target, Args { mut machines, without, unreadable, cons
         }
     }
     Ok(())
+}
+
+/// The new cluster has the newest format, so a machine of an earlier release would stop the fork halfway.
+async fn require_this_release(fleet: &Fleet, machines: &[Address]) -> Result {
+    let check = async |address: &Address| {
+        let mut connection = fleet.connect_to_probe(address);
+        // The procedure reports a machine that does not answer.
+        _ = connection.call(ForkRequest::Inspect.into()).await;
+        connection.is_to_earlier_release().then(|| address.clone())
+    };
+    let old: Vec<_> = for_each(machines, check).await.into_iter().flatten().collect();
+    old.is_empty().then_some(()).ok_or_else(|| {
+        Exit::Refused.because(format!(
+            "a fork needs this release on every survivor. Restart these with it: {}. Nothing was changed.",
+            list(&old)
+        ))
+    })
 }
 
 fn seeds(machines: &[Address]) -> String {
