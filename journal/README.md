@@ -277,5 +277,14 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [302](the-last-check.md#bug-302) | Power cuts during a promotion can stop a group | open |
 | [303](the-last-check.md#bug-303) | A write with a short timeout can end as unknown while disks hang | open |
 | [304](the-last-check.md#bug-304) | A segment that was read during its layout could be counted wrongly | fixed |
+| [352](bug-352-cut-off-group-expires.md) | A group that was cut off removed records by a lifted retention | fixed |
+| [353](bug-353-index-swept-before-its-records.md) | The index lost entries whose records were still there | fixed |
+| [354](bug-354-leaves-taken-back-unindexed.md) | Leaves that a giver took back were never indexed | fixed |
+| [355](bug-355-entries-become-records.md) | Entries of the index became records | fixed |
+| [356](bug-356-blocked-index-hides-records.md) | A record that blocked the index was hidden or dropped | fixed |
+| [357](bug-357-lost-entries-forgotten.md) | A drain forgot that entries had been given up | fixed from format 9 on |
+| [358](bug-358-where-vouches-too-far.md) | A partial answer vouched for a time that the index had not reached | fixed |
+| [359](bug-359-scan-with-a-wild-time.md) | A scan that was dated in nanoseconds was left out | fixed |
+| [361](bug-361-index-repeats-its-work.md) | The index did its work again for each debt | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

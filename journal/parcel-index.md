@@ -69,9 +69,8 @@ On an overloaded machine with 3 million records, the same workload took 19.7 µs
 - **It was not measured with 100 million records, nor on more than six machines.**
 - A query of 256 entries visits their groups one after the other, and carries the rest along. With hundreds of groups the sender should cut it by the copies.
 - A lookup asks every group, which is 600 messages at 300 machines. While any group with keys is down, every answer is partial.
-- A deleted scan's entry stays until retention reaches it or the index is turned off. If a retention is lifted while a record has outlived it by an eighth, as in a long outage, that record has no entry.
-- If an operator gives up a damaged leaf of the index, every answer is partial until it is turned off and on. Only the group that gave it up remembers that.
-- If a group that holds entries is lost for good before it has logged that the index is off, the salvaged entries become ordinary records.
+- A deleted scan's entry stays until retention reaches it or the index is turned off.
+- The ways in which it lost entries, or took them for records, are bugs [353](bug-353-index-swept-before-its-records.md) to [357](bug-357-lost-entries-forgotten.md).
 
 ## Replaced tests
 

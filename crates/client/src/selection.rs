@@ -4,9 +4,7 @@ use std::collections::VecDeque;
 
 use rightlink_core::Depots;
 use rightlink_tree::{Fences, Key};
-use rightlink_wire::{
-    END_OF_SCAN_TIMES, Op, Outcome, Scan, Seen, Summary, SummaryPage, Wanted, depot_and_time,
-};
+use rightlink_wire::{Op, Outcome, Scan, Seen, Summary, SummaryPage, Wanted, depot_and_time, end_of_times};
 use tokio::task::JoinHandle;
 
 use crate::client::mismatch;
@@ -55,8 +53,12 @@ impl Selection {
 
     /// Returns the keys of the depot whose times are selected.
     fn times_at(&self, depot: u32) -> Fences {
-        let [since, until] = [self.since.unwrap_or(0), self.until.unwrap_or(END_OF_SCAN_TIMES)];
-        Fences::new(&ScanKey::bound(depot, Some(since)), Some(&ScanKey::bound(depot, Some(until))))
+        let end = match self.until.or(end_of_times(depot)) {
+            // Without its trailing zeros, or keys that are too short for any depot would come before it.
+            None => ScanKey::bound(depot + 1, None).slice(..4 - (depot + 1).trailing_zeros() as usize / 8),
+            until => ScanKey::bound(depot, until),
+        };
+        Fences::new(&ScanKey::bound(depot, Some(self.since.unwrap_or(0))), Some(&end))
     }
 }
 

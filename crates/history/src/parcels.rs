@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_wire::{Op, Outcome, Where, Whereabouts, Write, scan_fields};
+use rightlink_wire::{Op, Outcome, Where, Whereabouts, Write};
 
 use crate::{Ending, History, Timing};
 
@@ -36,7 +36,7 @@ impl History {
         if page.gap.is_none() && page.cursor.is_none() && request.cursor.is_empty() {
             let keys = self.key_ids().map(|id| self.key(id)).filter(|key| key.ends_with(&request.parcel));
             let is_absent = |key: &&[u8]| {
-                scan_fields(key).is_some_and(|(.., parcel)| parcel == request.parcel)
+                key.get(12..).is_some_and(|parcel| !parcel.is_empty() && parcel == request.parcel)
                     && page.scans.iter().all(|(found, _)| found != *key)
                     && !self.may_expire(key)
             };

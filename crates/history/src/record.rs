@@ -118,6 +118,14 @@ impl History {
     /// unknown, it may remove any key of its range once.
     pub fn record(&mut self, timing: Timing, op: &Op, ending: Ending<'_>) {
         assert!(timing.invoked <= timing.completed, "an operation ended before it began: {timing:?}");
+        if let Op::Write { write: Write::Fill(fill), .. } = op {
+            let ending = if let Ending::Ok(Outcome::Kept) = ending { Ending::Refused } else { ending };
+            for (key, value) in fill.rows().iter() {
+                let write = Write::Put { key: key.to_vec().into(), value: value.to_vec().into() };
+                self.record(timing, &Op::Write { id: None, write }, ending);
+            }
+            return;
+        }
         let note = Note::of(op, ending);
         let (status, outcome) = match ending {
             Ending::Ok(_) if note.is_some_and(|note| note.is_unmet) => (Status::Refused, None),

@@ -16,6 +16,7 @@ use crate::cluster::health::Health;
 use crate::cluster::identity::alarms::Alarms;
 use crate::cluster::identity::elector::Elector;
 use crate::cluster::identity::roster_check::RosterCheck;
+use crate::cluster::identity::roster_lease::RosterLease;
 use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Twins;
 use crate::cluster::identity::witness::Witness;
@@ -32,7 +33,7 @@ use crate::message::query::{Answer, Ask, InternalQuery, InternalQueryId, Origin,
 use crate::persist::{Cache, Log, Pages};
 use crate::roster::{Change, Roster};
 use crate::storage::LogSeq;
-use crate::{ClientId, Format, Limits, MachineId, Moments, Start, Time};
+use crate::{ClientId, ClockReading, Format, Limits, MachineId, Moments, Start, Time};
 
 /// The services that replicas and searches draw on. They never call each other: what one has for another
 /// it leaves here, and [`crate::Machine`] delivers it.
@@ -83,8 +84,7 @@ pub struct Env {
 
 /// What this machine has learnt since its start about its own standing and its roster's.
 pub struct Identity {
-    /// The edition that the roster's own leader has named since this start.
-    pub confirmed_edition: Option<u64>,
+    pub roster_lease: RosterLease,
     /// The batch with the last roster that removed a machine.
     pub removal_logged_in: LogSeq,
     /// The roster's group may have committed a change that this machine has not applied. Kept only in a cluster of two.
@@ -172,10 +172,18 @@ impl Env {
         self.peers.is_alive(self.now, machine)
     }
 
-    /// Whether the roster has every change that was made before this start. A saved one may lack the latest, and
-    /// a retention that has since been lifted must remove nothing.
+    /// Whether the roster has every change that was made before this start. A saved one may lack the latest.
     pub fn is_roster_confirmed(&self) -> bool {
-        self.identity.confirmed_edition.is_some_and(|edition| edition <= self.roster.edition)
+        self.identity.roster_lease.has_confirmed(self.roster.edition)
+    }
+
+    /// Whether the roster has been confirmed so lately that records may be removed by its retention.
+    pub fn has_roster_lease(&self) -> bool {
+        self.identity.roster_lease.holds_for(self.roster.edition, self.clocks())
+    }
+
+    pub fn clocks(&self) -> ClockReading {
+        ClockReading { time_of_day: self.time_of_day, elapsed: self.clock.read(self.now) }
     }
 
     /// Asks the roster's group for a change. The only answer is a new roster, so ask again until one shows it.

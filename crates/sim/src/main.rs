@@ -44,6 +44,7 @@ struct Args {
 enum Kind {
     Clear,
     Condition,
+    Combined,
     Contest,
     Crowd,
     Feed,
@@ -57,6 +58,7 @@ impl Args {
             None => seed::run_chosen(seed, detail, |plan| self.chooses(plan)),
             Some(Kind::Clear) => seed::run_clearing_in_place(seed, detail),
             Some(Kind::Condition) => seed::run_conditional(seed, detail),
+            Some(Kind::Combined) => seed::run_combined(seed, detail),
             Some(Kind::Contest) => seed::run_contested(seed, detail),
             Some(Kind::Crowd) => seed::run_crowded(seed, detail),
             Some(Kind::Feed) => seed::run_mirrored(seed, detail),

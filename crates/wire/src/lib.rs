@@ -36,7 +36,9 @@ pub use receipt::{Receipt, Seen};
 pub use request::{Address, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
 pub use response::{EXPIRED, Failure, FailureKind, Outcome, Page, Response, Route};
 pub use rightlink_tree::Revision;
-pub use summary::{Bucket, END_OF_SCAN_TIMES, Grouping, Summary, SummaryPage, Wanted, depot_and_time};
+pub use summary::{
+    Bucket, END_OF_SCAN_TIMES, Grouping, Summary, SummaryPage, Wanted, depot_and_time, end_of_times,
+};
 pub use validity::{LAPSED, Reading, Run, Validity};
 pub use version::{FILE_FORMATS, FORMAT, Format, VERSIONS, Versions};
 

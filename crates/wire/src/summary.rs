@@ -95,6 +95,12 @@ impl Grouping {
     }
 }
 
+/// Returns the time from which keys of this depot are taken for text. Only a depot whose own bytes could be text has one. At any
+/// other, a scan counts however wrong its scanner's time is, as when that is given in nanoseconds.
+pub fn end_of_times(depot: u32) -> Option<u64> {
+    depot.to_be_bytes().iter().all(|&byte| byte >= b' ').then_some(END_OF_SCAN_TIMES)
+}
+
 /// Returns the least depot and time that a scan's key at or above `bound` can have.
 pub fn depot_and_time(bound: &[u8]) -> (u32, u64) {
     let number = u128::from_be_bytes(rightlink_tree::first_bytes(&bound[..bound.len().min(PREFIX_BYTES)]));

@@ -7,13 +7,14 @@ use rightlink_protocol::Retention;
 
 use crate::Census;
 
-/// The problem, if any group has stopped expiring its records because its clocks disagree.
+/// The problem, if any group has stopped expiring its records.
 pub fn stopped(census: &Census) -> Option<String> {
     let retention = census.roster.settings.retention.as_ref()?;
     let now = census.clocks().filter(|_| census.up().any(|status| status.expiry_stopped))?;
     if retention.horizon(now).is_some() {
         return Some(
-            "Expiry has stopped in the groups that have a wrong clock, until it is set right.".into(),
+            "Expiry has stopped in the groups that have a wrong clock, until it is set right, and in those that \
+             cannot reach the roster's group, until they can.".into(),
         );
     }
     let gained = retention.gained(now) / 1_000_000;

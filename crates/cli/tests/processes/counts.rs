@@ -80,8 +80,8 @@ async fn any_selection_is_counted_and_exported_as_a_filter_over_all_records_woul
             let Selection { keys, depots, since, until } = &selection;
             let is_in_span = key.len() >= 4 && {
                 let bound = |micros: u64| [&key[..4], &micros.to_be_bytes()].concat();
-                *key >= *bound(since.unwrap_or(0))
-                    && *key < *bound(until.unwrap_or(rightlink_wire::END_OF_SCAN_TIMES))
+                let end = until.or((key[..4] == [0xff; 4]).then_some(rightlink_wire::END_OF_SCAN_TIMES));
+                *key >= *bound(since.unwrap_or(0)) && end.is_none_or(|end| *key < *bound(end))
             };
             keys.contains(key)
                 && depots.as_ref().is_none_or(|depots| depots.run_around_bound(key).is_some())

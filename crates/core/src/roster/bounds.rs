@@ -43,6 +43,7 @@ impl Change {
             | Change::Keeps(..)
             | Change::Incarnations(_)
             | Change::Vouched(..)
+            | Change::RebuildIndex(_)
             | Change::Electorate(_) => Ok(()),
         }
     }

@@ -11,7 +11,8 @@ use super::identity::electorate::ElectorateChange;
 use super::identity::{findings, loss};
 use super::planner::Move;
 use super::{
-    Applicant, Finding, Loss, Room, Roster, RosterExt, RunId, Stage, drain, growth, planner, repair,
+    Applicant, Finding, IndexBuild, Loss, Room, Roster, RosterExt, RunId, Stage, drain, growth, planner,
+    repair,
 };
 use crate::admin::AdminReply;
 use crate::base::identity::history::Ending;
@@ -82,6 +83,8 @@ pub enum Change {
         complete_to: TimeOfDay,
         now: TimeOfDay,
     },
+    /// From the leader of a group which knows that this build of the parcel index has lost entries. Needs format 9.
+    RebuildIndex(IndexBuild),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -181,6 +184,7 @@ impl Roster {
                 self.ext.backed_up = Some(complete_to)
             }
             Change::NoteBackup { .. } => {}
+            Change::RebuildIndex(build) => self.rebuild_parcel_index(build),
             Change::Activate(format) => self.activate(format)?,
         }
         Ok(())

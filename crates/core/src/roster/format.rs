@@ -30,6 +30,10 @@ impl Roster {
             return Err("a recovery is under way, and must be finished first".into());
         }
         self.ext.format = format;
+        if format == Format::V9 {
+            // In format 8 an index could lose entries unnoticed.
+            self.rebuild_parcel_index(self.parcel_index());
+        }
         if self.electorate().is_none() {
             self.appoint_all();
         }

@@ -4,14 +4,26 @@ use serde::{Deserialize, Serialize};
 
 use super::{RecoveryNumber, Roster};
 use crate::Format;
+use crate::base::extension::extension;
 
 /// Names one building of the index. A later one makes every group index its records again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct IndexBuild {
     /// How often the index has been turned on or off.
     pub switches: u32,
     /// An accepted loss may have taken entries with it.
     pub recoveries: RecoveryNumber,
+    #[serde(skip)]
+    pub ext: IndexBuildExt,
+}
+
+extension! {
+    #[derive(Copy, Eq, PartialOrd, Ord)]
+    pub struct IndexBuildExt for IndexBuild {
+        /// How often it has been built again because entries may have been missing. Needs format 9.
+        1 => rebuilds: u32,
+    }
 }
 
 impl IndexBuild {
@@ -34,11 +46,19 @@ impl Roster {
         self.parcel_index() != self.ext.parcel_index
     }
 
+    /// Begins another build, if `build` is the present one. The entries that there are stay.
+    pub(super) fn rebuild_parcel_index(&mut self, build: IndexBuild) {
+        if build.is_on() && build == self.parcel_index() && self.format() >= Format::V9 {
+            self.ext.parcel_index.ext.rebuilds += 1;
+        }
+    }
+
     pub(super) fn switch_parcel_index(&mut self, on: bool) -> Result<(), String> {
         let IndexBuild { switches, .. } = self.ext.parcel_index;
         if self.ext.parcel_index.is_on() != on {
             self.require(Format::V8, "the parcel index")?;
-            self.ext.parcel_index = IndexBuild { switches: switches + 1, recoveries: self.recoveries() };
+            self.ext.parcel_index =
+                IndexBuild { switches: switches + 1, recoveries: self.recoveries(), ..IndexBuild::default() };
         }
         Ok(())
     }

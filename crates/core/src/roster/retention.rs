@@ -45,6 +45,8 @@ impl ClockReading {
 impl Retention {
     /// How far the two ways to tell the time may differ. It allows for a reboot of the whole cluster.
     pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(5 * 60);
+    /// A machine removes records by a retention only for this long after it asked the roster's leader to confirm it.
+    pub const LEASE: Duration = Duration::from_secs(4);
 
     /// Returns the time before which records have expired, or `None` if the clocks disagree and nothing may expire.
     pub fn horizon(&self, now: ClockReading) -> Option<TimeOfDay> {

@@ -222,11 +222,8 @@ impl Machine {
                 self.gossiper.handle(from, gossip, env);
             }
             Message::WantRoster { since } => Gossiper::send_roster(from, since, env),
-            Message::WhichEdition(start) => RosterSync::name_edition(from, start, &self.replicas, env),
-            Message::Edition(start, edition) if start == env.start => {
-                env.identity.confirmed_edition = Some(edition)
-            }
-            Message::Edition(..) => {}
+            Message::WhichEdition(number) => RosterSync::name_edition(from, number, &mut self.replicas, env),
+            Message::Edition(echo, edition) => env.identity.roster_lease.handle_answer(echo, edition),
             Message::Quorum(message) => Rounds::handle(from, *message, env),
             Message::CompareRosters(start) => UnanimousCheck::answer(from, start, env),
             Message::RostersCompared(comparison) => UnanimousCheck::handle_answer(from, *comparison, env),

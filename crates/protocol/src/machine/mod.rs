@@ -168,7 +168,7 @@ impl Machine {
             overlay: Default::default(),
             leader_cache: Default::default(),
             identity: env::Identity {
-                confirmed_edition: None,
+                roster_lease: Default::default(),
                 removal_logged_in: Default::default(),
                 may_lack_edition: false,
                 roster_check,

@@ -97,7 +97,7 @@ pub(crate) enum Message {
     RosterDelta(Box<RosterDelta>),
     /// To an elder, for the roster.
     LivenessReports(Vec<Change>),
-    /// To the roster's leader. The answer echoes the asker's start, since only a new one is of use.
+    /// To the roster's leader. The answer echoes a number that the asker has drawn, since only a new one is of use.
     WhichEdition(Start),
     Edition(Start, u64),
     Roster(Box<Roster>),
@@ -154,6 +154,8 @@ impl Message {
                 | Message::Ping
                 | Message::Here
                 | Message::Survey(_)
+                | Message::WhichEdition(_)
+                | Message::Edition(..)
                 | Message::Receipts(..)
                 | Message::Audit(AuditMessage::Digest(_))
         )

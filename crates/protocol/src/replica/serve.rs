@@ -84,7 +84,7 @@ fn visit(query: &Query) -> Option<(&[u8], Visit)> {
 /// Serves a read whose round has been confirmed.
 pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
     if let Some(listing) = query.ask.listing() {
-        return recover::list(listing, false, &mut state.nodes, env).map_err(Miss::Unread);
+        return recover::list(listing, false, state, env).map_err(Miss::Unread);
     }
     let Ask::Op(op) = &query.ask else { return Err(Miss::Elsewhere) };
     match state.ledger.ext.indexed.build.is_on().then(|| hide::read(op)).flatten() {

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rightlink_tree::{Fact, GroupId, Level, Point};
 use serde::{Deserialize, Serialize};
 
+use crate::base::extension::extension;
 use crate::base::ids::HandoffNumber;
-use crate::roster::{RecoveryNumber, Roster};
+use crate::roster::{IndexBuild, RecoveryNumber, Roster};
 
 /// The latest handoff to each other group, and from it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,6 +39,7 @@ pub struct Handoffs {
 
 /// A run of nodes that the group has let go of, and that the receiver has not confirmed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Outgoing {
     pub number: HandoffNumber,
     /// The whole run, and the receiver. The nodes themselves arrive with the next version.
@@ -45,13 +47,27 @@ pub struct Outgoing {
     /// A part of the run has come back, so the receiver must have taken it. `forwarding` then covers only one stretch of the
     /// rest, which is kept until the receipt in case the receiver has been lost.
     pub was_taken: bool,
+    #[serde(skip)]
+    pub ext: OutgoingExt,
+}
+
+extension! {
+    pub struct OutgoingExt for Outgoing {
+        /// The build of the parcel index under which the run was let go of, if the group has had to leave that since.
+        1 => pub index_build: Option<IndexBuild>,
+    }
 }
 
 impl Handoffs {
     pub fn give(&mut self, forwarding: Fact, facts_kept: usize) {
         let number = self.tally.given.entry(forwarding.group).or_default();
         *number = number.next();
-        self.outgoing.push(Outgoing { number: *number, forwarding: forwarding.clone(), was_taken: false });
+        self.outgoing.push(Outgoing {
+            number: *number,
+            forwarding: forwarding.clone(),
+            was_taken: false,
+            ext: Default::default(),
+        });
         self.forwarding.push_back(forwarding);
         if self.forwarding.len() > facts_kept {
             self.forwarding.pop_front();
@@ -85,6 +101,11 @@ impl Handoffs {
         &self.outgoing
     }
 
+    /// Notes that the open handoffs are of this build of the parcel index, which the group is leaving.
+    pub fn keep_index_build(&mut self, build: IndexBuild) {
+        self.outgoing.iter_mut().for_each(|open| _ = open.ext.index_build.get_or_insert(build));
+    }
+
     /// Removes and returns the handoffs that are known to have arrived.
     pub fn confirm(&mut self, arrived: impl Fn(&Outgoing) -> bool) -> Vec<Outgoing> {
         self.outgoing.extract_if(.., |outgoing| arrived(outgoing)).collect()
@@ -106,6 +127,7 @@ impl Handoffs {
                 number: *number,
                 forwarding,
                 was_taken: true,
+                ext: open.ext.clone(),
             }));
             overlapped.push(open);
         }

@@ -17,7 +17,7 @@ pub struct Indexed {
     pub debts: Vec<Debt>,
     /// The same as `since`, for the leaves of the open handoffs. It stands still, since nobody indexes those here.
     pub leaving_since: Revision,
-    /// An operator has given up records in the index's range here. Only another build can bring those entries back.
+    /// In format 8, an operator has given up entries here. Later formats note that in a field that goes with the leaves.
     pub has_lost_entries: bool,
     last_debt: DebtId,
 }

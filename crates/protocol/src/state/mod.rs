@@ -28,7 +28,7 @@ pub use self::sessions::{Attempt, Ending, Growth, Revoked, Scope, Sessions, Verd
 pub use self::staged::{Phase, Staged, Staging};
 use crate::base::extension::extension;
 use crate::recovery::Reversion;
-use crate::roster::{Draft, FIRST_GROUP, Roster, Settings};
+use crate::roster::{Draft, FIRST_GROUP, IndexBuild, Roster, Settings};
 pub use crate::storage::Size;
 use crate::{Format, Index};
 
@@ -61,6 +61,8 @@ extension! {
         1 => format: Format,
         8 => last_revision: Revision,
         60 => pub indexed: Indexed,
+        /// The latest build of the parcel index that is known here to have lost entries. Only another can bring them back.
+        61 => pub entries_lost_in: IndexBuild,
     }
 }
 
@@ -90,6 +92,18 @@ impl GroupMetaExt {
         if self.format >= Format::V8 {
             self.last_revision = self.last_revision.max(floor);
         }
+    }
+
+    /// Does nothing before format 9.
+    pub fn note_lost_entries(&mut self, build: IndexBuild) {
+        if self.format >= Format::V9 {
+            self.entries_lost_in = self.entries_lost_in.max(build);
+        }
+    }
+
+    /// Whether the group's build of the parcel index has lost entries.
+    pub fn needs_another_build(&self) -> bool {
+        self.indexed.build.is_on() && self.entries_lost_in >= self.indexed.build
     }
 
     /// Raises the group's format to at least `format`.

@@ -1,6 +1,7 @@
 //! One seed's run: a cluster, a workload and faults are drawn, and then the cluster is healed and judged.
 
 mod ailment;
+mod combined;
 mod conditions;
 mod contest;
 mod electorate;
@@ -32,6 +33,7 @@ use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::client::feed::Until;
 
+pub use self::combined::run_combined;
 use self::contest::Contests;
 use self::flood::Loader;
 pub use self::mirror::{Mirror, Tally, count_all};

@@ -55,6 +55,7 @@ mod unborn_groups;
 mod undated_keys;
 mod unsalvaged;
 mod upgrade;
+mod whole_index;
 mod windows;
 
 /// The same allocator as in `rightlink-sim`, for the same reason.

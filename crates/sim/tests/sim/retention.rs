@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_protocol::admin::Chore;
+use rightlink_protocol::admin::{AdminRequest, Chore, Move, Setting};
 use rightlink_protocol::client::Error;
 use rightlink_protocol::client::feed::Until;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::seed::Mirror;
-use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, World};
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Party, Setup, World};
+use rightlink_tree::{GroupId, Level};
 use rightlink_wire::{EXPIRED, Op, Outcome, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
@@ -286,6 +287,45 @@ fn only_an_outage_of_every_machine_delays_expiry_and_by_little_more_than_its_len
         let expected =
             if spared == 0 { outage - SECOND..outage + 21 * SECOND } else { Duration::ZERO..SECOND };
         assert!(expected.contains(&added), "{added:?} with {spared} spared");
+    }
+    Ok(())
+}
+
+/// Bug 352. The second time, the roster's old leader sleeps through the change, and wakes up on the group's side of the cut.
+#[test]
+fn a_group_that_is_cut_off_from_the_roster_stops_expiring() -> Result {
+    for has_old_leader in [false, true] {
+        let mut stage = Stage::new(Setup { machines: 9, ..Setup::default() })?;
+        let (group, home) = (GroupId(13), stage.world.roster().home());
+        stage.world.hold(Chore::Balance, HOUR);
+        while stage.world.node_at(Level::LEAF, b"")?.is_none_or(|leaf| leaf.fact.group != group) {
+            let wish = Move { level: Level::LEAF, key: b""[..].into(), neighbours: 0, to: group };
+            stage.world.tell(stage.world.machines()[0], &AdminRequest::Move(wish));
+            stage.world.run_for(SECOND)?;
+        }
+        stage.retain(HOUR)?;
+        stage.world.run_for(3 * SECOND)?;
+        assert!(stage.refuses_as_expired(&stage.key(2 * HOUR, "p"))?);
+
+        let old_leader = stage.world.leader_of(home).filter(|_| has_old_leader);
+        let is_cut_off =
+            |id: &_| stage.world.roster().members_of(group).contains(id) || Some(*id) == old_leader;
+        let sides: (Vec<_>, Vec<_>) = stage.world.machines().into_iter().partition(is_cut_off);
+        let [one, other] = [sides.0, sides.1].map(|side| side.into_iter().map(Party::Machine).collect());
+        stage.world.inject(Fault::Cut(one, other))?;
+        old_leader.into_iter().try_for_each(|leader| stage.world.inject(Fault::Suspend(leader)))?;
+        stage.world.run_for(10 * SECOND)?;
+        let leader =
+            stage.world.leader_of(home).filter(|&new| Some(new) != old_leader).expect("one is elected");
+        stage.world.ask(leader, &AdminRequest::Set(Setting::Retention(None)))?.expect("the roster takes it");
+        stage.world.run_for(5 * SECOND)?;
+
+        let key = stage.key(HOUR - SECOND, "p");
+        stage.put(&key)?;
+        stage.world.run_for(2 * PASSES)?;
+        old_leader.into_iter().try_for_each(|leader| stage.world.inject(Fault::Resume(leader)))?;
+        stage.world.run_for(PASSES)?;
+        assert!(stage.holds(&key)? && stage.says_that_expiry_has_stopped());
     }
     Ok(())
 }

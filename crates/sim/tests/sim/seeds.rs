@@ -126,6 +126,12 @@ fn parcels_are_found_through_faults_moves_losses_and_switches_of_the_index() {
     assert_runs_pass("INDEX_SEEDS", seed::run_indexed);
 }
 
+/// The same with `COMBINED_SEEDS`.
+#[test]
+fn the_index_the_feed_and_retention_hold_together_through_stalled_handoffs_drains_and_recoveries() {
+    assert_runs_pass("COMBINED_SEEDS", seed::run_combined);
+}
+
 #[cfg(debug_assertions)]
 #[test]
 fn an_index_with_a_planted_bug_is_caught_by_some_seed() {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use rightlink_census::fleet::for_each;
 use rightlink_census::words::distinct;
 use rightlink_census::{Census, Fleet, Group};
+use rightlink_protocol::Retention;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
 use rightlink_protocol::roster::{Roster, is_roster_group};
 use rightlink_wire::{Address, node_address};
@@ -78,6 +79,10 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
             "Not yet confirmed by {}. A machine hears of it once it reaches the others.",
             list(distinct(unaware.iter().map(|shard| node_address(shard))))
         ));
+        if let Setting::Retention(_) = setting {
+            // Until their leases have run out, they may remove records by the old setting. Their clocks may be a little slow.
+            tokio::time::sleep(Retention::LEASE + Retention::LEASE / 4).await;
+        }
     }
     Ok(census)
 }

@@ -30,10 +30,10 @@ pub async fn run(target: &Target, switch: Switch) -> Result {
         return Err(keys_in_the_way());
     }
     change(target, Setting::ParcelIndex(is_on)).await?;
-    match await_groups(&client, target.timeout * PATIENCE_IN_TIMEOUTS).await {
+    match await_groups(&client, is_on, target.timeout * PATIENCE_IN_TIMEOUTS).await {
         None if is_on => note("The parcel index is on, and complete."),
         None => note("The parcel index is off, and its entries are removed."),
-        Some(Gap { is_blocked: true, .. }) => {
+        Some(Gap { is_blocked: true, .. }) if is_on => {
             change(target, Setting::ParcelIndex(false)).await?;
             return Err(keys_in_the_way());
         }
@@ -53,7 +53,7 @@ fn keys_in_the_way() -> Failure {
 }
 
 /// Shows the progress until no group lacks anything. Returns the gap that is left if there has been none for `patience`.
-async fn await_groups(client: &Client, patience: Duration) -> Option<Gap> {
+async fn await_groups(client: &Client, is_on: bool, patience: Duration) -> Option<Gap> {
     let (mut reported_at, mut progressed_at, mut was_left) = (Instant::now(), Instant::now(), 0);
     loop {
         let gap = client.parcel_index_gap().await;
@@ -62,7 +62,7 @@ async fn await_groups(client: &Client, patience: Duration) -> Option<Gap> {
         if std::mem::replace(&mut was_left, gap.records_left) > gap.records_left {
             progressed_at = Instant::now();
         }
-        if gap.is_blocked || progressed_at.elapsed() > patience {
+        if (gap.is_blocked && is_on) || progressed_at.elapsed() > patience {
             return Some(gap);
         }
         if gap.records_left > 0 && reported_at.elapsed() >= REPORT_EVERY {

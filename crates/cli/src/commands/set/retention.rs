@@ -1,6 +1,7 @@
 //! `rightlink set retention`
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use humantime::{format_duration, format_rfc3339_seconds};
 use rightlink_census::Census;
@@ -12,6 +13,7 @@ use crate::confirm::{self, Consent, Selection};
 use crate::failure::{Exit, Result};
 use crate::output::note;
 use crate::target::{self, Target};
+use crate::wait;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,8 +58,31 @@ pub async fn run(target: &Target, Args { duration, depots, consent }: Args) -> R
         }
     };
     super::change(target, Setting::Retention(retention)).await?;
+    await_logs(target).await?;
     note(format!("retention is now {outcome}."));
     Ok(())
+}
+
+/// Waits until the leaders have applied what is in their logs now, which may be removals by the old setting.
+async fn await_logs(target: &Target) -> Result {
+    let (fleet, deadline, mut ends) = (target.fleet()?, Instant::now() + target.timeout, BTreeMap::new());
+    let unsure = || {
+        Exit::Unknown.because(
+            "the setting is changed, but some group may yet finish a removal that it began before. See `rightlink status`.",
+        )
+    };
+    loop {
+        let is_last_look = !ends.is_empty() && Instant::now() > deadline;
+        let census = Census::take(&fleet).await.map_err(|_| unsure())?;
+        let groups = census.tree_groups();
+        let leaders = groups.iter().filter_map(|group| group.leading_replica());
+        match leaders.filter(|it| it.applied < *ends.entry(it.group).or_insert(it.last_logged.index)).count()
+        {
+            0 => return Ok(()),
+            _ if is_last_look => return Err(unsure()),
+            behind => wait::pause(behind).await,
+        }
+    }
 }
 
 /// Shows what the retention would remove. It is anchored to the time that was shown, so the user's consent covers

@@ -3,6 +3,7 @@
 pub(crate) mod alarms;
 pub(crate) mod elector;
 pub(crate) mod roster_check;
+pub(crate) mod roster_lease;
 pub(crate) mod rounds;
 pub(crate) mod twins;
 pub(crate) mod unanimous_check;

@@ -59,19 +59,21 @@ impl RosterSync {
             self.electorate.tick(replicas, env);
             self.herald.tick(replicas, env);
             self.departure.tick(replicas, env);
-            let is_wanted = self.wants_confirmation
-                || env.roster.settings.retention.is_some()
-                || env.identity.elector.is_ahead_of(&env.roster);
-            if env.identity.confirmed_edition.is_none() && is_wanted {
-                env.send_to_leader(env.roster.home(), Message::WhichEdition(env.start));
+            let (renews, clocks) = (env.roster.settings.retention.is_some(), env.clocks());
+            if (renews || self.wants_confirmation || env.identity.elector.is_ahead_of(&env.roster))
+                && let Some(number) = env.identity.roster_lease.poll_question(renews, clocks, &mut env.rng)
+            {
+                env.send_to_leader(env.roster.home(), Message::WhichEdition(number));
             }
         }
     }
 
-    pub fn name_edition(to: MachineId, start: Start, replicas: &Replicas, env: &mut Env) {
-        match replicas.current_state(env.roster.home(), env) {
-            Ok(_) => env.send(to, Message::Edition(start, env.roster.edition)),
-            Err(outlook) => env.send(to, Message::LeaderStatus(env.roster.home(), outlook)),
+    pub fn name_edition(to: MachineId, number: Start, replicas: &mut Replicas, env: &mut Env) {
+        let home = env.roster.home();
+        if let Err(outlook) = replicas.current_state(home, env) {
+            env.send(to, Message::LeaderStatus(home, outlook));
+        } else if let Some(replica) = replicas.get_mut(home) {
+            replica.handle_edition_question(to, number);
         }
     }
 

@@ -19,7 +19,7 @@ use crate::consensus::Consensus;
 use crate::env::{Env, Storage};
 use crate::ops::records::revisions;
 use crate::ops::tree::{handoff, split};
-use crate::ops::{Applied, Command, Proposals};
+use crate::ops::{Applied, Command, Proposals, index};
 use crate::persist::{Pages, Unread};
 use crate::recovery::{
     Adoption, Contents, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, Remnant, Reversion,
@@ -199,10 +199,10 @@ pub fn resume(recovery: RecoveryNumber, state: &mut GroupState) -> Applied {
 pub fn list(
     listing: &Listing,
     is_salvage: bool,
-    nodes: &mut Nodes,
+    state: &mut GroupState,
     env: &mut Env,
 ) -> Result<Outcome, Unread> {
-    let group = nodes.group();
+    let (group, nodes) = (state.group(), &state.nodes);
     let reply = match listing {
         Listing::Extents(level, keys) => {
             let first_node = |extent: &Fences| nodes.serving(*level, Point::At(&extent.low));
@@ -215,7 +215,7 @@ pub fn list(
         }
         Listing::Leaves(keys) => {
             let is_lost = |pages: &Pages, unread| pages.is_unreadable(unread) && !pages.may_be_sound(unread);
-            match page_of_leaves(keys, is_salvage, is_lost, nodes, env) {
+            match page_of_leaves(keys, is_salvage, is_lost, state, env) {
                 Err(unread) if env.storage.pages.is_unreadable(unread) => return Ok(stalled()),
                 page => page?,
             }
@@ -225,8 +225,8 @@ pub fn list(
 }
 
 /// Reads one page of leaves for an operator who saves them. That gives nothing up, so it waits for no disk that has stalled.
-pub fn list_for_saving(keys: &Fences, nodes: &mut Nodes, env: &mut Env) -> Result<Outcome, Unread> {
-    page_of_leaves(keys, true, Pages::is_unreadable, nodes, env).map(|page| AdminReply::Recovery(page).into())
+pub fn list_for_saving(keys: &Fences, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Unread> {
+    page_of_leaves(keys, true, Pages::is_unreadable, state, env).map(|page| AdminReply::Recovery(page).into())
 }
 
 fn stalled() -> Outcome {
@@ -257,7 +257,17 @@ pub fn read_older_copy(
     let unapplied: Vec<_> = consensus.unapplied_entries_of(history).collect();
     let nodes = preview::leaves_after(&keys, applied, &unapplied, state, &env.roster.settings, &env.limits);
     match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
-        Some(low) if *low <= keys.low => return read_sound_part(&keys, &nodes, &mut env.storage.pages),
+        Some(low) if *low <= keys.low => {
+            let mut reply = read_sound_part(&keys, &nodes, &mut env.storage.pages)?;
+            // The index may have been turned off since this replica fell behind.
+            if let RecoveryReply::SoundPart { keys, part, .. } = &mut reply {
+                let keys = index::keys_of_records(keys, &state.ledger);
+                for delta in &mut part.deltas {
+                    delta.changes = keys.as_ref().map(|keys| delta.changes.clip(keys)).unwrap_or_default();
+                }
+            }
+            return Ok(reply);
+        }
         Some(low) => keys.high = High::Key(low.clone()),
         None => {}
     }
@@ -270,12 +280,12 @@ fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {
 }
 
 /// Reads leaves until the page is full. One that `is_lost` is only named. The page ends early at
-/// one that is still being read, and within one that is too large for it.
+/// one that is still being read, and within one that is too large for it. Entries of the parcel index are left out.
 fn page_of_leaves(
     keys: &Fences,
     is_salvage: bool,
     is_lost: fn(&Pages, Unread) -> bool,
-    nodes: &mut Nodes,
+    GroupState { nodes, ledger, .. }: &mut GroupState,
     env: &mut Env,
 ) -> Result<RecoveryReply, Unread> {
     // A run needs a page from every lost group before it can name any leaf. Reading ahead for them all must not stall the disk.
@@ -310,7 +320,8 @@ fn page_of_leaves(
         match read {
             Ok((leaf, records)) => {
                 fences.high = end_of_part(records, &fences, room);
-                let records = Arc::new(records.clip(&fences));
+                let records = index::keys_of_records(&fences, ledger).map(|keys| records.clip(&keys));
+                let records = Arc::new(records.unwrap_or_default());
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
                 remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
             }

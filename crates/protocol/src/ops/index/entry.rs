@@ -3,7 +3,7 @@
 //! So a parcel's entries are neighbours, oldest first. A long parcel id is cut short, which is harmless since each record is read.
 
 use rightlink_tree::{Fences, Key};
-use rightlink_wire::{INDEX_START, scan_fields};
+use rightlink_wire::{INDEX_START, depot_and_time, end_of_times};
 
 const MAX_PARCEL_BYTES: usize = 64;
 
@@ -17,8 +17,27 @@ pub fn range() -> Fences {
 
 /// Returns the entry for the record with this key, if it is a scan.
 pub fn of_record(key: &[u8]) -> Option<Key> {
-    let (.., parcel) = scan_fields(key)?;
-    Some(at(parcel, &position_of_record(key)))
+    Some(at(parcel_of(key)?, &position_of_record(key)))
+}
+
+/// Returns what follows the depot and the time. Text has no parcel.
+pub fn parcel_of(key: &[u8]) -> Option<&[u8]> {
+    let (depot, micros) = depot_and_time(key);
+    let is_scan = end_of_times(depot).is_none_or(|end| micros < end);
+    key.get(size_of::<Position>()..).filter(|parcel| is_scan && !parcel.is_empty())
+}
+
+/// Undoes [`of_record`], except that a long parcel id stays cut short.
+pub fn record_of(entry: &[u8]) -> Option<Key> {
+    let (parcel, position) = entry.get(INDEX_START.len() + 1..)?.split_last_chunk()?;
+    let record = record_at(position, parcel);
+    (of_record(&record)?[..] == *entry).then(|| record[..].into())
+}
+
+/// Returns the first key after those of all scans that have this one's depot and time.
+pub fn end_of_instant(record: &[u8]) -> Vec<u8> {
+    let (depot, micros) = depot_and_time(record);
+    [&depot.to_be_bytes()[..], &micros.saturating_add(1).to_be_bytes()].concat()
 }
 
 /// Returns the key of the parcel's entry at this position, or at the start of one.

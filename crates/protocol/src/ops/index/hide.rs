@@ -67,12 +67,12 @@ pub fn changes(request: &Changes, source: Source) -> Option<Hidden<Changes>> {
     Some(Hidden::Narrowed(narrowed))
 }
 
-/// Whether the write may put a record into the range, or is for one there.
+/// Whether the write may change a key in the range, or is for one there.
 pub fn is_for_range(write: &Write) -> bool {
-    if let Write::Fill(fill) = write {
-        fill.range().overlaps(&entry::range())
-    } else {
-        is_reserved(write.key())
+    match write {
+        Write::Fill(fill) => fill.range().overlaps(&entry::range()),
+        Write::Clear { to, .. } => reaches_in(to),
+        _ => is_reserved(write.key()),
     }
 }
 

@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level, Revision};
-use rightlink_wire::{Changes, FailureKind, INDEX_START, Op, Outcome, Scan, scan_fields};
+use rightlink_wire::{Changes, FailureKind, INDEX_START, Op, Outcome, Scan, Write};
 
 use super::outbox::Outbox;
-use super::{IndexCommand, entry, hide};
+use super::progress::Progress;
+use super::vacancy::VacancyCheck;
+use super::{IndexCommand, entry, hide, transfer};
 use crate::base::codec;
 use crate::base::planted::planted;
 use crate::env::Env;
@@ -20,7 +22,7 @@ use crate::ops::records::changes::{self, Source};
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::tail::Tail;
 use crate::ops::{Command, Probe, Proposals};
-use crate::roster::IndexBuild;
+use crate::roster::{Change, IndexBuild};
 use crate::state::{Debt, DebtId, GroupState, Leaf};
 use crate::{Format, Time};
 
@@ -32,6 +34,7 @@ const MAX_WAITING: usize = 32_768;
 const WAITING_FOR_DEBTS: usize = 4096;
 const PAGES_A_TICK: usize = 8;
 const READ_AHEAD_BYTES: usize = 1 << 20;
+const PETITION_EVERY: Duration = Duration::from_secs(1);
 /// A lookup is given so many of a parcel's recent scans. With more, it waits for the index.
 const MAX_RECENT_SCANS: usize = 64;
 
@@ -45,8 +48,12 @@ pub struct Indexer {
     gather_until: Time,
     /// How far each debt has been put into the outbox.
     read_to: BTreeMap<DebtId, High>,
+    progress: Progress,
+    /// For the build that the roster wants.
+    vacancy: (IndexBuild, VacancyCheck),
     switching: Option<Probe>,
     is_blocked: bool,
+    petition_at: Time,
 }
 
 impl Indexer {
@@ -63,11 +70,17 @@ impl Indexer {
             *self = Indexer { build: state.ledger.ext.indexed.build, ..Indexer::default() };
         }
         self.is_blocked = false;
+        let lost_in = state.ledger.ext.entries_lost_in;
+        if lost_in.is_on() && lost_in == env.roster.parcel_index() && env.now >= self.petition_at {
+            self.petition_at = env.now + PETITION_EVERY;
+            env.petition(Change::RebuildIndex(lost_in));
+        }
         if env.roster.parcel_index() > self.build {
             return self.switch(waiting, state, proposals, env);
         }
         if self.build.is_on() {
             tail.keep(state.ledger.last_revision(), env.now);
+            self.progress.tick(state, env.time_of_day);
             self.outbox.tick();
             self.send_new(tail, state, env);
             self.pay_debts(state, env);
@@ -84,9 +97,30 @@ impl Indexer {
 
     pub fn handle_errand(&mut self, id: InternalQueryId, outcome: &Outcome) {
         self.outbox.handle_errand(id, outcome);
+        self.vacancy.1.handle_errand(id, outcome);
     }
 
-    /// Proposes the roster's build, unless that would take keys from users. Their new writes there are refused already.
+    /// Whether `write` must be kept out of the index's range. Until the group takes the range, it may hold users' records, which
+    /// they can still delete.
+    #[inline]
+    pub fn hides_range_from(
+        &self,
+        write: &Write,
+        state: &GroupState,
+        proposals: &Proposals,
+        env: &Env,
+    ) -> bool {
+        let may_put = || write.value().is_some() || matches!(write, Write::Fill(_));
+        state.ledger.ext.indexed.build.is_on()
+            || self.is_switching(proposals)
+            || (env.roster.parcel_index().is_on() && may_put())
+    }
+
+    fn is_switching(&self, proposals: &Proposals) -> bool {
+        self.switching.is_some_and(|probe| !proposals.has_applied(probe))
+    }
+
+    /// Proposes the roster's build, unless that would take keys from users. Their new puts there are refused already.
     fn switch<'a>(
         &mut self,
         mut waiting: impl Iterator<Item = &'a Query>,
@@ -95,16 +129,33 @@ impl Indexer {
         env: &mut Env,
     ) {
         let wanted = env.roster.parcel_index();
-        if state.ledger.format() < Format::V8
-            || self.switching.is_some_and(|probe| !proposals.has_applied(probe))
+        if state.ledger.format() < env.format()
+            || self.is_switching(proposals)
+            || transfer::is_giving_from_range(state)
         {
             return;
         }
-        if wanted.is_on() && !self.build.is_on() && !env.roster.may_have_salvaged_index() {
+        // What these bring is not in the leaves yet.
+        let brings_leaves =
+            |command| matches!(command, Command::TakeOver { .. } | Command::Adopt(_) | Command::Revert(_));
+        if wanted.is_on() && proposals.pending_commands().any(brings_leaves) {
+            return;
+        }
+        if wanted.is_on() && !self.build.is_on() {
             let is_in_range = |query: &Query| matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if hide::is_for_range(write));
-            let has_keys = has_keys_in_range(state, env);
-            self.is_blocked = has_keys == Some(true);
-            if has_keys != Some(false) || waiting.any(is_in_range) || proposals.pending().any(is_in_range) {
+            if self.vacancy.0 != wanted {
+                self.vacancy = (wanted, VacancyCheck::default());
+            }
+            let firsts = [first_key_in_range(state, env), self.vacancy.1.poll(state.group(), env)];
+            // A machine of the release ddb46317 gives a recovery its entries too.
+            let may_be_entry = state.ledger.format() == Format::V8 && env.roster.may_have_salvaged_index();
+            let mut keys = firsts.iter().flatten().flatten();
+            self.is_blocked = keys.any(|key| !may_be_entry || entry::record_of(key).is_none());
+            if self.is_blocked
+                || firsts.contains(&None)
+                || waiting.any(is_in_range)
+                || proposals.pending().any(is_in_range)
+            {
                 return;
             }
         }
@@ -135,19 +186,33 @@ impl Indexer {
         }
     }
 
-    /// The newest debts go first. They are small, and would otherwise pile up behind that of a whole build.
+    /// The newest debts go first. They are small, and would otherwise pile up behind that of a whole build. Where one catches up
+    /// with others, each page pays them all, so that no record is sent once for each.
     fn pay_debts(&mut self, state: &mut GroupState, env: &mut Env) {
         let debts = state.ledger.ext.indexed.debts.clone();
         self.read_to.retain(|id, _| debts.iter().any(|debt| debt.id == *id));
         let mut pages = 0..PAGES_A_TICK;
         for debt in debts.iter().rev() {
-            while let Some(rest) = self.unread_part(debt) {
+            while let Some(mut rest) = self.unread_part(debt) {
                 if self.outbox.len() >= WAITING_FOR_DEBTS || pages.next().is_none() {
                     return;
                 }
-                let Some((entries, end)) = read_page(&rest, debt.since, state, env) else { break };
-                self.outbox.push(entries, IndexCommand::Pay(self.build, debt.id, end.clone()));
-                self.read_to.insert(debt.id, end);
+                let (mut level, mut since) = (Vec::new(), debt.since);
+                for (other, part) in debts.iter().filter_map(|other| Some((other, self.unread_part(other)?)))
+                {
+                    if part.low == rest.low {
+                        level.push(other.id);
+                        (since, rest.high) = (since.min(other.since), rest.high.min(part.high));
+                    } else if part.low > rest.low {
+                        rest.high = rest.high.min(High::Key(part.low));
+                    }
+                }
+                let Some((mut entries, end)) = read_page(&rest, since, state, env) else { break };
+                for id in level {
+                    self.outbox
+                        .push(std::mem::take(&mut entries), IndexCommand::Pay(self.build, id, end.clone()));
+                    self.read_to.insert(id, end.clone());
+                }
             }
         }
     }
@@ -160,21 +225,23 @@ impl Indexer {
     /// Answers a lookup's question, whose round has been confirmed.
     pub fn backlog(&self, parcel: &[u8], tail: &Tail, state: &GroupState) -> Outcome {
         let indexed = &state.ledger.ext.indexed;
-        let is_wanted =
-            |key: &&[u8]| key.ends_with(parcel) && scan_fields(key).is_some_and(|(.., own)| own == parcel);
+        let is_wanted = |key: &&[u8]| entry::parcel_of(key) == Some(parcel);
         let recent = tail.puts_since(indexed.since).map(|put| put.key).filter(is_wanted);
         let keys: Vec<Key> = recent.take(MAX_RECENT_SCANS + 1).map(Key::from).collect();
         let is_in_memory = indexed.since > state.ledger.last_revision() || indexed.since >= tail.first();
         let is_behind = !indexed.debts.is_empty() || !is_in_memory || keys.len() > MAX_RECENT_SCANS;
-        let unbuilt = indexed.debts.iter().filter(|debt| parcel.is_empty() && debt.since == Revision::NONE);
-        let unbuilt = unbuilt.filter_map(|debt| debt.keys.intersect(&users_keys()));
-        let leaves = unbuilt.flat_map(|keys| state.nodes.overlapping(Level::LEAF, &keys));
+        let owes_since = if state.ledger.ext.needs_another_build() {
+            Some(Revision::NONE)
+        } else {
+            (indexed.build.is_on() && is_behind)
+                .then(|| self.progress.bound(indexed.least_owed(&Fences::all()), state))
+        };
         let backlog = Backlog {
             build: indexed.build,
             coverage: state.nodes.coverage().total(),
             keys: if planted!(LookupIgnoresBacklog) { Vec::new() } else { keys },
-            owes_since: (indexed.build.is_on() && is_behind).then(|| indexed.least_owed(&Fences::all())),
-            records_left: leaves.filter_map(|node| node.leaf()).map(|leaf| leaf.size().records as u64).sum(),
+            owes_since,
+            records_left: if parcel.is_empty() { records_owed(state) } else { 0 },
             is_blocked: self.is_blocked,
             has_lost_entries: indexed.has_lost_entries,
         };
@@ -191,6 +258,12 @@ impl Indexer {
         if build != state.ledger.ext.indexed.build {
             return Ok(Outcome::failed(FailureKind::Busy, "the index is being turned on or off"));
         }
+        if state.ledger.ext.needs_another_build() {
+            return Ok(Outcome::failed(
+                FailureKind::Busy,
+                "the index has lost entries, and is to be built again",
+            ));
+        }
         Reader::of(state, env).scan(scan, false)
     }
 }
@@ -199,29 +272,48 @@ fn users_keys() -> Fences {
     Fences::new(&[], Some(INDEX_START))
 }
 
-/// Says whether the group has any record in the index's range, or returns `None` while a leaf is being read.
-fn has_keys_in_range(state: &mut GroupState, env: &mut Env) -> Option<bool> {
+/// Counts the records of the leaves that debts cover, each once.
+fn records_owed(state: &GroupState) -> u64 {
+    let (mut owed, mut records) = (Vec::<Fences>::new(), 0);
+    let mut debts: Vec<_> = state.ledger.ext.indexed.debts.iter().collect();
+    debts.sort_by_key(|debt| debt.since);
+    for debt in debts {
+        let mut parts = Vec::from_iter(debt.keys.intersect(&users_keys()));
+        for counted in &owed {
+            parts = parts.iter().flat_map(|part| part.without(counted)).collect();
+        }
+        let leaves = parts.iter().flat_map(|keys| state.nodes.overlapping(Level::LEAF, keys));
+        let changed = leaves.filter(|node| node.ext.revisions.newest >= debt.since);
+        records += changed.filter_map(|node| node.leaf()).map(|leaf| leaf.size().records as u64).sum::<u64>();
+        owed.extend(parts);
+    }
+    records
+}
+
+/// Returns the first key that the group has in the index's range, if any, or `None` while a leaf is being read.
+fn first_key_in_range(state: &GroupState, env: &mut Env) -> Option<Option<Key>> {
     let range = entry::range();
     for leaf in state.nodes.overlapping(Level::LEAF, &range) {
-        if leaf.image(&mut env.storage.pages).ok()?.leaf()?.within(&range).len() > 0 {
-            return Some(true);
+        if let Some(first) = leaf.image(&mut env.storage.pages).ok()?.leaf()?.within(&range).next() {
+            return Some(Some(first.key.into()));
         }
     }
-    Some(false)
+    Some(None)
 }
 
 /// Returns the entries for the first of these keys that the group serves, and where those keys end. It returns `None` while a
-/// leaf is being read.
+/// leaf is being read, or is in a handoff. The group may have to take that leaf back, so the debt must not pass it.
 fn read_page(
     keys: &Fences,
     since: Revision,
     state: &mut GroupState,
     env: &mut Env,
 ) -> Option<(Vec<Key>, High)> {
-    let owed = keys.intersect(&users_keys());
-    let Some(extent) = owed.and_then(|owed| state.nodes.extents_within(Level::LEAF, &owed).next()) else {
-        return Some((Vec::new(), High::End));
+    let first = |owed: Fences| Some((state.nodes.overlapping(Level::LEAF, &owed).next()?.leaving, owed));
+    let Some((is_leaving, owed)) = keys.intersect(&users_keys()).and_then(first) else {
+        return Some((Vec::new(), keys.high.clone()));
     };
+    let extent = state.nodes.extents_within(Level::LEAF, &owed).next().filter(|_| !is_leaving)?;
     if since == Revision::NONE {
         let mut bytes = 0;
         for leaf in state.nodes.overlapping(Level::LEAF, &extent).filter_map(|node| node.leaf()) {

@@ -9,21 +9,25 @@ pub mod entry;
 pub mod hide;
 mod indexer;
 mod outbox;
+mod progress;
 mod sweep;
+mod transfer;
+mod vacancy;
 
-use rightlink_tree::{Fact, Fences, High, Key, Level, Point, Record, Revision};
+use rightlink_tree::{Fences, High, Key, Level, Point, Record, Revision};
 use rightlink_wire::Outcome;
 use serde::{Deserialize, Serialize};
 
 pub use self::indexer::Indexer;
 pub use self::sweep::IndexSweep;
+pub use self::transfer::{Handed, keys_of_records, may_move, note_letting_go, take_over};
 use super::Applied;
 use super::records::{clear, write};
-use crate::Index;
 use crate::base::codec;
 use crate::base::planted::planted;
 use crate::roster::IndexBuild;
 use crate::state::{DebtId, GroupState, Nodes};
+use crate::{Format, Index};
 
 /// Needs format 8. All but the first are for one build, and do nothing in another.
 #[derive(Debug, Serialize, Deserialize)]
@@ -39,17 +43,10 @@ pub enum IndexCommand {
     Pay(IndexBuild, DebtId, High),
 }
 
-/// What a handoff says of the index.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Handed {
-    build: IndexBuild,
-    since: Revision,
-}
-
 impl IndexCommand {
     pub fn apply(self, at: Index, state: &mut GroupState) -> Applied {
         // The payload of a handoff says which build its entries are of, so that must not change meanwhile.
-        if matches!(self, IndexCommand::Switch(_)) && is_giving_entries(state) {
+        if matches!(self, IndexCommand::Switch(_)) && transfer::is_giving_from_range(state) {
             return Applied::Nothing;
         }
         let indexed = &mut state.ledger.ext.indexed;
@@ -85,15 +82,6 @@ fn store(entry: &Key, at: Index, nodes: &mut Nodes) -> bool {
     nodes.edit(Level::LEAF, Point::At(entry), at, put).is_some()
 }
 
-fn is_giving_entries(state: &GroupState) -> bool {
-    state.ledger.handoffs.outgoing().iter().any(|outgoing| has_entries(&outgoing.forwarding))
-}
-
-/// Whether these are leaves that reach into the index's range.
-fn has_entries(run: &Fact) -> bool {
-    run.level == Level::LEAF && run.fences.overlaps(&entry::range())
-}
-
 fn switch(build: IndexBuild, at: Index, state: &mut GroupState) {
     let (old, next_revision) = (state.ledger.ext.indexed.build, state.ledger.last_revision().next());
     if build > old {
@@ -113,52 +101,10 @@ fn drop_entries(within: &Fences, at: Index, nodes: &mut Nodes) {
 
 /// Must be called when an operator gives up what damaged leaves held of these keys.
 pub fn note_giving_up(keys: &Fences, state: &mut GroupState) {
-    let indexed = &mut state.ledger.ext.indexed;
-    indexed.has_lost_entries |= indexed.build.is_on() && keys.overlaps(&entry::range());
-}
-
-/// Must be called just before the group opens a handoff of these keys.
-pub fn note_letting_go(keys: &Fences, state: &mut GroupState) {
-    let (is_first, indexed) = (state.ledger.handoffs.outgoing().is_empty(), &mut state.ledger.ext.indexed);
-    if indexed.build.is_on() {
-        let since = indexed.least_owed(keys);
-        indexed.leaving_since = if is_first { since } else { since.min(indexed.leaving_since) };
-    }
-}
-
-impl Handed {
-    /// Returns what the group's handoffs must say, unless it has never heard of an index.
-    pub fn by(state: &GroupState) -> Option<Handed> {
-        let indexed = &state.ledger.ext.indexed;
-        (indexed.build.switches > 0).then_some(Handed { build: indexed.build, since: indexed.leaving_since })
-    }
-}
-
-/// Takes over a run by `settle_in`, together with its debt. Entries stay only in a group that has their build.
-pub fn take_over(
-    run: &Fact,
-    handed: Option<Handed>,
-    at: Index,
-    state: &mut GroupState,
-    settle_in: impl FnOnce(&mut Nodes),
-) {
-    let Handed { build, since } =
-        handed.unwrap_or(Handed { build: IndexBuild::default(), since: Revision::NONE });
-    if has_entries(run) {
-        switch(build, at, state);
-    }
-    settle_in(&mut state.nodes);
-    let indexed = &mut state.ledger.ext.indexed;
-    if has_entries(run) && build.is_on() && build.switches < indexed.build.switches {
-        drop_entries(&run.fences, at, &mut state.nodes);
-    }
-    let since = if build == indexed.build { since } else { Revision::NONE };
-    let mut leaves = state.nodes.overlapping(Level::LEAF, &run.fences);
-    if run.level == Level::LEAF
-        && leaves.any(|leaf| leaf.ext.revisions.newest >= since)
-        && !planted!(IndexForgetsOnMove)
-    {
-        indexed.owe(run.fences.clone(), since);
+    let build = state.ledger.ext.indexed.build;
+    if build.is_on() && keys.overlaps(&entry::range()) {
+        state.ledger.ext.indexed.has_lost_entries |= state.ledger.format() < Format::V9;
+        state.ledger.ext.note_lost_entries(build);
     }
 }
 

@@ -131,6 +131,10 @@ impl Clears {
         elsewhere
     }
 
+    pub fn waiting(&self) -> &[Query] {
+        &self.waiting
+    }
+
     pub fn abandon(self) -> Vec<Query> {
         self.waiting
     }

@@ -27,10 +27,11 @@ use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::ops::identity::recover;
+use crate::ops::index::{self, Handed};
 use crate::ops::{Applied, Command, Proposals};
 use crate::roster::Stage;
-use crate::state::{GroupState, Nodes, Outgoing};
-use crate::{Index, Moment, Time};
+use crate::state::{GroupState, Nodes};
+use crate::{Format, Index, Moment, Time};
 
 /// A run is this part of the largest allowed, since requests for it wait and there is no hurry.
 const RUN_FRACTION: usize = 8;
@@ -62,10 +63,16 @@ pub fn forget(gone: GroupId, edition: u64, at: Index, state: &mut GroupState) ->
     if state.ledger.handoffs.is_barred(gone) {
         return Applied::Nothing;
     }
-    for Outgoing { forwarding, .. } in state.ledger.handoffs.forget(gone, edition) {
+    for open in state.ledger.handoffs.forget(gone, edition) {
+        let forwarding = &open.forwarding;
         state.nodes.note(Moment::RunTakenBack);
         let nodes = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
-        handoff::settle_in(nodes, &forwarding, at, &mut state.nodes);
+        let settle_in = |own: &mut Nodes| handoff::settle_in(nodes, forwarding, at, own);
+        if state.ledger.format() >= Format::V9 {
+            index::take_over(forwarding, Handed::of(&open, &state.ledger), false, at, state, settle_in);
+        } else {
+            settle_in(&mut state.nodes);
+        }
     }
     Applied::Nothing
 }

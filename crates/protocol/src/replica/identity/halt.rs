@@ -133,12 +133,12 @@ impl Replica {
             return None;
         }
         if self.is_unsalvaged(env) {
-            return recover::list_for_saving(&keys, &mut self.core.state.nodes, env).ok();
+            return recover::list_for_saving(&keys, &mut self.core.state, env).ok();
         }
         if env.roster.is_salvaging(self.core.state.group()) {
             self.compared.note(&keys, env.roster.recoveries());
         }
-        recover::list(&Listing::Leaves(keys), true, &mut self.core.state.nodes, env).ok()
+        recover::list(&Listing::Leaves(keys), true, &mut self.core.state, env).ok()
     }
 
     /// Returns false if some entry waits for the disk.

@@ -33,6 +33,15 @@ impl ReadIndex {
         self.queue.push(read);
     }
 
+    /// Has another round begin, although no read may wait for it, and returns it.
+    pub fn demand_round(&mut self) -> Round {
+        self.queue.demand_round()
+    }
+
+    pub fn has_ended(&self, round: Round) -> bool {
+        round <= self.latest() && self.queue.rounds().next().is_none_or(|(oldest, _)| round < oldest)
+    }
+
     pub fn is_full(&self) -> bool {
         self.queue.is_full()
     }

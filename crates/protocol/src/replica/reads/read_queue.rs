@@ -16,11 +16,13 @@ pub struct ReadQueue<T> {
     next: Vec<Query>,
     begun: VecDeque<(Round, T, Vec<Query>)>,
     waiting: usize,
+    /// The next round is to begin even if no read waits for it.
+    is_demanded: bool,
 }
 
 impl<T> ReadQueue<T> {
     pub fn after(latest: Round) -> ReadQueue<T> {
-        ReadQueue { latest, next: Vec::new(), begun: VecDeque::new(), waiting: 0 }
+        ReadQueue { latest, next: Vec::new(), begun: VecDeque::new(), waiting: 0, is_demanded: false }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -41,12 +43,19 @@ impl<T> ReadQueue<T> {
         self.next.push(read);
     }
 
+    /// Has another round begin, and returns it.
+    pub fn demand_round(&mut self) -> Round {
+        self.is_demanded = true;
+        Round(self.latest.0 + 1)
+    }
+
     /// Begins a round, if any reads need one and fewer than `window` are in flight.
     pub fn begin(&mut self, note: T, window: usize) -> Option<Round> {
-        if self.next.is_empty() || self.begun.len() >= window {
+        if (self.next.is_empty() && !self.is_demanded) || self.begun.len() >= window {
             return None;
         }
         self.latest.0 += 1;
+        self.is_demanded = false;
         let room = Vec::with_capacity(self.next.len());
         self.begun.push_back((self.latest, note, std::mem::replace(&mut self.next, room)));
         Some(self.latest)

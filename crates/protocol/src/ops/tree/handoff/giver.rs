@@ -14,7 +14,7 @@ use crate::base::ids::HandoffNumber;
 use crate::env::Env;
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::message::load::MoveProposal;
-use crate::ops::{Command, Proposals};
+use crate::ops::{Command, Proposals, index};
 use crate::state::{GroupState, Nodes, Outgoing};
 use crate::transfer::{Pull, Sender, StreamId};
 use crate::{Moment, Time};
@@ -115,6 +115,7 @@ impl Giver {
         let (nodes, open) = (&state.nodes, state.ledger.handoffs.outgoing());
         // Bug 283: during a recovery `LetGo` does nothing, so its run would keep its turn while offers pile up behind it.
         self.offers.retain(|offer| state.ledger.handoffs.may_give(offer.receiver()));
+        self.offers.retain(|offer| index::may_move(&offer.run, state, env));
         let mut in_transit = InTransit::default();
         if self.offers.iter().any(Offer::awaits_turn) {
             let untaken = open.iter().filter(|open| !open.was_taken);
@@ -149,9 +150,10 @@ impl PayloadStream {
         PayloadStream { sender, cursor, sent_at: None }
     }
 
-    fn poll(&mut self, Outgoing { number, forwarding, .. }: &Outgoing, state: &GroupState, env: &mut Env) {
+    fn poll(&mut self, handoff: &Outgoing, state: &GroupState, env: &mut Env) {
+        let Outgoing { number, forwarding, .. } = handoff;
         let receiver = forwarding.group;
-        self.cursor.fill(&mut self.sender, forwarding, state, env);
+        self.cursor.fill(&mut self.sender, handoff, state, env);
         if self.sent_at.take_if(|at| env.now - *at >= PROBE_AFTER).is_some() {
             env.doubt(receiver);
             self.sender.probe(env.now);

@@ -52,7 +52,7 @@ fn weight(run: &Run, nodes: &Nodes, limits: &Limits) -> usize {
 }
 
 pub struct Offer {
-    run: Run,
+    pub run: Run,
     receiver: GroupId,
     /// It goes only with the first message, so that the receiver counts it once.
     bid: Option<MoveProposal>,

@@ -9,6 +9,7 @@ use crate::base::planted::planted;
 use crate::env::Env;
 use crate::ops::Applied;
 use crate::ops::index::{self, Handed};
+use crate::roster::IndexBuild;
 use crate::state::{Body, GroupState, Leaf, Node, NodeImage, Outgoing, Sessions, read_ahead};
 use crate::transfer::{Piece, Sender};
 use crate::{Format, Index, Moment};
@@ -30,6 +31,8 @@ pub enum PayloadItem {
     LastRevision(Revision),
     /// In place of `End`, from a giver that has heard of the parcel index.
     EndWithIndex(Fact, Handed),
+    /// This build of the parcel index has lost entries.
+    EntriesLost(IndexBuild),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -42,14 +45,15 @@ pub enum PayloadCursor {
 }
 
 impl PayloadCursor {
-    /// Writes the next items of the run that was let go of with `forwarding`, as far as they are in memory.
+    /// Writes the next items of the handoff's run, as far as they are in memory.
     pub fn fill(
         &mut self,
         sender: &mut Sender<PayloadItem>,
-        forwarding: &Fact,
+        handoff: &Outgoing,
         state: &GroupState,
         env: &mut Env,
     ) {
+        let forwarding = &handoff.forwarding;
         for _ in 0..STEPS_PER_POLL {
             if !sender.has_room() {
                 return;
@@ -88,7 +92,10 @@ impl PayloadCursor {
                     if state.ledger.format() >= Format::V8 {
                         push(sender, state, &PayloadItem::LastRevision(state.ledger.last_revision()));
                     }
-                    let end = match Handed::by(state) {
+                    if state.ledger.ext.entries_lost_in.is_on() {
+                        push(sender, state, &PayloadItem::EntriesLost(state.ledger.ext.entries_lost_in));
+                    }
+                    let end = match Handed::of(handoff, &state.ledger) {
                         Some(handed) => PayloadItem::EndWithIndex(forwarding.clone(), handed),
                         None => PayloadItem::End(forwarding.clone()),
                     };
@@ -131,6 +138,7 @@ pub fn take_piece(
             PayloadItem::Format(format) => ledger.ext.activate(format),
             PayloadItem::LastRevision(_) if planted!(ForgetRevisionsOnMove) => {}
             PayloadItem::LastRevision(last) => ledger.ext.advance_revisions(last),
+            PayloadItem::EntriesLost(build) => ledger.ext.note_lost_entries(build),
             PayloadItem::Node(node) => payload.nodes.push(node),
             PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
             // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.
@@ -161,8 +169,13 @@ fn take_over(
     }
     state.nodes.note(Moment::TakenOver);
     make_room(forwarding, at, state);
+    let range = index::entry::range();
+    let brings_keys =
+        nodes.iter().filter_map(NodeImage::leaf).any(|records| records.within(&range).len() > 0);
     let run = nodes.into_iter().map(|image| image.map_leaf(Leaf::new));
-    index::take_over(forwarding, handed, at, state, |nodes| settle_in(run, forwarding, at, nodes));
+    index::take_over(forwarding, handed, brings_keys, at, state, |nodes| {
+        settle_in(run, forwarding, at, nodes)
+    });
     Applied::Nothing
 }
 

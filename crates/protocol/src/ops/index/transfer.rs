@@ -1,0 +1,167 @@
+//! What goes with leaves that change hands, by a handoff, by being taken back, or in a salvage.
+//!
+//! A key in the index's range is an entry if its group has the index on, and a user's record otherwise. So leaves go with the
+//! build under which they were let go of. Where two builds disagree the records win, since entries can be made again.
+
+use rightlink_tree::{Fact, Fences, Level, Revision};
+use serde::{Deserialize, Serialize};
+
+use super::{drop_entries, entry, switch};
+use crate::base::planted::planted;
+use crate::env::Env;
+use crate::message::leaves::Run;
+use crate::roster::IndexBuild;
+use crate::state::{GroupMeta, GroupState, Nodes, Outgoing};
+use crate::{Format, Index};
+
+/// What a handoff says of the index.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Handed {
+    build: IndexBuild,
+    since: Revision,
+}
+
+impl Handed {
+    /// Returns what this handoff must say, unless its group has never heard of an index.
+    pub fn of(handoff: &Outgoing, ledger: &GroupMeta) -> Option<Handed> {
+        let build = handoff.ext.index_build.unwrap_or(ledger.ext.indexed.build);
+        (build.switches > 0).then_some(Handed { build, since: ledger.ext.indexed.leaving_since })
+    }
+}
+
+/// Whether these are leaves that reach into the index's range.
+fn reaches_in(run: &Run) -> bool {
+    run.level == Level::LEAF && run.fences.overlaps(&entry::range())
+}
+
+pub(super) fn is_giving_from_range(state: &GroupState) -> bool {
+    state.ledger.handoffs.outgoing().iter().any(|outgoing| reaches_in(&Run::of(&outgoing.forwarding)))
+}
+
+/// Returns those of `keys`, which lie in one of the group's leaves, that are for records. A salvage takes only these.
+pub fn keys_of_records(keys: &Fences, ledger: &GroupMeta) -> Option<Fences> {
+    let has_keys =
+        |open: &&Outgoing| open.forwarding.level == Level::LEAF && open.forwarding.fences.overlaps(keys);
+    let left_in = ledger.handoffs.outgoing().iter().find(has_keys).and_then(|open| open.ext.index_build);
+    if left_in.unwrap_or(ledger.ext.indexed.build).is_on() {
+        keys.without(&entry::range()).next()
+    } else {
+        Some(keys.clone())
+    }
+}
+
+/// Whether the group may begin to give or take this run. In format 8, keys of the index's range change their meaning if they pass
+/// between two builds, so they stay where they are until the group has the roster's.
+pub fn may_move(run: &Run, state: &GroupState, env: &Env) -> bool {
+    state.ledger.format() >= Format::V9
+        || state.ledger.ext.indexed.build == env.roster.parcel_index()
+        || !reaches_in(run)
+}
+
+/// Must be called just before the group opens a handoff of these keys.
+pub fn note_letting_go(keys: &Fences, state: &mut GroupState) {
+    let (is_first, indexed) = (state.ledger.handoffs.outgoing().is_empty(), &mut state.ledger.ext.indexed);
+    if indexed.build.is_on() {
+        let since = indexed.least_owed(keys);
+        indexed.leaving_since = if is_first { since } else { since.min(indexed.leaving_since) };
+    }
+}
+
+/// Takes over a run by `settle_in`, together with its debt. It `brings_keys` if it has any in the index's range that another
+/// group has kept.
+pub fn take_over(
+    run: &Fact,
+    handed: Option<Handed>,
+    brings_keys: bool,
+    at: Index,
+    state: &mut GroupState,
+    settle_in: impl FnOnce(&mut Nodes),
+) {
+    let Handed { build, since } =
+        handed.unwrap_or(Handed { build: IndexBuild::default(), since: Revision::NONE });
+    let is_in_range = reaches_in(&Run::of(run));
+    if is_in_range && state.ledger.format() < Format::V9 {
+        switch(build, at, state);
+    } else if brings_keys && !build.is_on() && state.ledger.ext.indexed.build.is_on() {
+        make_way_for_records(build, at, state);
+    }
+    settle_in(&mut state.nodes);
+    let ext = &mut state.ledger.ext;
+    if is_in_range && build.is_on() && build.switches != ext.indexed.build.switches {
+        drop_entries(&run.fences, at, &mut state.nodes);
+        if brings_keys {
+            ext.note_lost_entries(build);
+        }
+    }
+    let since = if build == ext.indexed.build { since } else { Revision::NONE };
+    let mut leaves = state.nodes.overlapping(Level::LEAF, &run.fences);
+    if run.level == Level::LEAF
+        && leaves.any(|leaf| leaf.ext.revisions.newest >= since)
+        && !planted!(IndexForgetsOnMove)
+    {
+        ext.indexed.owe(run.fences.clone(), since);
+    }
+}
+
+/// Turns the index off in this group, which is about to have users' records in its range.
+fn make_way_for_records(off: IndexBuild, at: Index, state: &mut GroupState) {
+    let (on, next_revision) = (state.ledger.ext.indexed.build, state.ledger.last_revision().next());
+    drop_entries(&Fences::all(), at, &mut state.nodes);
+    state.ledger.handoffs.keep_index_build(on);
+    state.ledger.ext.note_lost_entries(on);
+    state.ledger.ext.indexed.begin(off, next_revision);
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_tree::{GroupId, Header, Record, Records};
+
+    use super::*;
+    use crate::Limits;
+    use crate::ops::tree::handoff;
+    use crate::ops::{self, Command};
+    use crate::roster::{FIRST_GROUP, Settings};
+    use crate::state::{Body, Leaf, Node};
+
+    /// Hands the group a leaf of the index's range with one key, from a group that has switched so often.
+    fn hand_over(number: u8, switches: u32, state: &mut GroupState) -> Run {
+        let key = |number| [rightlink_wire::INDEX_START, &[number]].concat();
+        let fences = Fences::new(&key(number), Some(&key(number + 1)));
+        let (header, mut records) =
+            (Header { fences, is_root: false, ..Header::root(Level::LEAF) }, Records::default());
+        records.insert(Record::new(&key(number), Some(b"")));
+        let (run, leaf) =
+            (header.fact(FIRST_GROUP), Node::new(header, Body::Leaf(Leaf::new(records.into())), Index(5)));
+        let handed =
+            Handed { build: IndexBuild { switches, ..IndexBuild::default() }, since: Revision::NONE };
+        take_over(&run, Some(handed), true, Index(5), state, |nodes| {
+            handoff::settle_in([leaf], &run, Index(5), nodes)
+        });
+        Run::of(&run)
+    }
+
+    /// Bugs 355 and 356.
+    #[test]
+    fn whatever_builds_meet_records_stay_records_and_entries_never_become_any() {
+        for (own, first, second) in (0..64).map(|n| (n % 4, n / 4 % 4, n / 16)) {
+            let mut state = GroupState::empty(FIRST_GROUP, &Settings::default());
+            let apply =
+                |command, state: &mut _| drop(ops::apply(command, Index(5), state, &Limits::default()));
+            apply(Command::Activate(Format::V9), &mut state);
+            switch(IndexBuild { switches: own, ..IndexBuild::default() }, Index(5), &mut state);
+            hand_over(0, own, &mut state);
+            apply(Command::LetGo(hand_over(2, own, &mut state), GroupId(9)), &mut state);
+            hand_over(4, first, &mut state);
+            hand_over(6, second, &mut state);
+            apply(Command::ForgetGroup { gone: GroupId(9), edition: 1 }, &mut state);
+
+            let GroupState { nodes, ledger, .. } = &state;
+            for (leaf, switches) in nodes.iter().zip([own, own, first, second]) {
+                let (is_kept, is_record) = (leaf.leaf().unwrap().size().records == 1, switches % 2 == 0);
+                let is_visible = is_kept && keys_of_records(leaf.fences(), ledger).is_some();
+                assert_eq!(is_visible, is_record, "{own} {first} {second}");
+                assert!(is_kept || ledger.ext.entries_lost_in.switches >= switches, "{own} {first} {second}");
+            }
+        }
+    }
+}

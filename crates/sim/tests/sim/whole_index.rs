@@ -1,0 +1,389 @@
+//! A lookup by parcel that claims to be whole is so, and entries and records stay apart, however leaves change hands.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_protocol::admin::{AdminRequest, Chore, Move, Setting};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::{Format, Limits, MachineId, Moment};
+use rightlink_sim::Violation;
+use rightlink_sim::seed::count_all;
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Injury, Party, Setup, World};
+use rightlink_tree::{GroupId, Level};
+use rightlink_wire::{INDEX_START, Op, Outcome, Where, Whereabouts, Write};
+
+type Result<T = ()> = std::result::Result<T, Violation>;
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+const SCANS: usize = 20;
+/// The first group and the roster are on the machines 1 to 3. These are on 4 to 6, and on 7 to 9.
+const MIDDLE: GroupId = GroupId(7);
+const LAST: GroupId = GroupId(18);
+const USERS_KEY: &[u8] = &[0xff; 9];
+
+/// Nine machines with small leaves, which stay where they are put, and some scans of the parcel `P`.
+struct Stage {
+    world: World,
+    client: ClientNo,
+    scans: Vec<Bytes>,
+}
+
+impl Stage {
+    fn new(setup: Setup) -> Result<Stage> {
+        let settings = Settings { leaf_records: 4, ..Settings::default() };
+        let mut world = World::new(Setup { machines: 9, settings, ..setup });
+        world.await_groups()?;
+        world.hold(Chore::Balance, HOUR);
+        let client = world.add_client(ClientKind::Smart(world.machines()));
+        let mut stage = Stage { world, client, scans: Vec::new() };
+        for _ in 0..SCANS {
+            let key = stage.scan("P")?;
+            stage.scans.push(key);
+        }
+        // These keep the scans out of the leaf in which the index begins.
+        (0..8).try_for_each(|number| stage.put(&[b'z', number]))?;
+        Ok(stage)
+    }
+
+    fn call(&mut self, op: Op) -> Result<Outcome> {
+        Ok(self.world.call(self.client, op, 10 * SECOND)?.result.expect("it is served"))
+    }
+
+    fn put(&mut self, key: &[u8]) -> Result {
+        let write = Write::Put { key: Bytes::copy_from_slice(key), value: "scanned".into() };
+        self.call(Op::Write { id: None, write }).map(drop)
+    }
+
+    fn holds(&mut self, key: &[u8]) -> Result<bool> {
+        Ok(self.call(Op::Get { key: Bytes::copy_from_slice(key) })? != Outcome::Value(None))
+    }
+
+    /// Puts a scan at depot 7 that is two hours old.
+    fn scan(&mut self, parcel: &str) -> Result<Bytes> {
+        let time = World::time_of_day(self.world.now()).earlier_by(2 * HOUR);
+        let key = [&7u32.to_be_bytes()[..], &time.0.to_be_bytes(), parcel.as_bytes()].concat();
+        self.put(&key).map(|()| key.into())
+    }
+
+    fn set(&mut self, setting: Setting) -> Result {
+        self.world.ask(self.members(FIRST_GROUP)[0], &AdminRequest::Set(setting))?.expect("it is taken");
+        self.world.run_for(3 * SECOND)
+    }
+
+    fn look_up(&mut self, parcel: &'static str) -> Result<Whereabouts> {
+        match self.call(Op::Where(Box::new(Where { parcel: parcel.into(), ..Where::default() })))? {
+            Outcome::Whereabouts(page) => Ok(*page),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn demand_whole_answer(&mut self) -> Result {
+        self.world.run_for(10 * SECOND)?;
+        let page = self.look_up("P")?;
+        assert_eq!((page.scans.len(), page.gap), (SCANS, None));
+        Ok(())
+    }
+
+    fn members(&self, group: GroupId) -> Vec<MachineId> {
+        self.world.roster().members_of(group).to_vec()
+    }
+
+    fn cut(&mut self, one: GroupId, other: GroupId) -> Result {
+        let [one, other] =
+            [one, other].map(|group| self.members(group).into_iter().map(Party::Machine).collect());
+        self.world.inject(Fault::Cut(one, other))
+    }
+
+    /// Runs until the group of the leaf at `key` has decided to let go of it.
+    fn begin_move(&mut self, key: &[u8], neighbours: u32, to: GroupId) -> Result {
+        let from = self.world.node_at(Level::LEAF, key)?.expect("it is served").fact.group;
+        let wish = AdminRequest::Move(Move { level: Level::LEAF, key: key.into(), neighbours, to });
+        let decisions = |world: &World| world.coverage().reached.get(&Moment::LetGoProposed).copied();
+        let before = decisions(&self.world);
+        for _ in 0..10 {
+            self.world.tell(self.world.leader_of(from).expect("it serves"), &wish);
+            self.world.run_until(SECOND, |world| decisions(world) != before)?;
+            if decisions(&self.world) != before {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn move_leaves(&mut self, key: &[u8], neighbours: u32, to: GroupId) -> Result {
+        self.begin_move(key, neighbours, to)?;
+        self.world.run_for(SECOND)?;
+        assert_eq!(self.world.node_at(Level::LEAF, key)?.map(|leaf| leaf.fact.group), Some(to));
+        Ok(())
+    }
+
+    /// Returns how many records and entries the group's leaves hold.
+    fn size_of(&self, group: GroupId) -> u64 {
+        let leader = self.world.leader_of(group).and_then(|leader| self.world.machine(leader));
+        leader.unwrap().status().replicas.iter().find(|replica| replica.group == group).unwrap().records
+    }
+
+    /// Loses two machines of `MIDDLE`, and returns the groups that go with them.
+    fn lose_middle(&mut self) -> Result<Vec<GroupId>> {
+        for &machine in &self.members(MIDDLE)[1..] {
+            self.world.inject(Fault::Crash(machine, Crash::Kill))?;
+        }
+        self.world.run_for(2 * SECOND)?;
+        Ok((7..=12).map(GroupId).collect())
+    }
+
+    fn accept_loss(&mut self, groups: &[GroupId]) -> Result {
+        self.world.accept_loss(groups, &self.members(FIRST_GROUP))?.expect("it recovers");
+        Ok(())
+    }
+}
+
+/// Returns a setup for each format that has an index.
+fn formats() -> [Setup; 2] {
+    [Format::V8, Format::NEWEST].map(|format| Setup { format, ..Setup::default() })
+}
+
+/// Bug 353.
+#[test]
+fn an_entry_stays_until_its_record_has_expired() -> Result {
+    let mut stage = Stage::new(Setup::default())?;
+    stage.move_leaves(INDEX_START, 0, MIDDLE)?;
+    let without_entries = stage.size_of(MIDDLE);
+    stage.set(Setting::ParcelIndex(true))?;
+    let slow = stage.members(FIRST_GROUP)[1];
+    stage.world.inject(Fault::WallClock(slow, -600_000_000))?;
+    stage.world.run_for(SECOND)?;
+    stage.world.ask(slow, &stage.world.retention(8 * SECOND, "7"))?.expect("it is taken");
+    stage.demand_whole_answer()?;
+
+    stage.world.inject(Fault::WallClock(slow, 0))?;
+    stage.world.run_for(10 * SECOND)?;
+    assert_eq!((stage.look_up("P")?.scans.len(), stage.size_of(MIDDLE)), (0, without_entries));
+    Ok(())
+}
+
+/// Bug 354.
+#[test]
+fn leaves_that_are_taken_back_are_indexed() -> Result {
+    for setup in formats() {
+        let mut stage = Stage::new(setup)?;
+        let first = stage.scans[0].clone();
+        stage.move_leaves(&first, 3, MIDDLE)?;
+        stage.begin_move(&first, 3, LAST)?;
+        stage.cut(MIDDLE, LAST)?;
+        stage.set(Setting::ParcelIndex(true))?;
+        stage.world.ask(stage.members(FIRST_GROUP)[0], &AdminRequest::Drain(stage.members(LAST)[0]))?;
+        let is_taken_back = |world: &World| world.coverage().reached.contains_key(&Moment::RunTakenBack);
+        stage.world.run_until(120 * SECOND, |world| is_taken_back(world))?;
+        assert!(is_taken_back(&stage.world));
+        stage.world.heal();
+        stage.demand_whole_answer()?;
+    }
+    Ok(())
+}
+
+/// Bug 355. The giver is offered an emptied leaf of the index while its own entries wait.
+#[test]
+fn entries_in_a_stalled_handoff_go_when_the_index_is_turned_off() -> Result {
+    for setup in formats() {
+        let mut stage = Stage::new(setup)?;
+        let records = count_all(&mut stage.world)?;
+        stage.set(Setting::ParcelIndex(true))?;
+        stage.move_leaves(USERS_KEY, 0, MIDDLE)?;
+        stage.begin_move(INDEX_START, 2, LAST)?;
+        stage.cut(FIRST_GROUP, LAST)?;
+        stage.set(Setting::ParcelIndex(false))?;
+        stage.begin_move(USERS_KEY, 0, FIRST_GROUP)?;
+        stage.world.run_for(SECOND)?;
+        // The next leader writes the payload anew.
+        stage.world.inject(Fault::Crash(stage.world.leader_of(FIRST_GROUP).unwrap(), Crash::Kill))?;
+        stage.world.heal();
+        stage.world.run_for(10 * SECOND)?;
+        assert_eq!(count_all(&mut stage.world)?, records);
+        stage.set(Setting::ParcelIndex(true))?;
+        stage.demand_whole_answer()?;
+    }
+    Ok(())
+}
+
+/// Bug 355.
+#[test]
+fn a_recovery_salvages_no_entry_as_a_record() -> Result {
+    for setup in formats() {
+        let mut stage = Stage::new(setup)?;
+        let records = count_all(&mut stage.world)?;
+        stage.move_leaves(INDEX_START, 0, MIDDLE)?;
+        stage.set(Setting::ParcelIndex(true))?;
+        let lost = stage.lose_middle()?;
+        stage.set(Setting::ParcelIndex(false))?;
+        stage.accept_loss(&lost)?;
+        assert_eq!(count_all(&mut stage.world)?, records);
+        stage.set(Setting::ParcelIndex(true))?;
+        stage.demand_whole_answer()?;
+    }
+    Ok(())
+}
+
+/// Returns a cluster whose index is blocked by a record in `MIDDLE`.
+fn blocked(setup: Setup) -> Result<Stage> {
+    let mut stage = Stage::new(setup)?;
+    stage.put(USERS_KEY)?;
+    stage.move_leaves(USERS_KEY, 0, MIDDLE)?;
+    stage.set(Setting::ParcelIndex(true))?;
+    assert!(stage.look_up("")?.gap.is_some_and(|gap| gap.is_blocked));
+    Ok(stage)
+}
+
+/// Bug 356.
+#[test]
+fn a_record_that_blocks_the_index_outlives_a_move_and_a_recovery() -> Result {
+    for (setup, is_lost) in [false, true].into_iter().flat_map(|lost| formats().map(|setup| (setup, lost))) {
+        let mut stage = blocked(setup)?;
+        if is_lost {
+            let lost = stage.lose_middle()?;
+            stage.accept_loss(&lost)?;
+        } else {
+            stage.begin_move(USERS_KEY, 0, LAST)?;
+        }
+        stage.world.run_for(3 * SECOND)?;
+        assert!(stage.holds(USERS_KEY)?);
+        stage.set(Setting::ParcelIndex(false))?;
+        assert!(stage.holds(USERS_KEY)?);
+    }
+    Ok(())
+}
+
+/// Bug 356.
+#[test]
+fn a_range_delete_removes_the_record_that_blocks_the_index() -> Result {
+    for setup in formats() {
+        let mut stage = blocked(setup)?;
+        let mut cursor = Some(Bytes::from("z"));
+        while let Some(from) = cursor {
+            let write = Write::Clear { from, to: None };
+            let Outcome::Cleared { cursor: rest } = stage.call(Op::Write { id: None, write })? else {
+                panic!()
+            };
+            cursor = rest;
+        }
+        assert!(!stage.holds(USERS_KEY)?);
+        stage.demand_whole_answer()?;
+    }
+    Ok(())
+}
+
+/// Returns a cluster in which an operator has given up a leaf of the index, while it was on its way to `LAST`.
+fn with_entries_given_up(format: Format) -> Result<Stage> {
+    let limits = Limits { tail_bytes: 0, checkpoint_interval: SECOND, ..Limits::default() };
+    let mut stage = Stage::new(Setup { format, limits, cache_bytes: 0, ..Setup::default() })?;
+    let giver = GroupId(12);
+    stage.set(Setting::ParcelIndex(true))?;
+    stage.move_leaves(USERS_KEY, 0, giver)?;
+    let keys = stage.world.node_at(Level::LEAF, USERS_KEY)?.unwrap().fact.fences;
+    stage.begin_move(USERS_KEY, 0, LAST)?;
+    stage.cut(giver, LAST)?;
+    stage.world.run_for(3 * SECOND)?;
+    for machine in stage.members(giver) {
+        stage.world.inject(Fault::Crash(machine, Crash::Kill))?;
+        stage.world.inject(Fault::Injure(machine, Injury::DamagePages(1.0)))?;
+    }
+    stage.world.heal();
+    stage.world.run_for(8 * SECOND)?;
+    assert!(stage.world.delete_in_handoff(giver, keys)?);
+    stage.world.ask(stage.members(FIRST_GROUP)[0], &AdminRequest::Drain(stage.members(giver)[0]))?;
+    stage.world.run_until(120 * SECOND, |world| world.roster().has_removed_group(giver))?;
+    assert!(stage.world.roster().has_removed_group(giver));
+    Ok(stage)
+}
+
+/// Bug 357.
+#[test]
+fn entries_that_were_given_up_are_made_again_although_their_group_retires() -> Result {
+    with_entries_given_up(Format::NEWEST)?.demand_whole_answer()
+}
+
+/// Format 8 forgets that entries were given up, as the release ddb46317 did.
+#[test]
+fn the_end_of_an_upgrade_makes_the_entries_that_were_lost_before() -> Result {
+    let mut stage = with_entries_given_up(Format::V8)?;
+    rightlink_sim::world::Finalizer::default().finish(&mut stage.world)?;
+    stage.demand_whole_answer()
+}
+
+/// Bug 358.
+#[test]
+fn a_partial_answer_vouches_for_no_time_after_a_scan_that_it_lacks() -> Result {
+    for ahead in [Duration::ZERO, 24 * HOUR] {
+        let mut stage = Stage::new(Setup::default())?;
+        stage.move_leaves(INDEX_START, 0, MIDDLE)?;
+        stage.set(Setting::ParcelIndex(true))?;
+        for error in [ahead, Duration::ZERO] {
+            for machine in stage.world.machines() {
+                stage.world.inject(Fault::WallClock(machine, error.as_micros() as i64))?;
+            }
+            stage.world.run_for(SECOND)?;
+            stage.scan("A")?;
+            stage.world.run_for(SECOND)?;
+        }
+        // The index can be read, but takes no entry.
+        for machine in stage.members(MIDDLE) {
+            stage.world.inject(Fault::Disk(machine, rightlink_sim::world::DiskHealth::Hung))?;
+        }
+        stage.scan("Q")?;
+        let written = World::time_of_day(stage.world.now());
+        (0..70).try_for_each(|_| stage.scan("Q").map(drop))?;
+        let until = stage.look_up("Q")?.gap.and_then(|gap| gap.complete_until).expect("it vouches");
+        assert!((written.earlier_by(2 * SECOND).0..=written.0).contains(&until), "{until} for {written:?}");
+    }
+    Ok(())
+}
+
+/// Bug 359.
+#[test]
+fn a_scan_that_is_dated_in_nanoseconds_is_found() -> Result {
+    let mut stage = Stage::new(Setup::default())?;
+    let key =
+        |depot: u32| [&depot.to_be_bytes()[..], &1_790_000_000_000_000_000u64.to_be_bytes(), b"N"].concat();
+    stage.put(&key(7))?;
+    stage.set(Setting::ParcelIndex(true))?;
+    stage.put(&key(8))?;
+    let page = stage.look_up("N")?;
+    assert_eq!((page.scans.len(), page.gap), (2, None));
+    Ok(())
+}
+
+/// Bug 361. Each election leaves a debt of all keys, as each step of a salvage does.
+#[test]
+fn debts_of_the_same_keys_are_paid_in_one_pass() -> Result {
+    const RECORDS: usize = 12_000;
+    let mut stage = Stage::new(Setup::default())?;
+    stage.move_leaves(INDEX_START, 0, LAST)?;
+    stage.set(Setting::ParcelIndex(true))?;
+    stage.cut(FIRST_GROUP, LAST)?;
+    for number in 1..=RECORDS {
+        stage.scan(&number.to_string())?;
+        if number % 1000 == 0 {
+            let leader = stage.world.leader_of(FIRST_GROUP).unwrap();
+            for fault in [Fault::Pause(leader), Fault::Resume(leader)] {
+                stage.world.inject(fault)?;
+                stage.world.run_for(2 * SECOND)?;
+            }
+        }
+    }
+    let writes = |stage: &Stage| -> u64 {
+        let machines = stage.members(LAST).into_iter().filter_map(|id| stage.world.machine(id));
+        machines.map(|machine| machine.status().counters.writes).sum()
+    };
+    let before = writes(&stage);
+    stage.world.heal();
+    stage.demand_whole_answer()?;
+    let paid = writes(&stage);
+    stage.set(Setting::ParcelIndex(false))?;
+    stage.set(Setting::ParcelIndex(true))?;
+    stage.demand_whole_answer()?;
+    let (for_debts, for_build) = (paid - before, writes(&stage) - paid);
+    assert!(for_debts < 2 * for_build, "{for_debts} writes, and {for_build} for a whole build");
+    Ok(())
+}

@@ -1,0 +1,16 @@
+# Bug 356: a record that blocked the index was hidden or dropped
+
+**Found by** two independent tests, which put a key of eight `0xff` bytes just as the index was turned on. A handoff then hid and dropped the record, and a range delete was done and left it.
+
+**Cause.** Each group turned the index on by looking at its own leaves, and then took whatever arrived in the range for entries. Writes went by the roster's switch, and reads by the group's.
+
+**Fix.** Before it turns the index on, a leader scans the whole range, and waits for handoffs and salvages that are in its log. Until then deletes are served, and only puts are refused.
+In format 9, a group that is handed users' records all the same drops its entries and turns the index off. A recovery no longer takes such a record for an entry, and `set parcel-index off` no longer exits with 2 in this state.
+
+**Cost.** The index does not begin while a part of its range is down. In format 8, the leaves of a blocked index do not move, which holds up a drain until the index is turned off.
+One race is left. A group that has not heard of the switch may take such a put after another group's scan. The record is kept, `get` finds it and `where` says that the index is blocked.
+But until the index is turned off, a scan or a range delete can end at that other group's part of the range.
+
+**What else we considered.** At first we only let deletes through in the blocked group. The test still failed, since the group to its left had turned the index on, and ended the range delete there.
+
+**Test.** `a_record_that_blocks_the_index_outlives_a_move_and_a_recovery` and `a_range_delete_removes_the_record_that_blocks_the_index` in `crates/sim/tests/sim/whole_index.rs`.
