@@ -274,7 +274,18 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [152](bug-71-memory-grows-with-leaves.md) | A survey keeps every range of every other group | open |
 | [202](crowded-box.md) | Hundreds of nodes on one computer refused requests while the cluster changed | fixed |
 | [266](after-a-bulk-load.md#memory) | A bulk load can take a node with a slow disk past its memory bound | open |
-| [302](the-last-check.md#bug-302) | Power cuts during a promotion can stop a group | open |
+| [302](bug-302-proof-before-its-sync.md) | Power cuts during a promotion could stop a group | fixed |
+| [315](bug-315-truthful-vouch-loses-a-write.md) | A truthful `vouch` lost the last write | fixed |
+| [316](bug-316-remains-skips-later-groups.md) | `remains --save` skipped the later groups | fixed |
+| [317](bug-317-later-leaf-is-dropped.md) | A returning disk dropped a later copy of a leaf | fixed |
+| [318](bug-318-last-write-is-overwritten.md) | The last copy of a write was overwritten with no report | fixed |
+| [319](bug-319-recovery-gives-up-a-whole-segment.md) | A recovery gave up a whole segment | fixed |
+| [321](bug-321-survivor-crashes-as-a-fork-begins.md) | A survivor could not restart during a fork | fixed |
+| [322](bug-322-restart-misses-a-recovery.md) | A restart missed a recovery after one rollback | fixed, unless every laggard was drained or one replaced |
+| [324](bug-324-removed-watermark.md) | A removed watermark went unnoticed | fixed |
+| [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
+| [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stored a claim that had failed | fixed in format 9 |
+| [413](bug-413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
 | [303](the-last-check.md#bug-303) | A write with a short timeout can end as unknown while disks hang | open |
 | [304](the-last-check.md#bug-304) | A segment that was read during its layout could be counted wrongly | fixed |
 | [352](bug-352-cut-off-group-expires.md) | A group that was cut off removed records by a lifted retention | fixed |

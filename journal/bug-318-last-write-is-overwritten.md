@@ -1,11 +1,27 @@
 # Bug 318: the last copy of a write was overwritten with no report
 
-Status: fixed after a clean stop, and open after a crash.
-
 An independent test of replication stopped a leader after a put, and restored and vouched for the other two machines. The leader returned, and the put was overwritten like a deposed leader's.
-The log said that an entry is committed only with the next entries or checkpoint. A machine that is stopping now logs it at once. `rule9-last-write-is-kept-after-a-stop` failed without that.
+The log said that an entry is committed only with the next entries or checkpoint.
 
-We also logged it at every tick, which kept the write if the power failed 100 ms later. That changed the outcome of six simulated tests, at least three of which also fail at other seeds without it. It was taken out until they are understood.
-An untried idea would close the gap: a replica that is vouched for leaps to a far higher term, and no tail is overwritten from beyond such a leap. Many a truthful `vouch` would then be followed by `remains`.
+## What we tried
 
-`known-318-power-fails-after-the-last-write` shows what is left.
+1. A machine that is stopping logs at once what is committed. That stays, and `rule9-last-write-is-kept-after-a-stop` failed without it. It does nothing for a crash.
+2. We logged it at every tick too. That kept the write if the power failed 100 ms later, and not if it failed at once. Nor could any such record help a follower that never heard of the commit. We took it out.
+3. The returning member cannot know whether its last entries were committed, but it can know whether Raft's proof that they were not still holds. That is the fix.
+
+## The fix
+
+A replica that goes on by `vouch` or `--trust-watermark` *leaps* to the next multiple of ten billion terms. A term needs no new format, and every message and entry carries it.
+Before a replica gives up entries from before a leap, for an append, a snapshot or its dismissal, it *stashes* the leaves that they would have changed (`replica/identity/stash.rs`).
+A stash is a halted replica with a number that no group can have, and it shares the leaves' pages. So `status`, `remains` and the checkpoints needed no change. The entries are overwritten only once a checkpoint holds the stash.
+
+We did not keep the whole replica out of its group, as for another history. Most such entries were never committed, and a truthful `vouch` would have left the group with two copies until an operator came.
+
+## Cost
+
+If a member dies while it has entries that the others lack, and one of those is vouched for or trusted, then its return asks for `remains` although nothing was lost. The group serves with all three members meanwhile. About one seed in twenty had such a stash.
+A machine that still runs an earlier release neither leaps nor stashes. A log of a group that retires before the member returns is still compared only as far as it knew itself committed.
+
+## Tests
+
+The four scripts `stash-last-write-*`. The first was the known issue, and failed before the fix.

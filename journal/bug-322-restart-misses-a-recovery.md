@@ -1,9 +1,13 @@
-# Bug 322: restart misses a recovery
+# Bug 322: a restart missed a recovery after one rollback
 
-Status: open. No fix has been tried.
+An independent test of replication drained a dead machine of seven, while two more died. It accepted the loss of their group. The three then started behind a partition beside one image, passed their restart check, and served an old value.
 
-An independent test of replication found it on real processes. After one rollback and the return of a machine that was drained while dead, a restart can miss a recovery, and a retired group then serves old values.
+Four had stored the change of the electorate, so the three were its laggards, and no write quorum should have existed until one of them had caught up. The drained one counted as caught up.
+It is now only struck from the laggards, and the others are still waited for. The leader does that when it completes the change, which works in format 8. For a machine that was a laggard before its drain, it needs format 9.
 
-The cause, by reading: `change_electorate` counts a laggard that is removed as caught up, so it can later help to make a quorum of the old electorate.
+The four that return cannot tell this from a run in which the other three have died, so the only remedy is to refuse the recovery. That is the cost: such a cluster must bring a laggard back, or fork.
 
-That test has yet to be made a case of `tests/known-issues`.
+The wait still ends if every laggard has been drained, or if another computer has taken the address of one. Otherwise a cluster of three could never again revoke a name after replacing a dead machine, and every recovery with a new disk in a cluster of five would be a fork.
+A rollback together with the return of all those machines can therefore still hide a recovery.
+
+The test is `a_laggard_that_is_drained_does_not_excuse_the_others`.

@@ -1,9 +1,10 @@
-# Bug 411: unfinished copy is not salvaged
+# Bug 411: a recovery destroyed a survivor's unfinished copy
 
-Status: open. No fix has been tried.
+An independent test of the core found it on real processes. A member was catching up by a copy when the other two lost their disks. The recovery left out what it had fetched, and that was removed: `Intake::halt` abandoned the copy.
 
-An independent test of the core found it on real processes. A recovery leaves out, and does not keep, the records that a survivor had fetched in a copy that had not ended.
+A halted replica now keeps its copy. When it is read, the fetched leaves take the place of the older ones (`Intake::salvage`).
+A recovery still ranks survivors by their logs, so another survivor's older leaf can win. The replica is therefore kept for `remains` unless a log that was read had every state that the copy rests on. That asks for `remains` needlessly if it was the only survivor.
 
-The cause, by reading: `Intake::halt` abandons the copy, and `read_remains` never looks at what is staged.
+A copy is still given up when its source falls silent if the cluster is in format 7, which has no rows for it, or if the disk is full.
 
-That test has yet to be made a case of `tests/known-issues`.
+The test is `rule11-unfinished-copy-is-salvaged`.

@@ -1,9 +1,11 @@
-# Bug 412: recovery stores a failed claim
+# Bug 412: a recovery stored a claim that had failed
 
-Status: open. No fix has been tried.
+An independent test of the core found it on real processes. A leader that was cut off logged a conditional write. The client's retry reached the next leader, and was told that the condition had failed. A recovery from the deposed leader's disk then stored the write, since it applies a survivor's whole log.
 
-An independent test of the core found it on real processes. A recovery from a deposed leader's disk can store a conditional write whose author was told that it had failed.
+That disk is the same in a run in which the entry reached the next leader and was confirmed. So the recovery can neither store the write nor destroy it.
+It now leaves out the conditional writes that the survivor does not know to be committed, and the survivor [stashes](bug-318-last-write-is-overwritten.md#the-fix) the leaves as its whole log would have made them.
 
-The cause, by reading: `apply_whole_log` takes a deposed leader's tail for committed, although a retry may have been given a definite answer.
+Format 8 logs such a write as a plain put, so the fix needs `Command::Conditional` of format 9, and works only after `upgrade finalize`.
+The cost is that the last confirmed conditional writes, imported rows and add-only puts before a loss may have to be brought back with `remains`. A merge of that stash would also store the claim that failed.
 
-That test has yet to be made a case of `tests/known-issues`.
+The test is `rule11-failed-claim-is-not-salvaged`.

@@ -92,6 +92,21 @@ pub fn proxy_id(name: &str) -> ProxyId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term(pub u64);
 
+impl Term {
+    /// No group holds so many elections.
+    const PER_LEAP: u64 = 10_000_000_000;
+
+    /// Returns the term to which a group leaps when it goes on without a voter, on an operator's word alone.
+    pub fn after_leap(self) -> Term {
+        Term((self.0 / Term::PER_LEAP + 1) * Term::PER_LEAP)
+    }
+
+    /// Whether there was such a leap since `earlier`. A leader of this term may then lack entries that were committed in that.
+    pub fn has_leapt_since(self, earlier: Term) -> bool {
+        self >= earlier.after_leap()
+    }
+}
+
 /// A position in one group's Raft log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Index(pub u64);

@@ -57,7 +57,7 @@ pub(crate) use self::identity::ancestry::Ancestry;
 pub use self::identity::electorate::ElectorateChange;
 pub use self::identity::electorate::{ElectorId, Electorate, Electors, Epoch, Quorum, Shortfall};
 use self::identity::endings::Endings;
-pub use self::identity::era::{SpentGroups, is_roster_group};
+pub use self::identity::era::{STASH_NUMBERS, SpentGroups, is_roster_group, is_stash};
 pub use self::identity::findings::{Finding, Ranges, Survivors};
 use self::identity::loss::Recoveries;
 pub use self::identity::loss::{Lineage, Loss, Recovery, RecoveryNumber, RunId};
@@ -349,7 +349,8 @@ impl Roster {
 
     /// False for a group that is only newer than this edition.
     pub fn has_removed_group(&self, group: GroupId) -> bool {
-        self.recoveries.blocks.is_spent(group.0, self.next_group.0) && !self.groups.contains_key(&group)
+        (self.recoveries.blocks.is_spent(group.0, self.next_group.0) && !self.groups.contains_key(&group))
+            || is_stash(group)
     }
 
     /// True also for a machine that a recovery [overlooked](Roster::has_overlooked_machine).

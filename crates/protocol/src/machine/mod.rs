@@ -468,7 +468,7 @@ impl Machine {
             && env.format() >= Format::V8
             && env.health.is_at_rest(env.now)
             && !env.identity.roster_check.is_pending()
-            && self.replicas.iter().all(|replica| replica.is_at_rest(env));
+            && self.replicas.iter().all(|replica| replica.is_stash() || replica.is_at_rest(env));
         env.peers.lateness.set_quiescent(env.now, is_quiescent);
         env.wants_tick = !is_quiescent;
         env.storage.pages.tick(env.now);

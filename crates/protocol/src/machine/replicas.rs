@@ -312,28 +312,47 @@ impl Replicas {
         self.dropped.retain(|&group| !env.roster.has_removed_group(group));
     }
 
-    pub fn tick(&mut self, env: &mut Env) {
+    /// Drops the replicas of which all is known to be elsewhere.
+    fn drop_needless(&mut self, env: &mut Env) {
         // Only the roster says that such a replica's records went elsewhere, and that may have been long ago.
-        let needs_roll_call = |replica: &Replica| replica.is_halted() && replica.may_hold_records();
+        let has_remains = |replica: &Replica| replica.is_halted() && replica.may_hold_records();
         // It has nobody left to be compared with, so the machine's other replicas must show whose history it has.
         if self.active().any(Replica::is_kept) {
-            self.iter_mut().filter(|replica| needs_roll_call(replica)).for_each(|replica| replica.keep(env));
+            self.iter_mut().filter(|replica| has_remains(replica)).for_each(|replica| replica.keep(env));
         }
         let is_compared = env.now - self.started_at >= TIME_TO_COMPARE;
-        let is_wanted = self.iter().any(|replica| needs_roll_call(replica) && replica.is_dismissed(env));
+        // A machine that has been removed can make no search.
+        let is_removed = env.roster.has_removed_machine(env.me);
+        let needs_roll_call = |replica: &Replica| is_removed || (replica.is_halted() && !replica.is_stash());
+        let needs_owners =
+            |replica: &Replica, env: &Env| has_remains(replica) || replica.may_hold_departed_leaves(env);
+        let is_wanted = self.iter().any(|replica| {
+            needs_roll_call(replica) && needs_owners(replica, env) && replica.is_dismissed(env)
+        });
         let all_are_led = self.roll_call.tick(is_wanted, env);
-        let dismissed = self
-            .iter()
-            .filter(|replica| (all_are_led && is_compared) || !needs_roll_call(replica))
-            .filter(|replica| replica.is_dismissed(env) || replica.needs_rebuilding(env))
-            .map(|replica| replica.core().state.group());
-        for group in dismissed.collect::<Vec<_>>() {
+        let mut doomed = Vec::new();
+        for (&group, replica) in &mut self.by_group {
+            let is_dismissed = replica.is_dismissed(env);
+            let must_wait = is_dismissed && needs_owners(replica, env);
+            let has_owners = replica.check_owners(must_wait && !needs_roll_call(replica), env) || all_are_led;
+            let may_go = !must_wait || (has_owners && (is_compared || !replica.is_halted()));
+            if (if is_dismissed { may_go } else { replica.needs_rebuilding(env) })
+                && replica.prepare_to_be_dropped(env)
+            {
+                doomed.push(group);
+            }
+        }
+        for group in doomed {
             let is_rebuilt = !self.by_group[&group].is_dismissed(env);
             self.drop_replica(group, env);
             if is_rebuilt {
                 self.ensure(group, env);
             }
         }
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        self.drop_needless(env);
         let bytes = self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum();
         let nodes = || self.iter().map(|replica| &replica.core().state.nodes);
         let of_pages = env.storage.pages.metadata_bytes_beyond(nodes().map(|nodes| nodes.leaf_count()).sum());
@@ -359,6 +378,11 @@ impl Replicas {
 
     /// Hands the disk all that has gathered for it, and keeps the cache within its bound.
     pub fn persist(&mut self, env: &mut Env, mut request: impl FnMut(DiskRequest)) {
+        for stash in self.iter_mut().flat_map(Replica::take_stashes).collect::<Vec<_>>() {
+            let (number, replica) = stash.into_replica(|number| self.by_group.contains_key(&number), env);
+            self.checkpoints.remove_nodes(number, usize::MAX, env);
+            self.by_group.insert(number, replica);
+        }
         let groups = |is_listed: fn(&Replica) -> bool| {
             self.by_group.iter().filter(|(_, replica)| is_listed(replica)).map(|(&group, _)| group).collect()
         };

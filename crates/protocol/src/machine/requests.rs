@@ -155,7 +155,8 @@ impl Machine {
                 }
                 Owner::InternalQuery(group, errand) => {
                     if let Some(replica) = self.replicas.get_mut(group) {
-                        replica.handle_errand(errand, &finished.outcome);
+                        let served = finished.found.as_ref().map(|(found, _)| &found.extent);
+                        replica.handle_errand(errand, &finished.outcome, served);
                         self.env.wake_at(self.env.now);
                     }
                 }

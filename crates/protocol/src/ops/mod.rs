@@ -102,13 +102,23 @@ pub enum Command<'a> {
     AdvanceRevisions(Revision),
     SealSegment(seal::Seal),
     Index(index::IndexCommand),
+    /// A write whose condition the leader has found to hold. It needs format 9, and [`commands`] reads it as [`Command::Logged`].
+    #[serde(borrow)]
+    Conditional(LoggedWrite<'a>),
+}
+
+impl Command<'_> {
+    /// Whether this is a write that [is conditional](LoggedWrite::is_conditional).
+    pub fn is_conditional(&self) -> bool {
+        matches!(self, Command::Logged(write) if write.is_conditional)
+    }
 }
 
 /// Decodes the commands of one entry.
 pub fn commands(mut encoded: &[u8]) -> impl Iterator<Item = Command<'_>> {
     std::iter::from_fn(move || {
         (!encoded.is_empty())
-            .then(|| logged::from_format_7(codec::decode_next(&mut encoded).expect("a leader encoded it")))
+            .then(|| logged::normalize(codec::decode_next(&mut encoded).expect("a leader encoded it")))
     })
 }
 
@@ -118,6 +128,7 @@ pub fn prefetch(commands: &[Command<'_>], state: &mut GroupState) {
         Command::Logged(LoggedWrite {
             attempt,
             effect: WriteEffect::Put { key, .. } | WriteEffect::Delete { key },
+            ..
         }) => Some((attempt, *key)),
         _ => None,
     });
@@ -146,7 +157,8 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Write { .. }
         | Command::PutIfAbsent { .. }
         | Command::Clear { .. }
-        | Command::ClearInPlace(..) => apply(logged::from_format_7(command), at, state, limits),
+        | Command::Conditional(_)
+        | Command::ClearInPlace(..) => apply(logged::normalize(command), at, state, limits),
         Command::Revoked(list) => {
             state.ledger.sessions.revoke(list);
             Applied::Nothing

@@ -141,9 +141,12 @@ impl Rebuild<'_> {
                 Ok(Some(leaf)) => leaf,
                 end => break end.map(drop),
             };
-            let is_passed_over =
-                !unreadable_in.is_empty() && !self.gives_up(&fences, unreadable_in, tally).await?;
+            let is_damaged = !unreadable_in.is_empty();
+            let is_passed_over = is_damaged && !self.gives_up(&fences, unreadable_in, tally).await?;
             if !is_found && !is_passed_over {
+                if is_damaged && salvage.read_sound_parts(&fences).await {
+                    continue;
+                }
                 tally.unfound.insert(&fences);
             }
             let stays_a_gap = is_passed_over || !is_found;

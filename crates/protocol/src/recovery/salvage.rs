@@ -22,6 +22,7 @@ use rightlink_wire::Address;
 use super::link::{Attempt, Call, Link, unexpected};
 use super::{GroupRequest, Listing, RecoveryReply, RecoveryRequest, Remnant};
 use crate::admin::{AdminReply, Position};
+use crate::storage::overlay;
 
 /// A read error may pass, and machines read a damaged page again every second. Only after this is a leaf unreadable.
 pub const TIME_TO_REREAD: Duration = Duration::from_secs(3);
@@ -41,6 +42,12 @@ pub struct Salvage<'a> {
     /// The keys that have not been returned yet.
     rest: Option<Fences>,
     readers: Vec<Reader<'a>>,
+    /// The survivor with the newest log that could not read the leaf which was returned last.
+    damaged_on: Option<&'a Source>,
+    /// The parts of that leaf, which are returned next.
+    sound_parts: VecDeque<SalvagedLeaf>,
+    /// A survivor has failed to deliver such parts, and would keep every leaf waiting.
+    has_stalled: bool,
 }
 
 /// The latest records that could be read of some keys.
@@ -78,11 +85,22 @@ impl<'a> Salvage<'a> {
     /// Of two `sources` for one group, the one with the newer log must come first.
     pub fn new(link: &'a Link, machines: &'a [Address], sources: &'a [Source], keys: &Fences) -> Salvage<'a> {
         let reader = |source| Reader { source, pieces: VecDeque::new(), next: Some(keys.low.clone()) };
-        Salvage { link, machines, rest: Some(keys.clone()), readers: sources.iter().map(reader).collect() }
+        Salvage {
+            link,
+            machines,
+            rest: Some(keys.clone()),
+            readers: sources.iter().map(reader).collect(),
+            damaged_on: None,
+            sound_parts: VecDeque::new(),
+            has_stalled: false,
+        }
     }
 
     /// Returns the next leaf. The leaves tile the range, and are empty where nothing survives.
     pub async fn next_leaf(&mut self) -> Attempt<Option<SalvagedLeaf>> {
+        if let Some(part) = self.sound_parts.pop_front() {
+            return Ok(Some(part));
+        }
         let Some(rest) = self.rest.take() else { return Ok(None) };
         self.read_on(&rest).await?;
         let fronts =
@@ -107,6 +125,7 @@ impl<'a> Salvage<'a> {
         unreadable.retain(|source| {
             latest_of_group.get(&source.group()).is_none_or(|(other, _)| !other.has_same_log_as(source))
         });
+        self.damaged_on = unreadable.iter().copied().find(|source| matches!(source, Source::Survivor(..)));
         let unreadable_in = unreadable.into_iter().map(Source::group).collect();
         let latest =
             latest_of_group.into_values().map(|(_, remnant)| remnant).max_by_key(|remnant| remnant.version);
@@ -120,6 +139,38 @@ impl<'a> Salvage<'a> {
             }
         }
         Ok(Some(SalvagedLeaf { fences, records, unreadable_in, is_found }))
+    }
+
+    /// Reads the writes that lie beside the damaged pages of the leaf which was returned last, and has these `keys`. Returns
+    /// whether there are any. The next leaves then cover those keys again.
+    pub async fn read_sound_parts(&mut self, keys: &Fences) -> bool {
+        let Some(Source::Survivor(machine, group, _)) = self.damaged_on.filter(|_| !self.has_stalled) else {
+            return false;
+        };
+        let (mut parts, mut rest) = (VecDeque::new(), Some(keys.clone()));
+        while let Some(wanted) = rest {
+            let call =
+                Call::new(slice::from_ref(machine), RecoveryRequest::SoundPart(*group, wanted.clone()));
+            let Ok(AdminReply::Recovery(RecoveryReply::SoundPart { keys, part, .. })) =
+                self.link.call(call).await
+            else {
+                // The replica is kept, so `remains` can try again.
+                self.has_stalled = true;
+                return false;
+            };
+            rest = wanted.without(&keys).next();
+            let records = Arc::new(overlay([(&part.changes(), None)].into_iter(), false));
+            parts.push_back(SalvagedLeaf {
+                fences: keys,
+                records,
+                unreadable_in: Vec::new(),
+                is_found: true,
+            });
+        }
+        if parts.iter().any(|part| !part.records.is_empty()) {
+            self.sound_parts = parts;
+        }
+        !self.sound_parts.is_empty()
     }
 
     /// Reads until every source has a piece at hand, or has no more.

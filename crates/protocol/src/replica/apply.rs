@@ -36,6 +36,8 @@ pub fn committed(
                 bytes += encoded.len();
                 untrimmed_bytes += encoded.len();
             }
+            // A restart must not take the entries before it for committed.
+            Payload::Membership(_) if core.is_unconfirmed(index) => {}
             // Raft has applied it already.
             Payload::Membership(_) => {
                 core.consensus.keep_membership(&mut env.storage.log);
@@ -72,6 +74,9 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
         let waiting = waiters.iter().flat_map(|waiters| waiters.as_slice().iter().take(VISITS));
         waiting.flatten().for_each(|query| query.prefetch());
         ops::prefetch(&commands, &mut core.state);
+        if core.is_unconfirmed(index) {
+            commands.retain(|command| !command.is_conditional());
+        }
         for command in commands.drain(..) {
             if env.health.disk_full
                 && let Command::Logged(LoggedWrite { effect: WriteEffect::Clear(fences), .. }) = &command
@@ -98,6 +103,7 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
     }
     assert!(waiters.is_none_or(|waiters| waiters.len() == 0), "an entry has more waiters than commands");
     core.state.end_entry();
+    core.stash_departed_runs(env);
     let moments = core.state.nodes.take_moments();
     if leader.is_some() {
         env.moments |= moments;

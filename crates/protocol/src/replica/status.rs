@@ -39,6 +39,7 @@ impl Replica {
                 || matches!(self.outlook(env), LeaderStatus::Leading | LeaderStatus::Following(_)),
             serving: leads && self.core.is_current(),
             proof: match self.has_other_history(env) {
+                _ if self.is_stash() => ProofStatus::Proven,
                 true => ProofStatus::Forked,
                 false => self.proof.status(&self.core, env),
             },
@@ -63,7 +64,7 @@ impl Replica {
                 .map(|open| OpenHandoff { number: open.number, to: open.forwarding.clone() }),
             served: if leads { state.nodes.coverage().clone() } else { Coverage::default() },
             leaving,
-            has_unapplied: consensus.last().index > consensus.applied().index,
+            has_unapplied: self.has_unapplied(),
             is_far_behind: self.core.mates.are_far_ahead(&self.core),
             damaged_pages: self.mender.damaged() as u64,
             unreadable: self.mender.first_unreadable_run(&self.core, env),

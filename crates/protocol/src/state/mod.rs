@@ -39,6 +39,8 @@ pub struct GroupState {
     pub draft: Draft,
     /// What this replica alone has copied of a newer state.
     pub staged: Staged,
+    /// The runs of leaves whose handoffs have just ended. The replica takes them, and may stash them.
+    pub departed_runs: Vec<Vec<Node>>,
 }
 
 /// All that a group replicates besides its nodes. A checkpoint saves it whole.
@@ -119,6 +121,7 @@ impl GroupState {
             ledger: GroupMeta::default(),
             draft: Draft::default(),
             staged: Staged::default(),
+            departed_runs: Vec::new(),
         }
     }
 

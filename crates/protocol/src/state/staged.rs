@@ -151,6 +151,23 @@ impl Staged {
         node.filter(|node| node.span() == *span)
     }
 
+    /// Returns the leaves that a copy which is under way has fetched.
+    pub fn fetched_leaves(&self) -> impl Iterator<Item = &Node> {
+        self.entries.values().take_while(|_| self.progress().is_some()).filter_map(|entry| match entry {
+            Staging::Node(node) if node.leaf().is_some() => Some(&**node),
+            _ => None,
+        })
+    }
+
+    /// Returns the `old` leaves that have keys for which the new state has no leaf.
+    pub fn departed_leaves(&self, old: &Nodes) -> Vec<Node> {
+        let gaps = self.entries.iter().filter(|(_, entry)| matches!(entry, Staging::Gap(_)));
+        let nodes = gaps.flat_map(|(start, gap)| old.within(&(start.clone()..gap.end())));
+        let mut leaves: Vec<_> = nodes.filter(|node| node.leaf().is_some()).cloned().collect();
+        leaves.dedup_by_key(|leaf| leaf.key());
+        leaves
+    }
+
     /// Adds an entry, which must overlap no other.
     pub fn insert(&mut self, key: NodeKey, entry: Staging) {
         assert!(!self.displace(&(key.clone()..entry.end())), "two staged entries overlap at {key:?}");

@@ -259,6 +259,18 @@ impl Image {
         self.hung.extend(self.pages.keys().filter(|_| rng.f64() < share));
     }
 
+    pub fn hang_a_leaf_of_each_segment(&mut self, position: usize) {
+        self.damage_a_leaf_of_each_segment(position);
+        self.hung.extend(self.partly_sound.keys());
+    }
+
+    /// Whether these parts of a page that hangs lie beside the leaf which makes it do so.
+    fn avoids_hang(&self, id: PageId, requests: &[PartRequest]) -> bool {
+        self.hung.contains(&id)
+            && self.partly_sound.contains_key(&id)
+            && self.read_parts(id, None, requests).damaged.is_empty()
+    }
+
     pub fn release_hung_pages(&mut self) {
         self.hung.clear();
     }
@@ -416,6 +428,10 @@ impl Disk {
         match request {
             DiskRequest::Append(batch) => self.appends.push_back(batch),
             DiskRequest::Store(write) => self.stores.push_back(write),
+            DiskRequest::ReadParts(page, parts) if self.image.avoids_hang(page, &parts) => {
+                self.wanted_parts.insert(page, parts);
+                self.reads.push(page);
+            }
             DiskRequest::ReadParts(page, parts) => {
                 self.wanted_parts.insert(page, parts);
                 self.submit(DiskRequest::Read(page));

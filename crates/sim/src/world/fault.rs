@@ -100,6 +100,8 @@ pub enum Injury {
     DamagePages(f64),
     /// In every segment, only the leaf with the record at this position.
     DamageSegments(usize),
+    /// The same, but the reads that include that leaf never finish.
+    HangSegments(usize),
     /// The page that was written last.
     DamageNewestPage,
     /// Reads of this share of them never finish.
@@ -316,6 +318,7 @@ impl World {
         match injury {
             Injury::DamagePages(share) => image.damage_pages(share, &mut self.rng),
             Injury::DamageSegments(position) => image.damage_a_leaf_of_each_segment(position),
+            Injury::HangSegments(position) => image.hang_a_leaf_of_each_segment(position),
             Injury::DamageNewestPage => image.damage_newest_page(),
             Injury::HangPages(share) => image.hang_pages(share, &mut self.rng),
             Injury::StallOnceHung(reads) => host.disk.most_hung_reads = reads,

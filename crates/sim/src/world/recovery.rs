@@ -208,10 +208,19 @@ impl World {
         let (census, mut saved) = (self.status(World::run_for)?, Vec::new());
         for (machine, groups) in diagnosis::unsalvaged(&census) {
             for &group in groups {
-                saved.extend(self.read_remains(machine, group)?);
-                self.ask(machine, &AdminRequest::Recover(RecoveryRequest::Discard(group)))?;
+                saved.extend(self.save_replica(machine, group)?);
             }
         }
+        Ok(saved)
+    }
+
+    pub(super) fn save_replica(
+        &mut self,
+        machine: MachineId,
+        group: GroupId,
+    ) -> Result<Vec<(Bytes, Bytes)>, Violation> {
+        let saved = self.read_remains(machine, group)?;
+        self.ask(machine, &AdminRequest::Recover(RecoveryRequest::Discard(group)))?;
         self.recovery.read.extend(saved.iter().cloned());
         Ok(saved)
     }

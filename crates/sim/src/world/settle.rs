@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_check::{Copies, Evidence, Page, Replica, Report, verify};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ProofStatus, ReplicaStatus};
-use rightlink_protocol::roster::{GroupEntry, Stage};
+use rightlink_protocol::roster::{GroupEntry, Stage, is_stash};
 use rightlink_protocol::{MachineId, Time};
 use rightlink_tree::{Fences, GroupId, Key, Level, Rows};
 use rightlink_wire::{Op, Outcome, Scan};
@@ -64,6 +64,7 @@ impl World {
             if self.now >= vouch_at {
                 vouch_at = self.now + BEFORE_VOUCHING;
                 self.vouch_beside_injured_disks();
+                self.save_stashes()?;
             }
             match look(self)? {
                 Ok(found) => return Ok(found),
@@ -96,6 +97,21 @@ impl World {
         let machines: BTreeSet<_> =
             self.statuses().into_iter().filter(needs_word).map(|(id, _)| id).collect();
         machines.into_iter().for_each(|machine| self.tell(machine, &AdminRequest::Vouch));
+    }
+
+    /// Saves the stashes that an operator's word or a recovery has caused. A cluster that has had neither gets no such help.
+    fn save_stashes(&mut self) -> Result<(), Violation> {
+        if !self.watch.has_seen_a_leap() && self.roster().recoveries() == Default::default() {
+            return Ok(());
+        }
+        for (id, groups) in
+            Vec::from_iter(self.running().map(|(id, machine)| (id, machine.status().unsalvaged)))
+        {
+            for stash in groups.into_iter().filter(|&group| is_stash(group)) {
+                self.save_replica(id, stash)?;
+            }
+        }
+        Ok(())
     }
 
     fn statuses(&self) -> Vec<(MachineId, ReplicaStatus)> {

@@ -55,15 +55,20 @@ impl Watch {
         (start, has_twin): (Start, bool),
         machine: &Machine,
     ) -> Result<(), Violation> {
-        for (group, term) in machine.leaderships().filter(|_| !self.allows_two_histories) {
+        for (group, term) in machine.leaderships() {
             let (first, first_start) = *self.leaders.entry((group, term)).or_insert((id, start));
             // A sole voter that crashes before its vote is synced has done nothing, and may lead that term again.
-            if first != id || (has_twin && first_start != start) {
+            if !self.allows_two_histories && (first != id || (has_twin && first_start != start)) {
                 let detail = format!("{first} and {id} have both led group {group} in term {}", term.0);
                 return Err(Broken::OneLeaderATerm.by(detail));
             }
         }
         Ok(())
+    }
+
+    /// Whether some group has gone on without a voter by an operator's word.
+    pub fn has_seen_a_leap(&self) -> bool {
+        self.leaders.keys().any(|(_, term)| term.has_leapt_since(Term::default()))
     }
 
     pub fn see_states(&mut self, id: MachineId, states: Vec<(GroupId, Index, Vec<NodeReport>)>) {

@@ -430,17 +430,38 @@ fn the_ranges_at_risk_are_told_again_by_status_and_by_a_repeat() -> Result {
     Ok(())
 }
 
-#[test]
-fn a_damaged_leaf_of_a_segment_costs_none_of_its_other_leaves() -> Result {
+/// Recovers from a sole survivor whose sealed records have had this injury, after the `late` ones were written again.
+/// Returns how many are then found, and how many absent.
+fn recover_segments(injury: Injury, late: Range<usize>) -> Result<(usize, usize)> {
     let settings = Settings { leaf_records: 4, ..Settings::default() };
     let limits = Limits { unsealed_nodes: 0, cold_after: 2 * SECOND, ..Limits::default() };
     let mut world = World::new(Setup { settings, limits, cache_bytes: 0, ..Setup::default() });
     world.await_groups()?;
     put(0..RECORDS, &mut world)?;
+    if !late.is_empty() {
+        put(late, &mut world)?;
+    }
     MEMBERS[..2].iter().try_for_each(|&machine| restart_after(Injury::Wipe, machine, &mut world))?;
-    restart_after(Injury::DamageSegments(10), SURVIVOR, &mut world)?;
+    restart_after(injury, SURVIVOR, &mut world)?;
     assert!(Command::plain(&mut world)?.finish(&mut world)?.is_err());
     assert_eq!(Command::advised(&mut world)?.finish(&mut world)?, Ok(()));
-    assert_eq!(found_and_absent(RECORDS, &mut world)?, (RECORDS - 4, 4));
+    found_and_absent(RECORDS, &mut world)
+}
+
+#[test]
+fn a_damaged_leaf_of_a_segment_costs_none_of_its_other_leaves() -> Result {
+    assert_eq!(recover_segments(Injury::DamageSegments(10), 0..0)?, (RECORDS - 4, 4));
+    Ok(())
+}
+
+#[test]
+fn a_leaf_of_a_segment_whose_reads_hang_costs_none_of_its_other_leaves() -> Result {
+    assert_eq!(recover_segments(Injury::HangSegments(10), 0..0)?, (RECORDS - 4, 4));
+    Ok(())
+}
+
+#[test]
+fn a_damaged_late_write_costs_none_of_the_segment_beneath_it() -> Result {
+    assert_eq!(recover_segments(Injury::DamageNewestPage, 10..11)?, (RECORDS, 0));
     Ok(())
 }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::era::EDITIONS_PER_ERA;
 use crate::base::planted::planted;
 use crate::roster::{MachineEntry, Roster, RunId};
-use crate::{MachineId, Start};
+use crate::{Format, MachineId, Start};
 
 const MACHINES_NAMED: usize = 4;
 
@@ -223,6 +223,7 @@ impl Electorate {
         laggards.retain(|&machine, &mut id| !has_synced(machine, id));
         let is_replaced = |(machine, id)| next.get(machine).is_some_and(|new| new != id);
         let is_due = has_waited || laggards.iter().any(is_replaced);
+        laggards.retain(|machine, _| next.contains_key(machine));
         (is_due && has_quorum(Quorum::Read, &self.electors)).then_some(laggards)
     }
 
@@ -322,7 +323,7 @@ impl Roster {
 
     /// Applies an entry of the roster's log.
     pub(crate) fn change_electorate(&mut self, change: ElectorateChange) {
-        let (epoch, wanted) = (self.epoch(), self.wanted_electors());
+        let (epoch, wanted, format) = (self.epoch(), self.wanted_electors(), self.format());
         let Some(electorate) = &mut self.ext.electorate else { return };
         match change {
             ElectorateChange::Enrol { machine, id, replaces } => {
@@ -345,11 +346,14 @@ impl Roster {
                     if !laggards.is_empty() && !electorate.laggards.contains(&laggards) {
                         electorate.laggards.push(laggards);
                     }
-                    // One that is removed counts as caught up, or a cluster of three could never replace a dead machine. If it
-                    // runs again, it is like an elector that was rolled back.
-                    let stays = |(machine, id)| next.get(machine) == Some(id);
-                    electorate.laggards =
-                        electorate.laggards.iter().filter(|some| some.iter().all(stays)).cloned().collect();
+                    // One that is drained may run again with its old list, so it excuses no other.
+                    for laggards in electorate.laggards.iter_mut().filter(|_| format >= Format::V9) {
+                        laggards.retain(|machine, _| next.contains_key(machine));
+                    }
+                    // The wait ends if none is left, or a cluster of three could never replace a dead machine. It also ends
+                    // if another computer has taken the address of one.
+                    let stays = |(machine, id): (&MachineId, &ElectorId)| next.get(machine) == Some(id);
+                    electorate.laggards.retain(|some| !some.is_empty() && some.iter().all(stays));
                     electorate.electors = next;
                 }
             }
@@ -406,6 +410,26 @@ mod tests {
         let laggards = roster.electorate().unwrap().completion(|_, id| synced.contains(&id.0.0), has_waited);
         apply(roster, laggards.map(|laggards| ElectorateChange::Complete(roster.epoch(), laggards)));
         !roster.electorate().unwrap().is_joint()
+    }
+
+    /// With one machine that was rolled back, the three would be a read quorum of the old list (bug 322).
+    #[test]
+    fn a_laggard_that_is_drained_does_not_excuse_the_others() {
+        for was_laggard_before in [false, true] {
+            let mut roster = cluster(7);
+            if was_laggard_before {
+                apply(&mut roster, [replace(1, 1, 11), ElectorateChange::Begin]);
+                assert!(complete(&mut roster, &[1, 11, 2, 3, 4], true));
+                roster.apply_all([Change::Join(applicant(8))]);
+                roster.finish_change_of_electorate();
+            }
+            let electorate = roster.ext.electorate.as_mut().unwrap();
+            electorate.next.insert(electorate.electors.clone()).remove(&MachineId(7));
+            assert!(complete(&mut roster, &[1, 11, 2, 3, 4, 8], true));
+            let may_write =
+                |away: &[u32]| roster.electorate().unwrap().has_write_quorum(|id, _| !away.contains(&id.0));
+            assert_eq!([may_write(&[5, 6, 7]), may_write(&[6, 7])], [false, true]);
+        }
     }
 
     #[test]

@@ -11,6 +11,8 @@
 //!
 //! Each run chooses its block by its random [`RunId`].
 
+use std::ops::RangeInclusive;
+
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +29,15 @@ const BLOCKS: u32 = u32::MAX / NUMBERS_PER_ERA;
 /// Whether the group holds the roster, or did in an earlier era. Such a group holds no part of the tree.
 pub fn is_roster_group(group: GroupId) -> bool {
     group.0.is_multiple_of(NUMBERS_PER_ERA)
+}
+
+/// The numbers beyond the last block. No group has one, so a machine gives them to its *stashes*: leaves that it keeps apart
+/// from their group, since they may be the last copy of some writes. A stash counts as a replica of a removed group.
+pub const STASH_NUMBERS: RangeInclusive<u32> = BLOCKS * NUMBERS_PER_ERA + 1..=u32::MAX;
+
+/// Whether the number is one of the [`STASH_NUMBERS`].
+pub fn is_stash(group: GroupId) -> bool {
+    STASH_NUMBERS.contains(&group.0)
 }
 
 /// The blocks of a roster's eras after the first, oldest first.

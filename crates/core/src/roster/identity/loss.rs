@@ -41,6 +41,11 @@ impl RecoveryNumber {
         Stamp(u64::from(self.0) * STAMPS_PER_RECOVERY)
     }
 
+    /// Returns the last run before `stamp` was issued.
+    pub fn before(stamp: Stamp) -> RecoveryNumber {
+        RecoveryNumber((stamp.0 / STAMPS_PER_RECOVERY) as u16)
+    }
+
     /// The [first stamp](RecoveryNumber::first_stamp) of the last run before `stamp` was issued.
     pub fn first_stamp_before(stamp: Stamp) -> Stamp {
         Stamp(stamp.0 - stamp.0 % STAMPS_PER_RECOVERY)

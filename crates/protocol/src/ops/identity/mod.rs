@@ -1,4 +1,4 @@
 //! A group's part in a recovery from a lost majority.
 
-mod preview;
+pub(crate) mod preview;
 pub mod recover;

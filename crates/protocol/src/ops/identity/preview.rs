@@ -14,9 +14,9 @@ use crate::state::{GroupState, Node, Nodes};
 use crate::{Index, Limits};
 
 /// Returns the nodes as they would be after the `unapplied` entries, which follow the one at `applied`. Only the leaves
-/// within `keys` are complete.
+/// within `keys`, and those that the entries name, are among them.
 pub fn leaves_after(
-    keys: &Fences,
+    keys: Option<&Fences>,
     applied: Index,
     unapplied: &[Entry],
     state: &GroupState,
@@ -30,7 +30,8 @@ pub fn leaves_after(
     }
     let mut copy = GroupState { ledger: state.ledger.clone(), ..GroupState::empty(state.group(), settings) };
     let named = commands.iter().flat_map(|(_, command)| nodes_named_by(command, &state.nodes, limits));
-    for node in state.nodes.overlapping(Level::LEAF, keys).chain(named) {
+    let wanted = keys.into_iter().flat_map(|keys| state.nodes.overlapping(Level::LEAF, keys));
+    for node in wanted.chain(named) {
         if copy.nodes.get(&node.key()).is_none() {
             copy.nodes.insert(node.clone());
         }

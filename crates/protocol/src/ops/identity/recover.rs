@@ -255,7 +255,8 @@ pub fn read_older_copy(
     }
     let applied = consensus.applied().index;
     let unapplied: Vec<_> = consensus.unapplied_entries_of(history).collect();
-    let nodes = preview::leaves_after(&keys, applied, &unapplied, state, &env.roster.settings, &env.limits);
+    let nodes =
+        preview::leaves_after(Some(&keys), applied, &unapplied, state, &env.roster.settings, &env.limits);
     match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
         Some(low) if *low <= keys.low => {
             let mut reply = read_sound_part(&keys, &nodes, &mut env.storage.pages)?;

@@ -22,6 +22,9 @@ pub struct LoggedWrite<'a> {
     pub attempt: Attempt,
     #[serde(borrow)]
     pub effect: WriteEffect<'a>,
+    /// The effect rests on a condition. Unless this entry is committed, a retry may have been told that the condition failed.
+    #[serde(skip)]
+    pub is_conditional: bool,
 }
 
 /// What a write does, unless it is a retry.
@@ -64,8 +67,12 @@ pub fn attempt_of(query: &Query, format: Format) -> Attempt {
 #[inline]
 pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Command<'a> {
     let attempt @ Attempt { id, via, .. } = attempt_of(query, format);
+    let is_conditional = format >= Format::V9
+        && !matches!(effect, WriteEffect::Keep { .. })
+        && matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.condition().is_some());
     match effect {
-        _ if via.is_some() => Command::Logged(LoggedWrite { attempt, effect }),
+        _ if is_conditional => Command::Conditional(LoggedWrite { attempt, effect, is_conditional }),
+        _ if via.is_some() => Command::Logged(LoggedWrite { attempt, effect, is_conditional }),
         WriteEffect::Put { key, value } => Command::Write { id, key, value: Some(value) },
         WriteEffect::Delete { key } => Command::Write { id, key, value: None },
         WriteEffect::Keep { key } => Command::PutIfAbsent { id, key, value: None },
@@ -75,10 +82,12 @@ pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Co
     }
 }
 
-/// Turns a write of format 7 into the command that has the same effect, and leaves any other command as it is.
+/// Turns any write into the [`Command::Logged`] that has the same effect, and leaves any other command as it is.
 #[inline]
-pub fn from_format_7(command: Command<'_>) -> Command<'_> {
+pub fn normalize(command: Command<'_>) -> Command<'_> {
+    let is_conditional = matches!(command, Command::PutIfAbsent { value: Some(_), .. });
     let (id, effect) = match command {
+        Command::Conditional(write) => return Command::Logged(LoggedWrite { is_conditional: true, ..write }),
         Command::Write { id, key, value: Some(value) }
         | Command::PutIfAbsent { id, key, value: Some(value) } => (id, WriteEffect::Put { key, value }),
         Command::Write { id, key, value: None } => (id, WriteEffect::Delete { key }),
@@ -87,7 +96,7 @@ pub fn from_format_7(command: Command<'_>) -> Command<'_> {
         Command::ClearInPlace(id, step) => (id, WriteEffect::ClearInPlace(step.into())),
         other => return other,
     };
-    Command::Logged(LoggedWrite { attempt: Attempt::new(id, None), effect })
+    Command::Logged(LoggedWrite { attempt: Attempt::new(id, None), effect, is_conditional })
 }
 
 impl LoggedWrite<'_> {

@@ -61,7 +61,7 @@ mod tests {
 
     fn write(number: u64, effect: WriteEffect<'_>) -> Command<'_> {
         let id = WriteId { session: SessionId(1), number, stamp: Stamp(1), settled_below: 0 };
-        Command::Logged(LoggedWrite { attempt: Attempt::direct(id), effect })
+        Command::Logged(LoggedWrite { attempt: Attempt::direct(id), effect, is_conditional: false })
     }
 
     #[test]

@@ -3,5 +3,6 @@
 pub(crate) mod cache;
 mod encoded;
 pub(crate) mod filter;
+mod hang;
 pub(crate) mod pages;
 mod parts;

@@ -9,6 +9,7 @@ use rightlink_tree::{Fences, Key, LeafLimits, Point, Records, Revision};
 
 use super::encoded::EncodedPages;
 use super::filter::KeyFilter;
+use super::hang::Hang;
 use super::parts::Parts;
 use crate::Time;
 use crate::base::planted::planted;
@@ -96,6 +97,8 @@ pub struct Pages {
     served_up_to: Time,
     /// The reads that are stuck, which are no longer in `reading`. Their pages count as damaged, and are not read again.
     stuck: BTreeMap<PageId, Time>,
+    /// The exception: stuck segments of which the sound leaves are wanted.
+    hangs: BTreeMap<PageId, Hang>,
     /// When a read last finished, or none was outstanding.
     progress_at: Time,
     /// The last tick by which a write had finished, or none was outstanding.
@@ -248,6 +251,7 @@ impl Pages {
             return Err(Unread::Damaged(id));
         }
         if !self.reading.contains_key(&id) {
+            let ahead = if self.hangs.contains_key(&id) { Share::default() } else { ahead };
             self.wanted_parts.entry(id).or_default().insert(PartRequest::new(point, ahead));
         }
         Err(Unread::Reading(id))
@@ -257,7 +261,18 @@ impl Pages {
     pub fn damaged_part(&self, id: PageId, point: Point<'_>) -> Option<Fences> {
         let known =
             self.damaged_parts.get(&id).and_then(|parts| parts.iter().find(|part| part.covers(point)));
-        known.cloned().or_else(|| self.stuck.contains_key(&id).then(Fences::all))
+        known.cloned().or_else(|| match self.hangs.get(&id) {
+            Some(hang) => hang.suspect().filter(|suspect| suspect.covers(point)).cloned(),
+            None => self.stuck.contains_key(&id).then(Fences::all),
+        })
+    }
+
+    /// If a read of this segment is stuck, [finds out](Hang) which of its leaves can still be read.
+    pub fn locate_hang(&mut self, id: PageId) -> Result<(), Unread> {
+        if self.stuck.contains_key(&id) && self.hangs.entry(id).or_default().next().is_some() {
+            return Err(Unread::Reading(id));
+        }
+        Ok(())
     }
 
     /// Takes the part that begins at `low`, if it has been read and is still here.
@@ -315,7 +330,13 @@ impl Pages {
 
     /// Asks the disk for a page, unless it has been asked already.
     fn begin_read(&mut self, id: PageId, request: impl FnOnce(PageId) -> DiskRequest) {
-        if !self.reading.contains_key(&id) && !self.stuck.contains_key(&id) && !self.encoded.is_unstored(id) {
+        if !self.stuck.contains_key(&id) {
+            self.begin_read_even_if_stuck(id, request);
+        }
+    }
+
+    fn begin_read_even_if_stuck(&mut self, id: PageId, request: impl FnOnce(PageId) -> DiskRequest) {
+        if !self.reading.contains_key(&id) && !self.encoded.is_unstored(id) {
             self.reading.insert(id, self.ticked_at);
             self.requests.push(request(id));
         }
@@ -356,6 +377,7 @@ impl Pages {
     /// canary has been read whose read began much later.
     pub fn may_be_sound(&self, unread: Unread) -> bool {
         let since = match unread {
+            Unread::Reading(id) if self.hangs.contains_key(&id) => return true,
             Unread::Reading(id) => self.reading.get(&id),
             Unread::Damaged(id) => self.stuck.get(&id),
         };
@@ -419,6 +441,7 @@ impl Pages {
         for (id, since) in overtaken.map(|(&id, &since)| (id, since)).collect::<Vec<_>>() {
             self.reading.remove(&id);
             self.stuck.insert(id, since);
+            self.hangs.entry(id).and_modify(Hang::handle_hung_read);
             if self.canary.take_if(|canary| canary.id() == id).is_none() {
                 news += u64::from(self.damaged.insert(id));
             }
@@ -471,6 +494,14 @@ impl Pages {
     /// Does the same for a read of some parts. That those are sound does not show that the page is.
     pub fn handle_parts(&mut self, now: Time, id: PageId, parts: PartsRead) -> bool {
         self.end_read(now, id);
+        if let Some(hang) = self.hangs.get_mut(&id) {
+            parts
+                .sound
+                .iter()
+                .map(|part| &part.fences)
+                .chain(&parts.damaged)
+                .for_each(|leaf| hang.handle_read(leaf));
+        }
         parts.sound.into_iter().for_each(|part| _ = self.arrived_parts.insert(id, part, now));
         if parts.damaged.is_empty() {
             self.failed_reads = self.failed_reads.saturating_sub(1);
@@ -483,6 +514,9 @@ impl Pages {
     /// Returns when the read began.
     fn end_read(&mut self, now: Time, id: PageId) -> Time {
         let began = self.reading.remove(&id).or_else(|| self.stuck.remove(&id)).unwrap_or_default();
+        if !self.stuck.contains_key(&id) {
+            self.hangs.remove(&id);
+        }
         (self.served_up_to, self.progress_at) = (self.served_up_to.max(began), now);
         began
     }
@@ -584,8 +618,15 @@ impl Pages {
     }
 
     pub fn poll(&mut self, stage_bytes: usize, mut request: impl FnMut(DiskRequest)) {
+        for (&id, point) in self.hangs.iter().filter_map(|(id, hang)| Some((id, hang.next()?))) {
+            self.wanted_parts.insert(id, [PartRequest::new(point, Share::default())].into());
+        }
         while let Some((id, parts)) = self.wanted_parts.pop_first() {
-            self.begin_read(id, |id| DiskRequest::ReadParts(id, parts.into_iter().collect()));
+            if !self.stuck.contains_key(&id) || self.hangs.contains_key(&id) {
+                self.begin_read_even_if_stuck(id, |id| {
+                    DiskRequest::ReadParts(id, parts.into_iter().collect())
+                });
+            }
         }
         self.requests.drain(..).for_each(&mut request);
         // Each write costs several syncs, so behind a slow one they gather. A checkpoint would wait for them all.

@@ -7,9 +7,12 @@
 use rightlink_tree::{Fences, Level, RangeSet};
 use rightlink_wire::Outcome;
 
+use crate::base::raft::{Entry, Payload};
 use crate::env::Env;
+use crate::ops;
 use crate::ops::identity::recover;
 use crate::recovery::Listing;
+use crate::replica::snapshot::Intake;
 use crate::replica::{Core, Replica, apply};
 use crate::roster::{RecoveryNumber, is_roster_group};
 
@@ -53,10 +56,17 @@ impl Replica {
 
     /// Whether it has a leaf, or log entries that may give it one.
     pub fn may_hold_records(&self) -> bool {
-        let Core { consensus, state, .. } = &self.core;
+        let state = &self.core.state;
         let has_leaf =
             !state.is_whole() || state.nodes.overlapping(Level::LEAF, &Fences::all()).next().is_some();
-        !is_roster_group(state.group()) && (has_leaf || consensus.last().index > consensus.applied().index)
+        !is_roster_group(state.group()) && (has_leaf || self.has_unapplied())
+    }
+
+    /// Whether it has log entries, or leaves of an unfinished copy, that its nodes do not show.
+    pub(crate) fn has_unapplied(&self) -> bool {
+        let Core { consensus, state, .. } = &self.core;
+        consensus.last().index > consensus.applied().index
+            || (matches!(self.intake, Intake::Fetching(_)) && state.staged.fetched_leaves().next().is_some())
     }
 
     /// Whether it may hold writes that a recovery did not read, or that its group never had.
@@ -65,13 +75,26 @@ impl Replica {
         if !env.roster.has_removed_group(group) {
             return self.is_kept();
         }
-        let goes_further =
-            || env.roster.salvaged_up_to(group).is_some_and(|read| self.core.consensus.last() > read);
+        if self.is_stash() {
+            return self.core.is_kept() || self.core.overlooked_leaves(env).next().is_some();
+        }
+        let (last, staged) = (self.core.consensus.last(), &self.core.state.staged);
+        // Across a leap, the newer log need not have all that was committed.
+        let goes_further = || {
+            env.roster
+                .salvaged_up_to(group)
+                .is_some_and(|read| last > read || read.term.has_leapt_since(last.term))
+        };
+        let has_copied_more = || {
+            staged.fetched_leaves().next().is_some()
+                && staged.progress().is_some_and(|copy| !env.roster.accounts_for(group, copy.newest()))
+        };
         let may_have_forked =
             || self.committed_at_halt.is_some_and(|committed| !env.roster.accounts_for(group, committed));
         self.is_halted
             && !env.roster.is_salvaging(group)
             && (goes_further()
+                || has_copied_more()
                 || may_have_forked()
                 || self.is_kept()
                 || self.may_hold_unfound_leaf(env)
@@ -81,9 +104,9 @@ impl Replica {
 
     /// Whether it has a leaf of keys for which some recovery found none, or log entries that may give it one.
     fn may_hold_unfound_leaf(&self, env: &Env) -> bool {
-        let Core { consensus, state, .. } = &self.core;
+        let state = &self.core.state;
         env.roster.unfound().any(|(keys, replaced_at)| {
-            consensus.last().index > consensus.applied().index
+            self.has_unapplied()
                 || state.nodes.overlapping(Level::LEAF, keys).any(|leaf| leaf.header.version < replaced_at)
         })
     }
@@ -102,7 +125,7 @@ impl Replica {
             env.roster.rebuilt_since(version).filter(|rebuilt| rebuilt.iter().any(is_unseen)).count() > aware
         };
         was_overlooked(&Fences::all(), Default::default())
-            && (consensus.last().index > consensus.applied().index
+            && (self.has_unapplied()
                 || state
                     .nodes
                     .overlapping(Level::LEAF, &Fences::all())
@@ -124,7 +147,8 @@ impl Replica {
     /// Reads a page of the leaves, or returns `None` if the disk has yet to deliver them.
     ///
     /// The whole log is applied first. A follower hears late of what is committed, so the last writes that were
-    /// acknowledged may be in no other place. The clients of the rest were told that their outcome is unknown.
+    /// acknowledged may be in no other place. The clients of the rest were told that their outcome is unknown, unless a
+    /// retry found that its condition failed. So a recovery is given no such conditional write, and those are stashed.
     pub fn read_remains(&mut self, keys: Fences, env: &mut Env) -> Option<Outcome> {
         if !self.is_halted {
             self.halt(env);
@@ -144,9 +168,24 @@ impl Replica {
     /// Returns false if some entry waits for the disk.
     fn apply_whole_log(&mut self, env: &mut Env) -> bool {
         assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
-        let last = self.core.consensus.last();
+        let (committed, last) = (self.core.consensus.committed(), self.core.consensus.last());
+        let has_condition = |entry: Entry| matches!(entry.payload, Payload::Commands(encoded) if ops::commands(&encoded).any(|it| it.is_conditional()));
+        if env.roster.is_salvaging(self.core.state.group())
+            && self.core.consensus.entries_after(committed).any(has_condition)
+        {
+            // No checkpoint may call these entries committed before they have been applied.
+            if !self.core.consensus.is_synced() {
+                return false;
+            }
+            self.core.stash_log_from(committed.next(), env);
+            self.core.unconfirmed_from = Some(committed.next());
+        }
         self.core.consensus.learn_committed(last);
         apply::committed(usize::MAX, &mut self.core, None, &self.snapshots, env);
-        self.core.consensus.applied().index >= last.index
+        let is_applied = self.core.consensus.applied().index >= last.index;
+        if is_applied {
+            self.intake.salvage(&mut self.core);
+        }
+        is_applied
     }
 }

@@ -454,7 +454,17 @@ impl Inquiry {
         core.consensus
             .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
         self.newest = Some(self.witnesses(core, env).newest_log(&self.reports));
+        if trusted.is_some() {
+            self.leap(core);
+        }
         env.heartbeat_now = true;
+    }
+
+    /// Makes the group's terms show that it has gone on by an operator's word. If that was wrong, a voter whose log was not
+    /// waited for may have the only copy of a write, and it must know to [stash](super::stash) that.
+    fn leap(&self, core: &mut Core) {
+        let newest = core.consensus.last().max(self.newest.unwrap_or_default());
+        core.consensus.abstain_through(newest.term.after_leap());
     }
 
     /// Returns the ground on which the disk is trusted, if there is one by now.
@@ -466,12 +476,13 @@ impl Inquiry {
 
     /// Lowers the goal to the newest log that a witness can still supply. Only a replica whose disk is trusted
     /// may do this, for the entries that it gives up might otherwise be some that it acknowledged and forgot.
-    fn give_up_unreachable_logs(&mut self, core: &Core, env: &mut Env) {
+    fn give_up_unreachable_logs(&mut self, core: &mut Core, env: &mut Env) {
         let Some(trusted) = self.review_trust(core, env) else { return };
         let mut reports = self.reports.clone();
         reports.retain(|&witness, _| self.trust.waits_for(witness, core, env));
         let reachable = Some(self.witnesses(core, env).newest_log(&reports));
         if reachable < self.newest {
+            self.leap(core);
             self.newest = reachable;
             env.moments |= trusted;
         }

@@ -115,6 +115,7 @@ impl Undecided {
             | Command::Adopt(_)
             | Command::Resume(_)
             | Command::EmptyLeaving(_)
+            | Command::Conditional(_)
             | Command::Revert(_) => self.ranges.push(Fences::all()),
         }
     }

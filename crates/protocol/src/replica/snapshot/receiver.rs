@@ -2,6 +2,8 @@
 
 use std::ops::ControlFlow;
 
+use rightlink_tree::{Level, Point};
+
 use super::SnapshotHeader;
 use super::incoming::{End, Incoming};
 use crate::base::planted::planted;
@@ -10,9 +12,10 @@ use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::message::heartbeat::RejoinPhase;
 use crate::message::leaves::{Part, SnapshotMessage};
+use crate::ops::tree::split;
 use crate::persist::LogRecord;
 use crate::replica::Core;
-use crate::state::{GroupState, Phase, Progress, Sessions, Staged, everything};
+use crate::state::{GroupState, Leaf, Phase, Progress, Sessions, Staged, everything};
 use crate::storage::STORE_RESERVE_BYTES;
 use crate::{Format, MachineId, Moment, Time};
 
@@ -110,12 +113,34 @@ impl Intake {
         *self = Intake::Idle;
     }
 
-    /// Ends the copy of a group that is gone. One that is complete is installed at once, since a recovery may read it.
+    /// Ends the copy of a group that is gone. A recovery may read it, so it is kept, or installed at once if it is complete.
     pub fn halt(&mut self, core: &mut Core) {
         match self {
-            Intake::Fetching(_) => self.abandon(core),
+            Intake::Fetching(fetch) => fetch.streams.clear(),
             Intake::Installing { .. } => core.state.staged.step(&mut core.state.nodes, usize::MAX),
             Intake::Idle => {}
+        }
+    }
+
+    /// Puts the leaves of an unfinished copy in place of the older ones, once a halted replica has applied its whole log. They
+    /// also stay staged, so that a restart still knows where they came from.
+    pub fn salvage(&mut self, core: &mut Core) {
+        let GroupState { staged, nodes, .. } = &mut core.state;
+        let (Intake::Fetching(_), Some(copy)) = (&self, staged.progress()) else { return };
+        *self = Intake::Idle;
+        if core.consensus.has_applied(copy.newest()) {
+            return;
+        }
+        for leaf in staged.fetched_leaves() {
+            for bound in leaf.fences().bounds() {
+                let cut =
+                    nodes.covering(Level::LEAF, Point::At(bound)).filter(|old| old.fences().low != *bound);
+                if let Some((old, at)) = cut.map(|old| (old.key(), old.changed_at)) {
+                    split::half_split(&old, std::slice::from_ref(bound), at, nodes);
+                }
+            }
+            nodes.remove_overlapping(Level::LEAF, leaf.fences());
+            nodes.insert(leaf.clone().map_leaf(Leaf::detached));
         }
     }
 
@@ -260,6 +285,7 @@ fn allowance_when_full(leader: MachineId, core: &Core, env: &Env) -> u64 {
 fn commit(header: SnapshotHeader, sessions: Sessions, core: &mut Core, env: &mut Env) {
     let SnapshotHeader { as_of, membership, history, mut ledger } = header;
     assert!(as_of.index > core.consensus.committed(), "a snapshot must not take a replica back");
+    core.stash_before_install(&history, env);
     let sessions = if planted!(SnapshotLacksWriteIds) {
         std::mem::take(&mut core.state.ledger.sessions)
     } else {

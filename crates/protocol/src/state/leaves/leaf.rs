@@ -270,6 +270,11 @@ impl Leaf {
         self
     }
 
+    /// Makes a clone fit to be a leaf of its own, of which the cache knows nothing yet.
+    pub fn detached(self) -> Leaf {
+        Leaf { cached: 0, ..self.uncached() }
+    }
+
     pub fn uncache(&mut self) {
         if !self.layers.is_empty() {
             self.image = None;

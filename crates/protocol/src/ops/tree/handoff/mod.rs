@@ -136,6 +136,7 @@ pub(crate) fn drop_nodes(state: &mut GroupState, moment: Moment, arrived: impl F
         state.nodes.note(moment);
         let dropped = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
         assert!(dropped.iter().all(|node| node.leaving), "a handoff's clean-up met a live node");
+        state.departed_runs.extend((forwarding.level == Level::LEAF).then_some(dropped));
     }
 }
 

@@ -65,7 +65,7 @@ impl Leaf {
 
     /// Returns this segment with another replica's late `changes`, which leave it with this `size`.
     pub fn amended(&self, changes: &Records, size: Size) -> Leaf {
-        let mut leaf = Leaf { cached: 0, ..self.clone().uncached() };
+        let mut leaf = self.clone().detached();
         changes.iter().for_each(|change| leaf.write(change));
         if leaf.image.is_none() {
             (leaf.records, leaf.bytes) = narrowed(size);
@@ -181,6 +181,9 @@ impl Leaf {
         let mut alike = self.same_pages_around(point, keys);
         for page in self.layers.iter().filter(|layer| layer.covers(point)).map(|layer| layer.page.id()) {
             if pages.damaged().contains(&page) {
+                if self.is_laid_out() && page == self.layers[0].page.id() {
+                    pages.locate_hang(page)?;
+                }
                 // The caller goes on to the following leaves.
                 match pages.request_part(page, point, Share { records: 1, of: 1 }) {
                     Ok(part) => narrow(&mut alike, &part.fences),

@@ -1,0 +1,191 @@
+//! Keeping leaves that a replica is about to give up, if they may be the last copy of some writes.
+//!
+//! The replica goes on, and the leaves become a *stash*: a [halted](super::halt) replica with a number of its own, which shares
+//! their pages. It is reported, saved and dropped like what is left of a removed group. There are two kinds.
+//!
+//! - The leaves that the end of a log would have changed are stashed if nobody can tell whether that was committed. The group
+//!   may have [leapt](crate::Term::after_leap) past it on an operator's word, or a recovery may have left it out. Only an operator
+//!   can have these dropped.
+//! - The leaves that left the group while the replica [lagged](super::lag) are stashed until their keys are seen to be served. An
+//!   operator hears of them only if a recovery has rebuilt those keys meanwhile.
+
+use rightlink_tree::{Fences, GroupId, Level, Version};
+
+use crate::base::identity::history::History;
+use crate::base::raft::{Position, RaftMessage};
+use crate::checkpoint::restart::RecoveredReplica;
+use crate::env::Env;
+use crate::ops::identity::preview;
+use crate::replica::{Core, Replica};
+use crate::roster::{RecoveryNumber, STASH_NUMBERS, is_stash};
+use crate::state::{Leaf, Node};
+use crate::{Index, Term};
+
+/// Leaves that do not overlap, on their way to becoming a stash.
+pub struct Stash {
+    leaves: Vec<Node>,
+    needs_operator: bool,
+    known_recovery: RecoveryNumber,
+}
+
+/// A replica's part in making stashes.
+#[derive(Default)]
+pub struct Stasher {
+    /// The machine has yet to make replicas of these.
+    new: Vec<Stash>,
+    durability: Durability,
+    /// Where the log ended when its end was last stashed.
+    stashed_log: Option<Position>,
+}
+
+/// How far the latest stash that needs an operator is from the disk.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Durability {
+    AwaitsCheckpoint,
+    InCheckpoint,
+    #[default]
+    Durable,
+}
+
+impl Stash {
+    /// Makes the replica. Its number is random, so that a late command to discard an earlier stash does not meet this one.
+    pub fn into_replica(self, is_taken: impl Fn(GroupId) -> bool, env: &mut Env) -> (GroupId, Replica) {
+        let mut numbers = std::iter::repeat_with(|| GroupId(env.rng.u32(STASH_NUMBERS)));
+        let number = numbers.find(|&number| !is_taken(number)).expect("the numbers never end");
+        let mut stash = RecoveredReplica::empty(number, &env.roster.settings);
+        (stash.forgetful, stash.kept_at) = (false, self.needs_operator.then(|| stash.saved.last()));
+        stash.state.ledger.handoffs.pause(self.known_recovery, 0);
+        self.leaves.into_iter().for_each(|leaf| stash.state.nodes.insert(leaf.map_leaf(Leaf::detached)));
+        let mut replica = Replica::new(stash, env);
+        replica.halt(env);
+        (number, replica)
+    }
+}
+
+impl Stasher {
+    /// Whether a crash would spare the stashes. Until then the log must not be told to forget what they hold.
+    pub fn is_durable(&self) -> bool {
+        self.durability == Durability::Durable
+    }
+
+    pub fn awaits_checkpoint(&self) -> bool {
+        self.durability == Durability::AwaitsCheckpoint
+    }
+
+    pub fn handle_checkpoint_taken(&mut self) {
+        assert!(self.new.is_empty(), "a checkpoint must not give up leaves without their stash");
+        if self.awaits_checkpoint() {
+            self.durability = Durability::InCheckpoint;
+        }
+    }
+
+    pub fn handle_checkpoint_durable(&mut self) {
+        if self.durability == Durability::InCheckpoint {
+            self.durability = Durability::Durable;
+        }
+    }
+}
+
+impl Core {
+    fn stash(&mut self, leaves: Vec<Node>, needs_operator: bool) {
+        if leaves.is_empty() {
+            return;
+        }
+        self.stasher.new.push(Stash { leaves, needs_operator, known_recovery: self.known_recovery() });
+        if needs_operator {
+            self.stasher.durability = Durability::AwaitsCheckpoint;
+        }
+    }
+
+    /// Returns the latest recovery that began before this state. A group that was founded since has only the stamps of its
+    /// writes to show that.
+    fn known_recovery(&self) -> RecoveryNumber {
+        let (sessions, handoffs) = (&self.state.ledger.sessions, &self.state.ledger.handoffs);
+        handoffs.fenced_by().max(RecoveryNumber::before(sessions.stamps().fold(sessions.floor(), Ord::max)))
+    }
+
+    /// Returns the leaves whose keys a recovery has rebuilt since this state, without reading them.
+    pub(super) fn overlooked_leaves(&self, env: &Env) -> impl Iterator<Item = &Node> {
+        let known = self.known_recovery();
+        let was_rebuilt = move |leaf: &&Node| {
+            let version = Version::max(leaf.header.version, known.first_version());
+            env.roster.rebuilt_since(version).flatten().any(|keys| keys.overlaps(leaf.fences()))
+        };
+        let leaves = self.state.nodes.overlapping(Level::LEAF, &Fences::all());
+        leaves.take_while(move |_| known < env.roster.recoveries()).filter(was_rebuilt)
+    }
+
+    /// Stashes the leaves that the entries from `first` on would change, as they would be at the end of the log.
+    pub(super) fn stash_log_from(&mut self, first: Index, env: &Env) {
+        let (applied, last) = (self.consensus.applied().index, self.consensus.last());
+        if first <= last.index && self.stasher.stashed_log.replace(last) != Some(last) {
+            let entries: Vec<_> = self.consensus.entries_after(applied).collect();
+            let nodes = preview::leaves_after(
+                None,
+                applied,
+                &entries,
+                &self.state,
+                &env.roster.settings,
+                &env.limits,
+            );
+            let changed =
+                nodes.overlapping(Level::LEAF, &Fences::all()).filter(|leaf| leaf.changed_at >= first);
+            self.stash(changed.cloned().collect(), true);
+        }
+    }
+
+    /// Call this before the entries from `first` on are given up on the word of a leader of `term`. Raft's proof that they were
+    /// never committed does not reach across a leap.
+    fn give_up_log_from(&mut self, first: Index, term: Term, env: &Env) {
+        let first_term = self.consensus.term_at(first);
+        if first_term.is_some_and(|own| term.has_leapt_since(own)) {
+            self.stash_log_from(first, env);
+        }
+    }
+
+    /// Stashes what `append` would overwrite, if need be, and returns whether it may be taken now.
+    pub(crate) fn may_overwrite(&mut self, append: &RaftMessage, env: &Env) -> bool {
+        let Some(first) = self.consensus.first_conflict_with(append) else { return true };
+        self.give_up_log_from(first, append.term, env);
+        self.stasher.is_durable()
+    }
+
+    /// Stashes what a complete copy with this `history` is about to replace. One checkpoint will hold both.
+    pub(crate) fn stash_before_install(&mut self, history: &History, env: &Env) {
+        let shared = self.consensus.unapplied_entries_of(history).count() as u64;
+        let first = Index(self.consensus.applied().index.next().0 + shared);
+        self.give_up_log_from(first, self.consensus.term(), env);
+        self.stash(self.state.staged.departed_leaves(&self.state.nodes), false);
+    }
+
+    /// Stashes the runs whose handoffs have just ended, if the replica has heard late of that.
+    pub(crate) fn stash_departed_runs(&mut self, env: &Env) {
+        for run in std::mem::take(&mut self.state.departed_runs) {
+            if self.lag.may_lag(env.now) && !self.consensus.leads() {
+                self.stash(run, false);
+            }
+        }
+    }
+}
+
+impl Replica {
+    pub fn is_stash(&self) -> bool {
+        is_stash(self.core.state.group())
+    }
+
+    pub fn take_stashes(&mut self) -> Vec<Stash> {
+        std::mem::take(&mut self.core.stasher.new)
+    }
+
+    /// Stashes what only this replica may have, although it is dismissed. Returns whether it may be dropped now.
+    pub fn prepare_to_be_dropped(&mut self, env: &Env) -> bool {
+        let core = &mut self.core;
+        if !self.is_halted && core.state.is_whole() {
+            core.give_up_log_from(core.consensus.committed().next(), core.consensus.term(), env);
+            if self.stashed_overlooked.replace(env.roster.recoveries()) != Some(env.roster.recoveries()) {
+                core.stash(core.overlooked_leaves(env).cloned().collect(), true);
+            }
+        }
+        core.stasher.new.is_empty() && core.stasher.is_durable()
+    }
+}
