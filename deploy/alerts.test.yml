@@ -75,6 +75,21 @@ tests:
           - { labels: '{alertname="RightlinkRangeRefused"}', value: 1 }
           - { labels: '{alertname="RightlinkRosterStopped"}', value: 1 }
 
+  - name: A follower hears a leader that is not scraped, and then hears none
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
+      - { series: 'rightlink_replica_serving{instance="a", group="1"}', values: 0x20 }
+      - { series: 'rightlink_replica_leads{instance="a", group="1"}', values: 0x20 }
+      - { series: 'rightlink_replica_sound{instance="a", group="1"}', values: 1x5 0x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 5m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="RightlinkRangeRefused"}', value: 1 }
+
   - name: A handoff is stuck while every group has a leader, and the roster's group changes its own meanwhile
     interval: 1m
     input_series:

@@ -7,7 +7,10 @@ groups:
         expr: histogram_quantile(0.99, sum by (job, kind, le) (rate(rightlink_request_duration_seconds_bucket[2m])))
 
       - alert: RightlinkRangeRefused
-        expr: max by (job, group) (rightlink_replica_serving{group!~"0|.+000000"}) == 0
+        # A leader that its followers hear may be on a machine that is not scraped yet.
+        expr: |
+          max by (job, group) (rightlink_replica_serving{group!~"0|.+000000"}) == 0
+            unless (max by (job, group) (rightlink_replica_sound) == 1 and max by (job, group) (rightlink_replica_leads) == 0)
         for: 15s
         labels: { severity: page }
         annotations: { summary: "Group {{ $labels.group }} is not serving, so its keys are refused" }

@@ -10,6 +10,13 @@
 # Put the address that `init` prints in RIGHTLINK_JOIN. The pods name no zones, and share one certificate, so none can be
 # revoked alone. To grow, raise `replicas`. To shrink, drain the last pod, lower `replicas`, and delete its two claims.
 # A pod that moves to another host has rebooted, so move one at a time, as the disruption budget does.
+#
+# A change of the template restarts nothing. Evict each pod in turn, which the budget refuses until the others are ready:
+#
+#     for pod in $(kubectl -n rightlink get pods -l app=rightlink -o jsonpath='{.items[*].metadata.name}'); do
+#       until printf '{"apiVersion":"policy/v1","kind":"Eviction","metadata":{"name":"%s"}}' "$pod" |
+#         kubectl create --raw "/api/v1/namespaces/rightlink/pods/$pod/eviction" -f -; do sleep 5; done
+#     done
 
 apiVersion: v1
 kind: Service
@@ -36,6 +43,8 @@ spec:
   serviceName: rightlink
   # No machine is ready alone, so they must start together.
   podManagementPolicy: Parallel
+  # A rolling update ignores the budget, and would stop a second machine while one is down.
+  updateStrategy: { type: OnDelete }
   minReadySeconds: 10
   selector: { matchLabels: { app: rightlink } }
   template:

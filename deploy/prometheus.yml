@@ -19,8 +19,10 @@ scrape_configs:
     # Any machine lists them all. Name two, so that one may be down.
     http_sd_configs:
       - url: https://10.0.0.1:7400/targets
+        refresh_interval: 10s
         tls_config: *reader
       - url: https://10.0.0.2:7400/targets
+        refresh_interval: 10s
         tls_config: *reader
 
   # The cluster does not know its proxies, so list any here. See docs/operations.md.

@@ -206,7 +206,9 @@ impl Pass {
         let Op::Admin(request) = op else { return !for_all.load(SeqCst) };
         let is_proxy = matches!(self.identity().role, Role::Proxy(_));
         let needed = match codec::decode(request) {
-            Ok(Set(_) | Drain(_) | CancelDrain(_) | Join(_)) => for_roster_changes,
+            Ok(Set(_) | Drain(_) | AdminRequest::DrainOnto { .. } | CancelDrain(_) | Join(_)) => {
+                for_roster_changes
+            }
             // A member only says whether it is in the cluster that was to be founded.
             Ok(Status | Roster | Found(_)) if !is_proxy => for_operators,
             Ok(Vouch | VouchForRoster | Recover(_)) if !is_proxy => for_remedies,

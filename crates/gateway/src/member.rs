@@ -7,7 +7,7 @@ use rightlink_census::merge;
 use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ReplicaStatus};
-use rightlink_protocol::roster::{Roster, Stage, is_roster_group};
+use rightlink_protocol::roster::{GroupEntry, Roster, Stage, is_roster_group};
 use rightlink_wire::shard_address;
 use tokio::sync::Mutex;
 
@@ -90,14 +90,10 @@ impl Member {
         self.replicas().any(|replica| is_roster_group(replica.group) && replica.serving)
     }
 
-    /// A seat that is changing hands does not count, or every repair would make healthy machines unready.
+    /// A seat that is changing hands counts only while it may vote, or every repair would make healthy machines unready.
     pub fn unreadiness(&self) -> Option<String> {
-        let is_settled = |(me, replica): &(MachineId, &ReplicaStatus)| {
-            let entry = &self.roster.groups[&replica.group];
-            !entry.arriving().contains(me) && !entry.leaving().contains(me)
-        };
         self.seats()
-            .filter(is_settled)
+            .filter(|&(me, replica)| may_vote(me, &self.roster.groups[&replica.group], &replica.voters))
             .find_map(|(_, replica)| {
                 let trouble = replica.unreadiness()?;
                 Some(format!("its replica of group {} {trouble}. See `rightlink status`", replica.group))
@@ -108,4 +104,27 @@ impl Member {
                 })
             })
     }
+}
+
+/// `voters` are those that the machine's own replica knows of. One that began empty knows of none.
+fn may_vote(me: MachineId, group: &GroupEntry, voters: &[MachineId]) -> bool {
+    let has_left = group.leaving().contains(&me) && !voters.is_empty();
+    voters.contains(&me) || !(group.arriving().contains(&me) || has_left)
+}
+
+#[test]
+fn a_seat_that_changes_hands_counts_while_it_may_vote() {
+    use rightlink_protocol::roster::{Applicant, Reseating};
+    use rightlink_protocol::{ClusterId, Start};
+
+    let founder = Applicant { address: "m1:1".into(), zone: String::new(), start: Start(1) };
+    let (_, mut group) =
+        Roster::found(ClusterId(1), Default::default(), &[founder]).groups.pop_last().unwrap();
+    let [other, leaver, newcomer] = [1, 2, 3].map(MachineId);
+    group.reseating =
+        Some(Reseating { leaving: vec![leaver], arriving: vec![newcomer], ..Default::default() });
+    let counted = |voters: &[MachineId]| [other, leaver, newcomer].map(|me| may_vote(me, &group, voters));
+    assert_eq!(counted(&[]), [true, true, false]);
+    assert_eq!(counted(&[other, leaver]), [true, true, false]);
+    assert_eq!(counted(&[other, newcomer]), [true, false, true]);
 }

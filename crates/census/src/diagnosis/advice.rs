@@ -66,6 +66,10 @@ pub fn advice(census: &Census) -> Vec<Advice> {
         all_unsure.retain(|machine| !withheld.contains(machine));
         vouchable.extend(best_informed(&all_unsure, census).map(|status| status.machine));
     }
+    // With too few electors up for a restart, no group would serve after the word either.
+    if census.roster.electorate().is_some() && fork::reason(census, false).is_some() {
+        vouchable.retain(|&machine| !census.lacks_roster_proof(machine));
+    }
     let vouch = (!vouchable.is_empty()).then(|| Advice::Vouch { machines: vouchable.into_iter().collect() });
     let restart = (!down.is_empty()).then_some(Advice::Restart { machines: down });
     let loss = accept_loss(&lost, census);

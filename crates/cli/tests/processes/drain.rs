@@ -132,3 +132,17 @@ async fn a_silent_machine_is_not_drained_while_a_group_has_no_majority() {
     cluster.run("set repair-after 1h --timeout 30s").succeeds();
     drain(&cluster, [victims[0]]).fails(3, "may have the last copy");
 }
+
+#[tokio::test]
+async fn a_drain_is_refused_if_a_machine_that_it_counted_on_has_begun_to_leave() {
+    let cluster = Cluster::up(5, "");
+    let (client, first) = (cluster.client().await, cluster.local.address(0));
+    let roster = Fleet::new(vec![first.as_str().into()], PATIENCE, None).any_roster().await.unwrap();
+    let machine = |node| roster.machine_at(&cluster.local.address(node)).unwrap();
+    let judged_earlier =
+        AdminRequest::DrainOnto { machine: machine(4), staying: (0..4).map(machine).collect() };
+    drain(&cluster, [3]).succeeds();
+    let refusal = client.admin(&first, judged_earlier).await.unwrap_err();
+    assert!(refusal.reason().contains("another drain"), "{refusal}");
+    drain(&cluster, [4]).succeeds();
+}

@@ -357,3 +357,10 @@ async fn a_browser_shows_a_busy_cluster_and_then_its_outage() {
     cluster.local.kill(&[1, 2]).unwrap();
     shows(&["Some keys are refused", "1 of 3 up", "refused in group", "Bring back", "card down"]).await;
 }
+
+/// A rolling update does not ask the disruption budget.
+#[test]
+fn the_statefulset_leaves_restarts_to_evictions() {
+    let manifest = std::fs::read_to_string("../../deploy/kubernetes.yml").unwrap();
+    assert!(manifest.contains("\n  updateStrategy: { type: OnDelete }\n"));
+}

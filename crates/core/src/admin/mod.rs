@@ -134,6 +134,11 @@ pub enum AdminRequest {
         command: u64,
         act: Announcement,
     },
+    /// Drains the machine, unless one of those that are to stay is leaving too. It needs format 9.
+    DrainOnto {
+        machine: MachineId,
+        staying: Vec<MachineId>,
+    },
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on

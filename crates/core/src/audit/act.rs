@@ -56,7 +56,7 @@ impl Act {
         };
         Some(match request {
             Set(setting) => Act::Set(setting.clone()),
-            &Drain(machine) => Act::Drain(address(machine)),
+            &Drain(machine) | &DrainOnto { machine, .. } => Act::Drain(address(machine)),
             &CancelDrain(machine) => Act::CancelDrain(address(machine)),
             Vouch | VouchForRoster => Act::Vouch(address(me)),
             EmptyLeaving { group, keys } => Act::GiveUp(*group, keys.clone()),

@@ -24,6 +24,7 @@ impl Change {
             // These are checked against the roster that they find.
             Change::Set(Setting::Revoke(_) | Setting::Reinstate(_) | Setting::ParcelIndex(_))
             | Change::Drain(_)
+            | Change::DrainOnto { .. }
             | Change::CancelDrain(_)
             | Change::BeginRecovery(_)
             | Change::ConcludeRecovery(_)

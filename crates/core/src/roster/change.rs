@@ -83,6 +83,11 @@ pub enum Change {
         complete_to: TimeOfDay,
         now: TimeOfDay,
     },
+    /// From an operator, who has judged the drain by the machines that are to stay. It needs format 9.
+    DrainOnto {
+        machine: MachineId,
+        staying: Vec<MachineId>,
+    },
     /// From the leader of a group which knows that this build of the parcel index has lost entries. Needs format 9.
     RebuildIndex(IndexBuild),
 }
@@ -142,6 +147,19 @@ impl Roster {
             Change::Set(Setting::Reinstate(name)) => _ = self.settings.revoked.remove(&name),
             Change::Set(Setting::ParcelIndex(on)) => self.switch_parcel_index(on)?,
             Change::Drain(machine) => drain::begin(self, machine)?,
+            Change::DrainOnto { machine, staying } => {
+                if !self.is_draining(machine)
+                    && !staying
+                        .iter()
+                        .all(|other| self.machines.get(other).is_some_and(|entry| !entry.draining))
+                {
+                    return Err(
+                        "another drain has just begun, so the checks must be made again. Repeat the command"
+                            .into(),
+                    );
+                }
+                drain::begin(self, machine)?
+            }
             Change::CancelDrain(machine) => drain::cancel(self, machine),
             Change::Missing(machine) => repair::note_missing(self, machine),
             Change::Present(machine, start) => {

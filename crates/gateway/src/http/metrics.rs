@@ -185,6 +185,9 @@ impl Page<'_> {
             })
         };
         gauge("serving", "Whether it leads its group and has a majority", &|r| r.serving.into())?;
+        gauge("leads", "Whether it takes itself for its group's leader", &|r| {
+            member.seats().any(|(shard, seat)| seat.group == r.group && r.leader == Some(shard)).into()
+        })?;
         gauge("sound", "Whether it counts toward a majority", &|r| {
             (member.seats().any(|(shard, seat)| seat.group == r.group && is_sound(shard, r))
                 && r.hears_leader)

@@ -70,7 +70,10 @@ impl Machine {
                 self.env.replies.push((client, Response { ticket, ..self.env.response(id, reply.into()) }));
             }
             Ok(Sequel::Search(Ask::Roster(
-                change @ (Change::Set(_) | Change::Drain(_) | Change::CancelDrain(_)),
+                change @ (Change::Set(_)
+                | Change::Drain(_)
+                | Change::DrainOnto { .. }
+                | Change::CancelDrain(_)),
             ))) if validity.ticket.is_some() => self.propose_or_refer(change, client, id, deadline),
             Ok(Sequel::Answer(outcome)) => self.env.reply(client, id, outcome),
             Ok(Sequel::Refer(outcome, route)) => {
@@ -203,6 +206,10 @@ impl Machine {
                 roster.require(Format::V8, "the audit trail").map(|()| done).map_err(invalid)?
             }
             AdminRequest::Drain(machine) => change(Change::Drain(machine)),
+            AdminRequest::DrainOnto { machine, staying } => {
+                roster.require(Format::V9, "a drain with a condition").map_err(invalid)?;
+                change(Change::DrainOnto { machine, staying })
+            }
             AdminRequest::CancelDrain(machine) => change(Change::CancelDrain(machine)),
             AdminRequest::Status => {
                 // A tagged field says that the machine waits for a fork. An older tool, which cannot fork, takes it for down.

@@ -13,7 +13,7 @@
 use std::slice;
 
 use rightlink_tree::{Fences, GroupId, High};
-use rightlink_wire::Address;
+use rightlink_wire::{Address, node_address};
 
 use super::link::{Attempt, Call, Link, PATIENCE, unexpected};
 use super::salvage::TIME_TO_REREAD;
@@ -67,7 +67,7 @@ pub async fn run(
         None => Ok(()),
         Some(Obstacle::DamagedOlderCopy) => Err(format!(
             "the older copy of some leaves cannot be read either, so they were left as they are. {}",
-            run.advice_on_laggards()
+            advice_on(&run.laggards)
         )),
         Some(Obstacle::DoubtfulRecords) => Err(
             "some leaves were left as they are, since they have records that a damaged page may have replaced or deleted. \
@@ -205,16 +205,21 @@ impl Run {
                         self.laggards.retain(|other| *other != laggard);
                         self.link.tell(Progress::OlderCopyGivenUp(laggard)).await;
                     }
-                    Err(reason) => return Err(format!("{reason}. {}", self.advice_on_laggards())),
+                    Err(reason) => return Err(format!("{reason}. {}", advice_on(&self.laggards))),
                 }
                 break;
             }
         }
         Ok(is_whole)
     }
+}
 
-    fn advice_on_laggards(&self) -> String {
-        let flags: String = self.laggards.iter().map(|machine| format!(" --without {machine}")).collect();
-        format!("Only if that disk will never read its copy again, add{flags} to the command")
-    }
+fn advice_on(laggards: &[Address]) -> String {
+    let flags: String = laggards.iter().map(|shard| format!(" --without {}", node_address(shard))).collect();
+    format!("Only if that disk will never read its copy again, add{flags} to the command")
+}
+
+#[test]
+fn the_advised_flag_names_a_node_and_not_its_shard() {
+    assert!(advice_on(&["m1:7400/1".into()]).contains("--without m1:7400 to"));
 }

@@ -12,13 +12,18 @@ use crate::output::{count, list};
 /// Data takes more room on disk than its own size, and is never spread quite evenly.
 const ROOM_FACTOR: u64 = 2;
 
-/// The first reason why these machines cannot be drained.
-pub fn objection(census: &Census, leaving: &BTreeSet<MachineId>, allow_fewer_zones: bool) -> Option<String> {
+/// Returns the working machines that would be left.
+pub fn staying(census: &Census, leaving: &BTreeSet<MachineId>) -> Vec<MachineId> {
     let stays = |(id, entry): (&MachineId, &rightlink_protocol::roster::MachineEntry)| {
         (!leaving.contains(id) && entry.is_first_shard() && entry.is_usable() && census.is_up(*id))
             .then_some(*id)
     };
-    let staying: Vec<_> = census.roster.machines.iter().filter_map(stays).collect();
+    census.roster.machines.iter().filter_map(stays).collect()
+}
+
+/// The first reason why these machines cannot be drained.
+pub fn objection(census: &Census, leaving: &BTreeSet<MachineId>, allow_fewer_zones: bool) -> Option<String> {
+    let staying = staying(census, leaving);
     if staying.len() < REPLICAS {
         let left = count(staying.len(), "working machine");
         return Some(format!("{left} would be left, and every key needs {REPLICAS}. Add a machine first"));
@@ -77,6 +82,16 @@ fn room(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
     let stuck = leaving.iter().find(|&&id| !after.has_removed_machine(id) && after.recovery().is_none());
     if let Some(&stuck) = stuck {
         let address = census.address(stuck);
+        let with_silent = || {
+            census.roster.machines.keys().copied().filter(|&id| leaving.contains(&id) || !census.is_up(id))
+        };
+        if census.roster.after_draining(with_silent()).has_removed_machine(stuck) {
+            return Some(format!(
+                "its place could only go to a machine that does not answer. Bring that back, or drain them together: \
+                 `rightlink drain {}`",
+                census.addresses(with_silent()).join(" ")
+            ));
+        }
         let lacks_memory =
             after.machines.values().any(|entry| matches!(entry.room, Room::LittleMemory { .. }));
         let remedy =

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use rightlink_census::{Census, Fleet};
-use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::{Format, MachineId};
 use rightlink_wire::Address;
 
 use self::watch::watch;
@@ -69,7 +69,11 @@ pub async fn run(target: &Target, args: Args) -> Result {
         return Err(Exit::Refused.because(format!("cannot drain {names}: {reason}. Nothing was changed.")));
     }
     // It asks even if they are draining already, to shut out a cancellation that may still be on its way.
-    ask(&fleet, named.iter().copied().map(AdminRequest::Drain)).await?;
+    let request = |&machine: &MachineId| match census.roster.format() >= Format::V9 {
+        true => AdminRequest::DrainOnto { machine, staying: feasibility::staying(&census, &leaving) },
+        false => AdminRequest::Drain(machine),
+    };
+    ask(&fleet, named.iter().map(request)).await?;
     watch(&fleet, &leaving, args.patience).await?;
     until_stopped(&fleet, &args.machines, target.timeout).await;
     note(format!(

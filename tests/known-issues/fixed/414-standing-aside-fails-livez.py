@@ -6,8 +6,7 @@ histories, and after a restart the side that starts first serves.
 In the control no machine is restored from an image.
 """
 
-# fails always: images
-# passes: control
+# passes: images
 
 import re
 import subprocess
