@@ -365,3 +365,16 @@ fn no_cell_of_an_export_begins_a_formula_whatever_a_spreadsheet_splits_at() {
     crate::record::write_csv(&mut row, &ScanKey::new(1, 0, "A-1").encode(), b"-18.5", false);
     assert!(row.contains(",A-1,-18.5,"), "{row}");
 }
+
+#[test]
+fn a_time_whose_format_spells_out_utc_is_in_no_other_zone() {
+    let flags = "--time-format %d/%m/%Y_%H:%MZ --time-zone +01:00";
+    assert_eq!(value_of("17,02/01/2027 08:00Z,1Z9,v", flags).unwrap(), "v");
+}
+
+#[test]
+fn a_format_that_reads_a_field_twice_is_refused() {
+    let command = Reading::augment_args(Command::new("import").no_binary_name(true));
+    let refusal = command.try_get_matches_from(["--time-format", "%F %H:%m"]).unwrap_err();
+    assert!(refusal.to_string().contains("reads %m twice"), "{refusal}");
+}

@@ -18,7 +18,7 @@ pub struct Times {
     #[arg(value_parser = parse_zone)]
     time_zone: Option<TimeZone>,
     /// How times are written, as for strptime, such as '%d/%m/%Y %H:%M:%S'
-    #[arg(long, value_name = "FORMAT", conflicts_with = "time_unit")]
+    #[arg(long, value_name = "FORMAT", conflicts_with = "time_unit", value_parser = parse_format)]
     time_format: Option<String>,
 }
 
@@ -32,6 +32,16 @@ fn parse_zone(zone: &str) -> Result<TimeZone, &'static str> {
     parsed.map_err(
         |_| "give a name such as UTC or Europe/Berlin, or an offset such as +01:00 for an hour ahead of UTC",
     )
+}
+
+/// Refuses a format that reads a field twice, as `%H:%m` does the month. The parser would keep the later reading.
+fn parse_format(format: &str) -> Result<String, String> {
+    let spelt_out = format.replace("%%", "").replace("%F", "%Y-%m-%d").replace("%T", "%H:%M:%S");
+    match ["%Y", "%m", "%d", "%H", "%M", "%S"].into_iter().find(|field| spelt_out.matches(field).count() > 1)
+    {
+        Some(field) => Err(format!("it reads {field} twice. The month is %m, and the minute is %M")),
+        None => Ok(format.into()),
+    }
 }
 
 impl Times {
@@ -66,7 +76,8 @@ impl Times {
         };
         let time = strtime::parse(format, text)?;
         let named = time.iana_time_zone().map(TimeZone::get).transpose()?;
-        Ok((time.to_datetime()?, time.offset().map(TimeZone::fixed).or(named)))
+        let literal = ["Z", "UTC", "GMT"].iter().any(|end| format.ends_with(end)).then_some(TimeZone::UTC);
+        Ok((time.to_datetime()?, time.offset().map(TimeZone::fixed).or(named).or(literal)))
     }
 
     /// The parsers read second 60 as 59 and do not say so. This changes each 60 in turn, to see whether it is the second.
