@@ -20,7 +20,7 @@ with Site() as site:
 
     def put_and_read(*parcels):
         for parcel in parcels:
-            site.until(lambda: site.cli("put", f"7/2027-01-01T08:00:00Z/{parcel}", "v" * 3000).returncode == 0, "no put")
+            site.until(lambda parcel=parcel: site.cli("put", f"7/2027-01-01T08:00:00Z/{parcel}", "v" * 3000).returncode == 0, "no put")
         with open(f"{disk}/lines", "a") as lines:
             return subprocess.run(site.command("changes", "--json", "--cursor", f"{site.dir}/cursor"), stdout=lines).returncode
 
