@@ -287,6 +287,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stored a claim that had failed | fixed in format 9 |
 | [413](bug-413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
 | [303](the-last-check.md#bug-303) | A write with a short timeout can end as unknown while disks hang | open |
+| [302](the-last-check.md#bug-302) | Power cuts during a promotion can stop a group | open |
+| [303](bug-303-last-attempt-is-unanswered.md) | A write with a short timeout ended as unknown while disks hung | fixed |
 | [304](the-last-check.md#bug-304) | A segment that was read during its layout could be counted wrongly | fixed |
 | [352](bug-352-cut-off-group-expires.md) | A group that was cut off removed records by a lifted retention | fixed |
 | [353](bug-353-index-swept-before-its-records.md) | The index lost entries whose records were still there | fixed |
@@ -297,5 +299,21 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [358](bug-358-where-vouches-too-far.md) | A partial answer vouched for a time that the index had not reached | fixed |
 | [359](bug-359-scan-with-a-wild-time.md) | A scan that was dated in nanoseconds was left out | fixed |
 | [361](bug-361-index-repeats-its-work.md) | The index did its work again for each debt | fixed |
+| [305](bug-305-python-late-puts.md) | Python's abandoned puts replaced confirmed ones | fixed |
+| [306](bug-306-restart-revives-deadlines.md) | A restart of all nodes revived deadlines that had passed | fixed |
+| [307](bug-307-paused-leader-logs-lapsed-writes.md) | A paused leader logged writes that had lapsed | fixed |
+| [308](bug-308-interrupted-commands.md) | An interrupted command's change could overtake a later one | fixed |
+| [309](bug-309-condition-ignores-a-pending-delete.md) | A condition failed by a record that an earlier delete then removed | fixed |
+| [310](bug-310-library-retry-says-refused.md) | A gRPC library's retry was called refused although the put was stored | fixed |
+| [311](bug-311-restarts-delay-expiry.md) | Each restart of all nodes delayed expiry for good | fixed |
+| [312](bug-312-writes-into-idle-connections.md) | A write went into an idle connection to a frozen machine | fixed |
+| [313](bug-313-idle-group-logs-a-write.md) | An idle group logged a write after it had lost its majority | fixed |
+| [314](bug-314-long-refusals.md) | Long fences made a batch's refusals too large to arrive | fixed |
+| [422](bug-422-ignored-signals-end-a-command.md) | A command died of signals that it should have ignored | fixed |
+| [423](bug-423-library-retries-end-early.md) | A gRPC library stopped retrying after its second attempt | fixed |
+| [429](bug-429-interrupted-command-waits-for-nothing.md) | An interrupted command that had sent nothing waited out its timeout | fixed |
+| [430](bug-430-old-gateways-ignore-deadlines.md) | A gateway of an earlier release ignores the deadline of a gRPC write | open |
+| [432](bug-432-shards-refuse-sound-deadlines.md) | Nodes with shards refused deadlines that had not passed | fixed |
+| [433](bug-433-first-put-after-a-recovery.md) | The first put of a client that was idle through a recovery ended as unknown | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

@@ -4,7 +4,7 @@ An independent test of recorded requests found it. Ctrl-C ended `put` at once, w
 
 ## The fix
 
-The client library counts the changes that may still begin. A command waits them out before it exits, and after SIGINT or SIGTERM it sends no more and exits with 4. That can delay the exit by up to the timeout.
+The client library counts the changes that may still begin. A command waits them out before it exits, and after SIGHUP, SIGINT, SIGQUIT or SIGTERM it sends no more and exits with 4. The first fix forgot SIGHUP and SIGQUIT, as two more independent tests found. That can delay the exit by up to the timeout.
 
 ## The test
 

@@ -4,7 +4,7 @@ An independent test of the clients found it. The caller sees only the last attem
 
 ## The fix
 
-A write that carries `grpc-previous-rpc-attempts` is answered `UNKNOWN` in place of any refusal, in batches too. The cost is doubt where every attempt was in fact refused.
+A write that carries `grpc-previous-rpc-attempts` is called unknown in place of any refusal, in batches too. The cost is doubt where every attempt was in fact refused.
 
 ## The test
 

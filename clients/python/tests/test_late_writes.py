@@ -10,7 +10,7 @@ import pytest
 from cluster import Cluster, insist
 from plain import REFUSED, Plain, failure, plain
 
-from rightlink import Client, Key, OutcomeUnknown
+from rightlink import Client, Key, OutcomeUnknown, Refused
 from rightlink import store_pb2 as pb
 from rightlink._machines import Machine
 from rightlink._setbacks import CallFailed
@@ -68,5 +68,25 @@ def test_a_write_that_the_library_has_repeated_is_not_called_refused(shared: Clu
     method = {"name": [{}], "retryPolicy": {**policy, "retryableStatusCodes": ["INVALID_ARGUMENT"]}}
     options = [("grpc.service_config", json.dumps({"methodConfig": [method]}))]
     caller, too_long = Plain(grpc.insecure_channel(shared.addresses[0], options)), b"k" * 2000
-    assert failure(partial(caller.call, "Put", key=too_long)) == (grpc.StatusCode.UNKNOWN, {"rightlink-outcome": "unknown"})
+    # The status stays, since it decides whether the library makes its further attempts.
+    unknown = {"rightlink-outcome": "unknown"}
+    assert failure(partial(caller.call, "Put", key=too_long)) == (grpc.StatusCode.INVALID_ARGUMENT, unknown)
     assert failure(partial(caller.call, "Get", key=too_long)) == (grpc.StatusCode.INVALID_ARGUMENT, REFUSED)
+
+
+def test_a_refused_write_is_not_sent_again_too_late_to_be_answered(shared: Cluster) -> None:
+    key, call = Key(3, 1, "P"), Machine.call
+
+    async def refuse_late(machine: Machine, method: Any, request: Any, patience: float) -> Any:
+        """It refuses when nine tenths of the time have passed, as a gateway does, but its answer takes 50 ms."""
+        if not isinstance(request, pb.BatchRequest):
+            return await call(machine, method, request, patience)
+        time.sleep(max(0, min(needed := patience * 0.9 + 0.05, patience)))
+        raise CallFailed(pb.Failure(code=grpc.StatusCode.UNAVAILABLE.value[0], message="busy", refused=needed < patience))
+
+    with pytest.MonkeyPatch.context() as patch, shared.client() as client:
+        insist(client, {key: b"first"})
+        patch.setattr(Machine, "call", refuse_late)
+        patch.setattr(client, "_timeout", 2.5)
+        with pytest.raises(Refused):
+            client.put(key, b"refused")

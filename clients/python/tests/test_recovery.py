@@ -2,12 +2,14 @@
 
 import re
 import shutil
+import time
 
 from cluster import Cluster, rightlink, until
 from grpc import StatusCode
 from plain import REFUSED, failure, plain
 
 from rightlink import store_pb2 as pb
+from rightlink._machines import QUIET_S
 
 
 def lose_two_disks_and_recover(cluster: Cluster) -> None:
@@ -53,3 +55,16 @@ def test_callers_with_a_stamp_from_before_a_recovery_go_on_writing(cluster: Clus
     # A write that was made before the recovery is not made again.
     assert failure(lambda: caller.call("Put", key=b"plain", value=b"first", id=applied)) == (StatusCode.ABORTED, REFUSED)
     assert caller.call("Get", key=b"plain").value == b"second"
+
+
+def test_the_first_put_of_a_client_whose_machine_died_while_it_was_idle_is_not_left_in_doubt(cluster: Cluster) -> None:
+    with cluster.client() as client:
+        client.put(b"key", b"before")
+        stamp = client._session._stamp[0]
+        lose_two_disks_and_recover(cluster)
+        cluster.heal()
+        cluster.kill_one(cluster.serving(client))
+        time.sleep(QUIET_S)
+        client._session._stamp = (stamp, float("inf"))
+        client.put(b"key", b"after")
+        assert client.get(b"key") == b"after"

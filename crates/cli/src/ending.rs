@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use rightlink_client::under_way;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::{emulate_default_handler, exit};
 
@@ -13,9 +13,15 @@ use crate::output;
 /// The thread that has locked this decides how the process ends.
 static ENDING: Mutex<()> = Mutex::new(());
 
-/// From now on, SIGINT and SIGTERM wait out the changes that are under way. If there are none, they act as they do by default.
+/// From now on, the signals that would end the process wait out the changes that are under way. If there are none, they act
+/// as they do by default.
 pub fn catch_signals() {
-    let mut signals = Signals::new([SIGINT, SIGTERM]).expect("these signals can be caught");
+    // By default, none of them ends the first process of a container.
+    if std::process::id() == 1 {
+        return;
+    }
+    let fatal = [SIGHUP, SIGINT, SIGQUIT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal));
+    let mut signals = Signals::new(fatal).expect("these signals can be caught");
     std::thread::spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
         let _ending = ENDING.lock();
@@ -29,6 +35,16 @@ pub fn catch_signals() {
         );
         exit(Exit::Unknown as i32);
     });
+}
+
+/// Whether the process was started with this signal ignored, as by `nohup`, or by `&` in a script.
+#[expect(unsafe_code, reason = "a signal's action has no safe interface")]
+fn is_ignored(signal: libc::c_int) -> bool {
+    // SAFETY: All zeros are a valid action, and without a new action the call only fills in the present one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
 }
 
 /// Returns once the process may exit.

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::binding::OtherCluster;
 use crate::client::MAX_TIMEOUT;
 use crate::connection::Connection;
-use crate::under_way::{Change, HALTED};
+use crate::under_way::{Change, HALTED, clear_for_sending};
 use crate::{Binding, ClusterAddress, Error};
 
 /// The pause before a command that has changed nothing is sent again.
@@ -207,12 +207,19 @@ impl AdminConnection {
         let not_after = status.reading().map(|now| not_after(now, deadline - Instant::now()));
         let attribution = Some(Box::new(Attribution { author: None, command: Some(id.0) }));
         let validity = Validity { ticket: status.ticket, attribution, ..Validity::until(not_after) };
-        let mut change = Change::begin(Some(deadline.into_std())).ok_or_else(|| Error::unanswered(HALTED))?;
-        let response = self.exchange(request, validity, deadline).await?;
-        if !matches!(&response.outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Unknown) {
-            change.lapses_at.take();
-        }
-        Ok(response)
+        let mut change = Change::begin(deadline.into_std())
+            .filter(|_| clear_for_sending())
+            .ok_or_else(|| Error::unanswered(HALTED))?;
+        change.lapses_at = Some(deadline.into_std());
+        let answer = self.exchange(request, validity, deadline).await;
+        let is_in_doubt = match &answer {
+            Ok(response) => {
+                matches!(&response.outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Unknown)
+            }
+            Err(error) => matches!(error, Error::Unknown { .. }),
+        };
+        change.lapses_at.take_if(|_| !is_in_doubt);
+        answer
     }
 
     async fn exchange(

@@ -322,11 +322,11 @@ impl Client {
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
         let wants_failure = matches!(op, Op::Changes(_));
-        let change = (writes && self.outwaits_writes).then(|| Change::begin(None));
+        let grace = self.patience.saturating_sub(self.timeout);
+        let change = (writes && self.outwaits_writes).then(|| Change::begin((deadline + grace).into_std()));
         let is_halted = matches!(change, Some(None));
         let (principal, not_after, change) = (self.principal.clone(), self.not_after, change.flatten());
         let caller = Caller { reply, lane: self.lane, principal, seen, wants_failure, not_after, change };
-        let grace = self.patience.saturating_sub(self.timeout);
         let is_sent = !is_halted && self.calls.send(Call { op, deadline, grace, caller }).is_ok();
         let Client { outwaits_writes, timeout, .. } = *self;
         async move {

@@ -3,16 +3,19 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 struct Changes {
     unanswered: usize,
+    /// When all that were ever begun will have lapsed, whatever becomes of them.
+    all_lapse_by: Option<Instant>,
     /// When the last of those lapses that ended in doubt.
     lapses_at: Option<Instant>,
 }
 
-static CHANGES: Mutex<Changes> = Mutex::new(Changes { unanswered: 0, lapses_at: None });
+static CHANGES: Mutex<Changes> = Mutex::new(Changes { unanswered: 0, all_lapse_by: None, lapses_at: None });
 static ALL_ANSWERED: Condvar = Condvar::new();
+static HAS_SENT: AtomicBool = AtomicBool::new(false);
 static IS_HALTED: AtomicBool = AtomicBool::new(false);
 
 fn changes() -> MutexGuard<'static, Changes> {
@@ -26,12 +29,14 @@ pub(crate) struct Change {
 }
 
 impl Change {
-    /// Returns `None` once the process has been halted.
-    pub fn begin(lapses_at: Option<Instant>) -> Option<Change> {
+    /// Counts a change whose deadline can be put off no further than `lapses_by`. Returns `None` once the process has
+    /// been halted.
+    pub fn begin(lapses_by: Instant) -> Option<Change> {
         let mut changes = changes();
         (!is_halted()).then(|| {
             changes.unanswered += 1;
-            Change { lapses_at }
+            changes.all_lapse_by = changes.all_lapse_by.max(Some(lapses_by));
+            Change { lapses_at: None }
         })
     }
 }
@@ -50,22 +55,32 @@ impl Drop for Change {
 pub(crate) const HALTED: &str = "the program is stopping";
 
 pub(crate) fn is_halted() -> bool {
-    IS_HALTED.load(Ordering::Relaxed)
+    IS_HALTED.load(Ordering::SeqCst)
+}
+
+/// Returns whether an attempt of a change may leave now. A process from which none has left has nothing to wait out.
+pub(crate) fn clear_for_sending() -> bool {
+    if !HAS_SENT.load(Ordering::SeqCst) {
+        HAS_SENT.store(true, Ordering::SeqCst);
+    }
+    !is_halted()
 }
 
 /// Lets no further change be sent, and returns whether an earlier one may still begin.
 pub fn halt() -> bool {
     let changes = changes();
-    IS_HALTED.store(true, Ordering::Relaxed);
-    changes.unanswered > 0 || changes.lapses_at > Some(Instant::now())
+    IS_HALTED.store(true, Ordering::SeqCst);
+    HAS_SENT.load(Ordering::SeqCst) && (changes.unanswered > 0 || changes.lapses_at > Some(Instant::now()))
 }
 
 /// Halts, and blocks until every change has been answered or has lapsed.
 pub fn wait_out() {
     halt();
-    let answered = ALL_ANSWERED.wait_while(changes(), |changes| changes.unanswered > 0);
-    let lapses_at = answered.expect("nothing panics under this lock").lapses_at;
-    if let Some(at) = lapses_at {
-        std::thread::sleep(at.saturating_duration_since(Instant::now()));
-    }
+    let time_until =
+        |at: Option<Instant>| at.map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now()));
+    // No answer is read while the thread of the client's runtime is blocked, as on a full pipe.
+    let longest = time_until(changes().all_lapse_by);
+    let answered = ALL_ANSWERED.wait_timeout_while(changes(), longest, |changes| changes.unanswered > 0);
+    let lapses_at = answered.expect("nothing panics under this lock").0.lapses_at;
+    std::thread::sleep(time_until(lapses_at));
 }

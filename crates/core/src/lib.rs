@@ -17,6 +17,7 @@ pub mod roster;
 pub mod storage;
 
 pub use self::admin::traffic;
+pub use self::base::clock::Uptime;
 pub use self::base::condition::{Condition, Symptom};
 pub use self::base::dated::TimeOfDay;
 pub use self::base::depots::{Depots, id_depot};

@@ -3,12 +3,13 @@
 //! [`History::record`] takes each operation once it has ended, in any order, and [`History::check`] gives
 //! the verdict. The store is assumed to start empty, and no two puts of one key may carry the same value.
 //!
-//! The promises come down to three checks:
+//! The promises come down to four checks:
 //!
 //! - Each page of a scan is in order and inside its bounds, and its cursor skips no row of its own (`page`).
 //! - Each key is a linearizable register (`register`). A page counts as a read of every key in the span that
 //!   it covers, whether it returned that key or left it out (`by_key`). So a lost write, a skipped row and
 //!   a refused write that took effect are all found here.
+//! - No write that was given up takes effect after one that began when its time had passed (`late`).
 //! - The revisions of each key rise with its writes, and each condition was judged rightly (`revisions`).
 //!
 //! The copy that a reader of the change feed keeps is judged as the scans that it stands for (`feed`), and a lookup by
@@ -21,6 +22,7 @@ mod by_key;
 mod contender;
 mod export;
 mod feed;
+mod late;
 mod loss;
 mod page;
 mod parcels;
@@ -62,6 +64,7 @@ impl History {
                 if let Err(kind) = register::check(&accesses) {
                     return Err(Violation::of_key(self, key, kind, shrink::shrink(accesses, kind)));
                 }
+                late::check(self, key, accesses)?;
             }
         }
         Ok(summary)

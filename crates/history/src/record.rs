@@ -43,6 +43,8 @@ pub struct History {
     pub(crate) notes: HashMap<OperationId, Note, FixedState>,
     /// The keys that retention may remove.
     expiring: HashSet<u32, FixedState>,
+    /// When the writes in doubt lapsed, for those that had a deadline.
+    pub(crate) lapses: HashMap<OperationId, u64, FixedState>,
     pub(crate) losses: Vec<crate::loss::Loss>,
 }
 

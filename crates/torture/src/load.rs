@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use rightlink_bench::{Args, BenchError, Report, Share, run_with};
 
+use crate::latecomers::{self, Relay};
 use crate::recorder::Recorder;
 use crate::{contention, turnover};
 
@@ -54,6 +55,20 @@ impl Load {
             recorder.connect(STANDARD_TIMEOUT, Share { clients: contention::CLIENTS, threads: 1 })?;
         let duration = self.end.saturating_duration_since(Instant::now());
         self.contended.push(thread::spawn(move || contention::track_parcels(driver, seed, duration)));
+        Ok(())
+    }
+
+    /// Adds clients whose writes are held back on their way to `proxy`.
+    pub fn add_latecomers(&mut self, recorder: &Recorder, proxy: &str, seed: u64) -> Result<()> {
+        for number in 0..latecomers::CLIENTS {
+            let (relay, end) = (Relay::start(proxy.to_owned())?, self.end);
+            let share = || Share { clients: 1, threads: 1 };
+            let delayed =
+                recorder.knowing(vec![relay.address.clone()]).connect(latecomers::TIMEOUT, share())?;
+            let prompt = recorder.connect(latecomers::PATIENCE, share())?;
+            let seed = seed.wrapping_add(number);
+            self.contended.push(thread::spawn(move || latecomers::run(relay, delayed, prompt, seed, end)));
+        }
         Ok(())
     }
 

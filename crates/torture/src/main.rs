@@ -12,6 +12,7 @@ mod departure;
 mod disaster;
 mod disk;
 mod follower;
+mod latecomers;
 mod load;
 mod nemesis;
 mod network;
@@ -145,8 +146,12 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     let mut proxies = args.proxies.map(|count| Proxies::start(cluster, count, stopwatch)).transpose()?;
     let addresses = proxies.as_ref().map_or_else(|| cluster.addresses(), Proxies::addresses);
     let clients = recorder.knowing(addresses);
+    let sound_proxy = (!args.disaster).then(|| Proxies::start(cluster, 1, stopwatch)).transpose()?;
     let follower = Follower::start(&clients, stopwatch)?;
     let mut load = Load::start(&clients, args.seed, args.rate, args.duration, args.hot)?;
+    for proxy in sound_proxy.iter().flat_map(Proxies::addresses) {
+        load.add_latecomers(&recorder, &proxy, args.seed)?;
+    }
     if args.parcel_index {
         let set = cluster.rightlink(&["set", "parcel-index", "on"])?;
         ensure!(set.status.success(), "cannot turn the index on: {}", String::from_utf8_lossy(&set.stderr));

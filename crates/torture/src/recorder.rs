@@ -141,7 +141,13 @@ impl Driver for RecordingDriver {
             };
             *count += 1;
             let timing = Timing { completed, ..timing };
-            record.history.record(timing, &op, ending);
+            match ending {
+                Ending::Unknown => {
+                    let lapsed = timing.invoked + self.timeout.as_micros() as u64;
+                    record.history.record_given_up(timing, &op, lapsed.max(completed))
+                }
+                _ => record.history.record(timing, &op, ending),
+            }
             if let Some(fates) = &mut record.fates {
                 let failure = completion.result.as_ref().err().cloned();
                 let time_left = self.timeout.saturating_sub(submitted.elapsed());

@@ -69,7 +69,7 @@ pub fn recover(
     Ok(())
 }
 
-fn call(driver: &mut impl Driver, op: Op) -> Result<Outcome> {
+pub fn call(driver: &mut impl Driver, op: Op) -> Result<Outcome> {
     let mut completions = Vec::new();
     driver.submit(Instant::now(), 0, Ticket(0), op.clone());
     loop {

@@ -21,6 +21,8 @@ from ._setbacks import CallFailed, Setbacks, TooLarge
 MAX_OPERATIONS = 1000
 MAX_BYTES = 1 << 18
 PIPELINE_DEPTH = 4
+# In this last share of its time, a write that has been refused is not sent again, since the answer might come too late.
+SHARE_FOR_ANSWER = 0.25
 
 # The operations of one batch are all of one kind.
 Batch = pb.BatchRequest
@@ -102,6 +104,9 @@ async def perform(machines: Machines, batch: Batch, deadline: float) -> Outcomes
 
     trouble, owner = Trouble(), b""
     kind = batch.operations[0].WhichOneof("request") if pending else "get"
+    last_call = deadline - (deadline - time.monotonic()) * SHARE_FOR_ANSWER
+    if kind != "get":
+        machines.doubt_if_quiet()
 
     async def attempt(machine: Machine, patience: float, is_retry: bool) -> bool:
         nonlocal pending, owner
@@ -109,6 +114,10 @@ async def perform(machines: Machines, batch: Batch, deadline: float) -> Outcomes
         if is_retry and machine.owner_of_ids != owner and any(troubled[place].in_doubt for place in pending):
             return True
         owner = machine.owner_of_ids
+        if is_retry and kind != "get" and time.monotonic() >= last_call:
+            outcomes.errors.update({place: troubled[place].error(trouble.text) for place in pending if not troubled[place].in_doubt})
+            if not (pending := [place for place in pending if troubled[place].in_doubt]):
+                return True
         part = part_of(batch, pending)
         if kind != "get":
             # After a restart or a leap of the cluster's clock, only a new stamp gives a deadline that is accepted.

@@ -28,6 +28,8 @@ T = TypeVar("T")
 FIRST_PATIENCE_S = 2.5
 PROBE_PATIENCE_S = 1.0
 PING_TIMEOUT_MS = 750
+# A machine that has answered nothing for this long is probed again before it is sent a write.
+QUIET_S = 2.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.005, 0.25
 CHANNEL_OPTIONS = [
     # By default gRPC waits up to two minutes before it dials a machine again.
@@ -76,6 +78,7 @@ class Machine:
         self.address, self.credentials, self._io = address, credentials, io
         self.owner_of_ids = owner_of_ids(credentials[-1]) if credentials else b""
         self.is_trusted = False
+        self.answered_at = 0.0
         # A channel dials only when it is first used.
         if credentials:
             self.channel = io.channels.secure_channel(address, grpc.ssl_channel_credentials(*credentials), CHANNEL_OPTIONS)
@@ -99,7 +102,9 @@ class Machine:
         )
 
     async def call(self, method: Method, request: Any, patience: float) -> Any:
-        return await self._io.call(self.address, partial(method, request, patience))
+        answer = await self._io.call(self.address, partial(method, request, patience))
+        self.answered_at = time.monotonic()
+        return answer
 
     def stream(self, method: Method, request: Any, patience: float | None) -> Stream[Any]:
         return self._io.stream(self.address, partial(method, request, patience))
@@ -124,6 +129,12 @@ class Machines:
         self.receipts = Receipts()
         self.clock = Clock()
         self._is_closed = False
+
+    def doubt_if_quiet(self) -> None:
+        """A machine may have died while the client was idle, and a write that was sent to it could never be refused."""
+        machine = self._all[self._current]
+        if time.monotonic() - machine.answered_at > QUIET_S:
+            machine.is_trusted = False
 
     async def retry(self, attempt: Attempt, deadline: float, trouble: Trouble) -> None:
         """Calls `attempt` with whom to ask, how long to wait and whether it is a retry, until it returns true or time is up.

@@ -1,6 +1,8 @@
 //! An operator's request that the network holds up does not take effect after a later command.
 
-use std::process::Stdio;
+use std::net::TcpListener;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, OnceLock, mpsc};
 
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
@@ -80,16 +82,27 @@ async fn a_deadline_from_before_a_restart_of_all_nodes_has_lapsed() {
     }
 }
 
+/// Starts a command by way of `env`, with an option that sets the actions of its signals. The tests may have inherited any.
+fn spawn_with(option: &str, command: &Command) -> Child {
+    let mut env = Command::new("env");
+    env.arg(format!("{option}=HUP,INT,QUIT,TERM")).arg(command.get_program()).args(command.get_args());
+    env.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    env.stderr(Stdio::null()).spawn().unwrap()
+}
+
 #[test]
 fn a_command_that_is_interrupted_waits_out_its_change() {
     let cluster = Cluster::up(1, "");
     let machine = cluster.local.address(0);
-    for (words, signal) in
-        [("put k given-up", Signal::INT), ("set retention 1h --depots 17 --yes", Signal::TERM)]
-    {
+    for (words, signal) in [
+        ("put k given-up", Signal::INT),
+        ("set retention 1h --depots 17 --yes", Signal::TERM),
+        ("delete --from 17 --to 18 --yes", Signal::HUP),
+        ("delete k", Signal::QUIT),
+    ] {
         let (relay, delayed) = start_delaying(&machine);
         let words = format!("{words} --timeout 5s --cluster {relay}");
-        let mut command = cluster.command(&words).stderr(Stdio::null()).spawn().unwrap();
+        let mut command = spawn_with("--default-signal", &cluster.command(&words));
         let late = delayed.recv_timeout(PATIENCE);
         kill_process(Pid::from_child(&command), signal).unwrap();
         let code = command.wait().unwrap().code();
@@ -97,6 +110,32 @@ fn a_command_that_is_interrupted_waits_out_its_change() {
         assert!(matches!(&outcome, Outcome::Failed(failure) if failure.is_lapsed()), "{words}: {outcome:?}");
         assert_eq!(code, Some(4));
     }
+}
+
+#[test]
+fn a_command_that_was_started_with_signals_ignored_goes_on() {
+    let cluster = Cluster::up(1, "");
+    let (relay, delayed) = start_delaying(&cluster.local.address(0));
+    let mut command = spawn_with("--ignore-signal", &cluster.command(&format!("put k v --cluster {relay}")));
+    let mut attempts = std::iter::repeat_with(|| delayed.recv_timeout(PATIENCE).is_ok());
+    let has_begun = attempts.next();
+    for signal in [Signal::HUP, Signal::INT] {
+        kill_process(Pid::from_child(&command), signal).unwrap();
+    }
+    // One more attempt may have been on its way.
+    let goes_on = attempts.take(2).all(|came| came);
+    command.kill().and_then(|()| command.wait()).unwrap();
+    assert!(has_begun == Some(true) && goes_on);
+}
+
+#[test]
+fn a_command_that_has_sent_nothing_ends_at_once() {
+    let (cluster, mute) = (Cluster::up(1, ""), TcpListener::bind("127.0.0.1:0").unwrap());
+    let words = format!("put k v --cluster {}", mute.local_addr().unwrap());
+    let mut command = spawn_with("--default-signal", &cluster.command(&words));
+    let _unanswered = mute.accept();
+    kill_process(Pid::from_child(&command), Signal::TERM).unwrap();
+    assert_eq!(command.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
 }
 
 /// Its time has not run out, and the later command finds nothing to change.

@@ -3,8 +3,20 @@
 use std::time::Duration;
 
 use rightlink_wire::Stamp;
+use serde::{Deserialize, Serialize};
 
 use crate::Time;
+
+/// A restart makes up for no more than this. The others' clock may have stood still during a longer absence.
+const LONGEST_CATCH_UP: Duration = Duration::from_secs(60);
+
+/// A reading of the computer's monotonic clock, which all its processes share until it reboots.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Uptime {
+    /// A digest of the id that the system draws at each boot.
+    pub boot: u64,
+    pub elapsed: Duration,
+}
 
 /// It runs at the pace of the machine's monotonic clock and jumps forward to any later reading that it
 /// hears. The time of day plays no part, so a machine with a wrong date cannot disturb it.
@@ -15,11 +27,29 @@ pub struct Clock {
     arrived_at: Time,
     /// It stood still while the machine was down, so it is behind until it hears from another.
     is_set: bool,
+    /// When an earlier process saved the reading with which this clock began.
+    saved_at: Option<Uptime>,
+    /// The uptime at [`Time::ZERO`].
+    origin: Option<Uptime>,
 }
 
 impl Clock {
-    pub fn new(now: Time, reading: Stamp) -> Clock {
-        Clock { reading, read_at: now, arrived_at: now, is_set: false }
+    pub fn new(now: Time, reading: Stamp, saved_at: Option<Uptime>) -> Clock {
+        Clock { reading, read_at: now, arrived_at: now, is_set: false, saved_at, origin: None }
+    }
+
+    /// Takes the uptime at [`Time::ZERO`], and makes up for the time since the first reading was saved, unless the computer
+    /// has rebooted. Call it before the clock has heard any other.
+    pub fn catch_up(&mut self, origin: Uptime) {
+        self.origin = Some(origin);
+        if let Some(saved_at) = self.saved_at.take().filter(|saved_at| saved_at.boot == origin.boot) {
+            let missed = origin.elapsed.saturating_sub(saved_at.elapsed).min(LONGEST_CATCH_UP);
+            self.reading = Stamp(self.reading.0.saturating_add(missed.as_millis() as u64));
+        }
+    }
+
+    pub fn uptime(&self, now: Time) -> Option<Uptime> {
+        self.origin.map(|origin| Uptime { elapsed: origin.elapsed + (now - Time::ZERO), ..origin })
     }
 
     pub fn read(&self, now: Time) -> Stamp {
@@ -59,9 +89,21 @@ fn a_reading_from_after_the_turn_began_is_shown_at_once_and_gains_no_time() {
     let at = |millis: u64| Time::from_micros(millis * 1000);
     // A turn begins at 100 ms, and reads an envelope two seconds later. Its sender is a little behind, or ahead.
     for (heard, second_later) in [(2_090, 3_100), (2_150, 3_150)] {
-        let mut clock = Clock::new(at(0), Stamp(0));
+        let mut clock = Clock::new(at(0), Stamp(0), None);
         clock.note_arrival(at(2_100));
         clock.hear(at(100), Stamp(heard));
         assert_eq!((clock.read(at(100)), clock.read(at(3_100))), (Stamp(heard), Stamp(second_later)));
+    }
+}
+
+#[test]
+fn a_restart_makes_up_only_for_time_that_has_surely_passed() {
+    let uptime = |boot, seconds| Uptime { boot, elapsed: Duration::from_secs(seconds) };
+    for (start, gain) in
+        [(uptime(1, 115), 15_000), (uptime(2, 115), 0), (uptime(1, 90), 0), (uptime(1, 9000), 60_000)]
+    {
+        let mut clock = Clock::new(Time::ZERO, Stamp(7), Some(uptime(1, 100)));
+        clock.catch_up(start);
+        assert_eq!((clock.read(Time::ZERO), clock.issue(Time::ZERO)), (Stamp(7 + gain), None));
     }
 }

@@ -18,6 +18,8 @@ pub enum Event {
     Stamp,
     /// The connection to this machine is made, fails or proves slow.
     Dialed(Peer),
+    /// This machine answers a request.
+    Answered(Peer),
     /// Any machine becomes fit to ask.
     Reachable,
     /// Its turn comes in the [`RetryQueue`](super::retry_queue::RetryQueue).

@@ -40,8 +40,12 @@ const REFUSE_BY: Duration = Duration::from_millis(1850);
 const TIME_TO_CONTRADICT: Duration = Duration::from_millis(650);
 /// If there is nobody else to ask, the client looks for somebody for this long.
 const TIME_TO_DIAL: Duration = Duration::from_millis(300);
+/// A machine that has said nothing for this long may have been gone for long enough that its ranges are refused.
+pub const QUIET: Duration = Duration::from_secs(2);
 /// An operation that keeps being told to try again asks so many machines before it returns to the first.
 const MAX_ROTATION: usize = 4;
+/// Even a quick machine, or the client itself, may wait this long for a processor.
+const LEAST_TIME_FOR_ANSWER: Duration = Duration::from_millis(15);
 const MAX_OVERLOADS: u32 = 3;
 /// An election or a handoff takes less than this, so an operation that is still failing then may be in for a long wait.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
@@ -55,6 +59,9 @@ const OVERLOAD_PAUSE: (Duration, Duration) = (Duration::from_millis(100), Durati
 pub struct Attempt {
     pub request: u64,
     pub peer: Peer,
+    /// The group that it named.
+    pub group: Option<GroupId>,
+    pub sent: Time,
     /// When it was sent, or last found to be waiting behind other requests or responses.
     pub awaited_since: Time,
     /// False for a read, and for the `Locate` by which a write fetches a stamp.
@@ -110,6 +117,7 @@ pub enum Step {
 struct Setbacks {
     count: u32,
     overloads: u32,
+    slowest_answer: Duration,
     unavailable: SmallVec<[Peer; OPINIONS]>,
     /// How many of those may be cut off.
     hearsay: usize,
@@ -120,6 +128,7 @@ struct Setbacks {
     rotate_from: Vec<Peer>,
     /// The latest failure says that the range is unavailable, and comes from a machine that is not cut off.
     is_down: bool,
+    has_lapsed: bool,
     /// No further attempt can do better.
     hopeless: bool,
     cause: Option<Box<Failure>>,
@@ -257,6 +266,7 @@ impl<T> Operation<T> {
         let setbacks = self.setbacks.get_or_insert_default();
         let mut pause = backoff(BUSY_PAUSE.0, BUSY_PAUSE.1, setbacks.count, rng);
         setbacks.count += 1;
+        setbacks.slowest_answer = setbacks.slowest_answer.max(now - attempt.sent);
         setbacks.is_down = failure.kind == Unavailable && !failure.may_be_cut_off;
         // Another machine would only forward the request to the same overloaded leader.
         let kept = if failure.kind == Overloaded { 0 } else { MAX_ROTATION };
@@ -330,12 +340,17 @@ impl<T> Operation<T> {
 
     /// Notes that an attempt came too late by the cluster's clock. If the router can date the next anew, that gets
     /// all the time that the operation may take, since the link may be slow. If not, no other can do better.
-    pub fn handle_lapse(&mut self, can_redate: bool) {
+    ///
+    /// Returns whether to repeat it at once. A first lapse usually means only that the machine did not know the stamp's run.
+    pub fn handle_lapse(&mut self, can_redate: bool) -> bool {
+        let setbacks = self.setbacks.get_or_insert_default();
+        setbacks.cause.get_or_insert_with(|| Box::new(Failure::lapsed()));
         if can_redate {
             self.deadline = self.latest_deadline;
         } else {
-            self.setbacks.get_or_insert_default().hopeless = true;
+            setbacks.hopeless = true;
         }
+        !std::mem::replace(&mut setbacks.has_lapsed, true) && can_redate
     }
 
     /// Makes no further attempt, if the range has just been called unavailable.
@@ -376,6 +391,7 @@ impl<T> Operation<T> {
         if let Some(setbacks) = &self.setbacks {
             // A write in doubt goes on to its deadline: only a success can still tell what became of it.
             if setbacks.hopeless
+                || self.is_too_late_to_retry(now, setbacks)
                 || (!self.is_in_doubt(now) && self.has_heard_enough(now, setbacks, connections))
             {
                 return if self.live(now).any(|attempt| attempt.writes) { wait } else { Step::GiveUp };
@@ -400,6 +416,31 @@ impl<T> Operation<T> {
 
     fn is_late_for_opinions(&self, now: Time) -> bool {
         self.called_unavailable_at(now).is_some() && now >= self.submitted + LAST_OPINION_BY
+    }
+
+    /// Whether it is a write of which no attempt can have been applied.
+    fn may_be_refused(&self) -> bool {
+        matches!(self.op, Op::Write { .. }) && !self.may_have_written()
+    }
+
+    /// Whether a write that can still be refused would probably be unanswered at its deadline, if it were sent again now.
+    fn is_too_late_to_retry(&self, now: Time, setbacks: &Setbacks) -> bool {
+        let needed = (2 * setbacks.slowest_answer).max(LEAST_TIME_FOR_ANSWER).min(self.timeout / 10);
+        self.deadline - now <= needed && self.may_be_refused()
+    }
+
+    /// Returns how long a machine may take over an attempt that is sent now. A tenth is kept back, so that a refusal arrives
+    /// while the caller can still be told of it. For a write, that margin shrinks only towards the very end.
+    pub fn time_for_attempt(&self, now: Time) -> Option<Duration> {
+        let margin = if matches!(self.op, Op::Write { .. }) { self.timeout / 10 } else { Duration::ZERO };
+        self.deadline.time_left(now).map(|left| left - margin.clamp(left / 10, left / 2))
+    }
+
+    /// Whether a write should first see that a machine is there, which last spoke at `heard_at`. An idle connection stays
+    /// open when its machine freezes or loses power, and a write that has gone into it can never be refused.
+    pub fn doubts_machine(&self, now: Time, heard_at: Time) -> bool {
+        (now - heard_at > QUIET || (self.setbacks.is_some() && heard_at < self.submitted))
+            && self.may_be_refused()
     }
 
     /// Whether a write should ask for its next opinion by a `Locate`. Sent itself, it could not be refused until it was

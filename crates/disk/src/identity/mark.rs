@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rightlink_protocol::storage::Mark;
-use rightlink_protocol::{ClusterId, MachineId};
+use rightlink_protocol::{ClusterId, MachineId, Uptime};
+use rustix::time::{ClockId, clock_gettime};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{Doing, READ, Result};
 use crate::fs::{File, FileSystem, create_dir_durably, retry_read};
@@ -50,6 +52,12 @@ pub fn mark_dir() -> io::Result<Option<PathBuf>> {
         }
     }
     Ok(None)
+}
+
+/// Returns how long this computer has been running, if it tells one boot from another.
+pub fn uptime() -> Option<Uptime> {
+    let boot = fs::read(BOOT_ID).ok().filter(|id| !id.is_empty())?;
+    Some(Uptime { boot: xxh3_64(&boot), elapsed: clock_gettime(ClockId::Monotonic).try_into().ok()? })
 }
 
 pub(crate) struct MarkFile {

@@ -38,6 +38,16 @@ impl Story {
         )
     }
 
+    /// A write that ends as unknown at 1, and whose timeout passes at 4.
+    fn give_up(mut self, write: Write) -> Story {
+        self.0.record_given_up(
+            Timing { client: 0, invoked: 0, completed: 1 },
+            &Op::Write { id: None, write },
+            4,
+        );
+        self
+    }
+
     fn clear_all(self, time: Span) -> Story {
         let write = Write::Clear { from: Bytes::new(), to: None };
         self.add(time, Op::Write { id: None, write }, Ending::Ok(&Outcome::Cleared { cursor: None }))
@@ -98,6 +108,29 @@ fn an_unknown_put_may_apply_late_but_only_once() {
         late().put(6..7, "k", "2").get(8..9, "k", Some("1")).verdict(),
         Some(ViolationKind::StaleRead)
     );
+}
+
+#[test]
+fn a_write_that_was_given_up_comes_before_those_that_begin_after_its_timeout() {
+    for (write, left) in [
+        (Write::Put { key: "k".into(), value: "late".into() }, Some("late")),
+        (Write::Delete { key: "k".into() }, None),
+        (Write::Clear { from: Bytes::new(), to: None }, None),
+    ] {
+        let given_up = || story().put(0..0, "k", "1").give_up(write.clone());
+        assert_eq!(
+            given_up().put(5..6, "k", "2").get(7..8, "k", left).verdict(),
+            Some(ViolationKind::LateWrite)
+        );
+        assert_eq!(
+            given_up().put(4..6, "k", "2").get(7..8, "k", left).verdict(),
+            None,
+            "its time had not passed"
+        );
+        let in_the_log = || given_up().get(6..7, "k", Some("1")).get(8..9, "k", left);
+        assert_eq!(in_the_log().verdict(), None);
+        assert_eq!(in_the_log().put(5..10, "k", "2").get(11..12, "k", Some("2")).verdict(), None);
+    }
 }
 
 #[test]

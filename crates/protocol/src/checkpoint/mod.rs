@@ -16,6 +16,7 @@ use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{AuditEntry, EntryId};
+use crate::base::clock::Uptime;
 use crate::base::codec;
 use crate::base::identity::incarnation::IncarnationMap;
 use crate::base::identity::receipt::HeldReceipts;
@@ -102,6 +103,8 @@ pub enum Row<'a> {
         entry: Staging<LeafRow>,
     },
     Audit(Cow<'a, AuditEntry>),
+    /// When the cluster's clock showed this reading. It needs format 9.
+    Uptime(Stamp, Uptime),
 }
 
 /// The changes of one checkpoint, as they are gathered.
@@ -114,6 +117,7 @@ impl Checkpoint {
     pub fn put(&mut self, row: &Row<'_>) {
         let key = match row {
             Row::Machine { .. } => b"m".to_vec(),
+            Row::Uptime(..) => b"u".to_vec(),
             Row::Roster(_) => b"r".to_vec(),
             Row::Group { group, .. } => group_key(*group),
             Row::Node { group, node } => node_key(*group, &node.key()),
@@ -436,6 +440,9 @@ impl Checkpoints {
             None => checkpoint.remove(audit_key(id)),
         });
         checkpoint.put(&Row::Machine { lineage: self.lineage.clone(), clock: env.clock.read(env.now) });
+        if let Some(uptime) = env.clock.uptime(env.now).filter(|_| env.format() >= Format::V9) {
+            checkpoint.put(&Row::Uptime(env.clock.read(env.now), uptime));
+        }
         if std::mem::replace(&mut self.saved_edition, env.roster.edition) != env.roster.edition {
             checkpoint.put(&Row::Roster(Cow::Borrowed(&env.roster)));
         }

@@ -7,6 +7,7 @@ use rightlink_wire::Stamp;
 
 use super::Row;
 use crate::Start;
+use crate::base::clock::Uptime;
 use crate::base::codec;
 use crate::base::identity::incarnation::IncarnationMap;
 use crate::base::identity::receipt::HeldReceipts;
@@ -26,6 +27,8 @@ pub struct Recovery {
     pub lineage: Lineage,
     pub roster: Roster,
     pub clock: Stamp,
+    /// When that was read, if it is known.
+    pub uptime: Option<Uptime>,
     pub log: Log,
     pub pages: Pages,
     pub receipts: HeldReceipts,
@@ -93,6 +96,7 @@ impl Recovery {
             lineage: Lineage::default(),
             roster,
             clock: Stamp::default(),
+            uptime: None,
             log: Log::new(last, &disk.log),
             pages: Pages::default(),
             receipts: HeldReceipts::new(),
@@ -134,6 +138,7 @@ impl Recovery {
                 Leaf::from_row(row, |id| claims.entry(id).or_insert_with(|| pages.adopt(id)).clone())
             })
         };
+        let mut dated = None;
         for (_, row) in rows {
             match codec::decode(&row).expect("the store checks its rows and their format") {
                 Row::Machine { lineage, clock } => (self.lineage, self.clock) = (lineage, clock),
@@ -141,6 +146,7 @@ impl Recovery {
                     self.roster = roster.into_owned()
                 }
                 Row::Roster(_) => {}
+                Row::Uptime(reading, uptime) => dated = Some((reading, uptime)),
                 Row::Audit(entry) => self.audit.insert(entry.into_owned()),
                 Row::Receipts(held) => self.receipts = held,
                 Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at } => {
@@ -165,6 +171,8 @@ impl Recovery {
                 }
             }
         }
+        // A process that knew no uptime has left that of an earlier checkpoint.
+        self.uptime = dated.and_then(|(reading, uptime)| (reading == self.clock).then_some(uptime));
         self.replicas.values_mut().for_each(|replica| replica.state.nodes.take_unsaved(|_, _| {}));
         self.audit.take_unsaved(|_, _| {});
         let is_dropped =

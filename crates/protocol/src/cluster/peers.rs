@@ -59,6 +59,8 @@ struct Peer {
     contender: Option<Contender>,
     /// When any process of that machine was last heard, in running time.
     heard_at: Option<Time>,
+    /// The same, in this machine's own time.
+    spoke_at: Time,
     /// The slack that it named then.
     slack: Duration,
     /// Its longest recent silence, and when that ended.
@@ -101,7 +103,9 @@ pub struct Verdict {
 
 impl Peers {
     pub fn hear(&mut self, now: Time, from: MachineId, start: Start, slack: Duration) {
-        let (now, peer) = (self.lateness.running_time(now), self.by_id.entry(from).or_default());
+        let peer = self.by_id.entry(from).or_default();
+        peer.spoke_at = now;
+        let now = self.lateness.running_time(now);
         if peer.start == Some(start) {
             peer.answered_at = Some(now);
         }
@@ -213,6 +217,11 @@ impl Peers {
     /// Whether a machine that sends heartbeats to this one has been heard recently enough to be taken for alive.
     pub fn is_alive(&self, now: Time, machine: MachineId) -> bool {
         self.heard_within(SILENCE + self.slack_with(machine), now, machine)
+    }
+
+    /// Returns when a silent `machine` would be missed by one that was neither quiescent nor paused.
+    pub fn overdue_at(&self, machine: MachineId) -> Time {
+        self.by_id.get(&machine).map_or(Time::ZERO, |peer| peer.spoke_at + SILENCE + self.slack_with(machine))
     }
 
     /// Whether `machine` was heard within `span` of this machine's running time.

@@ -78,6 +78,12 @@ impl Machine {
                         self.env.send(from, Message::Heartbeat(Vec::new()));
                     }
                 }
+                // It left before this process began, whose clock may have gone back to before its deadline.
+                Message::Query { ticket, ask, time_left: Some(_), .. }
+                    if to_start.is_some_and(|start| start != self.env.start) && ask.is_change() =>
+                {
+                    self.env.send(from, Message::Answer { ticket, answer: Answer::lapsed() })
+                }
                 message => self.handle_message(from, clock, message),
             }
         }

@@ -46,7 +46,7 @@ use self::tickets::Tickets;
 use crate::RequestQueue;
 use crate::admin::traffic::Traffic;
 use crate::admin::{Chore, NodeReport, ReceiptAlarms};
-use crate::base::clock::Clock;
+use crate::base::clock::{Clock, Uptime};
 use crate::base::dated::TimeOfDay;
 use crate::base::deadline::Deadline;
 use crate::base::identity::incarnation::IncarnationDigest;
@@ -143,7 +143,7 @@ impl Machine {
         let address = roster.address_of(me).cloned();
         let (watermark, guards_set_aside) = (recovered.watermark_place, recovered.has_set_aside);
         let sealed = upgrade::format_of_marks(&recovered);
-        let Recovery { replicas, dropped, lineage, roster, clock, log, pages, receipts, audit } =
+        let Recovery { replicas, dropped, lineage, roster, clock, uptime, log, pages, receipts, audit } =
             Recovery::new(recovered, roster, start);
         let pledge = log.found_pledge();
         let elector = Elector::new(pledge, (me, start), &roster);
@@ -158,7 +158,7 @@ impl Machine {
             rng: fastrand::Rng::with_seed(start.0),
             roster: Arc::new(roster),
             limits,
-            clock: Clock::new(now, clock),
+            clock: Clock::new(now, clock, uptime),
             time_of_day: TimeOfDay::default(),
             health: Default::default(),
             counters: Default::default(),
@@ -372,6 +372,11 @@ impl Machine {
     /// A machine that is never told is taken to have one.
     pub fn handle_cores(&mut self, cores: usize) {
         self.env.load.gauge.handle_cores(cores);
+    }
+
+    /// Gives the computer's uptime at [`Time::ZERO`], before any envelope. With it, a restart costs the cluster's clock no time.
+    pub fn handle_uptime(&mut self, uptime: Uptime) {
+        self.env.clock.catch_up(uptime);
     }
 
     /// Says whether the computer has so many machines for each core that they must wake one another less often.

@@ -164,6 +164,7 @@ impl Member {
             );
         }
         // Only now, so that the time spent on recovery does not count as silence from the peers.
+        rightlink_disk::uptime().into_iter().for_each(|uptime| machine.handle_uptime(uptime));
         let epoch = Instant::now();
         let mut ration = Ration::new(epoch, cores);
         ration.follow_roster(machine.roster(), id);

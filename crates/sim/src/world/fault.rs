@@ -240,6 +240,7 @@ impl World {
         let start = host.process.take().map(|process| process.start);
         host.refuses = crash == Crash::Kill;
         host.disk.mark.take_if(|_| crash == Crash::PowerCut);
+        host.reboots += u64::from(crash == Crash::PowerCut);
         host.disk.crash(&mut self.rng)?;
         host.overruns.note(self.now, false);
         if let Some(start) = start.filter(|_| crash == Crash::Kill) {

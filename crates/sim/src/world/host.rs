@@ -9,7 +9,7 @@ use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest};
 use rightlink_protocol::{
     ClientId, ClusterId, Config, Effect, Envelope, Format, Limits, Machine, MachineId, Moment, RequestQueue,
-    Start, Time, TimeOfDay, codec,
+    Start, Time, TimeOfDay, Uptime, codec,
 };
 use rightlink_wire::{Address, Request};
 
@@ -47,6 +47,8 @@ pub struct Host {
     pub refuses: bool,
     /// In microseconds.
     pub wall_clock_error: i64,
+    /// How many times it has lost power.
+    pub reboots: u64,
     /// See [`Fault::Starve`].
     pub slowdown: u32,
     pub process: Option<Process>,
@@ -160,6 +162,7 @@ impl Host {
             began_as_no_witness: false,
             refuses: true,
             wall_clock_error: 0,
+            reboots: 0,
             slowdown: 1,
             process: None,
             has_left: false,
@@ -220,6 +223,10 @@ impl World {
         host.began_as_no_witness =
             marks.all(|mark| mark.pledge == Default::default()) && application.is_none();
         let mut machine = Machine::new(Time::ZERO, config, recovered);
+        // The processes of a real computer share one clock, so those with rates of their own know no uptime.
+        if error == 1.0 {
+            machine.handle_uptime(Uptime { boot: host.reboots, elapsed: clock.began - Time::ZERO });
+        }
         machine.handle_format(host.disk.image.format);
         machine.want_shards(Some(shards));
         machine.handle_crowding(is_crowded);

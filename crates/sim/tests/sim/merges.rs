@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_protocol::Moment;
-use rightlink_protocol::roster::Settings;
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Setup, World};
-use rightlink_wire::{Op, Write};
+use rightlink_wire::{Op, SessionId, Stamp, Write, WriteId};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -25,7 +25,11 @@ fn put_into_emptied_leaf(delay: Duration) -> Result<bool, Violation> {
     }
     write(&mut world, Write::Clear { from: "c".into(), to: Some("e".into()) })?;
     world.run_for(delay)?;
-    write(&mut world, Write::Put { key: "cc".into(), value: Bytes::new() })?;
+    // A smart client would first see that the leader is there, and so wake it before the put has come.
+    let simple = world.add_client(ClientKind::Simple(world.leader_of(FIRST_GROUP).expect("it has served")));
+    let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(1), settled_below: 1 });
+    let put = Op::Write { id, write: Write::Put { key: "cc".into(), value: Bytes::new() } };
+    assert!(world.call(simple, put, TIMEOUT)?.result.is_ok());
     world.run_for(Duration::from_secs(1))?;
     assert_eq!(world.read_back(false)?, 5, "a merge swallowed the put after {delay:?}");
     Ok(world.coverage().reached.contains_key(&Moment::MergeOutdated))

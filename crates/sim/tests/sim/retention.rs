@@ -266,27 +266,29 @@ fn whole_leaves_of_other_depots_and_of_keys_with_no_plausible_date_stay() -> Res
     Ok(())
 }
 
-/// The cluster's clock goes on from the last checkpoint, and an idle machine takes one every 20 s.
+/// After a reboot the cluster's clock goes on from the last checkpoint, and an idle machine takes one every 20 s.
 #[test]
-fn only_an_outage_of_every_machine_delays_expiry_and_by_little_more_than_its_length() -> Result {
+fn only_a_reboot_of_every_machine_delays_expiry_and_by_little_more_than_its_length() -> Result {
     let mut stage = Stage::new(Setup::default())?;
     stage.retain(HOUR)?;
     let (world, outage) = (&mut stage.world, 10 * SECOND);
     let (machines, mut delay) = (world.machines(), Duration::ZERO);
-    for spared in [1, 0, 1, 0, 0] {
+    let outages = [Crash::PowerCut, Crash::Kill].map(|crash| [1, 0, 1, 0, 0].map(|spared| (crash, spared)));
+    for (crash, spared) in outages.concat() {
         world.run_for(17 * SECOND)?;
-        machines[spared..]
-            .iter()
-            .try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
+        machines[spared..].iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, crash)))?;
         world.run_for(outage)?;
         world.heal();
         world.await_groups()?;
         let census = world.status(World::run_for)?;
         let total = census.roster.settings.retention.as_ref().unwrap().delay(census.clocks().unwrap());
         let added = total.saturating_sub(std::mem::replace(&mut delay, total));
-        let expected =
-            if spared == 0 { outage - SECOND..outage + 21 * SECOND } else { Duration::ZERO..SECOND };
-        assert!(expected.contains(&added), "{added:?} with {spared} spared");
+        let expected = if (crash, spared) == (Crash::PowerCut, 0) {
+            outage - SECOND..outage + 21 * SECOND
+        } else {
+            Duration::ZERO..SECOND
+        };
+        assert!(expected.contains(&added), "{added:?} with {spared} spared by {crash:?}");
     }
     Ok(())
 }

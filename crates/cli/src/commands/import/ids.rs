@@ -30,7 +30,7 @@ const RESERVING_WRITES: usize = 2;
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(70);
 
 /// Returns a stamp that was issued during this call. The first that arrives need not be: when the cluster's clock has been set
-/// back, a proxy gives everyone the highest that it has heard, until the clock has caught up.
+/// back, a proxy of an earlier release gives everyone the highest that it has heard, until the clock has caught up.
 async fn fresh_stamp(client: &Client, key: &[u8], patience: &Patience) -> Result<Stamp> {
     let key = Bytes::copy_from_slice(key);
     let ask = || patience.retry(is_back_pressure, || client.stamp(key.clone()));

@@ -37,6 +37,7 @@ use super::Effect;
 use super::agenda::Slot;
 use super::backoff::backoff;
 use super::demand::Demand;
+use super::operation::QUIET;
 use crate::Time;
 
 /// How long a machine that owes answers may say nothing at all, before it counts as silent.
@@ -138,6 +139,8 @@ struct Machine {
     bypassed_from: Time,
     /// The request id of the latest ping.
     latest_ping: Option<u64>,
+    /// See [`Connections::ping_ahead`].
+    pinged_ahead_at: Time,
     /// The requests whose answers someone is waiting for, by id.
     awaited: BTreeMap<u64, Slot>,
 }
@@ -235,6 +238,7 @@ impl Connections {
                 probed: Vec::new(),
                 bypassed_from: Time::NEVER,
                 latest_ping: None,
+                pinged_ahead_at: Time::ZERO,
                 awaited: BTreeMap::new(),
             });
             Peer(self.machines.len() as u32 - 1)
@@ -362,6 +366,21 @@ impl Connections {
         Some(self.id(peer))
     }
 
+    /// Returns the connection on which to ping a machine that is about to get writes, if they might find it [`QUIET`].
+    pub fn ping_ahead(&mut self, now: Time, peer: Peer, ping: u64) -> Option<ConnectionId> {
+        let machine = self.machine_mut(peer);
+        if !machine.is_open() || now - machine.heard_at.max(machine.pinged_ahead_at) < QUIET / 2 {
+            return None;
+        }
+        (machine.latest_ping, machine.pinged_ahead_at) = (Some(ping), now);
+        Some(self.id(peer))
+    }
+
+    /// Returns the operation that waits for the answer to this request.
+    pub fn awaiter(&self, peer: Peer, request: u64) -> Option<Slot> {
+        self.machine(peer).awaited.get(&request).copied()
+    }
+
     pub fn is_ping(&self, peer: Peer, request: u64) -> bool {
         self.machine(peer).latest_ping == Some(request)
     }
@@ -402,6 +421,10 @@ impl Connections {
             let pong_due = Some(due.min(deadline));
             self.set_state(peer, State::Silent { quiet_since, check_at, pong_due });
         }
+    }
+
+    pub fn owes_answer(&self, peer: Peer) -> bool {
+        !self.machine(peer).awaited.is_empty()
     }
 
     /// Returns when the machine last said anything.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Failure, FailureKind, Op, Outcome, Reading, Response, Route};
+use rightlink_wire::{Failure, FailureKind, Op, Outcome, Reading, Request, Response, Route};
 
 use super::Router;
 use crate::Time;
@@ -11,7 +11,7 @@ use crate::base::overload::retry_budget::REFUNDED_RETRIES;
 use crate::client::agenda::{Event, Slot};
 use crate::client::connections::{ConnectionId, Peer};
 use crate::client::flow::Feedback;
-use crate::client::operation::{Attempt, Step};
+use crate::client::operation::{Attempt, QUIET, Step};
 use crate::client::routes::Members;
 use crate::client::{Cause, Effect, Error};
 
@@ -38,6 +38,7 @@ impl<T> Router<T> {
             return;
         }
         let (was_silent, had_stamp) = (!self.connections.is_open(peer), self.session.has_stamp(now));
+        let was_quiet = now - self.connections.heard_at(peer) > QUIET;
         let served = !matches!(response.outcome, Outcome::Failed(_));
         if matches!(response.outcome, Outcome::Written | Outcome::Revised(_)) {
             self.at_work = now;
@@ -49,7 +50,10 @@ impl<T> Router<T> {
             response.stamp.filter(|&stamp| !is_for_operator || Some(stamp) >= self.session.stamp(now))
         {
             self.session.hear(now, stamp);
-            self.clocks.hear(now, peer, Reading { stamp, run: response.run });
+            let open = self.connections.awaiter(peer, response.id).map(|slot| &self.operations[slot.0].open);
+            let attempt = open.and_then(|open| open.iter().find(|attempt| attempt.request == response.id));
+            let request = attempt.map(|attempt| ((peer, attempt.group), attempt.sent));
+            self.clocks.hear(now, Reading { stamp, run: response.run }, request);
         }
         if served {
             self.connections.note_offload(now, peer, response.offload_percent);
@@ -96,6 +100,10 @@ impl<T> Router<T> {
                 // The edge that this client uses is about to move there.
                 let heir = self.connections.introduce(&coming.leader);
                 self.connections.dial_ahead(now, self.last_request, peer, heir, &mut self.effects);
+                if let Some(connection) = self.connections.ping_ahead(now, heir, self.last_request + 1) {
+                    self.last_request += 1;
+                    self.effects.push(Effect::Send(connection, Request::new(self.last_request, Op::Ping)));
+                }
             }
             if let Some(route) = response.route.as_deref().filter(|_| served && attempt.detour.is_none()) {
                 self.follow_move(slot, peer, route);
@@ -104,6 +112,9 @@ impl<T> Router<T> {
         }
         if !had_stamp && self.session.has_stamp(now) {
             self.announce(now, Event::Stamp);
+        }
+        if was_quiet {
+            self.announce(now, Event::Answered(peer));
         }
         if self.connections.is_clogged(now, peer) {
             self.unclog(now, connection);
@@ -218,8 +229,13 @@ impl<T> Router<T> {
             self.handle_overload(now, slot);
         }
         if failure.is_lapsed() {
-            let can_redate = self.relayed_deadline(slot).is_none_or(|given| self.clocks.is_ahead(now, given));
-            self.operations[slot.0].handle_lapse(can_redate);
+            let can_redate = self
+                .relayed_deadline(slot)
+                .is_none_or(|given| self.clocks.is_ahead(now, given, (attempt.peer, attempt.group)));
+            if self.operations[slot.0].handle_lapse(can_redate) {
+                self.operations[slot.0].release();
+                return self.advance(now, slot);
+            }
         }
         let operation = &mut self.operations[slot.0];
         // A stamp from the future is turned away as busy, and a failure brings no other.

@@ -150,9 +150,16 @@ impl<T> Router<T> {
     fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>, any_replica: bool) {
         let relayed = self.relayed_deadline(slot);
         let operation = &mut self.operations[slot.0];
+        let doubts_machine = operation.doubts_machine(now, self.connections.heard_at(peer));
+        let hold_until = operation.submitted + STAMP_WAIT;
+        // One answer will do for a whole burst of writes.
+        if doubts_machine && operation.hops == 0 && now < hold_until && self.connections.owes_answer(peer) {
+            return self.schedule(now, slot, hold_until, Some(Event::Answered(peer)));
+        }
         let connection = self.connections.id(peer);
         if let Op::Write { id, .. } = &mut operation.op
             && !operation.has_foreign_id
+            && !doubts_machine
         {
             self.session.identify(now, id);
         }
@@ -161,7 +168,7 @@ impl<T> Router<T> {
                 self.fetching_stamp_until = now + STAMP_WAIT;
                 Op::Locate { key: write.key().clone() }
             }
-            Op::Write { write, .. } if operation.must_locate_first(now) => {
+            Op::Write { write, .. } if doubts_machine || operation.must_locate_first(now) => {
                 Op::Locate { key: write.key().clone() }
             }
             Op::Scan(scan) => {
@@ -193,6 +200,8 @@ impl<T> Router<T> {
         let attempt = Attempt {
             request,
             peer,
+            group,
+            sent: now,
             awaited_since: now,
             writes,
             detour,
@@ -206,15 +215,16 @@ impl<T> Router<T> {
         }
         self.connections.sent(now, peer, request, operation.deadline, slot);
         (operation.group, operation.leader) = route.unzip();
-        // A tenth is kept back, so that a refusal arrives while the caller can still be told of it.
-        let time_left = operation.deadline.time_left(now).map(|left| left - left / 10);
+        let time_left = operation.time_for_attempt(now);
         let caller = match &operation.purpose {
             Purpose::Caller(tag) if writes => (self.caller_of)(tag),
             _ => None,
         };
-        let deadline =
-            writes.then(|| relayed.or_else(|| self.clocks.deadline(now, operation.deadline))).flatten();
-        let deadline = deadline.map(|deadline| self.clocks.restate(now, deadline, peer));
+        let deadline = match relayed {
+            _ if !writes => None,
+            Some(given) => Some(self.clocks.restate(now, given, (peer, group))),
+            None => self.clocks.deadline(now, operation.deadline, (peer, group)),
+        };
         let attribution = match &operation.purpose {
             Purpose::Caller(tag) if op.needs_author() => (self.attribution_of)(tag),
             _ => None,

@@ -1,6 +1,8 @@
 //! The router against scripted machines, on a virtual clock.
 
 mod chaos;
+mod deadlines;
+mod doubt;
 mod outage;
 mod pressure;
 mod probing;

@@ -148,6 +148,8 @@ fn an_unanswered_attempt_that_is_forgotten_to_make_room_leaves_the_write_in_doub
     let (now, peer) = (Time::ZERO, Peer(0));
     let mut operation = Operation::new(now, put("a"), Time::NEVER, Purpose::Caller(()));
     let attempt = |request| Attempt {
+        group: None,
+        sent: Time::ZERO,
         request,
         peer,
         awaited_since: now,

@@ -85,6 +85,14 @@ fn a_fill_gives_way_to_a_put_or_a_fill_that_is_in_the_log_and_not_yet_applied() 
 }
 
 #[test]
+fn a_fill_is_not_declined_for_a_record_that_an_earlier_delete_is_about_to_remove() {
+    let mut trio = Trio::with(Settings::default());
+    trio.call(trio.roles()[0], put("b"));
+    let delete = write(Write::Delete { key: "b".into() });
+    assert_eq!(race(&mut trio, delete, fill(1, ["a", "b", "c"])), [Outcome::Written, Outcome::Written]);
+}
+
+#[test]
 fn a_fill_whose_leaf_is_cut_before_it_is_applied_stores_nothing() {
     let mut trio = Trio::with(Settings::default());
     let cut = write(Write::Clear { from: "b".into(), to: Some(Key::after(b"b").into()) });

@@ -152,3 +152,24 @@ fn a_condition_does_not_fail_by_a_record_that_an_earlier_delete_is_about_to_remo
         assert_eq!(trio.call(leader, get()), found("second claim"));
     }
 }
+
+#[test]
+fn a_write_that_was_forwarded_before_a_restart_of_all_machines_has_lapsed() {
+    let mut trio = Trio::new();
+    let all @ [_, follower, _] = trio.roles();
+    trio.write(follower, "first");
+    trio.hold(|packet| is_forwarded_write(packet.message()));
+    // This stands for a long outage, during which the clock does not run.
+    trio.submit_within(Duration::from_secs(60), follower, put("given up"));
+    trio.run_until_sent(|packet| is_forwarded_write(packet.message()));
+    let mut late = trio.sent(|packet| is_forwarded_write(packet.message())).unwrap().clone();
+    trio.hold(|_| false);
+    all.into_iter().for_each(|id| trio.restart(id));
+    trio.run_ms(3000);
+    let [leader, ..] = trio.roles();
+    trio.write(leader, "confirmed");
+    late.to = leader;
+    trio.deliver(late);
+    trio.run_ms(200);
+    assert_eq!(trio.call(leader, get()), found("confirmed"));
+}

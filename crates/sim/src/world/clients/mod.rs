@@ -189,7 +189,9 @@ impl World {
     }
 
     fn end(&mut self, ticket: Ticket, result: Result<Outcome, Error>, hops: u32, root_restarts: u32) {
-        let Some(Pending { client, op, invoked, .. }) = self.clients.pending.remove(&ticket) else { return };
+        let Some(Pending { client, op, invoked, deadline }) = self.clients.pending.remove(&ticket) else {
+            return;
+        };
         trace!(self, Story, "c{} #{} -> {}", client.0, ticket.0, Brief(&result));
         let ending = match &result {
             Ok(outcome) => Ending::Ok(outcome),
@@ -198,7 +200,14 @@ impl World {
         };
         let timing =
             Timing { client: client.0, invoked: invoked.as_micros(), completed: self.now.as_micros() };
-        self.clients.history.record(timing, &op, ending);
+        match (ending, &self.clients.clients[client.0 as usize]) {
+            (Ending::Unknown, Client::Smart { .. }) => {
+                // If every machine's clock runs slow, the cluster's falls behind what a client reckons from its last stamp.
+                let lag = (deadline - Time::ZERO).mul_f64(self.setup.clock_error - 1.0);
+                self.clients.history.record_given_up(timing, &op, (deadline + lag).as_micros())
+            }
+            _ => self.clients.history.record(timing, &op, ending),
+        }
         self.coverage.operations += 1;
         self.clients.ended.insert(
             ticket,

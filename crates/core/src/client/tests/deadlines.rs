@@ -1,0 +1,51 @@
+//! How a deadline that was reckoned by one run's clock is passed on to another.
+
+use rightlink_tree::GroupId;
+use rightlink_wire::{Reading, Run, Stamp};
+
+use crate::Time;
+use crate::client::clock_sample::{ClockSamples, Destination};
+use crate::client::connections::Peer;
+
+const FIRST: Destination = (Peer(0), None);
+const OTHER: Destination = (Peer(1), None);
+
+fn at(millis: u64) -> Time {
+    Time::from_micros(1000 * millis)
+}
+
+fn reading(run: u64, stamp: u64) -> Reading {
+    Reading { stamp: Stamp(stamp), run: Run(run) }
+}
+
+/// Returns the samples of a router which heard at time 0 that run 1 showed 10,000.
+fn clocks() -> ClockSamples {
+    let mut clocks = ClockSamples::default();
+    clocks.hear(at(0), reading(1, 10_000), Some((FIRST, at(0))));
+    clocks
+}
+
+#[test]
+fn each_shard_of_a_node_is_given_deadlines_of_its_own_run() {
+    let (mut clocks, shard) = (clocks(), (FIRST.0, Some(GroupId(7))));
+    clocks.hear(at(0), reading(2, 10_000), Some((shard, at(0))));
+    assert_eq!(clocks.restate(at(5), reading(1, 15_000), shard), reading(2, 15_000));
+    assert_eq!(clocks.restate(at(5), reading(2, 15_000), FIRST), reading(1, 15_000));
+    assert!(clocks.is_ahead(at(5), reading(1, 15_000), shard));
+}
+
+#[test]
+fn a_deadline_from_before_a_leap_of_the_clock_is_not_ahead() {
+    let (mut clocks, deadline) = (clocks(), reading(1, 15_000));
+    clocks.hear(at(1000), reading(2, 1 << 30), Some((OTHER, at(1000))));
+    assert!(clocks.is_ahead(at(1000), deadline, FIRST) && !clocks.is_ahead(at(1000), deadline, OTHER));
+}
+
+/// A proxy is paused while every machine loses power, and then reads an answer from before.
+#[test]
+fn an_answer_that_was_held_up_revives_no_deadline() {
+    let mut clocks = clocks();
+    clocks.hear(at(9000), reading(1, 10_010), Some((FIRST, at(10))));
+    clocks.hear(at(9000), reading(2, 3000), Some((OTHER, at(9000))));
+    assert!(clocks.restate(at(9000), reading(1, 15_000), OTHER).stamp < Stamp(3000));
+}

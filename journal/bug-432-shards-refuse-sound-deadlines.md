@@ -1,0 +1,13 @@
+# Bug 432: Nodes with shards refused deadlines that had not passed
+
+Three Python tests failed now and then after the fix of [bug 306](bug-306-restart-revives-deadlines.md). A put with two minutes left was refused as too late. We first blamed the load on the computer. A router kept one stamp for each connection, but each shard of a node has a run of its own, and knows none of its siblings'.
+
+## The fix
+
+A router keeps a stamp for each run, and remembers which run answers for each group on each connection. It repeats a write's first lapse at once, at no cost to the retry budget.
+
+Reading that code showed two ways in which a deadline could still be revived. A proxy that was paused took an old answer for the present time, and so passed on a later deadline. It now reckons from an upper bound, which the time of the request gives. And a write that one machine had forwarded could reach a later process of another, which now refuses it.
+
+## The test
+
+See `crates/core/src/client/tests/deadlines.rs` and `a_write_that_was_forwarded_before_a_restart_of_all_machines_has_lapsed`.
