@@ -24,28 +24,28 @@ impl History {
 pub(crate) fn check(history: &History, key: KeyId, mut accesses: Vec<Access>) -> Result<(), Violation> {
     let is_write = |access: &&Access| matches!(access.effect, Effect::Put(_) | Effect::Delete);
     let writes = |status| accesses.iter().filter(is_write).filter(move |write| write.status == status);
-    let with_end = |&write: &Access| {
+    let with_successor = |&write: &Access| {
         let lapsed = history.lapses.get(&write.operation)?.saturating_mul(2);
         let later = writes(Status::Ok).filter(|later| later.interval.start > lapsed);
-        Some((write, later.map(|later| later.interval.end).min()?))
+        Some((write, *later.min_by_key(|later| later.interval.end)?))
     };
-    let replaced: Vec<(Access, u64)> = writes(Status::Unknown).filter_map(with_end).collect();
+    let replaced: Vec<(Access, Access)> = writes(Status::Unknown).filter_map(with_successor).collect();
     if replaced.is_empty() {
         return Ok(());
     }
     accesses.retain(|access| {
-        !replaced.iter().any(|(write, gone_by)| {
+        !replaced.iter().any(|(write, successor)| {
             write.operation == access.operation
-                || (explains(write, access) && access.interval.start < *gone_by)
+                || (explains(write, access) && access.interval.start < successor.interval.end)
         })
     });
     register::check(&accesses).map_err(|kind| {
         let mut evidence = shrink::shrink(accesses, kind);
-        let suspects = replaced.iter().map(|&(write, _)| write);
         let suspects: Vec<_> =
-            suspects.filter(|write| evidence.iter().any(|read| explains(write, read))).collect();
-        evidence.extend(suspects);
+            replaced.iter().filter(|(write, _)| evidence.iter().any(|read| explains(write, read))).collect();
+        evidence.extend(suspects.into_iter().flat_map(|&(write, successor)| [write, successor]));
         evidence.sort_by_key(|access| access.interval.start);
+        evidence.dedup_by_key(|access| access.operation);
         Violation::of_key(history, key, ViolationKind::LateWrite, evidence)
     })
 }
