@@ -315,5 +315,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [430](bug-430-old-gateways-ignore-deadlines.md) | A gateway of an earlier release ignores the deadline of a gRPC write | open |
 | [432](bug-432-shards-refuse-sound-deadlines.md) | Nodes with shards refused deadlines that had not passed | fixed |
 | [433](bug-433-first-put-after-a-recovery.md) | The first put of a client that was idle through a recovery ended as unknown | fixed |
+| [434](bug-434-paused-proxy-revives-a-deadline.md) | A paused proxy revived a deadline that had passed | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

@@ -6,7 +6,7 @@ Three Python tests failed now and then after the fix of [bug 306](bug-306-restar
 
 A router keeps a stamp for each run, and remembers which run answers for each group on each connection. It repeats a write's first lapse at once, at no cost to the retry budget.
 
-Reading that code showed two ways in which a deadline could still be revived. A proxy that was paused took an old answer for the present time, and so passed on a later deadline. It now reckons from an upper bound, which the time of the request gives. And a write that one machine had forwarded could reach a later process of another, which now refuses it.
+Reading that code also showed that a write which one machine had forwarded could reach a later process of another, whose clock had gone back. That process now refuses it.
 
 ## The test
 
