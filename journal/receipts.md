@@ -60,7 +60,7 @@ Each gRPC call presents three groups' receipts, too, so scattered reads would ha
 At first a removed group's receipts were ignored, since nobody was left to ask. But the roster already keeps the [ending](bug-93-old-copy-of-a-retired-group.md) of each retired group's log, to compare returning replicas with it, and a receipt names a prefix as they do.
 A group reports its ending once it is sealed, and serves nothing after that, so no honest receipt lies beyond it. The check needs no message and no new state. It passes a receipt from a term that the ending has forgotten, and any receipt of a group whose loss was accepted.
 
-The older value is still served if the former group is silent (`known-05-former-group-is-silent`, which is expected to fail), if a Rust client has no route for the key any more, or if a Python client has been answered by three other groups since. A client behind a proxy that has restarted presents only its last group's receipt.
+That still served the older value if the former group was silent, if a Rust client had no route for the key any more, or if a Python client had been answered by three other groups since. [Those cases were narrowed later](bug-05-moved-keys.md).
 In return for the check, a caller that presents a lost receipt with every request, as the Python client may, is now refused by every group until it is restarted.
 
 ## What the tests show

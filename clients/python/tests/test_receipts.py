@@ -3,6 +3,7 @@
 import os
 import shutil
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -10,7 +11,7 @@ from cluster import Cluster
 from grpc import StatusCode
 from plain import REFUSED, failure, plain
 
-from rightlink import RolledBack
+from rightlink import Client, Key, RolledBack
 from rightlink._receipts import MAX_GROUPS, Receipts
 
 
@@ -50,6 +51,51 @@ def test_callers_that_saw_a_write_are_refused_after_a_rollback(cluster: Cluster,
     assert failure(lambda: caller.call("Get", key=b"k", receipts=seen)) == (StatusCode.DATA_LOSS, REFUSED)
     assert failure(lambda: caller.call("Get", key=b"k", receipts=seen[1:])) == (StatusCode.INVALID_ARGUMENT, REFUSED)
     assert caller.call("Get", key=b"k").value == b"old"
+
+
+def test_every_kind_of_read_gives_receipts_and_checks_them(cluster: Cluster, tmp_path: Path) -> None:
+    nodes, cluster_id, key = range(3), cluster.json("status")["cluster"], Key(17, 1_790_000_000_000_000, "1Z9")
+    reads: list[Callable[[Client], object]] = [
+        lambda client: client.where("1Z9").scans,
+        lambda client: list(client.export()),
+        lambda client: client.count(),
+        lambda client: [record for update in client.changes() for record in update.records],
+    ]
+    cluster.run("set", "parcel-index", "on")
+    for node in nodes:
+        cluster.kill_one(node)
+    shutil.copytree(cluster.dir, tmp_path, dirs_exist_ok=True)
+    cluster.heal()
+    with ExitStack() as clients:
+        writers, readers = ([clients.enter_context(cluster.client()) for _ in reads] for _ in range(2))
+        for read, writer, reader in zip(reads, writers, readers, strict=True):
+            writer.put(key, b"belt 4")
+            assert read(reader)
+        for node in nodes:
+            cluster.kill_one(node)
+            shutil.rmtree(cluster.dir / f"node-{node}")
+        shutil.copytree(tmp_path, cluster.dir, dirs_exist_ok=True)
+        for mark in Path(f"/dev/shm/rightlink-{os.geteuid()}").glob(f"{cluster_id}-*.mark"):
+            mark.unlink()
+        cluster.heal()
+
+        for read, writer, reader in zip(reads, writers, readers, strict=True):
+            # Only a doubt makes it present the receipt that matters.
+            for group in range(100, 120):
+                writer._machines.receipts.keep(receipt(group, 1, 1), b"", (b"", b"\xff"))
+            with pytest.raises(RolledBack):
+                read(writer)
+            with pytest.raises(RolledBack):
+                reader.get(key)
+    cluster.run("set", "parcel-index", "off")
+
+
+def test_a_groups_receipt_is_presented_for_its_former_keys_however_many_others_have_answered() -> None:
+    receipts, seen = Receipts(), receipt(1, 9, 50)
+    receipts.keep(seen, b"", (b"k", b"k"))
+    for group in range(2, 100):
+        receipts.keep(receipt(group, 1, 1), b"", (b"other", b"other"))
+    assert seen in receipts.to_present((b"k", b"k")) and seen not in receipts.to_present((b"other", b"other"))
 
 
 def test_an_earlier_leaders_receipt_is_kept_until_its_group_has_accepted_it() -> None:

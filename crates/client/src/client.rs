@@ -15,7 +15,9 @@ use tokio::time::Instant;
 
 use crate::driver::{Answer, Call, Caller, Driver};
 use crate::under_way::{Change, HALTED};
-use crate::{AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, ScanKey, ScanRange};
+use crate::{
+    AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, ReceiptLog, ScanKey, ScanRange,
+};
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
@@ -69,6 +71,7 @@ pub struct Client {
     tls: Option<Credentials>,
     binding: Binding,
     principal: Option<Arc<dyn Principal>>,
+    pub(crate) receipt_log: Option<ReceiptLog>,
 }
 
 impl Client {
@@ -102,6 +105,7 @@ impl Client {
             tls,
             binding,
             principal: None,
+            receipt_log: None,
         })
     }
 
@@ -329,6 +333,7 @@ impl Client {
         let caller = Caller { reply, lane: self.lane, principal, seen, wants_failure, not_after, change };
         let is_sent = !is_halted && self.calls.send(Call { op, deadline, grace, caller }).is_ok();
         let Client { outwaits_writes, timeout, .. } = *self;
+        let receipt_log = self.receipt_log.clone();
         async move {
             if !is_sent {
                 return Err(Error::unanswered(if is_halted { HALTED } else { STOPPED }));
@@ -337,6 +342,9 @@ impl Client {
             if outwaits_writes && matches!(answer, Err(Error::Unknown { .. })) {
                 // Boxed, so that a timer does not enlarge the future of every call.
                 Box::pin(tokio::time::sleep_until((Instant::now() + timeout).min(deadline + grace))).await;
+            }
+            if let (Some(log), Ok(Answer { receipt: Some(receipt), .. })) = (receipt_log, &answer) {
+                log.note(*receipt);
             }
             answer
         }

@@ -5,7 +5,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use rightlink_core::Time;
 use rightlink_core::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
 use rightlink_tree::Fences;
-use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Receipt, Scan};
+use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Receipt, Scan, Seen};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::mismatch;
@@ -32,6 +32,7 @@ pub struct Feed {
     is_resumed: bool,
     began: Instant,
     page_bytes: u32,
+    passed: Seen,
     calls: FuturesUnordered<BoxFuture<'static, (Span, Result<Answer, Error>)>>,
 }
 
@@ -59,6 +60,7 @@ impl Client {
             is_resumed,
             began: Instant::now(),
             page_bytes: Scan::MAX_BYTES,
+            passed: Seen::default(),
             calls: FuturesUnordered::new(),
         })
     }
@@ -81,6 +83,11 @@ impl Client {
 }
 
 impl Feed {
+    /// Presents these receipts for every page, beside those of the cursor, as [`Client::pass_on`] does.
+    pub fn presenting(self, passed: Seen) -> Feed {
+        Feed { passed, ..self }
+    }
+
     /// Returns into how many ranges a cursor divides its keys, without decoding them. A feed's memory grows with that number.
     pub fn pieces_in(cursor: &[u8]) -> usize {
         Cursor::count_pieces(cursor)
@@ -92,6 +99,8 @@ impl Feed {
             let now = self.now();
             while let Some(Poll { span, mut request, seen }) = self.poller.poll(now) {
                 request.scan.max_bytes = self.page_bytes;
+                let receipts = [seen.receipts(), self.passed.receipts()].concat();
+                let seen = Seen::new(seen.recovery.max(self.passed.recovery), receipts);
                 let (client, op) = (self.client.clone(), Op::Changes(Box::new(request)));
                 let call = async move { client.call_presenting(op, seen).await };
                 self.calls.push(call.map(|answer| (span, answer)).boxed());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::RowsBuilder;
-use rightlink_wire::{Gap, Op, Outcome, Seen, Where, Whereabouts};
+use rightlink_wire::{FailureKind, Gap, Op, Outcome, Seen, Where, Whereabouts};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::client::mismatch;
@@ -28,7 +28,7 @@ impl Client {
             page.scans.iter().for_each(|(key, value)| scans.push(key, value));
             gap = gap.into_iter().chain(page.gap).min_by_key(|gap| gap.complete_until);
             let Some(cursor) = page.cursor else {
-                return Ok(Whereabouts { scans: scans.finish(), cursor: None, gap });
+                return Ok(Whereabouts { scans: scans.finish(), gap, ..Whereabouts::default() });
             };
             request.cursor = cursor;
         }
@@ -61,7 +61,10 @@ impl Client {
             };
             match timeout_at(deadline, again).await {
                 Ok(Ok(newer)) => page = newer,
-                Ok(Err(error @ Error::Invalid { .. })) => return Err(error),
+                Ok(Err(
+                    error @ (Error::Invalid { .. }
+                    | Error::Refused { kind: Some(FailureKind::RolledBack), .. }),
+                )) => return Err(error),
                 Ok(Err(_)) => {}
                 Err(_) => break,
             }

@@ -50,6 +50,7 @@ mod hunt {
             Bug::TrustUncheckedRead => "receipts-key-without-a-route",
             Bug::ForeignReceiptIsCheckedOnce => "receipts-checked-before-the-range-came",
             Bug::ForgetFormerGroup => "receipts-range-leaves-a-rolled-back-group",
+            Bug::ForgetGiversOnMove => "receipts-former-group-is-silent",
             Bug::RetiredGroupIsNotChecked => "receipts-rolled-back-group-retires",
             Bug::IgnoreRecoveryNumber => "receipts-majority-that-runs-on",
             Bug::TellRecoveryEarly => "receipts-live-group-before-its-fence",
@@ -57,6 +58,8 @@ mod hunt {
                 "receipts-witnesses-give-images-away"
             }
             Bug::VoteIgnoresWitnesses | Bug::WitnessLogsNothing => "receipts-witnesses-outrank-a-vouch",
+            Bug::WitnessRestartsInSilence => "receipts-witnesses-with-new-disks",
+            Bug::CheckpointHasNoReceipt => "receipts-witnesses-of-a-group-that-has-restarted",
             Bug::RosterIsNoWitness => "receipts-roster-keeps-old-members-out",
             Bug::RosterProvenBeforeCheck => "receipts-roster-outranks-an-early-vouch",
             Bug::ReceiptIsSentOnce => "receipts-witnesses-that-missed-the-last-write",

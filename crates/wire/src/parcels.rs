@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rightlink_tree::Rows;
 use serde::{Deserialize, Serialize};
 
-use crate::{END_OF_SCAN_TIMES, depot_and_time};
+use crate::{END_OF_SCAN_TIMES, Receipt, depot_and_time};
 
 /// While the index is on, the keys from this one to the end of the key space are its own.
 pub const INDEX_START: &[u8] = &[0xff; 8];
@@ -26,6 +26,9 @@ pub struct Whereabouts {
     pub cursor: Option<Bytes>,
     /// Why scans may be missing. Without it, all that were acknowledged before the request are there.
     pub gap: Option<Gap>,
+    /// One for each group that has answered. A client checks and keeps them itself. No machine sends them to another.
+    #[serde(skip)]
+    pub receipts: Vec<Receipt>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

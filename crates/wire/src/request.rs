@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
+use rightlink_tree::{Fences, GroupId, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 use serde::{Deserialize, Serialize};
 
 use crate::{Caller, Changes, Condition, Conditional, Fill, Seen, Summary, Validity, Where};
@@ -237,6 +237,17 @@ impl Op {
             Op::Changes(changes) => Some(Point::At(&changes.scan.from)),
             Op::Summary(summary) => Some(Point::At(&summary.from)),
             Op::Admin(_) | Op::Ping | Op::Where(_) => None,
+        }
+    }
+
+    /// Returns the keys that it reads or writes, if it has a place in the tree.
+    pub fn keys(&self) -> Option<Fences> {
+        match self {
+            Op::Scan(scan) => Some(Fences::new(&scan.from, scan.to.as_deref())),
+            Op::Changes(changes) => Some(Fences::new(&changes.scan.from, changes.scan.to.as_deref())),
+            Op::Summary(summary) => Some(summary.keys()),
+            Op::Write { write: Write::Clear { from, to }, .. } => Some(Fences::new(from, to.as_deref())),
+            _ => self.key().map(|key| Fences::new(key, Some(&Key::after(key)))),
         }
     }
 

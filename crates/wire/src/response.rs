@@ -176,7 +176,7 @@ impl Outcome {
             }
             Outcome::Page(page) => page.rows.most_bytes(),
             Outcome::Changes(page) => page.bytes(),
-            Outcome::Whereabouts(page) => page.scans.packed_len(),
+            Outcome::Whereabouts(page) => page.scans.packed_len() + size_of_val(&page.receipts[..]),
             Outcome::Summary(page) => {
                 page.cuts.iter().map(Bytes::len).sum::<usize>() + size_of_val(&page.counts[..])
             }

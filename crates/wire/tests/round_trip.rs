@@ -174,6 +174,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
                 scans: Default::default(),
                 cursor,
                 gap,
+                receipts: vec![Receipt { group: GroupId(7), index: 8, hash: 9, recovery: 1 }],
             }))
         }),
         Just(Outcome::Pong),

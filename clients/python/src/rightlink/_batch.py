@@ -161,7 +161,10 @@ async def shrink_if_too_large(send: Callable[[Batch], Awaitable[Outcomes]], batc
 
 async def ask_with_receipts(machine: Machine, batch: Batch, receipts: Receipts, patience: float) -> list[pb.OperationResult]:
     """Keeps the receipts of the answers, and repeats the lookups whose groups must first be shown an earlier one."""
-    deadline, batch.receipts = time.monotonic() + patience, receipts.to_present()
+    # A batch has operations of one kind.
+    keys = list(map(attrgetter(f"{batch.operations[0].WhichOneof('request')}.key"), batch.operations)) if batch.operations else []
+    span = (min(keys), max(keys)) if keys else None
+    deadline, batch.receipts = time.monotonic() + patience, receipts.to_present(span)
     try:
         results = list((await machine.call(machine.batch, batch, patience)).results)
     except CallFailed as failed:
@@ -177,7 +180,7 @@ async def ask_with_receipts(machine: Machine, batch: Batch, receipts: Receipts, 
         if operation.HasField("get") and (owed := receipts.owed(receipt, presented)):
             repeats[place] = pb.Operation(get=pb.GetRequest(key=operation.get.key, receipts=owed))
         else:
-            receipts.keep(receipt, presented)
+            receipts.keep(receipt, presented, span)
             kept.add(receipt)
     if repeats:
         repeated = await ask_with_receipts(machine, Batch(operations=repeats.values()), receipts, deadline - time.monotonic())

@@ -6,11 +6,13 @@ from typing import NamedTuple
 
 from . import store_pb2 as pb
 from ._blocking_io import run
+from ._checks import ReceiptCheck
 from ._handle import Handle
 from ._io import Stream
 from ._key import Key
 from ._machines import Machine, Machines
 from ._pages import Paged
+from ._receipts import span_of
 
 
 class KeyRange(NamedTuple):
@@ -49,7 +51,7 @@ class Feed(Paged[Update]):
     """Updates of one range. After an error it has skipped nothing, and iterating again tries from the same place."""
 
     def __init__(self, machines: Machines, request: pb.ChangesRequest, timeout: float) -> None:
-        self._machines, self._request, self._timeout = machines, request, timeout
+        self._check, self._request, self._timeout = ReceiptCheck(machines), request, timeout
         self._latest = pb.ChangesResponse(cursor=request.cursor)
         self._unreturned: Update | None = None
         # Dropping a stream cancels it, so a feed needs no closing.
@@ -69,13 +71,14 @@ class Feed(Paged[Update]):
     async def _fetch_page(self) -> None:
         # A stream that is interrupted may lose a response, so it is kept only once its response has been taken.
         stream, self._stream = self._stream, None
-        response, stream = await self._machines.read_on(stream, self._begin, self._timeout)
+        response, stream = await self._check.read_on(stream, self._begin, self._timeout)
         # A large cursor does not come with every response.
         response.cursor = response.cursor or self._latest.cursor
         self._unreturned, self._latest, self._stream = update_of(response), response, stream
 
     def _begin(self, machine: Machine) -> Stream[pb.ChangesResponse]:
         self._request.cursor = self._latest.cursor
+        self._request.receipts = self._check.present(span_of(self._request.start, self._request.end))
         # A new stream begins at the left again, so with a deadline it might never reach the last keys.
         # The channel's pings find a machine that has frozen.
         return machine.stream(machine.changes, self._request, None)

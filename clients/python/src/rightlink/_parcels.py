@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 from . import store_pb2 as pb
 from ._batch import required
-from ._errors import Invalid, Refused
+from ._checks import ReceiptCheck
+from ._errors import Invalid, Refused, RolledBack
 from ._handle import Handle
 from ._key import EPOCH, MICROSECOND, Key
 from ._machines import Machine
@@ -36,9 +37,13 @@ async def where(client: Handle, parcel: str | bytes) -> Whereabouts:
     deadline = time.monotonic() + timeout
 
     async def call(machine: Machine, patience: float) -> pb.WhereResponse:
-        request.receipts = machines.receipts.to_present()
-        page: pb.WhereResponse = await machine.call(machine.where, request, patience)
-        return page
+        check, until = ReceiptCheck(machines), time.monotonic() + patience
+        while True:
+            request.receipts = check.present(None)
+            page: pb.WhereResponse = await machine.call(machine.where, request, until - time.monotonic())
+            keys = [row.key for row in page.rows]
+            if check.believes(page.receipts, (min(keys), max(keys)) if keys else None):
+                return page
 
     while True:
         # A machine waits for a whole answer only as long as one call's patience.
@@ -46,7 +51,7 @@ async def where(client: Handle, parcel: str | bytes) -> Whereabouts:
         while page.HasField("gap") and time.monotonic() < deadline:
             try:
                 page = await machines.read(call, deadline)
-            except Invalid:
+            except (Invalid, RolledBack):
                 raise
             except Refused:
                 break

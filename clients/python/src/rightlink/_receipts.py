@@ -1,7 +1,8 @@
 """Noticing that a group has gone back in time. Each answer has a receipt, and a group refuses one that it lacks.
 
-This client does not know which group will serve a key. So it presents the receipts of the groups that answered last. If
-another group answers a read, and has changed its leader since it gave its receipt, the read is made again with that.
+This client does not know which group will serve a key, nor which had it before. So it presents the receipts of the groups that
+answered last, and of those that may have served it the same keys. If another group answers a read, and has changed its leader
+since it gave its receipt, the read is made again with that.
 """
 
 from __future__ import annotations
@@ -15,6 +16,16 @@ RECEIPT_BYTES = 22
 MAX_GROUPS = 4096
 MAX_OF_A_GROUP = 3
 GROUPS_PRESENTED = 3
+MAX_PRESENTED_BYTES = 16 * RECEIPT_BYTES
+
+# The least and the greatest of some keys.
+Span = tuple[bytes, bytes]
+ABOVE_ALL_KEYS = b"\xff" * 4096
+
+
+def span_of(start: bytes, end: bytes) -> Span:
+    """Takes the bounds as a request has them, where an empty `end` is the end of the key space."""
+    return start, end or ABOVE_ALL_KEYS
 
 
 class Receipts:
@@ -28,10 +39,25 @@ class Receipts:
         self._held: OrderedDict[bytes, list[bytes]] = OrderedDict()
         self._recent: list[bytes] = []
         self._of_latest_recovery = b""
+        # Encloses all the keys that each group has served.
+        self._spans: dict[bytes, Span] = {}
 
-    def to_present(self) -> bytes:
-        """Returns the receipts for a request whose group is not known."""
-        return self._of_latest_recovery + b"".join([each for group in self._recent for each in self._held.get(group, [])])
+    def to_present(self, keys: Span | None = None) -> bytes:
+        """Returns the receipts for a request about these keys."""
+        groups = recent = self._recent
+        if keys and len(self._held) > len(recent):
+            near = {group for group, (low, high) in self._spans.copy().items() if low <= keys[1] and keys[0] <= high}
+            if near := near.difference(recent):
+                groups = recent + [group for group in list(self._held)[::-1] if group in near]
+        return self.of_groups(groups)
+
+    def of_groups(self, groups: list[bytes]) -> bytes:
+        """Returns as many of these groups' receipts as one request takes."""
+        held = b"".join([each for group in groups for each in self._held.get(group, [])])
+        return (self._of_latest_recovery + held)[:MAX_PRESENTED_BYTES]
+
+    def holds(self, receipt: bytes) -> bool:
+        return receipt in self._held.get(receipt[GROUP], [])
 
     def owed(self, receipt: bytes, presented: bytes) -> bytes:
         """Returns nothing if a read that came with this receipt can be believed, or else what to present in its repeat."""
@@ -41,8 +67,8 @@ class Receipts:
             return b""
         return self._of_latest_recovery + b"".join(held)
 
-    def keep(self, receipt: bytes, presented: bytes) -> None:
-        """Keeps the receipt of an answer, in the place of those that its group has just accepted."""
+    def keep(self, receipt: bytes, presented: bytes, keys: Span | None = None) -> None:
+        """Keeps the receipt of an answer about these keys, in the place of those that its group has just accepted."""
         if not receipt:
             return
         if receipt[RECOVERY] > (self._of_latest_recovery[RECOVERY] or b"\0\0"):
@@ -56,12 +82,16 @@ class Receipts:
         if len(unchecked) == MAX_OF_A_GROUP:
             del unchecked[1]
         self._held[group] = [*unchecked, receipt]
+        if keys:
+            low, high = self._spans.setdefault(group, keys)
+            if keys[0] < low or high < keys[1]:
+                self._spans[group] = (min(low, keys[0]), max(high, keys[1]))
         if self._recent[-1:] != [group]:
             self._recent = [*(each for each in self._recent if each != group), group][-GROUPS_PRESENTED:]
             with suppress(KeyError):  # Another thread has just evicted it.
                 self._held.move_to_end(group)
             if len(self._held) > MAX_GROUPS:
-                self._held.popitem(last=False)
+                self._spans.pop(self._held.popitem(last=False)[0], None)
 
 
 def split(receipts: bytes) -> list[bytes]:

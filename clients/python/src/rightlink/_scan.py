@@ -10,6 +10,7 @@ from ._handle import Handle
 from ._io import Stream
 from ._machines import Machine, Machines
 from ._pages import Rows
+from ._receipts import span_of
 from ._setbacks import CallFailed
 
 Pages = Stream[pb.ScanResponse]
@@ -74,23 +75,23 @@ class Scan(Rows[pb.ScanRequest]):
     async def _next_page(self, stream: Pages | None, rest: pb.ScanRequest) -> tuple[pb.ScanResponse, Pages]:
         # Every stream has a deadline, or a frozen machine would hold us for ever. So a long scan takes several,
         # and that one broke after some pages is no failure yet. Nor is its end taken for the end of the range.
-        receipts = self._machines.receipts
+        receipts, keys = self._machines.receipts, span_of(rest.start, rest.end)
         if stream is not None:
             with suppress(CallFailed):
                 # A page whose group has yet to accept an earlier receipt is read again, by a new stream.
                 if (page := await stream.read()) is not None and not receipts.owed(page.receipt, b""):
-                    receipts.keep(page.receipt, b"")
+                    receipts.keep(page.receipt, b"", keys)
                     return page, stream
 
         async def begin(machine: Machine, patience: float) -> tuple[pb.ScanResponse, Pages]:
-            deadline, rest.receipts = time.monotonic() + patience, receipts.to_present()
+            deadline, rest.receipts = time.monotonic() + patience, receipts.to_present(keys)
             while True:
                 rest.max_bytes = self._portion.begin()
                 stream = machine.stream(machine.scan, rest, deadline - time.monotonic())
                 # A machine may answer a scan of an empty range with no page at all.
                 page = await stream.read() or pb.ScanResponse()
                 if not (owed := receipts.owed(page.receipt, rest.receipts)):
-                    receipts.keep(page.receipt, rest.receipts)
+                    receipts.keep(page.receipt, rest.receipts, keys)
                     return page, stream
                 rest.receipts = owed
 

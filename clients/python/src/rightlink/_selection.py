@@ -11,11 +11,13 @@ from datetime import date, datetime
 from typing import Any, NamedTuple
 
 from . import store_pb2 as pb
+from ._checks import ReceiptCheck
 from ._handle import Handle
 from ._io import Stream
 from ._key import EPOCH, MICROSECOND, bound_micros_of
 from ._machines import Machine, Machines
 from ._pages import Rows
+from ._receipts import span_of
 
 
 class Conditions(NamedTuple):
@@ -78,13 +80,13 @@ def export(client: Handle, selection: Selection | None = None) -> Export:
 
 class Export(Rows[pb.Selection]):
     def __init__(self, machines: Machines, selection: pb.Selection | None, timeout: float) -> None:
-        self._machines, self._timeout = machines, timeout
+        self._check, self._timeout = ReceiptCheck(machines), timeout
         self._place = ((), 0, selection)
         self._stream: Stream[pb.ExportResponse] | None = None
 
     async def _fetch_page(self) -> None:
         stream, self._stream = self._stream, None
-        page, stream = await self._machines.read_on(stream, self._begin, self._timeout)
+        page, stream = await self._check.read_on(stream, self._begin, self._timeout)
         _, _, asked = self._place
         assert asked is not None
         rest = pb.Selection()
@@ -94,7 +96,9 @@ class Export(Rows[pb.Selection]):
 
     def _begin(self, machine: Machine) -> Stream[pb.ExportResponse]:
         _, _, rest = self._place
-        return machine.stream(machine.export, pb.ExportRequest(selection=rest, receipts=self._machines.receipts.to_present()), None)
+        assert rest is not None
+        receipts = self._check.present(span_of(rest.start, rest.end))
+        return machine.stream(machine.export, pb.ExportRequest(selection=rest, receipts=receipts), None)
 
 
 async def count(client: Handle, selection: Selection | None = None) -> int:
@@ -119,14 +123,16 @@ async def count_by_hour(client: Handle, selection: Selection | None = None) -> d
 
 
 async def _counts(client: Handle, selection: Selection | None, by: pb.CountRequest.By) -> list[pb.Count]:
-    machines, rest, stream = client._machines, message_of(selection), None
+    check, rest, stream = ReceiptCheck(client._machines), message_of(selection), None
     counts: list[pb.Count] = []
 
     def begin(machine: Machine) -> Stream[pb.CountResponse]:
-        return machine.stream(machine.count, pb.CountRequest(selection=rest, by=by, receipts=machines.receipts.to_present()), None)
+        assert rest is not None
+        receipts = check.present(span_of(rest.start, rest.end))
+        return machine.stream(machine.count, pb.CountRequest(selection=rest, by=by, receipts=receipts), None)
 
     while rest is not None:
-        response, stream = await machines.read_on(stream, begin, client._timeout)
+        response, stream = await check.read_on(stream, begin, client._timeout)
         counts += response.counts
         if not response.HasField("cursor"):
             break

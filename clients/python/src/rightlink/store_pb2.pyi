@@ -191,30 +191,34 @@ class Row(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
 
 class ChangesRequest(_message.Message):
-    __slots__ = ("start", "end", "cursor", "follow")
+    __slots__ = ("start", "end", "cursor", "follow", "receipts")
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     FOLLOW_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     start: bytes
     end: bytes
     cursor: bytes
     follow: bool
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., follow: bool = ...) -> None: ...
+    receipts: bytes
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., follow: bool = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class ChangesResponse(_message.Message):
-    __slots__ = ("replaced", "rows", "cursor", "held_back", "is_last")
+    __slots__ = ("replaced", "rows", "cursor", "held_back", "is_last", "receipts")
     REPLACED_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     HELD_BACK_FIELD_NUMBER: _ClassVar[int]
     IS_LAST_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     replaced: _containers.RepeatedCompositeFieldContainer[KeyRange]
     rows: _containers.RepeatedCompositeFieldContainer[ChangedRow]
     cursor: bytes
     held_back: HeldBack
     is_last: bool
-    def __init__(self, replaced: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., rows: _Optional[_Iterable[_Union[ChangedRow, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., held_back: _Optional[_Union[HeldBack, _Mapping]] = ..., is_last: bool = ...) -> None: ...
+    receipts: bytes
+    def __init__(self, replaced: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., rows: _Optional[_Iterable[_Union[ChangedRow, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., held_back: _Optional[_Union[HeldBack, _Mapping]] = ..., is_last: bool = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class KeyRange(_message.Message):
     __slots__ = ("start", "end")
@@ -275,12 +279,14 @@ class CountRequest(_message.Message):
     def __init__(self, selection: _Optional[_Union[Selection, _Mapping]] = ..., by: _Optional[_Union[CountRequest.By, str]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class CountResponse(_message.Message):
-    __slots__ = ("counts", "cursor")
+    __slots__ = ("counts", "cursor", "receipts")
     COUNTS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     counts: _containers.RepeatedCompositeFieldContainer[Count]
     cursor: bytes
-    def __init__(self, counts: _Optional[_Iterable[_Union[Count, _Mapping]]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+    receipts: bytes
+    def __init__(self, counts: _Optional[_Iterable[_Union[Count, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class Count(_message.Message):
     __slots__ = ("depot", "hour", "records")
@@ -301,12 +307,14 @@ class ExportRequest(_message.Message):
     def __init__(self, selection: _Optional[_Union[Selection, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class ExportResponse(_message.Message):
-    __slots__ = ("rows", "cursor")
+    __slots__ = ("rows", "cursor", "receipts")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     cursor: bytes
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+    receipts: bytes
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class WhereRequest(_message.Message):
     __slots__ = ("parcel", "cursor", "receipts")
@@ -319,14 +327,16 @@ class WhereRequest(_message.Message):
     def __init__(self, parcel: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class WhereResponse(_message.Message):
-    __slots__ = ("rows", "cursor", "gap")
+    __slots__ = ("rows", "cursor", "gap", "receipts")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     GAP_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     cursor: bytes
     gap: Gap
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., gap: _Optional[_Union[Gap, _Mapping]] = ...) -> None: ...
+    receipts: bytes
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., gap: _Optional[_Union[Gap, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class Gap(_message.Message):
     __slots__ = ("reason", "complete_until")

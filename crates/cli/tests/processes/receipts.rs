@@ -77,6 +77,27 @@ async fn clients_that_saw_a_write_are_refused_once_it_is_rolled_back_and_the_ala
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lookup_by_parcel_gives_receipts_and_checks_them() {
+    let (cluster, all) = (Cluster::up(3, "--cache-mb 8"), [0, 1, 2]);
+    cluster.run("set parcel-index on").succeeds();
+    take_images(&cluster, &all);
+    let key = [&17u32.to_be_bytes()[..], &1_790_000_000_000_000u64.to_be_bytes(), b"1Z9"].concat();
+    let (writer, reader) = (cluster.client().await, cluster.client().await);
+    eventually("the put is acknowledged", async || writer.put(key.clone(), "belt 4").await.ok()).await;
+    assert_eq!(reader.where_is("1Z9").await.unwrap().scans.len(), 1);
+    restore_images(&cluster, &all).await;
+    let newcomer = cluster.client().await;
+    eventually("the index is whole", async || {
+        newcomer.where_is("1Z9").await.ok().filter(|found| found.gap.is_none())
+    })
+    .await;
+
+    for refusal in [writer.where_is("1Z9").await.unwrap_err(), reader.get(key).await.unwrap_err()] {
+        assert!(matches!(refusal, Error::Refused { kind: Some(FailureKind::RolledBack), .. }), "{refusal}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn witnesses_keep_a_group_that_was_rolled_back_from_serving_until_its_loss_is_accepted() {
     let cluster = Cluster::up(6, "--cache-mb 8");
     cluster.run("put k old").succeeds();

@@ -167,8 +167,8 @@ pub struct Operation<T> {
     pub leader: Option<Peer>,
     /// It has been forwarded for want of its leader, so others may be [waiting for it](super::detours).
     pub is_scout: bool,
-    /// The group that has answered it without being shown the client's receipt. Later attempts present that.
-    pub doubted: Option<GroupId>,
+    /// The groups that have answered it without being shown the client's receipts. Later attempts present those.
+    pub doubted: Box<[GroupId]>,
     /// Sent and not yet answered, oldest first.
     pub open: SmallVec<[Attempt; 1]>,
     /// Some attempt may have been applied, and no answer can now say otherwise.
@@ -200,7 +200,7 @@ impl<T> Operation<T> {
             group: None,
             leader: None,
             is_scout: false,
-            doubted: None,
+            doubted: Box::default(),
             open: SmallVec::new(),
             uncertain: false,
             setbacks: None,

@@ -9,13 +9,17 @@
 //!
 //! A range may also leave a group after that has gone back. So when a route changes its group, the former group's receipts are
 //! presented to the new one, which has them checked. That costs a message, so it is left out if the former has just answered.
+//!
+//! Some keys have no route that could change: it has been evicted, or they came from a proxy or from a lookup by parcel. For each
+//! group, one range encloses all such keys that it has served, and it counts as a former group of everything in that range.
 
+use std::cmp::Reverse;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use indexmap::IndexMap;
-use rightlink_tree::GroupId;
+use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Receipt, Seen};
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
@@ -28,8 +32,10 @@ use crate::base::planted::planted;
 const MAX_GROUPS: usize = 4096;
 /// How many receipts of earlier leaders are kept for one group.
 const MAX_UNCHECKED: usize = 2;
-/// How many former groups are remembered for one group. A request has room for all their receipts.
-const MAX_FORMERS: usize = 3;
+/// How many former groups are remembered for one group. A request has room for a receipt of each.
+const MAX_FORMERS: usize = Seen::MAX_OF_A_CLIENT - 1;
+/// How many receipts a gateway, and then a proxy, can add to the most that their caller may present.
+const ROOM_OF_A_RELAY: usize = (Seen::MAX_RECEIPTS - Seen::MAX_OF_A_CLIENT) / 2;
 /// No group's machines are restored from images and started, elect a leader and give a range away within so long.
 const QUICKEST_ROLLBACK: Duration = Duration::from_secs(1);
 
@@ -73,7 +79,7 @@ pub(super) struct Receipts {
     last_router: usize,
     groups: IndexMap<GroupId, Held, FxBuildHasher>,
     /// For a group, those that had some of its ranges before, and whose receipts it has yet to accept.
-    formers: IndexMap<GroupId, SmallVec<[GroupId; MAX_FORMERS]>, FxBuildHasher>,
+    formers: IndexMap<GroupId, SmallVec<[GroupId; 4]>, FxBuildHasher>,
     /// The group that answered last. It is the best guess for a request that has no route.
     last_group: Option<GroupId>,
     recovery: u16,
@@ -88,6 +94,8 @@ struct Held {
     heard: SmallVec<[Heard; 1]>,
     /// The count of the client's answers when this group last gave one.
     answered_at: u64,
+    /// Encloses the keys that the group has served, and for which the client has no route to it.
+    unrouted: Option<Box<Fences>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -112,40 +120,78 @@ impl Receipts {
     /// kept, so that it can refuse only that caller's requests.
     #[inline]
     pub fn present(&self, now: Time, expected: Expected, source: Source, passed: Option<&Seen>) -> Seen {
+        self.present_with(now, expected, &[], source, passed)
+    }
+
+    /// Does the same, and adds the receipts of `others` as far as there is room.
+    #[inline]
+    pub fn present_with(
+        &self,
+        now: Time,
+        expected: Expected,
+        others: &[GroupId],
+        source: Source,
+        passed: Option<&Seen>,
+    ) -> Seen {
         let guess = if let Expected::Group(group) = expected { Some(group) } else { self.last_group };
         let held = guess.and_then(|group| self.groups.get(&group)).filter(|held| !held.was_given_on(source));
         let formers = guess.and_then(|group| self.formers.get(&group));
         let recovery = passed.map_or(0, |passed| passed.recovery).max(self.recovery);
         let passed = passed.map_or(&[][..], Seen::receipts);
-        if held.is_none() && formers.is_none() && passed.is_empty() {
+        if held.is_none() && formers.is_none() && others.is_empty() && passed.is_empty() {
             return Seen::new(recovery, Vec::new());
         }
-        let formers = formers.into_iter().flatten().filter_map(|former| self.groups.get(former));
-        let own =
-            held.into_iter().chain(formers).flat_map(|held| held.unchecked.iter().chain([&held.latest]));
+        let formers =
+            others.iter().chain(formers.into_iter().flatten()).filter_map(|former| self.groups.get(former));
+        let formers =
+            formers.filter(|former| held.is_none_or(|held| held.latest.group != former.latest.group));
+        let all =
+            held.into_iter().flat_map(Held::receipts).chain(passed).chain(formers.flat_map(Held::receipts));
         let is_due = |receipt: &&Receipt| {
             [Expected::AnyForWrite, Expected::Group(receipt.group)].contains(&expected)
                 || self.trusted_hash(now, receipt.group, source) != Some(receipt.hash)
         };
-        Seen::new(
-            recovery,
-            passed.iter().chain(own).filter(is_due).take(Seen::MAX_RECEIPTS).copied().collect(),
-        )
+        let room = (passed.len() + ROOM_OF_A_RELAY).clamp(Seen::MAX_OF_A_CLIENT, Seen::MAX_RECEIPTS);
+        Seen::new(recovery, all.filter(is_due).take(room).copied().collect())
+    }
+
+    /// Notes that `group` has served some of these keys, and that no route says so.
+    pub fn note_unrouted(&mut self, group: GroupId, keys: &Fences) {
+        if let Some(held) = self.groups.get_mut(&group) {
+            let all = held.unrouted.get_or_insert_with(|| Box::new(keys.clone()));
+            if !all.encloses(keys) {
+                **all = Fences {
+                    low: (&all.low).min(&keys.low).clone(),
+                    high: (&all.high).max(&keys.high).clone(),
+                };
+            }
+        }
+    }
+
+    /// Lists the groups that may have served some of these keys without a route, and have not just answered. The latest is first.
+    pub fn unrouted_in(&self, now: Time, keys: &Fences, source: Source) -> Vec<GroupId> {
+        let is_due = |held: &&Held| {
+            held.unrouted.as_ref().is_some_and(|all| !held.is_trusted(now, source) && all.overlaps(keys))
+        };
+        let mut due: Vec<_> = self.groups.values().filter(is_due).collect();
+        due.sort_unstable_by_key(|held| Reverse(held.answered_at));
+        due.iter().take(MAX_FORMERS).map(|held| held.latest.group).collect()
     }
 
     /// Returns the hash with which the group has just answered the router, if it has.
-    fn trusted_hash(&self, now: Time, group: GroupId, (router, _): Source) -> Option<u64> {
-        let held = self.groups.get(&group)?;
-        (now < held.heard.get(router)?.trusted_until).then_some(held.latest.hash)
+    fn trusted_hash(&self, now: Time, group: GroupId, source: Source) -> Option<u64> {
+        self.groups.get(&group).filter(|held| held.is_trusted(now, source)).map(|held| held.latest.hash)
     }
 
     /// Notes that keys for which the client had a route to `former` are now in `group`.
     pub fn note_move(&mut self, former: GroupId, group: GroupId) {
         let earlier = self.formers.get(&former).cloned().unwrap_or_default();
-        for former in earlier.into_iter().chain([former]) {
+        for former in earlier.into_iter().rev().chain([former]) {
             if former != group && self.groups.contains_key(&former) && !planted!(ForgetFormerGroup) {
                 let formers = self.formers.entry(group).or_default();
-                formers.extend((formers.len() < MAX_FORMERS && !formers.contains(&former)).then_some(former));
+                formers.retain(|other| *other != former);
+                formers.insert(0, former);
+                formers.truncate(MAX_FORMERS);
             }
         }
     }
@@ -213,12 +259,21 @@ impl Receipts {
         {
             self.groups.swap_remove_index(stalest);
         }
-        let held = Held { latest, unchecked: Vec::new(), heard: SmallVec::new(), answered_at: 0 };
+        let held =
+            Held { latest, unchecked: Vec::new(), heard: SmallVec::new(), answered_at: 0, unrouted: None };
         self.groups.insert_full(latest.group, held).0
     }
 }
 
 impl Held {
+    fn receipts(&self) -> impl Iterator<Item = &Receipt> {
+        self.unchecked.iter().chain([&self.latest])
+    }
+
+    fn is_trusted(&self, now: Time, (router, _): Source) -> bool {
+        self.heard.get(router).is_some_and(|heard| now < heard.trusted_until)
+    }
+
     #[inline]
     fn was_given_on(&self, (router, connection): Source) -> bool {
         self.heard.get(router).is_some_and(|heard| heard.given_on.contains(&Some(connection)))

@@ -34,17 +34,15 @@ impl Routes {
         self.ranges.overlapping(keys, |(high, _)| high).map(|(_, &(_, group))| group)
     }
 
-    /// Routes carry no version, so the latest wins. A stale one is corrected by the next reply.
-    pub fn learn(&mut self, fences: Fences, group: GroupId, members: Members) {
+    /// Routes carry no version, so the latest wins. A stale one is corrected by the next reply. Returns those that made room for it.
+    pub fn learn(&mut self, fences: Fences, group: GroupId, members: Members) -> Vec<(Fences, GroupId)> {
         self.groups.insert(group, members);
         if fences.is_empty() {
-            return;
+            return Vec::new();
         }
         self.cut_out(&fences);
         self.ranges.insert(fences.low, (fences.high, group));
-        while self.ranges.len() > MAX_RANGES {
-            self.evict();
-        }
+        (MAX_RANGES..self.ranges.len()).filter_map(|_| self.evict()).collect()
     }
 
     pub fn leader(&self, group: GroupId) -> Option<Peer> {
@@ -68,13 +66,12 @@ impl Routes {
         }
     }
 
-    fn evict(&mut self) {
+    fn evict(&mut self) -> Option<(Fences, GroupId)> {
         let ahead = self.ranges.overlapping(&Fences::new(&self.last_evicted, None), |(high, _)| high);
         let next = ahead.chain(self.ranges.iter()).next().map(|(low, _)| low.clone());
-        if let Some(low) = next {
-            self.last_evicted = low;
-            self.ranges.remove(&self.last_evicted);
-        }
+        self.last_evicted = next?;
+        let (high, group) = self.ranges.remove(&self.last_evicted)?;
+        Some((Fences { low: self.last_evicted.clone(), high }, group))
     }
 }
 

@@ -4,13 +4,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
-use rightlink_client::{Error, Feed, Until, Update};
+use rightlink_client::{Error, Feed, ReceiptLog, Until, Update};
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Scan};
 use tonic::Status;
 
 use super::caller::Caller;
 use super::proto::{ChangedRow, ChangesRequest, ChangesResponse, Failure, HeldBack, KeyRange};
+use super::receipts;
 
 /// An empty response is sent after this long, so that a caller is never left waiting in silence.
 const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -28,7 +29,7 @@ const SMALL_CURSOR_BYTES: usize = 1024;
 pub type Responses = BoxStream<'static, Result<ChangesResponse, Status>>;
 
 pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses, Failure> {
-    let ChangesRequest { start, end, cursor, follow } = request;
+    let ChangesRequest { start, end, cursor, follow, receipts } = request;
     let mut whole = Op::Scan(Scan::of(&Fences::new(&start, end.as_deref())));
     let until = if follow { Until::Dropped } else { Until::CaughtUp };
     let pieces = Feed::pieces_in(&cursor);
@@ -40,9 +41,12 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
     let charged = PIECE_BYTES * pieces;
     caller.keep(charged)?;
     let cursor = Some(&cursor[..]).filter(|cursor| !cursor.is_empty());
-    let feed = caller.admit(&mut whole)?.changes(&start, end.as_deref(), cursor, until)?;
+    let (client, log) = caller.admit(&mut whole)?.noting_receipts();
+    let feed =
+        client.changes(&start, end.as_deref(), cursor, until)?.presenting(receipts::decode(&receipts)?);
     let mut reader = Reader {
         feed: feed.with_page_bytes(PAGE_BYTES),
+        log,
         caller,
         whole,
         charged,
@@ -61,6 +65,7 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
 
 struct Reader {
     feed: Feed,
+    log: ReceiptLog,
     caller: Caller,
     /// The scan that the caller must have the right to make.
     whole: Op,
@@ -93,6 +98,7 @@ impl SentCursor {
 impl Reader {
     async fn respond(&mut self, patience: Duration) -> Result<ChangesResponse, Failure> {
         let mut response = next_response(&mut self.feed, patience).await?;
+        response.receipts = receipts::encode(self.log.take());
         self.cursor.attach(&mut response, || self.feed.cursor());
         // The stream may outlast its caller's certificate.
         self.caller.admit(&mut self.whole)?;

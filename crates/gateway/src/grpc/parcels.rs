@@ -11,7 +11,8 @@ pub async fn find(caller: &Caller, request: WhereRequest) -> Result<WhereRespons
         (receipts::decode(&request.receipts)?, Where { parcel: request.parcel, cursor: request.cursor });
     let client = caller.admit(&mut Op::Where(Box::new(request.clone())))?;
     let page = client.where_page(&request, seen).await?;
-    caller.keep(page.scans.packed_len())?;
+    caller.keep(page.scans.packed_len() + size_of_val(&page.receipts[..]))?;
+    let receipts = receipts::encode(page.receipts);
     let gap = page.gap.map(|gap| Gap { reason: gap.reason, complete_until: gap.complete_until });
-    Ok(WhereResponse { rows: scan::rows_of(&page.scans), cursor: page.cursor, gap })
+    Ok(WhereResponse { rows: scan::rows_of(&page.scans), cursor: page.cursor, gap, receipts })
 }

@@ -8,14 +8,16 @@ use super::proto::Failure;
 
 const RECEIPT_BYTES: usize = 22;
 
-/// Returns no bytes for no receipt.
-pub fn encode(receipt: Option<Receipt>) -> Bytes {
-    let Some(Receipt { group, hash, index, recovery }) = receipt else { return Bytes::new() };
-    let mut bytes = Vec::with_capacity(RECEIPT_BYTES);
-    bytes.put_u32(group.0);
-    bytes.put_u64(hash);
-    bytes.put_u64(index);
-    bytes.put_u16(recovery);
+/// Returns the receipts back to back.
+pub fn encode(receipts: impl IntoIterator<Item = Receipt>) -> Bytes {
+    let receipts = receipts.into_iter();
+    let mut bytes = Vec::with_capacity(receipts.size_hint().0 * RECEIPT_BYTES);
+    for Receipt { group, hash, index, recovery } in receipts {
+        bytes.put_u32(group.0);
+        bytes.put_u64(hash);
+        bytes.put_u64(index);
+        bytes.put_u16(recovery);
+    }
     bytes.into()
 }
 

@@ -29,32 +29,37 @@ pub fn count(caller: &Caller, request: CountRequest) -> Result<Responses<CountRe
         Err(_) => return Err(Failure::invalid(format!("{} is no value of `by`", request.by))),
     };
     let (client, selection) = admit(caller, request.selection, COUNT_BYTES)?;
+    let (client, log) = client.noting_receipts();
     let counter = client.counter(selection, grouping).presenting(receipts::decode(&request.receipts)?);
-    let responses = stream::try_unfold(Some(counter), |counter| async move {
-        let Some(mut counter) = counter else { return Ok(None) };
+    let responses = stream::try_unfold(Some((counter, log)), |counter| async move {
+        let Some((mut counter, log)) = counter else { return Ok(None) };
         let (counts, end) = counter.next_part().await.map_err(stopped)?.unzip();
         let counts = counts.into_iter().flatten();
         let counts =
             counts.map(|(bucket, records)| Count { depot: bucket.depot, hour: bucket.hour, records });
         let cursor = end.and_then(|end| end.key().cloned()).map(Bytes::from);
-        let counter = cursor.is_some().then_some(counter);
-        Ok(Some((CountResponse { counts: counts.collect(), cursor }, counter)))
+        let receipts = receipts::encode(log.take());
+        let counter = cursor.is_some().then_some((counter, log));
+        Ok(Some((CountResponse { counts: counts.collect(), cursor, receipts }, counter)))
     });
     Ok(responses.boxed())
 }
 
 pub fn export(caller: &Caller, request: ExportRequest) -> Result<Responses<ExportResponse>, Failure> {
     let (client, selection) = admit(caller, request.selection, EXPORT_BYTES)?;
+    let (client, log) = client.noting_receipts();
     let export = client.export(selection).holding_at_most(EXPORT_BYTES);
     let export = export.presenting(receipts::decode(&request.receipts)?);
-    let responses = stream::try_unfold(Some(export), |export| async move {
-        let Some(mut export) = export else { return Ok(None) };
-        let Some(rows) = export.next_page().await.map_err(stopped)? else {
-            return Ok(Some((ExportResponse::default(), None)));
+    let responses = stream::try_unfold(Some((export, log)), |export| async move {
+        let Some((mut export, log)) = export else { return Ok(None) };
+        let page = export.next_page().await.map_err(stopped)?;
+        let receipts = receipts::encode(log.take());
+        let Some(rows) = page else {
+            return Ok(Some((ExportResponse { receipts, ..ExportResponse::default() }, None)));
         };
         let rows = scan::rows_of(&rows);
         let cursor = rows.last().map(|row| Key::after(&row.key).into());
-        Ok(Some((ExportResponse { rows, cursor }, Some(export))))
+        Ok(Some((ExportResponse { rows, cursor, receipts }, Some((export, log)))))
     });
     Ok(responses.boxed())
 }

@@ -1,24 +1,28 @@
-//! Looking a parcel up for a client, in three steps of searches.
+//! Looking a parcel up for a client, in four steps of searches.
 //!
 //! 1. Every group says which of the parcel's scans it has yet to index. The step ends once the keys of those that have answered
 //!    tile the key space, so a leaf that is between two groups shows as a gap.
 //! 2. The parcel's entries are read. They include all that a group had logged as indexed when it answered.
 //! 3. The record of each scan that either step has named is read, so an entry whose record has gone shows nothing.
+//! 4. Each receipt that the client presents is checked, unless its group has just answered in the same term. The client gets the
+//!    receipts of all that have answered, and so sees which others it should have presented.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use rightlink_tree::{Fences, Key, Revision, RowsBuilder};
-use rightlink_wire::{FailureKind, Gap, Op, Outcome, Scan, Seen, Where, Whereabouts};
+use rightlink_tree::{Fences, GroupId, Key, Revision, RowsBuilder};
+use rightlink_wire::{Failure, FailureKind, Gap, Op, Outcome, Receipt, Scan, Seen, Where, Whereabouts};
 
 use crate::ClientId;
 use crate::base::codec;
 use crate::base::coverage::Coverage;
+use crate::base::identity::history::Prefix;
 use crate::env::Env;
 use crate::message::index::{Backlog, IndexAsk};
 use crate::message::query::Ask;
 use crate::ops::index::entry::{self, Position};
-use crate::roster::{IndexBuild, Stage, is_roster_group};
+use crate::replica::identity::receipts::report_rollback;
+use crate::roster::{IndexBuild, RecoveryNumber, Stage, is_roster_group};
 use crate::routing::{LookupId, Owner};
 
 /// The lookups under way ask at most so many groups between them.
@@ -52,6 +56,7 @@ struct Lookup {
     found: BTreeMap<Position, Bytes>,
     next_page: Option<Position>,
     gap: Option<Gap>,
+    receipts: BTreeMap<GroupId, Receipt>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,9 +64,10 @@ enum Step {
     Backlogs,
     Entries,
     Records,
+    Receipts,
 }
 
-/// Tells a lookup's searches apart. Those for records are numbered from zero, in the order of the candidates.
+/// Tells a lookup's searches apart. Those for records and for receipts are numbered from zero, in their order.
 const OF_BACKLOG: u16 = u16::MAX;
 const OF_ENTRIES: u16 = u16::MAX - 1;
 
@@ -76,6 +82,17 @@ impl ParcelLookups {
         if self.active.len() >= MAX_LOOKUPS.min(MAX_QUESTIONS.div_ceil(env.roster.groups.len())) {
             let reason = "this machine is looking up as many parcels as it can";
             return env.reply(asker.0, asker.1, Outcome::failed(FailureKind::Busy, reason));
+        }
+        // The groups that this roster lists may have been given up.
+        if RecoveryNumber::from(seen.recovery) > env.roster.recoveries() {
+            let reason = format!("this machine has not heard of recovery {}", seen.recovery);
+            let failure = Failure { may_be_cut_off: true, ..Failure::new(FailureKind::Unavailable, reason) };
+            return env.reply(asker.0, asker.1, Outcome::Failed(failure));
+        }
+        let is_lost = |receipt: &&Receipt| env.roster.has_retired_without(receipt.group, Prefix::of(receipt));
+        if let Some(lost) = seen.receipts().iter().find(is_lost) {
+            let refusal = report_rollback(lost.group, env);
+            return env.reply(asker.0, asker.1, refusal);
         }
         self.last.0 += 1;
         let groups = env
@@ -100,6 +117,7 @@ impl ParcelLookups {
             found,
             next_page,
             gap,
+            receipts: BTreeMap::new(),
         };
         self.proceed(self.last, lookup, asks, env);
     }
@@ -108,14 +126,29 @@ impl ParcelLookups {
         std::mem::take(&mut self.wanted)
     }
 
-    pub fn handle_outcome(&mut self, id: LookupId, search: u16, outcome: Outcome, env: &mut Env) {
+    pub fn handle_outcome(
+        &mut self,
+        id: LookupId,
+        search: u16,
+        outcome: Outcome,
+        receipt: Option<Receipt>,
+        env: &mut Env,
+    ) {
         let Some(mut lookup) = self.active.remove(&id) else { return };
+        if matches!(&outcome, Outcome::Failed(failure) if failure.kind == FailureKind::RolledBack) {
+            return env.reply(lookup.asker.0, lookup.asker.1, outcome);
+        }
+        if let Some(receipt) = receipt.filter(|_| search != OF_BACKLOG || lookup.step == Step::Backlogs) {
+            let latest = lookup.receipts.entry(receipt.group).or_insert(receipt);
+            *latest = std::cmp::max_by_key(*latest, receipt, |receipt| receipt.index);
+        }
         let mut asks = Vec::new();
         match (lookup.step, search) {
             (Step::Backlogs, _) => lookup.handle_backlog(outcome),
             (_, OF_BACKLOG) => {}
             (Step::Entries, _) => asks.extend(lookup.handle_entries(outcome)),
             (Step::Records, _) => lookup.handle_record(search.into(), outcome),
+            (Step::Receipts, _) => lookup.handle_check(search.into(), outcome),
         }
         self.proceed(id, lookup, asks, env);
     }
@@ -126,7 +159,8 @@ impl ParcelLookups {
             (lookup.step, asks) = match lookup.step {
                 Step::Backlogs => (Step::Entries, lookup.end_backlogs()),
                 Step::Entries => (Step::Records, lookup.end_entries()),
-                Step::Records => return env.reply(lookup.asker.0, lookup.asker.1, lookup.into_outcome()),
+                Step::Records => (Step::Receipts, lookup.check_receipts(env)),
+                Step::Receipts => return env.reply(lookup.asker.0, lookup.asker.1, lookup.into_outcome()),
             };
         }
         lookup.awaited += asks.len();
@@ -267,12 +301,31 @@ impl Lookup {
         }
     }
 
+    fn check_receipts(&self, env: &Env) -> Vec<(u16, Ask)> {
+        let is_due = |receipt: &Receipt| {
+            env.roster.groups.contains_key(&receipt.group)
+                && self.receipts.get(&receipt.group).is_none_or(|given| given.hash != receipt.hash)
+        };
+        let due = (0..).zip(self.seen.receipts()).filter(|(_, receipt)| is_due(receipt));
+        due.map(|(search, &receipt)| (search, Ask::CheckReceipt(receipt))).collect()
+    }
+
+    /// If a receipt could not be checked, its group's new one is withheld. The client would take that for an acceptance.
+    fn handle_check(&mut self, presented: usize, outcome: Outcome) {
+        self.awaited -= 1;
+        let group = self.seen.receipts()[presented].group;
+        if matches!(outcome, Outcome::Failed(_)) && self.receipts.remove(&group).is_some() {
+            self.note_gap(reason_of(&outcome), Revision::NONE);
+        }
+    }
+
     fn into_outcome(self) -> Outcome {
         let mut scans = RowsBuilder::default();
         for (position, value) in &self.found {
             scans.push(&entry::record_at(position, &self.request.parcel), value);
         }
         let cursor = self.next_page.map(|position| Bytes::copy_from_slice(&position));
-        Outcome::Whereabouts(Box::new(Whereabouts { scans: scans.finish(), cursor, gap: self.gap }))
+        let receipts = self.receipts.into_values().collect();
+        Outcome::Whereabouts(Box::new(Whereabouts { scans: scans.finish(), cursor, gap: self.gap, receipts }))
     }
 }

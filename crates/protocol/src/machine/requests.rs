@@ -151,12 +151,12 @@ impl Machine {
                     self.env.replies.push((client, response));
                 }
                 Owner::Lookup(id, search) => {
-                    self.parcels.handle_outcome(id, search, finished.outcome, &mut self.env)
+                    self.parcels.handle_outcome(id, search, finished.outcome, finished.receipt, &mut self.env)
                 }
                 Owner::InternalQuery(group, errand) => {
                     if let Some(replica) = self.replicas.get_mut(group) {
                         let served = finished.found.as_ref().map(|(found, _)| &found.extent);
-                        replica.handle_errand(errand, &finished.outcome, served);
+                        replica.handle_errand(self.env.now, errand, &finished.outcome, served);
                         self.env.wake_at(self.env.now);
                     }
                 }

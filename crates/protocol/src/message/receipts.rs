@@ -11,6 +11,7 @@ pub enum ReceiptMessage {
     Keep(CommitReceipt),
     /// From the leader or an unproven replica to a witness. The answer echoes the asker's start, since only a new one is of use.
     Ask(Start),
+    /// A witness that has restarted also sends it unasked, with its own start, until it is given a receipt to keep.
     Held(Start, Option<CommitReceipt>),
     /// To the leader, from an unproven replica that cannot tell whether the group still has this entry.
     Check(CommitReceipt),

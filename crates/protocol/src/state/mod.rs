@@ -3,6 +3,7 @@
 //! Every replica that has applied the same log holds the same state, although each lays it out on its own
 //! disk in its own way. The operations that change it are in [`crate::ops`].
 
+mod givers;
 pub(crate) mod handoffs;
 mod incoming;
 mod index;
@@ -14,6 +15,7 @@ mod staged;
 use rightlink_tree::{GroupId, Header, Level, Revision};
 use serde::{Deserialize, Serialize};
 
+pub use self::givers::Givers;
 pub use self::handoffs::{Handoffs, Outgoing, Tally};
 pub use self::incoming::Incoming;
 pub use self::index::{Debt, DebtId, Indexed};
@@ -65,6 +67,7 @@ extension! {
         60 => pub indexed: Indexed,
         /// The latest build of the parcel index that is known here to have lost entries. Only another can bring them back.
         61 => pub entries_lost_in: IndexBuild,
+        50 => pub givers: Givers,
     }
 }
 

@@ -146,7 +146,7 @@ impl Ending {
     }
 
     /// Forgets all older terms. The ending then covers fewer prefixes, and no others.
-    pub(crate) fn keep_latest_terms(&mut self, count: usize) {
+    pub fn keep_latest_terms(&mut self, count: usize) {
         let terms = &mut self.terms.0;
         terms.drain(..terms.len().saturating_sub(count));
     }
@@ -160,6 +160,17 @@ impl Ending {
     pub fn covers(&self, prefix: Prefix) -> bool {
         prefix.index <= Index::FOUNDING
             || (prefix.index <= self.last && self.terms.up_to(prefix.index) == Some(prefix))
+    }
+
+    /// Returns the prefix that is the whole log.
+    pub fn whole(&self) -> Prefix {
+        self.terms.up_to(self.last).expect("the latest term is remembered")
+    }
+
+    /// Whether no continuation of the log can begin with these entries: it has others in their place, or has ended their term.
+    pub fn rules_out(&self, prefix: Prefix) -> bool {
+        let is_of_past_term = self.terms.0.iter().rev().skip(1).any(|first| first.hash == prefix.hash);
+        self.lacks(prefix) && (prefix.index <= self.last || is_of_past_term)
     }
 
     /// Whether the log is known not to have begun with these entries. Of a term that it has forgotten, neither is known.

@@ -9,7 +9,7 @@ use super::history::Prefix;
 use crate::base::raft::Position;
 
 /// A committed entry of some group. Every log that can be elected is at least as new as `position`, and begins with `prefix`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitReceipt {
     pub position: Position,
     pub prefix: Prefix,

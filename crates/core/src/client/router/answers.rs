@@ -59,7 +59,7 @@ impl<T> Router<T> {
             self.connections.note_offload(now, peer, response.offload_percent);
         }
         if let Some(route) = &response.route {
-            self.learn(route);
+            self.learn(now, connection, route);
             self.admission.windows.handle_route(now);
         }
         let may_be_cut_off = matches!(&response.outcome, Outcome::Failed(failure) if failure.may_be_cut_off);
@@ -133,16 +133,21 @@ impl<T> Router<T> {
         self.handle_closed(now, connection);
     }
 
-    fn learn(&mut self, route: &Route) {
+    pub(super) fn learn(&mut self, now: Time, connection: ConnectionId, route: &Route) {
         let leader = self.connections.introduce(&route.leader);
         let replicas = route.replicas.iter().map(|address| self.connections.introduce(address)).collect();
         // A route for no keys only names more machines to ask. Its sender does not know who leads.
         if !route.fences.is_empty() {
             let is_new = self.routes.leader(route.group).is_some_and(|known| known != leader);
-            for former in self.routes.groups_in(&route.fences).filter(|&former| former != route.group) {
-                self.receipts.lock().note_move(former, route.group);
-            }
-            self.routes.learn(route.fences.clone(), route.group, Members { leader, replicas });
+            let mut receipts = self.receipts.lock();
+            let unrouted = receipts.unrouted_in(now, &route.fences, self.receipts.source(connection));
+            let formers = unrouted.into_iter().rev().chain(self.routes.groups_in(&route.fences));
+            formers
+                .filter(|&former| former != route.group)
+                .for_each(|former| receipts.note_move(former, route.group));
+            let evicted = self.routes.learn(route.fences.clone(), route.group, Members { leader, replicas });
+            evicted.iter().for_each(|(keys, group)| receipts.note_unrouted(*group, keys));
+            drop(receipts);
             if is_new {
                 self.follow_new_leader(route.group);
             }
@@ -182,20 +187,11 @@ impl<T> Router<T> {
         let operation = &mut self.operations[slot.0];
         operation.hops = operation.hops.saturating_add(response.forwards);
         operation.root_restarts = operation.root_restarts.saturating_add(response.root_restarts);
-        if let Some(receipt) = response.receipt {
-            let may_repeat = !matches!(operation.op, Op::Write { .. });
-            let source = self.receipts.source(self.connections.id(attempt.peer));
-            let mut receipts = self.receipts.lock();
-            let may_have_moved = receipts.settle_formers(now, receipt.group, &attempt.seen, source)
-                && operation.doubted.or(operation.group) != Some(receipt.group);
-            if may_repeat && (receipts.doubt(&receipt, &attempt.seen) || may_have_moved) {
-                drop(receipts);
-                operation.doubted = Some(receipt.group);
-                operation.release();
-                return self.advance(now, slot);
-            }
-            receipts.keep(receipt, &attempt.seen, operation.submitted, source, response.forwards == 0);
+        if !self.believes(now, slot, attempt, &response) {
+            self.operations[slot.0].release();
+            return self.advance(now, slot);
         }
+        let operation = &mut self.operations[slot.0];
         let mut failure = match response.outcome {
             Outcome::Failed(failure) => failure,
             outcome if !only_located => {

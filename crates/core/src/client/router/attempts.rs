@@ -6,12 +6,12 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{Op, Outcome, Receipt, Request, Route, Validity};
 
 use super::Router;
+use super::rollbacks::to_present;
 use crate::Time;
 use crate::client::agenda::{Event, Slot};
 use crate::client::connections::{Choice, Peer};
 use crate::client::flow::Feedback;
 use crate::client::operation::{Attempt, Charge, Operation, Purpose, Step};
-use crate::client::receipts::Expected;
 use crate::client::routes::Members;
 use crate::client::{Completion, Effect, Error};
 
@@ -193,10 +193,7 @@ impl<T> Router<T> {
             Purpose::Caller(tag) => (self.seen_by)(tag),
             Purpose::Probe(_) => None,
         };
-        let source = self.receipts.source(connection);
-        let unknown = if writes { Expected::AnyForWrite } else { Expected::AnyForRead };
-        let expected = operation.doubted.or(group).map_or(unknown, Expected::Group);
-        let seen = self.receipts.lock().present(now, expected, source, passed);
+        let seen = to_present(now, (operation, &op), group, connection, passed, &self.receipts);
         let attempt = Attempt {
             request,
             peer,

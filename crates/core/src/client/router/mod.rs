@@ -3,6 +3,7 @@
 mod answers;
 mod attempts;
 mod retries;
+mod rollbacks;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;

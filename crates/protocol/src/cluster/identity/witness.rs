@@ -5,6 +5,7 @@
 //! a mark. No write waits for them, so they may lack the last moments, and a missing receipt excuses nothing.
 //! The group's half is in [`crate::replica::identity::witnesses`].
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
@@ -22,6 +23,7 @@ use crate::{MachineId, Time};
 const WITNESSES: usize = 3;
 /// With a tick and a sync, a receipt is on disk within a second.
 const LOG_EVERY: Duration = Duration::from_millis(800);
+const REMIND_EVERY: Duration = Duration::from_millis(500);
 
 /// Returns the outside witnesses of a group. They are chosen by rendezvous hashing, so a roster from an old image names
 /// nearly the same ones.
@@ -46,6 +48,9 @@ pub struct Witness {
     is_unlogged: bool,
     is_unsaved: bool,
     may_log_at: Time,
+    /// Its groups that have sent no receipt since this start. Their leaders may think that it has one which it has lost.
+    unheard: Option<BTreeSet<GroupId>>,
+    may_remind_at: Time,
 }
 
 impl Witness {
@@ -56,6 +61,9 @@ impl Witness {
 
     pub fn handle(from: MachineId, group: GroupId, message: ReceiptMessage, env: &mut Env) {
         let held = env.identity.witness.held.get(&group).copied();
+        if let (ReceiptMessage::Keep(_), Some(unheard)) = (message, &mut env.identity.witness.unheard) {
+            unheard.remove(&group);
+        }
         match message {
             ReceiptMessage::Keep(receipt) if held.is_none_or(|held| held.position < receipt.position) => {
                 env.identity.witness.set(group, Some(receipt))
@@ -74,8 +82,34 @@ impl Witness {
         (self.is_unlogged, self.is_unsaved) = (!planted!(WitnessLogsNothing), true);
     }
 
-    /// Logs the receipts if they have changed, without those of groups that are gone. A full log keeps its room for writes.
     pub fn tick(env: &mut Env) {
+        Witness::remind(env);
+        Witness::log(env);
+    }
+
+    /// Tells the unheard groups that this machine has restarted. Before its restart check, its roster may not name them all.
+    fn remind(env: &mut Env) {
+        let may_remind = env.has_receipts()
+            && !env.identity.roster_check.is_pending()
+            && !planted!(WitnessRestartsInSilence);
+        let witness = &mut env.identity.witness;
+        if !may_remind || env.now < witness.may_remind_at {
+            return;
+        }
+        witness.may_remind_at = env.now + REMIND_EVERY;
+        let is_own = |&group: &GroupId| witnesses_of(group, &env.roster).contains(&env.me);
+        let unheard =
+            witness.unheard.get_or_insert_with(|| env.roster.groups.keys().copied().filter(is_own).collect());
+        for group in unheard.clone() {
+            let held = ReceiptMessage::Held(env.start, env.identity.witness.held.get(&group).copied());
+            for member in env.roster.members_of(group).to_vec() {
+                env.send(member, Message::Receipts(group, held));
+            }
+        }
+    }
+
+    /// Logs the receipts if they have changed, without those of groups that are gone. A full log keeps its room for writes.
+    fn log(env: &mut Env) {
         let (witness, log) = (&mut env.identity.witness, &mut env.storage.log);
         if witness.is_unlogged && env.now >= witness.may_log_at && !log.room.is_low() && !env.health.disk_full
         {

@@ -2,8 +2,9 @@
 //!
 //! A range can leave a group that has been rolled back, and pass through any number of others. Only that group has the
 //! history against which its receipts are checked, so a replica asks it. The answer holds for all the keys that the replica
-//! had when it asked, and is forgotten when more arrive. A group that does not answer refuses nobody (Rule 5).
-//! For one that has retired, the roster has the end of that history.
+//! had when it asked, and is forgotten when more arrive. A request waits for it, unless that group cannot
+//! answer. A dead group must not stop this one (Rule 5), so its receipts are judged by [what came with the keys](Givers).
+//! For one that has retired, the roster has the end of its history.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,19 +14,18 @@ use rightlink_wire::{FailureKind, Outcome, Receipt, Seen};
 
 use crate::base::identity::history::Prefix;
 use crate::base::planted::planted;
+use crate::cluster::leader_cache::Target;
 use crate::env::Env;
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::replica::Core;
+use crate::state::Givers;
 use crate::{Time, codec};
 
-/// How long requests wait for another group's answer.
-const PATIENCE: Duration = Duration::from_millis(250);
-/// The wait begins again whenever keys arrive, and others' questions can take all the places. So no request waits longer than this.
-pub const LONGEST_CHECK: Duration = PATIENCE.saturating_mul(2);
-/// A question that has had no answer is repeated after this long, by when its search has ended. Nothing waits for the repeat.
+/// A question that could not be answered is repeated after this long. Nothing waits for the repeat.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
-/// How many histories of other groups a replica keeps track of.
-const MAX_CHECKS: usize = 256;
+/// How many histories of other groups a replica keeps track of, and how many of them may be one group's.
+const MAX_CHECKS: usize = 1024;
+const MAX_OF_A_GROUP: usize = 32;
 
 /// What becomes of a request. Of the verdicts on its receipts, the last in this order holds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,14 +44,16 @@ struct Check {
     kept_up_to: u64,
     lost_from: Option<u64>,
     question: Option<Question>,
+    /// When the last question ended without an answer.
+    unanswered_at: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
 struct Question {
     id: InternalQueryId,
     index: u64,
-    asked_at: Time,
-    awaited_until: Time,
+    /// Keys have arrived since it was asked, for which a yes would not hold.
+    is_stale: bool,
 }
 
 impl Core {
@@ -61,10 +63,11 @@ impl Core {
         let (own, mut verdict) = (self.state.group(), Verdict::Serve);
         for receipt in seen.receipts().iter().filter(|receipt| receipt.group != own) {
             if self.state.ledger.handoffs.take_arrivals() && !planted!(ForeignReceiptIsCheckedOnce) {
-                self.foreign_receipts = ForeignReceipts::default();
+                self.foreign_receipts.0.values_mut().for_each(Check::handle_arrival);
             }
             if env.has_receipts() {
-                verdict = verdict.max(self.foreign_receipts.judge(receipt, own, env));
+                let givers = &self.state.ledger.ext.givers;
+                verdict = verdict.max(self.foreign_receipts.judge(receipt, own, givers, env));
             }
         }
         verdict
@@ -94,57 +97,73 @@ impl Core {
 }
 
 impl ForeignReceipts {
-    fn judge(&mut self, receipt: &Receipt, own: GroupId, env: &mut Env) -> Verdict {
+    fn judge(&mut self, receipt: &Receipt, own: GroupId, givers: &Givers, env: &mut Env) -> Verdict {
         if !env.roster.groups.contains_key(&receipt.group) {
             let is_lost = env.roster.has_retired_without(receipt.group, Prefix::of(receipt))
                 && !planted!(RetiredGroupIsNotChecked);
             return if is_lost { Verdict::RolledBack(receipt.group) } else { Verdict::Serve };
         }
-        let Some(check) = self.check_of(receipt, env.now) else { return Verdict::Wait };
-        if receipt.index <= check.kept_up_to {
-            return Verdict::Serve;
+        let mut is_silent = false;
+        if let Some(check) = self.check_of(receipt) {
+            if receipt.index <= check.kept_up_to {
+                return Verdict::Serve;
+            }
+            if check.lost_from.is_some_and(|lost| receipt.index >= lost) {
+                return Verdict::RolledBack(receipt.group);
+            }
+            if check.question.is_none() && check.unanswered_at.is_none_or(|at| env.now - at >= ASK_AGAIN) {
+                let id = InternalQueryId(env.rng.u64(..));
+                env.errands.push(InternalQuery { group: own, id, ask: Ask::CheckReceipt(*receipt) });
+                check.question = Some(Question { id, index: receipt.index, is_stale: false });
+            }
+            is_silent = check.unanswered_at.is_some_and(|at| env.now - at < 2 * ASK_AGAIN);
         }
-        if check.lost_from.is_some_and(|lost| receipt.index >= lost) {
-            return Verdict::RolledBack(receipt.group);
+        if !is_silent && env.leader_of(receipt.group) != Target::Down {
+            Verdict::Wait
+        } else if givers.rule_out(receipt) {
+            Verdict::RolledBack(receipt.group)
+        } else {
+            Verdict::Serve
         }
-        let awaited_until = check.question.map_or(env.now + PATIENCE, |question| question.awaited_until);
-        if !check.is_asking(env.now) {
-            let id = InternalQueryId(env.rng.u64(..));
-            env.errands.push(InternalQuery { group: own, id, ask: Ask::CheckReceipt(*receipt) });
-            check.question = Some(Question { id, index: receipt.index, asked_at: env.now, awaited_until });
-        }
-        if env.now < awaited_until { Verdict::Wait } else { Verdict::Serve }
     }
 
-    /// Returns nothing while all the places are taken by open questions.
-    fn check_of(&mut self, receipt: &Receipt, now: Time) -> Option<&mut Check> {
-        let history = (receipt.group, receipt.hash);
-        let has_room = |checks: &BTreeMap<_, _>| checks.len() < MAX_CHECKS || checks.contains_key(&history);
+    /// Returns nothing while the places are taken by open questions. A silent group's cannot take them all.
+    fn check_of(&mut self, receipt: &Receipt) -> Option<&mut Check> {
+        let (group, history) = (receipt.group, (receipt.group, receipt.hash));
+        let has_room = |checks: &BTreeMap<_, _>| {
+            checks.contains_key(&history)
+                || (checks.len() < MAX_CHECKS
+                    && checks.range((group, 0)..=(group, u64::MAX)).count() < MAX_OF_A_GROUP)
+        };
         if !has_room(&self.0) {
-            self.0.retain(|_, check| check.is_asking(now));
+            let is_full = self.0.len() >= MAX_CHECKS;
+            self.0.retain(|&(of, _), check| check.question.is_some() || (of != group && !is_full));
         }
         has_room(&self.0).then(|| self.0.entry(history).or_default())
     }
 
     /// Takes the outcome of a search, and returns whether that was for one of its questions.
-    pub fn handle_errand(&mut self, id: InternalQueryId, outcome: &Outcome) -> bool {
-        self.0.values_mut().any(|check| check.handle_errand(id, outcome))
+    pub fn handle_errand(&mut self, now: Time, id: InternalQueryId, outcome: &Outcome) -> bool {
+        self.0.values_mut().any(|check| check.handle_errand(now, id, outcome))
     }
 }
 
 impl Check {
-    fn is_asking(&self, now: Time) -> bool {
-        self.question.is_some_and(|question| now - question.asked_at < ASK_AGAIN)
+    fn handle_arrival(&mut self) {
+        self.kept_up_to = 0;
+        self.question.iter_mut().for_each(|question| question.is_stale = true);
     }
 
-    fn handle_errand(&mut self, id: InternalQueryId, outcome: &Outcome) -> bool {
+    fn handle_errand(&mut self, now: Time, id: InternalQueryId, outcome: &Outcome) -> bool {
         let Some(question) = self.question.take_if(|question| question.id == id) else { return false };
+        self.unanswered_at = None;
         match outcome {
+            Outcome::Admin(_) if question.is_stale => {}
             Outcome::Admin(answer) => self.kept_up_to = codec::decode(answer).unwrap_or(question.index),
             Outcome::Failed(failure) if failure.kind == FailureKind::RolledBack => {
                 self.lost_from = Some(question.index)
             }
-            _ => self.question = Some(Question { awaited_until: Time::ZERO, ..question }),
+            _ => self.unanswered_at = Some(now),
         }
         true
     }

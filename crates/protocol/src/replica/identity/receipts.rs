@@ -77,13 +77,19 @@ pub fn refuse_for_own_receipt(query: Query, core: &Core, env: &mut Env) {
 
 /// Refuses a request whose receipt a confirmed leader of `group` lacks, and raises the alarm.
 pub fn refuse_as_rolled_back(query: Query, group: GroupId, env: &mut Env) {
+    let outcome = report_rollback(group, env);
+    env.answer(query, Answer::Done { outcome, found: None });
+}
+
+/// Raises the alarm for a client's receipt that `group` lacks, and returns the refusal.
+pub fn report_rollback(group: GroupId, env: &mut Env) -> Outcome {
     env.counters.refusals += 1;
     env.identity.alarms.raise_rollback(group, env.now);
     let reason =
         format!("group {group} has been rolled back: it lacks changes that it had confirmed to this client");
     // A machine's status counts its failures by kind, and tools of format 7 do not know this one.
     let kind = if env.has_receipts() { FailureKind::RolledBack } else { FailureKind::Unavailable };
-    env.answer(query, Answer::failed(kind, reason));
+    Outcome::failed(kind, reason)
 }
 
 /// Refuses a request that names an unknown recovery, in a way that makes its client ask other machines.

@@ -18,18 +18,32 @@ use crate::base::identity::receipt::CommitReceipt;
 use crate::base::planted::planted;
 use crate::base::raft::{Kind, Position, RaftMessage};
 use crate::cluster::identity::witness::witnesses_of;
+use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::receipts::ReceiptMessage;
 use crate::ops::{Probe, Proposals};
 use crate::replica::{Core, Replica};
-use crate::{MachineId, Time};
+use crate::{Index, MachineId, Time};
 
 const SEND_EVERY: Duration = Duration::from_millis(200);
 /// How long a replica waits for a silent witness, once it has been [cleared](super::clearance). Until then most machines may be away.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Returns a receipt that covers every change in a state that came from a checkpoint or a snapshot.
+pub fn receipt_of_restored(consensus: &Consensus) -> Option<CommitReceipt> {
+    (consensus.applied().index > Index::FOUNDING)
+        .then(|| CommitReceipt { position: consensus.applied(), prefix: consensus.applied_prefix() })
+}
+
 impl Core {
+    fn receipt_to_keep(&self) -> Option<CommitReceipt> {
+        self.last_change
+            .into_iter()
+            .chain(self.restored.filter(|_| !planted!(CheckpointHasNoReceipt)))
+            .max_by_key(|receipt| receipt.position)
+    }
+
     fn covers(&self, receipt: &CommitReceipt) -> bool {
         self.consensus.compare(receipt.prefix).is_covered()
     }
@@ -63,13 +77,16 @@ impl ReceiptSender {
             return;
         }
         self.may_send_at = env.now + SEND_EVERY;
-        let is_idle = std::mem::replace(&mut self.previous, core.last_change) == core.last_change;
-        for witness in witnesses_of(core.state.group(), &env.roster) {
+        let latest = core.receipt_to_keep();
+        let is_idle = std::mem::replace(&mut self.previous, latest) == latest;
+        let witnesses = witnesses_of(core.state.group(), &env.roster);
+        self.held.retain(|witness, _| witnesses.contains(witness));
+        for witness in witnesses {
             let Some(&held) = self.held.get(&witness) else {
                 core.tell([witness], ReceiptMessage::Ask(env.start), env);
                 continue;
             };
-            if let Some(receipt) = core.last_change.filter(|last| held < Some(last.position)) {
+            if let Some(receipt) = latest.filter(|last| held < Some(last.position)) {
                 if !(is_idle && planted!(ReceiptIsSentOnce)) {
                     core.tell([witness], ReceiptMessage::Keep(receipt), env);
                 }
@@ -185,12 +202,22 @@ impl ReceiptCheck {
 }
 
 impl Replica {
-    pub fn handle_receipts(&mut self, from: MachineId, message: ReceiptMessage, env: &Env) {
+    pub fn handle_receipts(&mut self, from: MachineId, message: ReceiptMessage, env: &mut Env) {
         match message {
             ReceiptMessage::Held(start, held) if start == env.start => {
                 self.receipt_check.handle_answer(from, held, &self.core, env);
                 if let Some(leader) = &mut self.leader {
                     leader.receipts.handle_answer(from, held, &self.core);
+                }
+            }
+            // The witness has restarted, and may have lost its disk or the end of its log.
+            ReceiptMessage::Held(..) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.receipts.held.entry(from).and_modify(|held| *held = None);
+                    // That of the empty log ends its reminders too.
+                    let receipt =
+                        self.core.receipt_to_keep().filter(|_| leader.receipts.held.contains_key(&from));
+                    self.core.tell([from], ReceiptMessage::Keep(receipt.unwrap_or_default()), env);
                 }
             }
             ReceiptMessage::Check(receipt) => {

@@ -15,6 +15,7 @@ use crate::message::leaves::{Part, SnapshotMessage};
 use crate::ops::tree::split;
 use crate::persist::LogRecord;
 use crate::replica::Core;
+use crate::replica::identity::witnesses::receipt_of_restored;
 use crate::state::{GroupState, Leaf, Phase, Progress, Sessions, Staged, everything};
 use crate::storage::STORE_RESERVE_BYTES;
 use crate::{Format, MachineId, Moment, Time};
@@ -298,5 +299,6 @@ fn commit(header: SnapshotHeader, sessions: Sessions, core: &mut Core, env: &mut
     core.consensus.flush(&mut env.storage.log, |_, _| {});
     let saved = core.consensus.save_from(as_of, membership, history);
     core.consensus = Consensus::new(core.state.group(), env.me, env.start, saved, &env.limits);
+    core.restored = receipt_of_restored(&core.consensus);
     env.moments |= Moment::SnapshotInMemory;
 }

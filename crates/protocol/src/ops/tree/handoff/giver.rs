@@ -11,6 +11,7 @@ use super::payload::{PayloadCursor, PayloadItem};
 use super::send;
 use crate::admin::{AdminReply, Move};
 use crate::base::ids::HandoffNumber;
+use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::message::load::MoveProposal;
@@ -111,7 +112,7 @@ impl Giver {
         }
     }
 
-    pub fn poll(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
+    pub fn poll(&mut self, state: &GroupState, log: &Consensus, proposals: &mut Proposals, env: &mut Env) {
         let (nodes, open) = (&state.nodes, state.ledger.handoffs.outgoing());
         // Bug 283: during a recovery `LetGo` does nothing, so its run would keep its turn while offers pile up behind it.
         self.offers.retain(|offer| state.ledger.handoffs.may_give(offer.receiver()));
@@ -131,7 +132,7 @@ impl Giver {
             let shipment = self.shipments.entry(key(outgoing)).or_insert_with(open);
             match shipment {
                 Shipment::Sending(_) if outgoing.was_taken => *shipment = Shipment::AwaitingReceipt(env.now),
-                Shipment::Sending(stream) => stream.poll(outgoing, state, env),
+                Shipment::Sending(stream) => stream.poll(outgoing, state, log, env),
                 Shipment::AwaitingReceipt(ask_at) if env.now >= *ask_at => {
                     *ask_at = env.now + PROBE_AFTER;
                     send(state.group(), outgoing.forwarding.group, HandoffMessage::WantReceipt, env);
@@ -150,10 +151,10 @@ impl PayloadStream {
         PayloadStream { sender, cursor, sent_at: None }
     }
 
-    fn poll(&mut self, handoff: &Outgoing, state: &GroupState, env: &mut Env) {
+    fn poll(&mut self, handoff: &Outgoing, state: &GroupState, log: &Consensus, env: &mut Env) {
         let Outgoing { number, forwarding, .. } = handoff;
         let receiver = forwarding.group;
-        self.cursor.fill(&mut self.sender, handoff, state, env);
+        self.cursor.fill(&mut self.sender, handoff, state, log, env);
         if self.sent_at.take_if(|at| env.now - *at >= PROBE_AFTER).is_some() {
             env.doubt(receiver);
             self.sender.probe(env.now);

@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize};
 use super::settle_in;
 use crate::base::ids::HandoffNumber;
 use crate::base::planted::planted;
+use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::ops::Applied;
 use crate::ops::index::{self, Handed};
 use crate::roster::IndexBuild;
-use crate::state::{Body, GroupState, Leaf, Node, NodeImage, Outgoing, Sessions, read_ahead};
+use crate::state::{Body, Givers, GroupState, Leaf, Node, NodeImage, Outgoing, Sessions, read_ahead};
 use crate::transfer::{Piece, Sender};
 use crate::{Format, Index, Moment};
 
@@ -33,6 +34,8 @@ pub enum PayloadItem {
     EndWithIndex(Fact, Handed),
     /// This build of the parcel index has lost entries.
     EntriesLost(IndexBuild),
+    /// The histories through which the leaves have come. It needs format 9.
+    Givers(Givers),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -51,6 +54,7 @@ impl PayloadCursor {
         sender: &mut Sender<PayloadItem>,
         handoff: &Outgoing,
         state: &GroupState,
+        log: &Consensus,
         env: &mut Env,
     ) {
         let forwarding = &handoff.forwarding;
@@ -94,6 +98,11 @@ impl PayloadCursor {
                     }
                     if state.ledger.ext.entries_lost_in.is_on() {
                         push(sender, state, &PayloadItem::EntriesLost(state.ledger.ext.entries_lost_in));
+                    }
+                    if state.ledger.format() >= Format::V9 && forwarding.level == Level::LEAF {
+                        let givers =
+                            state.ledger.ext.givers.passed_on_by(state.group(), log.applied_ending());
+                        push(sender, state, &PayloadItem::Givers(givers));
                     }
                     let end = match Handed::of(handoff, &state.ledger) {
                         Some(handed) => PayloadItem::EndWithIndex(forwarding.clone(), handed),
@@ -139,6 +148,8 @@ pub fn take_piece(
             PayloadItem::LastRevision(_) if planted!(ForgetRevisionsOnMove) => {}
             PayloadItem::LastRevision(last) => ledger.ext.advance_revisions(last),
             PayloadItem::EntriesLost(build) => ledger.ext.note_lost_entries(build),
+            PayloadItem::Givers(_) if planted!(ForgetGiversOnMove) => {}
+            PayloadItem::Givers(givers) => ledger.ext.givers.merge(givers),
             PayloadItem::Node(node) => payload.nodes.push(node),
             PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
             // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.

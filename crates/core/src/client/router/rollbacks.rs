@@ -1,0 +1,110 @@
+//! The router's use of its [receipts](crate::client::receipts): which an attempt presents, and whether its answer is believed.
+
+use rightlink_tree::{Fences, GroupId, Key};
+use rightlink_wire::{Op, Outcome, Response, Seen, Whereabouts};
+
+use super::Router;
+use crate::Time;
+use crate::client::agenda::Slot;
+use crate::client::connections::ConnectionId;
+use crate::client::operation::{Attempt, Operation};
+use crate::client::receipts::{Expected, SharedReceipts};
+
+/// Returns what an attempt at `op` presents. `group` is that of its route.
+#[inline]
+pub(super) fn to_present<T>(
+    now: Time,
+    (operation, op): (&Operation<T>, &Op),
+    group: Option<GroupId>,
+    connection: ConnectionId,
+    passed: Option<&Seen>,
+    receipts: &SharedReceipts,
+) -> Seen {
+    let (source, receipts) = (receipts.source(connection), receipts.lock());
+    if let (Some(group), []) = (group, &operation.doubted[..]) {
+        return receipts.present(now, Expected::Group(group), source, passed);
+    }
+    let unknown = if matches!(op, Op::Write { .. }) { Expected::AnyForWrite } else { Expected::AnyForRead };
+    let expected = operation.doubted.first().copied().map_or(unknown, Expected::Group);
+    let mut others = operation.doubted.to_vec();
+    others.extend(op.keys().iter().flat_map(|keys| receipts.unrouted_in(now, keys, source)));
+    receipts.present_with(now, expected, &others, source, passed)
+}
+
+impl<T> Router<T> {
+    /// Keeps the receipts of an answer. Returns false if the read must be made again, with others that it did not present.
+    #[inline]
+    pub(super) fn believes(&mut self, now: Time, slot: Slot, attempt: &Attempt, response: &Response) -> bool {
+        if let Outcome::Whereabouts(page) = &response.outcome {
+            return self.believes_whereabouts(slot, attempt, page);
+        }
+        let Some(receipt) = response.receipt else { return true };
+        let operation = &mut self.operations[slot.0];
+        let may_repeat = !matches!(operation.op, Op::Write { .. });
+        let source = self.receipts.source(self.connections.id(attempt.peer));
+        let mut receipts = self.receipts.lock();
+        let may_have_moved = receipts.settle_formers(now, receipt.group, &attempt.seen, source)
+            && operation.doubted.first().copied().or(operation.group) != Some(receipt.group);
+        if may_repeat && (receipts.doubt(&receipt, &attempt.seen) || may_have_moved) {
+            operation.doubted = [receipt.group].into();
+            return false;
+        }
+        receipts.keep(receipt, &attempt.seen, operation.submitted, source, response.forwards == 0);
+        if operation.group.is_none()
+            && response.route.is_none()
+            && let Some(keys) = operation.op.keys()
+        {
+            receipts.note_unrouted(receipt.group, &keys);
+        }
+        true
+    }
+
+    /// Every group has a part in this answer. Those in doubt may need several repeats, so the others' receipts are kept at once.
+    fn believes_whereabouts(&mut self, slot: Slot, attempt: &Attempt, page: &Whereabouts) -> bool {
+        let operation = &mut self.operations[slot.0];
+        let source = self.receipts.source(self.connections.id(attempt.peer));
+        let mut receipts = self.receipts.lock();
+        let keys = || page.scans.iter().map(|(key, _)| key);
+        let keys =
+            keys().min().zip(keys().max()).map(|(low, last)| Fences::new(low, Some(&Key::after(last))));
+        let mut doubted = Vec::new();
+        for &receipt in &page.receipts {
+            if receipts.doubt(&receipt, &attempt.seen) {
+                doubted.push(receipt.group);
+            } else {
+                receipts.keep(receipt, &attempt.seen, operation.submitted, source, false);
+                keys.iter().for_each(|keys| receipts.note_unrouted(receipt.group, keys));
+            }
+        }
+        operation.doubted = doubted.into();
+        operation.doubted.is_empty()
+    }
+}
+
+#[test]
+fn a_receipt_follows_a_range_whose_route_has_been_evicted() {
+    use rightlink_tree::Point;
+    use rightlink_wire::{Receipt, Route};
+
+    let mut router = Router::<()>::new(1, &["a".into()]);
+    let peer = router.connections.introduce(&"a".into());
+    let (connection, later) = (router.connections.id(peer), Time::ZERO + std::time::Duration::from_secs(9));
+    let route = |low: u32, group| Route {
+        fences: Fences::new(&low.to_be_bytes(), Some(&(low + 1).to_be_bytes())),
+        group: GroupId(group),
+        leader: "a".into(),
+        replicas: Vec::new(),
+    };
+    let (seen, source) =
+        (Receipt { group: GroupId(1), index: 5, hash: 7, recovery: 0 }, router.receipts.source(connection));
+    router.learn(Time::ZERO, connection, &route(0, 1));
+    router.receipts.lock().keep(seen, &Seen::default(), Time::ZERO, source, true);
+    (1..=crate::client::routes::MAX_RANGES as u32)
+        .for_each(|low| router.learn(later, connection, &route(low, 2)));
+    assert!(router.routes.find(Point::At(&[0; 4])).is_none());
+    router.learn(later, connection, &route(0, 3));
+    assert_eq!(
+        router.receipts.lock().present(later, Expected::Group(GroupId(3)), source, None).receipts(),
+        [seen]
+    );
+}
