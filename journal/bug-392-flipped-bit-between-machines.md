@@ -11,6 +11,10 @@ The length has its own check, since a length that has grown would leave the rece
 
 **Cost.** Eight bytes and one CRC-32 for each envelope. The first envelopes on a new plain link wait one round trip for the answer to the greeting. Neither was measured.
 
-**Not covered.** Without TLS, the connections of clients and proxies still have only TCP's checksum. A follower that has already logged a damaged entry needs an empty directory.
+**Clients and proxies.** The Rust client, the commands and the proxy offer the same frames in their greetings. Damage ends the connection, and the requests are sent again with their ids. That also holds for a request that is dropped for want of memory, whose refusal could otherwise name another.
+gRPC's frames are not ours, so the Python client begins each message with a field that has the CRC-32 of the rest, and the gateway answers in kind. An earlier release skips that field.
+`a_flipped_bit_is_neither_stored_nor_returned` and `test_a_damaged_request_or_response_is_sent_again` show both, through a relay.
+
+**Not covered.** Other clients, and `bench`, have only TCP's checksum unless they ask for more. So have a client's greeting and gRPC's headers. A follower that has already logged a damaged entry needs an empty directory.
 
 **Test.** `a_flipped_bit_ends_the_link_and_delivers_nothing` flips bits of the length, the checks and the envelope. Without the fix, the damaged envelope was delivered.

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
 use rightlink_access::{Credentials, Identity, Session, Tickets};
-use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, frame, split_shard};
+use rightlink_wire::{Framing, Hello, MAX_PEER_FRAME, Request, Response, split_shard};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -24,6 +24,7 @@ pub struct Connection {
     tls: Option<Box<(Session, BytesMut)>>,
     /// The name to which the ids of the writes on this connection belong, if they belong to one.
     pub owner_of_ids: Option<String>,
+    framing: Framing,
     inbox: BytesMut,
     /// How many bytes have been read from the socket since the last frame was taken.
     read_since_frame: usize,
@@ -86,6 +87,7 @@ impl Connection {
             stream,
             tls: session.map(|session| Box::new((session, BytesMut::new()))),
             owner_of_ids: identity.as_ref().and_then(Identity::owner_of_ids).map(String::from),
+            framing: Framing::default(),
             inbox: BytesMut::new(),
             read_since_frame: 0,
             outbox: Vec::new(),
@@ -100,17 +102,18 @@ impl Connection {
                 let _ = queued.send(());
             }
         }
-        Hello { wants_progress, shard: shard as u32, ..binding.greeting() }
+        Hello { wants_progress, shard: shard as u32, has_checksums: tls.is_none(), ..binding.greeting() }
             .encode_frame(&mut connection.outbox);
         let hello = Hello::decode(connection.exchange().await?).map_err(io::Error::other)?;
         binding.accept(&hello)?;
         hello.version().map_err(io::Error::other)?;
+        connection.framing = hello.framing();
         Ok((connection, hello))
     }
 
     /// Only buffers the request, so that all of a batch leave in one write.
     pub fn queue(&mut self, request: &Request) {
-        request.encode_frame(&mut self.outbox);
+        self.framing.write(&mut self.outbox, |out| request.encode_frame(out));
     }
 
     /// For a connection with nothing else in flight.
@@ -165,7 +168,9 @@ impl Connection {
 
     fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
         loop {
-            if let Some(payload) = frame::split(&mut self.inbox, MAX_PEER_FRAME).map_err(io::Error::other)? {
+            if let Some(payload) =
+                self.framing.split(&mut self.inbox, MAX_PEER_FRAME).map_err(io::Error::other)?
+            {
                 self.read_since_frame = 0;
                 return Poll::Ready(Ok(payload));
             }

@@ -9,6 +9,8 @@ pub enum WireError {
     /// The request was well formed, so it can be answered and the connection can stay open.
     #[error("request {id} names no operation that this version knows")]
     UnknownOp { id: u64 },
+    #[error(transparent)]
+    Damaged(#[from] crate::checksum::Damaged),
 }
 
 impl WireError {

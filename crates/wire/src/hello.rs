@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Address, FORMAT, Format, VERSIONS, Versions, WireError, frame, proto};
+use crate::{Address, FORMAT, Format, Framing, VERSIONS, Versions, WireError, frame, proto};
 
 /// How the refusal begins that a request gets if its connection's greeting named no cluster.
 pub const NAMES_NO_CLUSTER: &str = "the request names no cluster";
@@ -25,6 +25,8 @@ pub struct Hello {
     pub wants_progress: bool,
     /// The shard that operators' requests on this connection are for.
     pub shard: u32,
+    /// A client offers [checksums](crate::checksum) for the later frames, or the machine accepts that offer.
+    pub has_checksums: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,6 +53,7 @@ impl Hello {
             wants_progress: false,
             is_adopted: false,
             shard: 0,
+            has_checksums: false,
         }
     }
 
@@ -64,6 +67,11 @@ impl Hello {
         VERSIONS.agree(theirs).ok_or_else(|| {
             format!("the client protocol's version {theirs} was offered to a release that speaks {VERSIONS}")
         })
+    }
+
+    /// Returns how the frames after this answer are written.
+    pub fn framing(&self) -> Framing {
+        Framing { has_checksums: self.has_checksums }
     }
 
     /// Fails unless envelopes and operators' requests can pass between this release and the sender.
@@ -81,6 +89,7 @@ impl Hello {
             wants_progress,
             is_adopted,
             shard,
+            has_checksums,
         } = self.clone();
         let oldest_version = Some(oldest).filter(|&oldest| oldest != version);
         let format = format.map(|Format { writes, reads }| proto::Format {
@@ -107,6 +116,7 @@ impl Hello {
                 wants_progress,
                 is_adopted,
                 shard,
+                has_checksums,
             },
         );
     }
@@ -123,6 +133,7 @@ impl Hello {
             wants_progress,
             is_adopted,
             shard,
+            has_checksums,
         } = frame::read_message(payload)?;
         let versions = Versions { oldest: oldest_version.unwrap_or(version), newest: version };
         let format = format.map(|f| Format {
@@ -136,6 +147,6 @@ impl Hello {
             start: p.start,
             checksum: p.checksum,
         });
-        Ok(Hello { versions, format, cluster, peer, error, wants_progress, is_adopted, shard })
+        Ok(Hello { versions, format, cluster, peer, error, wants_progress, is_adopted, shard, has_checksums })
     }
 }

@@ -8,6 +8,7 @@ mod address;
 mod attribution;
 mod caller;
 mod changes;
+pub mod checksum;
 mod conditional;
 mod convert;
 mod error;
@@ -26,6 +27,7 @@ pub use address::{host_of, is_host, node_address, parse_address, shard_address, 
 pub use attribution::{Attribution, Author};
 pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
 pub use changes::{ChangePage, Changes, Epoch};
+pub use checksum::Framing;
 pub use conditional::{Condition, Conditional};
 pub use error::WireError;
 pub use fill::Fill;

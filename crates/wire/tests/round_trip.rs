@@ -246,7 +246,7 @@ proptest! {
         let peer = peer.map(|(from, to, address)| PeerHello { from, to, address: address.into(), start: u64::from(from) << 32, checksum: u32::checked_sub(from, to) });
         let range = |(oldest, newest)| Versions { oldest, newest };
         let format = format.map(|(writes, reads)| Format { writes, reads: range(reads) });
-        let hello = Hello { shard: 3, versions: range(versions), format, cluster, peer, error, wants_progress: cluster.is_some(), is_adopted: cluster.is_some_and(|id| id % 2 == 0) };
+        let hello = Hello { shard: 3, has_checksums: error.is_none(), versions: range(versions), format, cluster, peer, error, wants_progress: cluster.is_some(), is_adopted: cluster.is_some_and(|id| id % 2 == 0) };
         prop_assert_eq!(Hello::decode(payload(|out| hello.encode_frame(out)))?, hello);
     }
 

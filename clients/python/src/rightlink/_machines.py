@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import grpc
 from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 
+from . import _checksum
 from . import store_pb2 as pb
 from ._binding import HEADER, Binding
 from ._budget import RetryBudget
@@ -87,7 +88,8 @@ class Machine:
         unary, stream = self.channel.unary_unary, self.channel.unary_stream
 
         def method(kind: Any, name: str, request: Any, response: Any) -> Method:
-            call = kind(f"/rightlink.store.v1.Store/{name}", request.SerializeToString, response.FromString)
+            encode = request.SerializeToString if credentials else _checksum.encode
+            call = kind(f"/rightlink.store.v1.Store/{name}", encode, partial(_checksum.decode, response))
             return lambda message, patience: call(message, timeout=patience, metadata=binding.metadata)
 
         self.batch = method(unary, "Batch", pb.BatchRequest, pb.BatchResponse)
@@ -104,10 +106,10 @@ class Machine:
     async def call(self, method: Method, request: Any, patience: float) -> Any:
         answer = await self._io.call(self.address, partial(method, request, patience))
         self.answered_at = time.monotonic()
-        return answer
+        return _checksum.sound(answer)
 
     def stream(self, method: Method, request: Any, patience: float | None) -> Stream[Any]:
-        return self._io.stream(self.address, partial(method, request, patience))
+        return _checksum.SoundStream(self._io.stream(self.address, partial(method, request, patience)))
 
     async def check_health(self, patience: float) -> tuple[bool, str | None]:
         """Returns whether the machine is serving, and its cluster, unless it is in none."""

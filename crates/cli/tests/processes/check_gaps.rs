@@ -12,6 +12,7 @@ use rightlink_protocol::{Index, codec};
 use rightlink_tree::{Fences, GroupId, Level};
 use rightlink_wire::{FailureKind, Outcome, Response};
 
+use crate::late_writes::pass_greeting;
 use crate::support::*;
 
 /// Runs `check` through relays, which pass every answer of this node to `spoil`. Returns its run, and the name that it
@@ -33,7 +34,9 @@ fn check_with(
             for caller in listener.incoming().flatten() {
                 let (names, machine) = (names.clone(), TcpStream::connect(&names[index].0).unwrap());
                 let (mut from, mut to) = (caller.try_clone().unwrap(), machine.try_clone().unwrap());
-                thread::spawn(move || io::copy(&mut from, &mut to));
+                thread::spawn(move || {
+                    pass_greeting(&mut from, &mut to).and_then(|()| io::copy(&mut from, &mut to))
+                });
                 thread::spawn(move || relay_answers(machine, caller, &names, spoil));
             }
         });

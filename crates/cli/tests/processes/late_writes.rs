@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use bytes::Bytes;
-use rightlink_wire::{Op, Outcome, Request, Response, Stamp, Write};
+use rightlink_wire::{Hello, Op, Outcome, Request, Response, Stamp, Write};
 
 use crate::recovery::advised_command;
 use crate::support::*;
@@ -49,6 +49,13 @@ pub fn start_relay_of_requests(
     address
 }
 
+/// Passes a client's greeting on without its offer of checksums, so that the later frames can be edited.
+pub fn pass_greeting(client: &mut TcpStream, machine: &mut TcpStream) -> io::Result<()> {
+    let (hello, mut frame) = (Hello::decode(read_frame(client)?.slice(4..)).unwrap(), Vec::new());
+    Hello { has_checksums: false, ..hello }.encode_frame(&mut frame);
+    machine.write_all(&frame)
+}
+
 fn relay(
     mut client: TcpStream,
     machine: &str,
@@ -56,7 +63,7 @@ fn relay(
     edit: impl Fn(&mut Response),
 ) -> io::Result<()> {
     let mut machine = TcpStream::connect(machine)?;
-    machine.write_all(&read_frame(&mut client)?)?;
+    pass_greeting(&mut client, &mut machine)?;
     client.write_all(&read_frame(&mut machine)?)?;
     loop {
         let (mut request, mut frame) =

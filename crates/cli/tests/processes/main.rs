@@ -28,6 +28,7 @@ mod early_commands;
 mod expiry;
 mod failed_disk;
 mod failures;
+mod flipped_bits;
 mod fork;
 mod forwarded_port;
 mod growth;

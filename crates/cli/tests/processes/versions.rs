@@ -27,7 +27,7 @@ fn an_operators_request_is_not_sent_to_a_machine_that_would_misread_it() {
     rightlink(&format!("set retention 1s --depots 1 --yes --cluster {address} --timeout 60s"))
         .fails(3, &format!("writes format {later}"));
     let mut only_the_greeting = Vec::new();
-    Hello::new(None).encode_frame(&mut only_the_greeting);
+    Hello { has_checksums: true, ..Hello::new(None) }.encode_frame(&mut only_the_greeting);
     assert_eq!(received.recv().unwrap(), only_the_greeting);
 }
 

@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use rightlink_access::{Credentials, Guard, Role, Session};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::{ClusterId, codec};
-use rightlink_wire::{Hello, MAX_PEER_FRAME, Op, Outcome, Request, Response, frame};
+use rightlink_wire::{Framing, Hello, MAX_PEER_FRAME, Op, Outcome, Request, Response};
 
 use crate::net::stream::Stream;
 
@@ -18,6 +18,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Call {
     socket: TcpStream,
     session: Option<Session>,
+    framing: Framing,
     input: BytesMut,
     /// The cluster that the other machine is in, if any.
     pub cluster: Option<ClusterId>,
@@ -49,11 +50,20 @@ impl Call {
         {
             return Err(ErrorKind::TimedOut.into());
         }
-        let mut call = Call { socket, session, input: BytesMut::new(), cluster: None, format: None };
+        let greeting = Hello { has_checksums: tls.is_none(), ..greeting.clone() };
+        let mut call = Call {
+            socket,
+            session,
+            framing: Framing::default(),
+            input: BytesMut::new(),
+            cluster: None,
+            format: None,
+        };
         let answer = call.exchange(|out| greeting.encode_frame(out))?;
         let hello = Hello::decode(answer).map_err(io::Error::other)?;
         (call.cluster, call.format) = (hello.cluster.map(ClusterId), hello.format);
         hello.error.clone().map_or_else(|| hello.check_format(), Err).map_err(io::Error::other)?;
+        call.framing = hello.framing();
         Ok(call)
     }
 
@@ -86,14 +96,18 @@ impl Call {
         self.socket.set_nodelay(true)?;
         self.socket.set_nonblocking(true)?;
         let socket = mio::net::TcpStream::from_std(self.socket);
-        let Some((session, guard)) = self.session.zip(guard) else { return Ok(Stream::new(socket)) };
+        let Some((session, guard)) = self.session.zip(guard) else {
+            let mut stream = Stream::new(socket);
+            stream.framing = self.framing;
+            return Ok(stream);
+        };
         let pass = guard.issue_pass(&session).map_err(io::Error::other)?;
         Ok(Stream::secure(socket, session, pass.expect("only a caller is kept waiting")))
     }
 
     fn exchange(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> io::Result<Bytes> {
         let mut out = Vec::new();
-        encode(&mut out);
+        self.framing.write(&mut out, encode);
         if let Some(session) = &mut self.session {
             session.seal(&mut out)?;
             session.note_sent(out.len());
@@ -101,7 +115,9 @@ impl Call {
         self.socket.write_all(&out)?;
         let mut chunk = [0; 4096];
         loop {
-            if let Some(frame) = frame::split(&mut self.input, MAX_PEER_FRAME).map_err(io::Error::other)? {
+            if let Some(frame) =
+                self.framing.split(&mut self.input, MAX_PEER_FRAME).map_err(io::Error::other)?
+            {
                 return Ok(frame);
             }
             match (self.socket.read(&mut chunk)?, &mut self.session) {

@@ -12,7 +12,7 @@ use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rightlink_access::{Pass, Session};
-use rightlink_wire::{WireError, frame};
+use rightlink_wire::{Framing, WireError};
 
 use crate::net::listener::{Budget, Share};
 
@@ -22,6 +22,7 @@ const MAX_OUTPUT_GUESS_BYTES: usize = 256 * 1024;
 /// While idle it holds no buffers, so that thousands of connections share the few that are in the cache.
 pub struct Stream {
     transport: Transport,
+    pub framing: Framing,
     /// Only a client has one.
     share: Option<Share>,
     input: BytesMut,
@@ -82,6 +83,7 @@ impl Stream {
     fn over(transport: Transport) -> Stream {
         Stream {
             transport,
+            framing: Framing::default(),
             share: None,
             input: BytesMut::new(),
             read_since_frame: 0,
@@ -201,7 +203,7 @@ impl Stream {
 
     pub fn next_frame(&mut self, max_len: usize) -> Result<Option<Bytes>, WireError> {
         self.input_peak = self.input_peak.max(self.input.len());
-        let frame = frame::split(&mut self.input, max_len)?;
+        let frame = self.framing.split(&mut self.input, max_len)?;
         if frame.is_some() {
             self.read_since_frame = 0;
         }
@@ -237,6 +239,11 @@ impl Stream {
     /// Returns how many bytes have been read since this was last called, or a frame was last taken.
     pub fn take_progress(&mut self) -> usize {
         std::mem::take(&mut self.read_since_frame)
+    }
+
+    /// Queues the one frame that `encode_frame` appends.
+    pub fn send(&mut self, encode_frame: impl FnOnce(&mut Vec<u8>)) {
+        self.framing.write(self.output(), encode_frame);
     }
 
     /// Where to append frames.
@@ -299,7 +306,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut stream = Stream::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
         let mut arrived = Vec::new();
-        frame::write(&mut arrived, |out| out.resize(1 << 20, 0));
+        rightlink_wire::frame::write(&mut arrived, |out| out.resize(1 << 20, 0));
         arrived.push(0);
         stream.input.extend_from_slice(&arrived);
         let large = stream.next_frame(1 << 20).unwrap().unwrap();

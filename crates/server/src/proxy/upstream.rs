@@ -270,7 +270,7 @@ impl Link {
                     return;
                 }
                 request.time_left = request.time_left.map(|left| left.saturating_sub(waited));
-                request.encode_frame(stream.output());
+                stream.send(|out| request.encode_frame(out));
                 self.gathered += 1;
             }
             self.queue.pop_front();

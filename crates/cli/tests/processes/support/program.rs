@@ -51,3 +51,18 @@ impl Ran {
         serde_json::from_str(&self.stdout).unwrap_or_else(|error| panic!("{error}: {self:#?}"))
     }
 }
+
+/// A node or a proxy that a test has started by hand. Dropping it kills the process.
+pub struct Service(std::process::Child);
+
+impl Service {
+    pub fn start(command: &mut Command) -> Service {
+        Service(command.stderr(std::process::Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}

@@ -233,12 +233,16 @@ impl Connection {
     fn next_frame(&mut self, scratch: &mut [u8], extra_reads: &mut usize) -> io::Result<Option<Frame>> {
         loop {
             if let Some(skipped) = &mut self.skipped {
-                skipped.bytes_left -= self.stream.discard_input(skipped.bytes_left);
+                self.stream.discard_input(skipped.pass(self.stream.input()));
                 let ended = self.skipped.take_if(|skipped| skipped.bytes_left == 0);
-                return Ok(ended.map(|Skipped { id, .. }| Frame::Skipped { id }));
+                let id = ended.map(Skipped::into_id).transpose().map_err(io::Error::other)?;
+                return Ok(id.map(|id| Frame::Skipped { id }));
             }
-            if let Some(frame) = self.stream.next_frame(MAX_CLIENT_FRAME).transpose() {
-                return Ok(Some(frame.map_or_else(Frame::Garbage, Frame::Whole)));
+            match self.stream.next_frame(MAX_CLIENT_FRAME).transpose() {
+                // The client is not at fault, and sends its requests again once the connection has ended.
+                Some(Err(WireError::Damaged(damaged))) => return Err(io::Error::other(damaged)),
+                Some(frame) => return Ok(Some(frame.map_or_else(Frame::Garbage, Frame::Whole))),
+                None => {}
             }
             if self.stream.input().len() < UNIT_BYTES || self.stream.has_room_in(Budget::Input) {
                 return Ok(None);
@@ -248,7 +252,7 @@ impl Connection {
                 *extra_reads += 1;
                 self.fill(scratch)?;
             } else {
-                self.skipped = Some(Skipped::of(self.stream.input()));
+                self.skipped = Some(Skipped::of(self.stream.input(), self.stream.framing));
             }
         }
     }
@@ -281,7 +285,7 @@ impl Connection {
     /// A client that is not reading gets no report, so these take no memory.
     pub fn report_progress(&mut self) {
         if self.wants_progress && self.stream.unsent_bytes() == 0 {
-            Response::progress().encode_frame(self.stream.output());
+            self.stream.send(|out| Response::progress().encode_frame(out));
         }
     }
 
@@ -391,7 +395,7 @@ impl Connection {
         if let Some(message) = self.reason_to_drop(&response.outcome) {
             response.outcome = Outcome::failed(FailureKind::Overloaded, message);
         }
-        response.encode_frame(self.stream.output());
+        self.stream.send(|out| response.encode_frame(out));
         self.typical_reply_bytes = (15 * self.typical_reply_bytes + self.stream.unsent_bytes() - before) / 16;
         self.stream.count_replies(self.forecast.bytes());
     }

@@ -1,5 +1,8 @@
 //! What the beginning of a request tells, before the rest has arrived.
 
+use rightlink_wire::Framing;
+use rightlink_wire::checksum::{Damaged, Passing};
+
 pub const HEADER_BYTES: usize = size_of::<u32>();
 /// In protobuf, this byte introduces field 1 as a number.
 const ID_TAG: u8 = 0x08;
@@ -8,14 +11,32 @@ const LONGEST_NUMBER_BYTES: usize = 10;
 /// A request for which there was no room. Its bytes are dropped as they arrive, and it is then refused.
 pub struct Skipped {
     /// Absent if the request does not begin with its id.
-    pub id: Option<u64>,
+    id: Option<u64>,
     pub bytes_left: usize,
+    check: Option<Passing>,
 }
 
 impl Skipped {
     /// `input` is the beginning of a frame, and is still to be dropped.
-    pub fn of(input: &[u8]) -> Skipped {
-        Skipped { id: leading_id(input), bytes_left: input.len() + missing_bytes(input) }
+    pub fn of(input: &[u8], framing: Framing) -> Skipped {
+        let (id, check) = (
+            input.get(framing.extra_bytes()..).and_then(leading_id),
+            Passing::of(input).filter(|_| framing.has_checksums),
+        );
+        Skipped { id, bytes_left: input.len() + missing_bytes(input), check }
+    }
+
+    /// Returns how many of these bytes are the request's, which must now be dropped.
+    pub fn pass(&mut self, input: &[u8]) -> usize {
+        let own = &input[..input.len().min(self.bytes_left)];
+        self.check.iter_mut().for_each(|check| check.pass(own));
+        self.bytes_left -= own.len();
+        own.len()
+    }
+
+    /// Fails if the request was damaged, since the refusal might then name another.
+    pub fn into_id(self) -> Result<Option<u64>, Damaged> {
+        self.check.map_or(Ok(()), Passing::finish).map(|()| self.id)
     }
 }
 
@@ -52,7 +73,7 @@ mod tests {
                 op,
             }
             .encode_frame(&mut bytes);
-            let skipped = Skipped::of(&bytes[..20]);
+            let skipped = Skipped::of(&bytes[..20], Framing::default());
             assert_eq!((skipped.id, skipped.bytes_left), ((id > 0).then_some(id), bytes.len()));
         }
     }

@@ -126,7 +126,9 @@ impl Reception {
         };
         let old_proxy = OldProxyWatch::new(hello, &self.rooms.naming, &self.rooms.format, share.party());
         stream.charge_to(share);
-        Hello { versions, ..self.rooms.format.hello(cluster) }.encode_frame(stream.output());
+        Hello { versions, has_checksums: hello.has_checksums, ..self.rooms.format.hello(cluster) }
+            .encode_frame(stream.output());
+        stream.framing = hello.framing();
         if stream.flush().is_ok() {
             let future_cluster = cluster.is_none().then(|| self.cluster.clone());
             entrance.post(Arrival {
