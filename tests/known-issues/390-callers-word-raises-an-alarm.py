@@ -5,7 +5,7 @@ The control presents the receipt as it was given.
 """
 
 # fails always
-# fails always: recovery
+# passes: recovery
 # passes: control
 
 import sys

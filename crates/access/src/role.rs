@@ -19,8 +19,10 @@ pub enum Role {
     Machine,
     /// Any key, and operators' requests.
     Admin,
-    /// Reads any key and the cluster's state. It changes nothing but the time of the last backup.
+    /// Reads any key and the cluster's state. It changes nothing.
     Reader,
+    /// A reader that may also report a backup, which resets the alert on the last one's age.
+    Backup,
     /// Reads and writes the keys of some depots.
     Scanner(Grant),
     /// Passes on others' requests for the keys of some depots, or for any key if none are named. It also reads the
@@ -95,15 +97,17 @@ impl Role {
             ),
             (Role::Admin, _) => Ok(()),
 
-            (Role::Reader, Op::Admin(request)) => match codec::decode(request) {
-                Ok(AdminRequest::NoteBackup(_)) => Ok(()),
+            (Role::Reader | Role::Backup, Op::Admin(request)) => match codec::decode(request) {
+                Ok(AdminRequest::NoteBackup(_)) => {
+                    require(*self == Role::Backup, "may not report a backup, which takes the role `backup`")
+                }
                 Ok(AdminRequest::Announce { act: Announcement::Restore { .. }, .. }) => Err("may not write"),
                 request => {
                     require(request.is_ok_and(|request| request.only_reads()), "may not operate the cluster")
                 }
             },
-            (Role::Reader, Op::Write { .. }) => Err("may not write"),
-            (Role::Reader, op) => require(op.is_read(), "may only read"),
+            (Role::Reader | Role::Backup, Op::Write { .. }) => Err("may not write"),
+            (Role::Reader | Role::Backup, op) => require(op.is_read(), "may only read"),
 
             (Role::Proxy(Grant { depots, .. }), Op::Admin(request)) => match codec::decode(request) {
                 Ok(AdminRequest::Roster | AdminRequest::Revocations { .. }) => Ok(()),
@@ -182,6 +186,7 @@ impl fmt::Display for Role {
             Role::Machine => f.write_str("machine"),
             Role::Admin => f.write_str("admin"),
             Role::Reader => f.write_str("reader"),
+            Role::Backup => f.write_str("backup"),
             Role::Scanner(grant) => write!(f, "scanner{grant}"),
             Role::Proxy(grant) => write!(f, "proxy{grant}"),
         }
@@ -210,10 +215,11 @@ impl FromStr for Role {
             ("machine", _) => Ok(Role::Machine),
             ("admin", _) => Ok(Role::Admin),
             ("reader", _) => Ok(Role::Reader),
+            ("backup", _) => Ok(Role::Backup),
             (_, "scanner") if depots.is_some() => grant().map(Role::Scanner),
             (_, "proxy") => grant().map(Role::Proxy),
             _ => Err(format!(
-                "`{text}` is not a role: write machine, admin, reader, scanner:DEPOTS, proxy or proxy:DEPOTS. \
+                "`{text}` is not a role: write machine, admin, reader, backup, scanner:DEPOTS, proxy or proxy:DEPOTS. \
                  Add {ERASE} to one of the last three if it is to delete ranges, or {ADD_ONLY} if it is only to add records"
             )),
         }
@@ -226,6 +232,18 @@ mod tests {
 
     fn key(depot: u32, rest: &[u8]) -> Vec<u8> {
         [&depot.to_be_bytes(), rest].concat()
+    }
+
+    #[test]
+    fn only_the_role_for_backups_adds_the_right_to_report_one_to_a_readers() {
+        let report = Op::from(&AdminRequest::NoteBackup(std::time::Duration::ZERO));
+        let delete = Op::Write { id: None, write: Write::Delete { key: "k".into() } };
+        let rights = |role: &str| {
+            [&report, &delete, &Op::Get { key: "k".into() }]
+                .map(|op| role.parse::<Role>().unwrap().permits(op).is_ok())
+        };
+        assert_eq!(rights("reader"), [false, false, true]);
+        assert_eq!(rights("backup"), [true, false, true]);
     }
 
     #[test]

@@ -43,7 +43,7 @@ enum Action {
         /// Who it is. Give each holder its own, since this is what gets revoked
         #[arg(value_parser = name)]
         name: String,
-        /// machine, admin, reader, scanner:DEPOTS such as scanner:17,40-49, proxy:DEPOTS, or proxy for any key. A scanner
+        /// machine, admin, reader, backup, scanner:DEPOTS such as scanner:17,40-49, proxy:DEPOTS, or proxy for any key. A scanner
         /// or a proxy may delete ranges only if +erase is added, as in scanner:17+erase. With +add-only it may neither overwrite
         /// nor delete a record
         #[arg(long)]

@@ -1,27 +1,42 @@
 //! The requests that this machine's leaders have refused because their clients had seen more than the group.
 //!
 //! A client can lie, so an alarm is only reported, and changes nothing that the machine does for any other client.
+//! A recovery that it names is looked for among the electors, and is reported only while no read quorum says that there was none.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
 
-use crate::Time;
 use crate::admin::ReceiptAlarms;
 use crate::cluster::gossip::Gossiper;
 use crate::env::Env;
+use crate::message::quorum::{QuorumMessage, Verdict};
 use crate::roster::RecoveryNumber;
+use crate::{Start, Time};
 
 /// How long an alarm is reported after the last request that raised it.
 const REPORTED_FOR: Duration = Duration::from_secs(3600);
+/// How long the electors have to deny a recovery before it is reported.
+const INQUIRY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Each alarm, with the time at which it was last raised.
 #[derive(Default)]
 pub struct Alarms {
     rolled_back: BTreeMap<GroupId, Time>,
-    missed_recovery: Option<(GroupId, RecoveryNumber, Time)>,
+    missed_recovery: Option<MissedRecovery>,
+    /// When the electors last denied a recovery.
+    denied_at: Option<Time>,
     wants_roster: bool,
+}
+
+struct MissedRecovery {
+    group: GroupId,
+    recovery: RecoveryNumber,
+    raised_at: Time,
+    /// When this machine began to ask the electors, and the nonce that their verdict repeats.
+    inquiry: Option<(Time, Start)>,
+    is_reported: bool,
 }
 
 impl Alarms {
@@ -32,7 +47,26 @@ impl Alarms {
 
     /// Notes that a client has been told of a recovery that neither `group` nor this machine has heard of.
     pub fn raise_missed_recovery(&mut self, group: GroupId, recovery: RecoveryNumber, now: Time) {
-        (self.missed_recovery, self.wants_roster) = (Some((group, recovery, now)), true);
+        let (inquiry, is_reported) =
+            self.missed_recovery.take().map_or((None, false), |open| (open.inquiry, open.is_reported));
+        self.missed_recovery = Some(MissedRecovery { group, recovery, raised_at: now, inquiry, is_reported });
+        self.wants_roster = true;
+    }
+
+    /// Ends the inquiry if a read quorum has no newer roster than this machine. A write quorum has synced every recovery.
+    pub fn handle_verdict(&mut self, verdict: &Verdict, now: Time) {
+        let denied = self.missed_recovery.take_if(|missed| {
+            verdict.shortfall.is_none() && missed.inquiry.is_some_and(|(_, nonce)| nonce == verdict.asker)
+        });
+        self.denied_at = denied.map(|_| now).or(self.denied_at);
+    }
+
+    pub fn has_denied_recovery_since(&self, time: Time) -> bool {
+        self.denied_at >= Some(time)
+    }
+
+    pub fn reports_missed_recovery(&self) -> bool {
+        self.missed_recovery.as_ref().is_some_and(|missed| missed.is_reported)
     }
 
     /// Ends the alarms that are over, and asks one machine for its roster if a client has just named a later recovery.
@@ -40,8 +74,16 @@ impl Alarms {
         let (alarms, known) = (&mut env.identity.alarms, env.roster.recoveries());
         let is_recent = |raised: Time| env.now - raised < REPORTED_FOR;
         alarms.rolled_back.retain(|_, raised| is_recent(*raised));
-        alarms.missed_recovery.take_if(|(_, recovery, raised)| *recovery <= known || !is_recent(*raised));
-        if std::mem::take(&mut alarms.wants_roster)
+        // In format 7 there is no electorate, and no client is told of a recovery.
+        alarms.missed_recovery.take_if(|missed| {
+            missed.recovery <= known || env.roster.electorate().is_none() || !is_recent(missed.raised_at)
+        });
+        if let Some(missed) = &mut alarms.missed_recovery {
+            let (began, nonce) = *missed.inquiry.get_or_insert_with(|| (env.now, Start(env.rng.u64(..))));
+            missed.is_reported |= env.now - began >= INQUIRY_TIMEOUT + env.peers.lenience();
+            env.send(env.me, QuorumMessage::Ask(nonce).into());
+        }
+        if std::mem::take(&mut env.identity.alarms.wants_roster)
             && let Some(&machine) = env.rng.choice(env.roster.machines.keys()).filter(|&&id| id != env.me)
         {
             Gossiper::tell_edition(machine, env);
@@ -51,7 +93,11 @@ impl Alarms {
     pub fn report(&self) -> ReceiptAlarms {
         ReceiptAlarms {
             rolled_back: self.rolled_back.keys().copied().collect(),
-            missed_recovery: self.missed_recovery.map(|(group, recovery, _)| (group, recovery)),
+            missed_recovery: self
+                .missed_recovery
+                .as_ref()
+                .filter(|missed| missed.is_reported)
+                .map(|missed| (missed.group, missed.recovery)),
         }
     }
 }

@@ -167,7 +167,7 @@ impl RosterCheck {
     pub fn handle_verdict(from: MachineId, verdict: Verdict, env: &mut Env) {
         let check = &mut env.identity.roster_check;
         if verdict.asker != env.start {
-            return;
+            return env.identity.alarms.handle_verdict(&verdict, env.now);
         }
         check.collectors.heard_at.insert(from, env.now);
         if verdict.shortfall.is_some() {

@@ -92,11 +92,20 @@ pub fn report_rollback(group: GroupId, env: &mut Env) -> Outcome {
     Outcome::failed(kind, reason)
 }
 
+/// Has the electors asked about the unknown recovery that a request names. Returns false once they have denied it, or it is reported.
+pub fn awaits_electors(query: &Query, core: &Core, env: &mut Env) -> bool {
+    let alarms = &mut env.identity.alarms;
+    if alarms.has_denied_recovery_since(query.arrived) {
+        return false;
+    }
+    alarms.raise_missed_recovery(core.state.group(), query.seen.recovery.into(), env.now);
+    !alarms.reports_missed_recovery()
+}
+
 /// Refuses a request that names an unknown recovery, in a way that makes its client ask other machines.
 pub fn refuse_for_missed_recovery(query: Query, core: &Core, env: &mut Env) {
     let (group, recovery) = (core.state.group(), query.seen.recovery);
     env.counters.refusals += 1;
-    env.identity.alarms.raise_missed_recovery(group, recovery.into(), env.now);
     let reason = format!("group {group} has not heard of recovery {recovery}, which may have given it up");
     let failure = Failure { may_be_cut_off: true, ..Failure::new(FailureKind::Unavailable, reason) };
     env.answer(query, Answer::Done { outcome: Outcome::Failed(failure), found: None });

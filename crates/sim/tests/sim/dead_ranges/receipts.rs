@@ -80,6 +80,22 @@ fn an_invented_receipt_of_the_present_term_is_refused_and_raises_no_alarm() -> R
 }
 
 #[test]
+fn an_invented_recovery_is_refused_and_raises_no_alarm() -> Result {
+    let mut cluster = Cluster::with_a_leaf_in_each_group()?;
+    // The world would take the refusal for a fault.
+    cluster.world.exceed_fault_model();
+    let given = cluster.receipt_for_a_write(2)?;
+    for _ in 0..30 {
+        let invented = cluster.present_to_third_group(Receipt { recovery: 1, ..given });
+        assert!(cluster.world.wait(invented)?.result.is_err());
+        cluster.world.run_for(100 * MS)?;
+        let leader = cluster.members(THIRD_GROUP).0;
+        assert_eq!(cluster.world.machine(leader).unwrap().status().ext.alarms, Default::default());
+    }
+    Ok(())
+}
+
+#[test]
 fn a_dead_groups_receipt_does_not_stop_a_group_that_keeps_taking_leaves() -> Result {
     let mut cluster = Cluster::with_a_leaf_in_each_group()?;
     let receipt = cluster.receipt_for_a_write(1)?;
