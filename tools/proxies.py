@@ -52,7 +52,7 @@ class Proxies:
             issue = [args.program, "cert", "issue", f"proxy-{number}", "--role", "proxy", "--host", "127.0.0.1"]
             command += ["--tls", subprocess.check_output([*issue, "--dir", self.admin.parent], text=True).strip()]
         threads = {"RIGHTLINK_IO_THREADS": args.proxy_threads} if args.proxy_threads else {}
-        return subprocess.Popen(command, env=os.environ | threads, stderr=subprocess.DEVNULL)
+        return subprocess.Popen(command, env=os.environ | threads | {"RIGHTLINK_TRIAL": "true"}, stderr=subprocess.DEVNULL)
 
     def begin_measuring(self):
         self.before = self.usage()

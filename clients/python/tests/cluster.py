@@ -68,7 +68,7 @@ class Cluster(LocalCluster):
 
     def start_waiting(self, node: int) -> None:
         """A machine on which nobody has founded a cluster."""
-        words = ["node", "--dir", str(self.dir / f"node-{node}"), "--listen", self.addresses[node]]
+        words = ["node", "--trial", "--dir", str(self.dir / f"node-{node}"), "--listen", self.addresses[node]]
         words += ["--watermark-dir", str(self.dir / "watermarks" / f"node-{node}")]
         (self.dir / f"node-{node}.pid").write_text(str(subprocess.Popen([PROGRAM, *words]).pid))
 

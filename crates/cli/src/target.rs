@@ -17,7 +17,7 @@ use crate::failure::{Exit, Result};
 #[command(next_help_heading = "Reaching a cluster")]
 pub struct Target {
     /// The cluster's address, as `init` printed it: its id, and some of its machines as HOST:PORT. Only `status`, and
-    /// a cluster on loopback without TLS, need no id
+    /// a cluster of `local up` without TLS, need no id
     #[arg(long, global = true, value_name = "ID@ADDR,...")]
     cluster: Option<String>,
     /// The cluster's id, if its address does not have it

@@ -38,7 +38,7 @@ pub(crate) struct OtherCluster {
 /// The one cluster that a client may talk to.
 ///
 /// A client that was given no id keeps to the first cluster that it hears of, but does not name it. So it gets records only
-/// from a cluster on loopback without TLS.
+/// from a cluster of `rightlink local up` without TLS.
 ///
 /// Once bound it never changes. Clones share it, so several clients can be kept to the same cluster.
 #[derive(Clone, Debug, Default)]

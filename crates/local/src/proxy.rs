@@ -38,6 +38,7 @@ impl LocalProxy {
             &format!("{id}@{}", cluster.addresses().join(",")),
         ]);
         command.env("RIGHTLINK_TLS", tls.unwrap_or(Path::new(""))).env("RIGHTLINK_IO_THREADS", "1");
+        command.env("RIGHTLINK_TRIAL", "true");
         let log_path = cluster.log_path(0).with_file_name(format!("proxy-{port}.log"));
         let mut proxy = LocalProxy { address, command, log_path, child: None };
         proxy.restart().map(|()| proxy)

@@ -60,6 +60,8 @@ pub struct Options {
     pub tls: Option<Credentials>,
     /// Allows it to listen beyond loopback without TLS.
     pub insecure: bool,
+    /// On loopback without TLS, it serves callers that name no cluster.
+    pub trial: bool,
     /// Without it, the port serves only the native protocol.
     pub web: Option<Web>,
 }
@@ -225,7 +227,7 @@ fn start_threads(
     }
     // Linux takes a call to the unspecified address for one to loopback.
     let socket = listener.local_addr()?;
-    let naming = Naming::new(socket, options.tls.is_some());
+    let naming = Naming::new(socket, options.tls.is_some(), options.trial);
     let rooms = Rooms {
         format: format.clone(),
         naming: naming.clone(),

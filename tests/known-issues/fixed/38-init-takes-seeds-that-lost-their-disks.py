@@ -25,7 +25,9 @@ from computers import Site
 from verdict import judge
 
 KEY = "7/1798761600000000/p"
-with Site("abcde", watermarks=True, is_trial=False) as site:
+# The nodes have their default settings.
+os.environ.pop("RIGHTLINK_TRIAL", None)
+with Site("abcde", watermarks=True) as site:
     site.found()
     os.environ["RIGHTLINK_CLUSTER_ID"] = json.loads(site.cli("status", "--json").stdout)["cluster"]
     site.put(KEY, "saved")

@@ -7,6 +7,7 @@ put is absent, nor acknowledge its next put. The caller names no cluster, or wit
 
 import http.client
 import json
+import os
 import struct
 import sys
 
@@ -25,14 +26,16 @@ def call(method, message):
     return parse(body[5:]) if body else None
 
 
-with Site("a", watermarks=True, port=P, is_trial=False) as ours:
+# The nodes have their default settings.
+os.environ.pop("RIGHTLINK_TRIAL", None)
+with Site("a", watermarks=True, port=P) as ours:
     ours.found()
     headers["rightlink-cluster-id"] = json.loads(ours.cli("status", "--json").stdout)["cluster"]
     assert call("Put", blob(1, b"first") + blob(2, b"saved")) is not None
     assert call("Get", blob(1, b"first"))[1] == b"saved"
 if "named" not in sys.argv:
     del headers["rightlink-cluster-id"]
-with Site("a", watermarks=True, port=P, is_trial=False) as theirs:
+with Site("a", watermarks=True, port=P) as theirs:
     theirs.found()
     got, written = call("Get", blob(1, b"first")), call("Put", blob(1, b"second") + blob(2, b"saved"))
 judge(

@@ -13,8 +13,8 @@ class Client(Handle):
     """A client of one cluster, which threads may share. A key is a `Key` or any other bytes.
 
     `addresses` is the cluster's address as `rightlink init` printed it, ID@HOST:PORT,HOST:PORT, whole or as a list. The id
-    may be given as `cluster_id` instead. Machines of any other cluster refuse the client's calls, and only a cluster on
-    loopback without TLS serves a client that has no id.
+    may be given as `cluster_id` instead. Machines of any other cluster refuse the client's calls, and only a trial, such as
+    `rightlink local up` starts, serves a client that has no id.
 
     When one machine fails, calls go on through another, and a write still takes effect at most once. `timeout` is in
     seconds, for each call, batch or page of a scan, retries included. `tls` is a directory from `rightlink cert issue`,

@@ -56,10 +56,13 @@ pub struct Args {
     /// Listen beyond loopback without TLS. Whoever can reach the port may then do anything
     #[arg(long)]
     insecure: bool,
+    /// On loopback without TLS, serve callers that name no cluster, as the nodes of `local up` do. Never set it behind a tunnel
+    #[arg(long)]
+    trial: bool,
     /// Further host names by which a browser may open the console, where there is no TLS
     #[arg(long, value_name = "NAME,...")]
     console_hosts: Vec<String>,
-    /// Refuse gRPC calls that name no cluster even on loopback without TLS, and before `upgrade finalize`
+    /// Refuse gRPC calls that name no cluster even in a trial, and before `upgrade finalize`
     #[arg(long)]
     require_cluster_id: bool,
     /// Write the log as one JSON object a line
@@ -81,6 +84,7 @@ pub fn run(
         cache_mb,
         shards,
         insecure,
+        trial,
         console_hosts,
         require_cluster_id,
         log_json,
@@ -103,6 +107,7 @@ pub fn run(
         take_memory_reading: crate::memory::take_reading,
         tls: None,
         insecure,
+        trial,
         web: None,
     };
     options.tls = target

@@ -29,7 +29,10 @@ pub struct Args {
     /// Listen beyond loopback without TLS. Whoever can reach the port may then read or change any key
     #[arg(long)]
     insecure: bool,
-    /// Refuse gRPC calls that name no cluster even on loopback without TLS, and before `upgrade finalize`
+    /// On loopback without TLS, serve callers that name no cluster, as the nodes of `local up` do. Never set it behind a tunnel
+    #[arg(long)]
+    trial: bool,
+    /// Refuse gRPC calls that name no cluster even in a trial, and before `upgrade finalize`
     #[arg(long)]
     require_cluster_id: bool,
     /// Write the log as one JSON object a line
@@ -57,7 +60,7 @@ fn own_address(listen: &str, target: &Target) -> Result<String> {
 
 pub fn run(
     target: &Target,
-    Args { listen, advertise, gather, insecure, require_cluster_id, log_json }: Args,
+    Args { listen, advertise, gather, insecure, trial, require_cluster_id, log_json }: Args,
 ) -> Result {
     let address = advertise.map_or_else(|| own_address(&listen, target), Ok)?;
     let tls = target
@@ -88,6 +91,7 @@ pub fn run(
         gather,
         tls,
         insecure,
+        trial,
         web,
         monitor,
     };

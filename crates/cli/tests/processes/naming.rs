@@ -8,7 +8,7 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{ClusterId, Format};
 
-use crate::support::{BINARY, Cluster, PATIENCE, Ran, eventually, key, rightlink, until};
+use crate::support::{BINARY, Cluster, PATIENCE, Ran, Service, eventually, key, rightlink, run, until};
 
 const FORM: &str = "ID@HOST:PORT";
 
@@ -24,6 +24,33 @@ fn proxy_certificate(cluster: &Cluster) -> PathBuf {
         .succeeds()
         .trim()
         .into()
+}
+
+#[tokio::test]
+async fn on_loopback_only_the_nodes_of_local_up_serve_a_caller_that_names_no_cluster() {
+    let cluster = Cluster::up(1, "");
+    let (id, node, proxy) =
+        (cluster.id(), cluster.local.address(0), cluster.proxy(0, None).await.address().to_owned());
+    let by_default = |words: String| {
+        let mut command = std::process::Command::new(BINARY);
+        command.args(words.split(' ')).env_remove("RIGHTLINK_TRIAL");
+        command
+    };
+    cluster.local.kill(&[0]).unwrap();
+    run(&mut by_default(format!("local up --dir {}", cluster.dir().display())), "").succeeds();
+    rightlink(&format!("put k v --cluster {node} --timeout 60s")).succeeds();
+
+    cluster.local.kill(&[0]).unwrap();
+    let (dir, watermarks) = (cluster.local.data_dir(0), cluster.local.watermark_dir(0));
+    let _services = [
+        format!("node --listen {node} --dir {} --watermark-dir {}", dir.display(), watermarks.display()),
+        format!("proxy --listen {proxy} --cluster {id}@{node}"),
+    ]
+    .map(|words| Service::start(&mut by_default(words)));
+    for address in [node, proxy] {
+        assert_eq!(rightlink(&format!("get k --cluster {id}@{address} --timeout 60s")).succeeds(), "v\n");
+        rightlink(&format!("get k --cluster {address} --timeout 60s")).fails(3, FORM);
+    }
 }
 
 #[test]

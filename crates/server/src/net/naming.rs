@@ -3,7 +3,8 @@
 //! An address can pass to another cluster, which would answer from other records. So a caller must give the id of the cluster
 //! that it means. An id that it has merely adopted from a machine's answer does not count. There are two exceptions:
 //!
-//! - A *trial* listens on loopback without TLS, and its address means "the cluster on this computer".
+//! - A *trial* has been told that its address means "the cluster on this computer", and listens on loopback without TLS.
+//!   Loopback alone does not show that, since a tunnel or a service mesh may end there.
 //! - A cluster in format 7 serves such callers, and remembers them, so that `upgrade finalize` can say whom it would shut out.
 
 use std::collections::BTreeMap;
@@ -38,8 +39,8 @@ pub struct Naming {
 }
 
 impl Naming {
-    pub(crate) fn new(listen: SocketAddr, has_tls: bool) -> Arc<Naming> {
-        let is_trial = !has_tls && listen.ip().to_canonical().is_loopback();
+    pub(crate) fn new(listen: SocketAddr, has_tls: bool, trial: bool) -> Arc<Naming> {
+        let is_trial = trial && !has_tls && listen.ip().to_canonical().is_loopback();
         let (knows_format, requires_id, callers) = Default::default();
         Arc::new(Naming { is_trial, knows_format, requires_id, callers, started: Instant::now() })
     }
@@ -184,7 +185,7 @@ mod tests {
     use super::*;
 
     fn naming() -> Arc<Naming> {
-        Naming::new("127.0.0.1:1".parse().unwrap(), true)
+        Naming::new("127.0.0.1:1".parse().unwrap(), false, false)
     }
 
     #[test]

@@ -58,6 +58,8 @@ pub struct ProxyOptions {
     pub tls: Option<Credentials>,
     /// Allows it to listen beyond loopback without TLS.
     pub insecure: bool,
+    /// On loopback without TLS, it serves callers that name no cluster.
+    pub trial: bool,
     /// Without it, the port serves only the native protocol.
     pub web: Option<Web>,
     /// Where it publishes its figures.
@@ -110,9 +112,9 @@ impl ProxyServer {
         listener: TcpListener,
         io_threads: IoThreads,
     ) -> io::Result<ProxyServer> {
-        let ProxyOptions { machines, cluster, is_adopted, gather, tls, web, monitor, .. } = options;
+        let ProxyOptions { machines, cluster, is_adopted, gather, tls, web, monitor, trial, .. } = options;
         let seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
-        let naming = Naming::new(listener.local_addr()?, tls.is_some());
+        let naming = Naming::new(listener.local_addr()?, tls.is_some(), trial);
         // Any proxy but a trial has its callers name the cluster, so it passes on a name even if it was given none.
         let is_adopted = (is_adopted || cluster.is_none()) && naming.is_trial();
         let cluster = Arc::new(cluster.map_or_else(OnceLock::new, OnceLock::from));

@@ -46,6 +46,7 @@ pub fn options(dir: &Path) -> Options {
         take_memory_reading: || None,
         tls: None,
         insecure: false,
+        trial: true,
         web: None,
     }
 }

@@ -55,6 +55,7 @@ fn a_proxy_does_not_serve_a_client_that_it_greeted_before_it_knew_its_cluster() 
         gather: Duration::ZERO,
         tls: None,
         insecure: false,
+        trial: true,
         web: None,
         monitor: Default::default(),
     };

@@ -45,7 +45,7 @@ fn a_crowd_is_told_that_it_is_queued_if_it_asked_and_all_of_it_gets_in() {
         web: None,
         readings: Default::default(),
         format: Default::default(),
-        naming: crate::Naming::new(address, true),
+        naming: crate::Naming::new(address, true, false),
     };
     let _door = Door::open(listener, Arc::default(), Some((&guard, 1)), rooms).unwrap();
     let told = askers.map(was_queued);

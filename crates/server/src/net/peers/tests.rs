@@ -29,7 +29,7 @@ impl End {
             web: None,
             readings: Default::default(),
             format: Default::default(),
-            naming: crate::Naming::new(([127, 0, 0, 1], 1).into(), false),
+            naming: crate::Naming::new(([127, 0, 0, 1], 1).into(), false, false),
         };
         let _door = Door::open(listener, Arc::default(), None, rooms).unwrap();
         let me = Me {
