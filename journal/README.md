@@ -194,7 +194,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [38](bug-38-init-takes-a-spare.md) | `init` founded a second cluster on a spare of a live one | fixed |
 | [39](bug-39-resumed-backup-deletes-sound-parts.md) | A resumed backup deleted sound parts on a passing read error | fixed |
 | [40](bug-40-local-up-deletes-other-directories.md) | A failed `local up` deleted directories that it never made | fixed |
-| [41](bug-41-merge-keeps-reverted-values.md) | `restore --merge` kept values older than the backup's, in silence | fixed |
+| [41](bug-41-merge-keeps-reverted-values.md) | `restore --merge` kept values older than the backup's, in silence | partly fixed |
 | [42](bug-42-python-close-hides-a-write.md) | Closing a Python client turned a stored put into `ValueError` | fixed |
 | [43](bug-43-plain-grpc-changes-cluster.md) | A gRPC caller that names no cluster passes into another | fixed |
 | [44](bug-44-small-false-reports.md) | Small false reports | fixed |
@@ -280,8 +280,10 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [317](bug-317-later-leaf-is-dropped.md) | A returning disk dropped a later copy of a leaf | fixed |
 | [318](bug-318-last-write-is-overwritten.md) | The last copy of a write was overwritten with no report | fixed |
 | [319](bug-319-recovery-gives-up-a-whole-segment.md) | A recovery gave up a whole segment | fixed |
+| [320](bug-320-witness-with-a-new-disk.md) | A witness with a new disk never got its receipt again | fixed |
 | [321](bug-321-survivor-crashes-as-a-fork-begins.md) | A survivor could not restart during a fork | fixed |
 | [322](bug-322-restart-misses-a-recovery.md) | A restart missed a recovery after one rollback | fixed, unless every laggard was drained or one replaced |
+| [323](bug-323-answers-without-receipts.md) | `where`, counts, exports and the gRPC feed hid a rollback | fixed |
 | [324](bug-324-removed-watermark.md) | A removed watermark went unnoticed | fixed |
 | [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stored a claim that had failed | fixed in format 9 |
@@ -316,5 +318,9 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [432](bug-432-shards-refuse-sound-deadlines.md) | Nodes with shards refused deadlines that had not passed | fixed |
 | [433](bug-433-first-put-after-a-recovery.md) | The first put of a client that was idle through a recovery ended as unknown | fixed |
 | [434](bug-434-paused-proxy-revives-a-deadline.md) | A paused proxy revived a deadline that had passed | fixed |
+| [5](bug-05-moved-keys.md) | A client that saw a write was served the older value once the key had moved | partly fixed |
+| [390](bug-390-callers-word-raises-alarms.md) | A caller's word raised alarms, and silenced one | partly fixed |
+| [392](bug-392-flipped-bit-between-machines.md) | Without TLS, a flipped bit was stored | fixed |
+| [431](bug-431-loopback-is-taken-for-a-trial.md) | On loopback, any cluster served a caller that named none | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

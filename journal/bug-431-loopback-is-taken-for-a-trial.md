@@ -10,4 +10,4 @@
 
 **Cost.** Callers of nodes and proxies that were started by hand on loopback need the cluster's id.
 
-**Tests.** `on_loopback_only_the_nodes_of_local_up_serve_a_caller_that_names_no_cluster`. The tests of bugs 38 and 43 run on loopback again, with default settings, and fail with the program from before the fix.
+**Tests.** `on_loopback_only_the_nodes_of_local_up_serve_a_caller_that_names_no_cluster`. The tests of bugs 38 and 43 run on loopback again, with default settings. That of bug 43 fails with the program from before the fix.
