@@ -4,7 +4,7 @@
 
 **Cause.** The sweep removed an entry by its age, at the horizon of the index's group. The record's group could be behind with expiry, or have stopped.
 
-**Fix.** Age only makes a candidate. The sweep gathers some thousands, scans their depots, and removes the entries whose records are not there. A candidate is spared if its entry is sent again meanwhile, or if its leaf has changed its version.
+**Fix.** Age only makes a candidate. The sweep gathers some thousands, scans their depots, and removes the entries whose records are not there. A candidate is spared if its entry is sent again meanwhile, or if its leaf may have been in another group.
 The grace of an hour is gone. It works in format 8.
 
 **Cost.** At least one short scan for each depot in a batch of 8,192 candidates. Entries stay while their records' group is down. We did not measure the sweep under load.

@@ -5,11 +5,11 @@ use std::time::Duration;
 use rightlink_wire::{Op, Outcome, Write};
 
 use super::trio::{FIRST_TIME_OF_DAY, GROUP, Trio};
-use crate::MachineId;
 use crate::admin::{AdminRequest, Chore, Setting};
 use crate::persist::Cache;
 use crate::roster::Settings;
 use crate::state::{Node, Nodes};
+use crate::{MachineId, Retention};
 
 /// Returns a cluster that caches nothing, with scans whose parcels come in no order.
 fn cluster_with(scans: usize) -> Trio {
@@ -71,4 +71,37 @@ fn the_build_leaves_a_member_the_memory_for_users_puts() {
     trio.machine_mut(small).env.limits.metadata_bytes = usual;
     trio.run_ms(10_000);
     assert_eq!(nodes(&trio, small).total().records, 2 * SCANS + 1);
+}
+
+/// Bug 395.
+#[test]
+fn the_sweep_removes_few_entries_at_a_time_and_all_in_one_pass() {
+    const SCANS: usize = 30_000;
+    let mut trio = cluster_with(SCANS);
+    let [leader, ..] = trio.roles();
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    trio.run_ms(10_000);
+    let mut rest = Some("".into());
+    while let Some(from) = rest {
+        let write = Write::Clear { from, to: Some("a".into()) };
+        let Outcome::Cleared { cursor } = trio.call(leader, Op::Write { id: None, write }) else { panic!() };
+        rest = cursor;
+    }
+    let mut left = nodes(&trio, leader).total().records;
+    assert!(left >= SCANS, "the index has only {left} entries");
+
+    let span = Duration::from_secs(200);
+    trio.run_ms(span.as_millis() as u32);
+    let retention =
+        Retention { span, depots: "17".parse().unwrap(), anchor: trio.machine(leader).env.clocks() };
+    trio.ask(leader, &AdminRequest::Set(Setting::Retention(Some(retention)))).unwrap();
+    trio.ask(leader, &AdminRequest::Hold(Chore::Balance, Duration::from_secs(3600))).unwrap();
+    trio.ask(leader, &AdminRequest::Hold(Chore::Moves, Duration::ZERO)).unwrap();
+    // The next pass begins after an eighth of the span.
+    for _ in 0..2400 {
+        trio.run_ms(10);
+        let removed = std::mem::replace(&mut left, nodes(&trio, leader).total().records).saturating_sub(left);
+        assert!(removed <= 512, "{removed} entries went at once");
+    }
+    assert_eq!(left, 0);
 }

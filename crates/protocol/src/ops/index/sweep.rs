@@ -3,17 +3,20 @@
 //! An entry's age only makes it a candidate, since its record's group may be behind with expiry, or have stopped. It goes once
 //! a scan has shown that the record is not there. If the record is put again after that scan, its entry is sent again. That either
 //! arrives in time to spare the candidate, or follows the removal in the log.
+//!
+//! Its work is counted in entries, since one segment has tens of thousands, and it waits for the last of it to be applied.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rightlink_tree::{Fences, Key, Level, Point, Version};
+use rightlink_tree::{Fences, GroupId, Key, Level, Point, Version};
 use rightlink_wire::{INDEX_START, Op, Outcome, Page, Scan, depot_and_time};
 
 use super::entry;
+use crate::base::ids::HandoffNumber;
 use crate::env::Env;
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::ops::records::expire::Expiry;
-use crate::ops::{Command, Proposals};
+use crate::ops::{Command, Probe, Proposals};
 use crate::persist::Unread;
 use crate::roster::IndexBuild;
 use crate::state::{GroupState, Nodes, read_ahead};
@@ -22,8 +25,10 @@ use crate::{Retention, Time, TimeOfDay};
 /// So the index is read so many times in a retention, and has that share more entries than there are records.
 const PASSES_A_RETENTION: u32 = 8;
 const LEAVES_A_TICK: usize = 16;
-const KEYS_A_COMMAND: usize = 512;
-/// About so many candidates are gathered before their records are looked for, since one scan can settle all those of a depot.
+const ENTRIES_READ_A_TICK: usize = 4096;
+/// No more are proposed until these have been applied.
+const REMOVALS_AT_ONCE: usize = 512;
+/// So many candidates are gathered before their records are looked for, since one scan can settle all those of a depot.
 const CANDIDATES_A_BATCH: usize = 8192;
 const SCANS_IN_FLIGHT: usize = 32;
 const ROWS_A_SCAN: u32 = 16;
@@ -36,11 +41,14 @@ pub struct IndexSweep {
     cursor: Option<Key>,
     /// The entries of the batch, each with the version of its leaf.
     candidates: BTreeMap<Key, Version>,
+    /// The handoffs that the group had taken before it gathered them.
+    taken: BTreeMap<GroupId, HandoffNumber>,
     /// The keys of their records, in order, for each depot that has not been asked or that is being asked.
     unasked: Vec<VecDeque<Key>>,
     in_flight: BTreeMap<InternalQueryId, VecDeque<Key>>,
     /// The entries whose records were not there.
-    orphans: Vec<Key>,
+    orphans: BTreeSet<Key>,
+    removing: Option<Probe>,
 }
 
 impl IndexSweep {
@@ -61,10 +69,15 @@ impl IndexSweep {
         if !build.is_on() || build != env.roster.parcel_index() {
             return;
         }
-        self.remove_orphans(&state.nodes, proposals);
         let period = retention.span / PASSES_A_RETENTION;
         self.next_pass_at = self.next_pass_at.min(env.now + period);
-        if self.unasked.is_empty() && self.in_flight.is_empty() {
+        if self.removing.is_none_or(|probe| proposals.has_applied(probe)) {
+            self.remove_orphans(state, proposals);
+        }
+        if self.candidates.is_empty() {
+            self.taken.clone_from(&state.ledger.handoffs.tally().taken);
+        }
+        if self.unasked.is_empty() && self.in_flight.is_empty() && self.orphans.is_empty() {
             if self.cursor.is_none() && env.now >= self.next_pass_at {
                 (self.cursor, self.next_pass_at) = (Some(INDEX_START.into()), env.now + period);
             }
@@ -98,7 +111,7 @@ impl IndexSweep {
         for record in records.drain(..settled.max(1)) {
             let entry = entry::of_record(&record).expect("it was made from an entry");
             if page.is_some_and(|page| lacks(page, &record)) {
-                self.orphans.push(entry);
+                self.orphans.insert(entry);
             } else {
                 self.candidates.remove(&entry);
             }
@@ -108,6 +121,7 @@ impl IndexSweep {
 
     /// Reads the next few leaves for candidates.
     fn gather(&mut self, is_old: impl Fn(&[u8]) -> bool, nodes: &mut Nodes, env: &mut Env) {
+        let mut reads = 0..ENTRIES_READ_A_TICK;
         for _ in 0..LEAVES_A_TICK {
             let Some(rest) = self.cursor.take().map(|cursor| Fences::new(&cursor, None)) else { return };
             let Some(keys) =
@@ -118,9 +132,15 @@ impl IndexSweep {
             self.cursor = keys.high.key().cloned();
             match nodes.fetch(Point::At(&keys.low), &mut env.storage.pages, &mut env.storage.cache) {
                 Some((leaf, Ok(records))) => {
-                    let entries = records.within(&keys).map(|entry| entry.key);
-                    let old = entries.filter(|entry| entry::record_of(entry).is_some_and(|key| is_old(&key)));
-                    self.candidates.extend(old.map(|entry| (entry.into(), leaf.header.version)));
+                    for entry in records.within(&keys).map(|entry| entry.key) {
+                        if self.candidates.len() >= CANDIDATES_A_BATCH || reads.next().is_none() {
+                            self.cursor = Some(entry.into());
+                            return;
+                        }
+                        if entry::record_of(entry).is_some_and(|key| is_old(&key)) {
+                            self.candidates.insert(entry.into(), leaf.header.version);
+                        }
+                    }
                 }
                 Some((_, Err(Unread::Reading(_)))) => {
                     let coming = nodes.overlapping(Level::LEAF, &rest).take(LEAVES_A_TICK);
@@ -130,9 +150,6 @@ impl IndexSweep {
                 }
                 // The next pass will come by again.
                 Some((_, Err(Unread::Damaged(_)))) | None => {}
-            }
-            if self.candidates.len() >= CANDIDATES_A_BATCH {
-                return;
             }
         }
     }
@@ -145,19 +162,21 @@ impl IndexSweep {
         self.unasked = depots.map(|records| records.iter().cloned().collect()).collect();
     }
 
-    /// A leaf with another version may have been in another group, where an entry was stored again unseen.
-    fn remove_orphans(&mut self, nodes: &Nodes, proposals: &mut Proposals) {
-        let mut orphans = std::mem::take(&mut self.orphans);
+    /// If the group has taken over leaves, one with another version may have been elsewhere, where an entry was stored again unseen.
+    fn remove_orphans(&mut self, state: &GroupState, proposals: &mut Proposals) {
+        let has_taken_none = self.taken == state.ledger.handoffs.tally().taken;
+        let mut orphans =
+            Vec::from_iter(std::iter::from_fn(|| self.orphans.pop_first()).take(REMOVALS_AT_ONCE));
         orphans.retain(|entry| {
-            let leaf = nodes.serving(Level::LEAF, Point::At(entry));
+            let leaf = state.nodes.serving(Level::LEAF, Point::At(entry));
             self.candidates
                 .remove(entry)
                 .zip(leaf)
-                .is_some_and(|(version, leaf)| leaf.header.version == version)
+                .is_some_and(|(version, leaf)| has_taken_none || leaf.header.version == version)
         });
-        orphans.sort_unstable();
-        for keys in orphans.chunks(KEYS_A_COMMAND) {
-            proposals.push(&Command::Expire(Expiry::Keys(keys.to_vec())));
+        if !orphans.is_empty() {
+            proposals.push(&Command::Expire(Expiry::Keys(orphans)));
+            self.removing = Some(proposals.probe());
         }
     }
 }
