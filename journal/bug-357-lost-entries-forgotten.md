@@ -5,7 +5,7 @@
 **Cause.** Only the ledger of the group that gave the leaf up said so.
 
 **Fix.** The ledger names the build that has lost entries, and every handoff carries that along. A leader that knows of it calls its answers partial, and asks the roster for another build, which keeps the entries that there are.
-This needs format 9. The move to format 9 begins such a build too, which mends what bugs 353, 354, 357 and 359 have left in a cluster that ran `ddb46317`.
+This needs format 9. The move to format 9 begins such a build too, which mends what bugs 353, 354, 357 and 359 have left in a cluster that ran `ddb46317`. Until then, `status` names that step.
 
 **Cost.** One whole build at `upgrade finalize`, and after each loss of entries. `where` is partial meanwhile.
 

@@ -279,6 +279,26 @@ impl Client {
         self.call(Op::from(&request)).await.map(drop)
     }
 
+    /// Has later writes take revisions above `past`, from `key` up to the bound that it returns. It exists for `rightlink restore`.
+    #[doc(hidden)]
+    pub async fn raise_revisions(
+        &self,
+        key: &[u8],
+        past: rightlink_tree::Revision,
+    ) -> Result<rightlink_tree::High, Error> {
+        let outcome =
+            self.call(Op::from(&AdminRequest::RaiseRevisions { key: key.into(), past })).await?.outcome;
+        let Outcome::Admin(reply) = outcome else { return Err(mismatch(false)) };
+        let Ok(AdminReply::Extents { extents, .. }) = rightlink_core::codec::decode(&reply) else {
+            return Err(mismatch(false));
+        };
+        extents
+            .into_iter()
+            .find(|extent| extent.contains(key))
+            .map(|extent| extent.high)
+            .ok_or_else(|| mismatch(false))
+    }
+
     /// [`admin`](crate::admin()), with this client's cluster, timeout and certificate.
     pub async fn admin(&self, address: &str, request: AdminRequest) -> Result<AdminReply, Error> {
         AdminConnection::new(address, &self.binding, self.timeout, self.tls.as_ref()).call(request).await

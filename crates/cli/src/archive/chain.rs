@@ -205,7 +205,7 @@ impl Chain {
     }
 
     /// Returns the base, or a link after it. That and all links which were read before it are known to be the chain's own.
-    pub(super) fn link(&self, number: u64) -> Result<Link> {
+    pub fn link(&self, number: u64) -> Result<Link> {
         if number == self.base.number {
             return Ok(self.base.clone());
         }

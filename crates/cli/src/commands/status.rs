@@ -9,6 +9,7 @@ use rightlink_protocol::storage::WatermarkPlace;
 use serde_json::{Value, json};
 
 use crate::failure::Result;
+use crate::index_range::Occupant;
 use crate::output::{self, count};
 use crate::target::Target;
 
@@ -21,10 +22,21 @@ pub struct Args {
 
 pub async fn run(target: &Target, args: Args) -> Result {
     let census = Census::take_confirmed(&target.fleet()?).await?;
-    if args.json { output::line(to_json(&census)) } else { output::line(to_text(&census)) }
+    let mut notes = diagnosis::notes(&census);
+    notes.extend(stray_entries(target, &census).await);
+    if args.json { output::line(to_json(&census, &notes)) } else { output::line(to_text(&census, &notes)) }
 }
 
-fn to_json(census: &Census) -> Value {
+/// This takes a scan, so it is left out while any trouble might hold that up.
+async fn stray_entries(target: &Target, census: &Census) -> Option<String> {
+    if census.roster.parcel_index().switches == 0 || !diagnosis::problems(census).is_empty() {
+        return None;
+    }
+    let occupant = Occupant::find(&target.client().await.ok()?).await.ok()??;
+    (occupant == Occupant::StrayEntry).then(|| occupant.advice())
+}
+
+fn to_json(census: &Census, notes: &[String]) -> Value {
     let groups = census.tree_groups();
     let node = |(&machine, presence): (&MachineId, &Presence)| {
         let sum = |of: fn(&ReplicaStatus) -> u64| presence.status().map_or(0, |status| total(status, of));
@@ -81,7 +93,7 @@ fn to_json(census: &Census) -> Value {
         "expiry_stopped": census.up().any(|status| status.expiry_stopped),
         "problems": diagnosis::problems(census),
         "unsalvaged": diagnosis::unsalvaged(census).map(|(machine, groups)| json!({"address": census.address(machine), "groups": groups})).collect::<Vec<_>>(),
-        "notes": diagnosis::notes(census),
+        "notes": notes,
         "activities": diagnosis::activities(census),
         "groups_moving": census.groups().iter().filter(|group| group.entry.reseating.is_some() || group.entry.stage != Stage::Open).count(),
         "group_details": details.collect::<Vec<_>>(),
@@ -113,13 +125,13 @@ fn summary(census: &Census) -> String {
     )
 }
 
-fn to_text(census: &Census) -> String {
+fn to_text(census: &Census, notes: &[String]) -> String {
     let backup = census.backup_age().map(|age| format!("\nThe last backup is {} old.", HumanDuration(age)));
     let summary = summary(census) + &backup.unwrap_or_default();
     let problems: Vec<_> = diagnosis::problems(census).iter().map(|problem| format!("! {problem}")).collect();
     let verdict = if problems.is_empty() { "All is well.".into() } else { problems.join("\n") };
     let activities: String = diagnosis::activities(census).iter().map(|line| format!("\n> {line}")).collect();
-    let notes: String = diagnosis::notes(census).iter().map(|note| format!("Note: {note}\n\n")).collect();
+    let notes: String = notes.iter().map(|note| format!("Note: {note}\n\n")).collect();
     format!("{summary}\n\n{}\n\n{notes}{verdict}{activities}", machine_table(census))
 }
 

@@ -59,3 +59,18 @@ async fn racing_increments_lose_no_update() {
     assert!(client.delete_if("count", Condition::Revision(last.revision)).await.unwrap());
     assert_eq!(client.lookup("count").await.unwrap(), None);
 }
+
+/// Bug 360. The old cluster's counter is a day ahead, as it would seem to a new cluster whose clock is a day slow.
+#[tokio::test]
+async fn a_restore_gives_greater_revisions_although_the_new_clusters_clock_is_behind_them() {
+    let (cluster, restored) = (Cluster::up(1, ""), Cluster::up(3, ""));
+    let ahead = revision(&cluster, "put claim ann") + 86_400 * 1_000_000_000;
+    cluster.client().await.raise_revisions(b"claim", rightlink_tree::Revision(ahead)).await.unwrap();
+    let backup = cluster.dir().join("backup");
+    cluster.run(&format!("backup {}", backup.display())).succeeds();
+    let lost = revision(&cluster, "put claim bob");
+
+    restored.run(&format!("restore {}", backup.display())).succeeds();
+    let revisions = [ahead, lost, revision(&restored, "get claim"), revision(&restored, "put other eve")];
+    assert!(revisions.is_sorted_by(|a, b| a < b), "{revisions:?}");
+}

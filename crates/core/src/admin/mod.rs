@@ -16,7 +16,7 @@ mod upgrade;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, Key, Level};
+use rightlink_tree::{Fences, GroupId, Key, Level, Revision};
 use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome};
 use serde::{Deserialize, Serialize};
 
@@ -138,6 +138,12 @@ pub enum AdminRequest {
     DrainOnto {
         machine: MachineId,
         staying: Vec<MachineId>,
+    },
+    /// Has later writes of `key` take revisions above `past`. It is answered with the [extent](AdminReply::Extents) for which that
+    /// then holds. Any machine will do. Needs format 9.
+    RaiseRevisions {
+        key: Key,
+        past: Revision,
     },
 }
 
@@ -262,6 +268,7 @@ impl AdminRequest {
                     | Scatter(_)
                     | NoteBackup(_)
                     | Announce { .. }
+                    | AdminRequest::RaiseRevisions { .. }
             )
     }
 

@@ -85,6 +85,7 @@ impl Act {
             | Hold(..)
             | Move(_)
             | Scatter(_)
+            | RaiseRevisions { .. }
             | Naming(_)
             | NoteBackup(_) => return None,
         })

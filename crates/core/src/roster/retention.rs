@@ -110,6 +110,14 @@ mod tests {
     }
 
     #[test]
+    fn text_behind_a_depot_never_expires() {
+        let horizon = TimeOfDay(SET_AT * 10);
+        for byte in 1..=u8::MAX {
+            assert!(!retention().has_expired(&[&[0, 0, 0, 2, byte][..], &[0; 12]].concat(), horizon));
+        }
+    }
+
+    #[test]
     fn the_expired_ranges_hold_exactly_the_expired_keys() {
         let (retention, horizon) = (retention(), TimeOfDay(SET_AT));
         let mut expired = Vec::new();

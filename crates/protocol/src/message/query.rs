@@ -1,7 +1,7 @@
 //! What one group is asked, and what it answers. A search is a series of these.
 
 use bytes::Bytes;
-use rightlink_tree::{Fact, Fences, GroupId, Level, Point, prefetch};
+use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Point, Revision, prefetch};
 use rightlink_wire::{Caller, Failure, FailureKind, Op, Outcome, Receipt, Seen, Via, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +101,8 @@ pub enum Ask {
     Index(Box<IndexAsk>),
     /// Does the group of this receipt, which a client has presented to another, still have what it names?
     CheckReceipt(Receipt),
+    /// See [`AdminRequest::RaiseRevisions`](crate::admin::AdminRequest::RaiseRevisions).
+    RaiseRevisions(Key, Revision),
 }
 
 /// A [`Point`] that owns its key.
@@ -207,6 +209,7 @@ impl Ask {
             Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
             Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
             Ask::Scatter(keys) => Some((Level::LEAF, Point::At(&keys.low))),
+            Ask::RaiseRevisions(key, _) => Some((Level::LEAF, Point::At(key))),
             Ask::Index(ask) => Some((Level::LEAF, ask.point()?)),
             Ask::Roster(_) | Ask::Recover(..) | Ask::EmptyLeaving(..) | Ask::CheckReceipt(_) => None,
         }

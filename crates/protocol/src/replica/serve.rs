@@ -49,6 +49,7 @@ pub fn command(query: &Query, format: Format) -> Command<'_> {
         | Ask::Move(_)
         | Ask::Index(_)
         | Ask::CheckReceipt(_)
+        | Ask::RaiseRevisions(..)
         | Ask::Scatter(_) => {
             unreachable!("it needs no log entry")
         }

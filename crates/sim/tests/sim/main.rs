@@ -38,6 +38,7 @@ mod removal;
 mod repair_and_memory;
 mod restarts;
 mod retention;
+mod revisions;
 mod roster_proof;
 mod salvage;
 mod seeds;

@@ -308,7 +308,13 @@ fn entries_that_were_given_up_are_made_again_although_their_group_retires() -> R
 #[test]
 fn the_end_of_an_upgrade_makes_the_entries_that_were_lost_before() -> Result {
     let mut stage = with_entries_given_up(Format::V8)?;
+    let gives_the_step = |world: &mut World| -> Result<bool> {
+        let notes = rightlink_census::diagnosis::notes(&world.status(World::run_for)?);
+        Ok(notes.iter().any(|note| note.contains("`rightlink upgrade finalize` builds it again")))
+    };
+    assert!(gives_the_step(&mut stage.world)?);
     rightlink_sim::world::Finalizer::default().finish(&mut stage.world)?;
+    assert!(!gives_the_step(&mut stage.world)?);
     stage.demand_whole_answer()
 }
 

@@ -68,6 +68,11 @@ impl Cursor {
         &self.range
     }
 
+    /// Returns a revision above all that the reader has seen.
+    pub fn furthest(&self) -> Revision {
+        self.pieces.values().map(|piece| piece.since).max().unwrap_or_default()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let fields = (&self.range, self.epoch, &self.pieces);
         let mut bytes = postcard::to_extend(&fields, MAGIC.to_vec()).expect("it is keys and numbers");

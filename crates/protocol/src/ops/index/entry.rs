@@ -34,6 +34,11 @@ pub fn record_of(entry: &[u8]) -> Option<Key> {
     (of_record(&record)?[..] == *entry).then(|| record[..].into())
 }
 
+/// Whether a record has the form of an entry of the parcel index.
+pub fn is_like_entry(key: &[u8], value: &[u8]) -> bool {
+    value.is_empty() && record_of(key).is_some()
+}
+
 /// Returns the first key after those of all scans that have this one's depot and time.
 pub fn end_of_instant(record: &[u8]) -> Vec<u8> {
     let (depot, micros) = depot_and_time(record);

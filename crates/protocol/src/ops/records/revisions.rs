@@ -3,19 +3,25 @@
 //! Within one history no clock is needed: each change takes the counter's next value, and a handoff carries the counter along.
 //! But a restore, a fork and an accepted loss go on without some writes, whose revisions clients may still hold. So leaders keep
 //! their counters up with the time of day, in nanoseconds, which passes faster than any group can write.
+//! A clock may be wrong, so a restore and a recovery also take the counters past the last revisions that they know of.
 
 use std::time::Duration;
 
-use rightlink_tree::Revision;
+use rightlink_tree::{Level, Point, Revision};
+use rightlink_wire::Outcome;
 
+use crate::admin::AdminReply;
+use crate::message::query::Ask;
 use crate::ops::{Command, Proposals};
-use crate::state::GroupMeta;
+use crate::state::{GroupMeta, GroupState};
 use crate::{Time, TimeOfDay};
 
 /// Revisions that lie close together take less room in a page.
 const ADVANCE_EVERY: Duration = Duration::from_millis(100);
 /// No clock takes a counter beyond this, which is in the year 2116. So a revision always fits in a signed 64-bit integer.
 const LATEST: u64 = 1 << 62;
+/// No leap begins beyond this.
+const LATEST_KNOWN: Revision = Revision(LATEST + LATEST / 2);
 /// More writes than a lost history is likely to have. By the clock it is about a second.
 const LEAP: u64 = 1 << 30;
 
@@ -23,28 +29,68 @@ const LEAP: u64 = 1 << 30;
 #[derive(Default)]
 pub struct RevisionClock {
     due_at: Time,
+    raised_to: Revision,
 }
 
 impl RevisionClock {
     /// Proposes to advance the counter, if that is due. Call this before proposing a command that may take a revision.
+    ///
+    /// Of two `clocks`, either may be the wrong one. A write goes by the earlier, since a counter never comes back from the future.
+    /// A recovery goes by the later, since it must pass revisions that nobody here has seen.
     #[inline]
     pub fn catch_up(
         &mut self,
+        ask: &Ask,
         now: Time,
-        time_of_day: impl FnOnce() -> TimeOfDay,
+        clocks: impl FnOnce() -> [TimeOfDay; 2],
         proposals: &mut Proposals,
     ) {
-        if now >= self.due_at {
+        let is_recovery = matches!(ask, Ask::Recover(..));
+        if now >= self.due_at || is_recovery {
             self.due_at = now + ADVANCE_EVERY;
-            let nanos = time_of_day().0.saturating_mul(1000).min(LATEST);
-            proposals.push(&Command::AdvanceRevisions(Revision(nanos)));
+            let [earlier, later] = clocks();
+            proposals.push(&Command::AdvanceRevisions(of_time(if is_recovery { later } else { earlier })));
         }
     }
+
+    /// Proposes to advance the counter to `past`. Once it is there, this returns the answer, which names the group's keys around
+    /// `point`. A handoff of those takes the counter along.
+    pub fn raise(
+        &mut self,
+        past: Revision,
+        point: Point<'_>,
+        state: &GroupState,
+        proposals: &mut Proposals,
+    ) -> Option<Outcome> {
+        let past = past.min(LATEST_KNOWN);
+        if state.ledger.last_revision() >= past {
+            let extents = Vec::from_iter(state.nodes.extent(Level::LEAF, point));
+            return Some(AdminReply::Extents { extents, next: None }.into());
+        }
+        if self.raised_to < past {
+            self.raised_to = past;
+            proposals.push(&Command::AdvanceRevisions(past));
+        }
+        None
+    }
+}
+
+fn of_time(time: TimeOfDay) -> Revision {
+    Revision(time.0.saturating_mul(1000).min(LATEST))
+}
+
+fn leap(known: Revision) -> Revision {
+    Revision(known.min(LATEST_KNOWN).0 + LEAP)
+}
+
+/// Returns a revision above those that a lost history has given out by `now`, if it was last seen at `known`.
+pub fn past_lost_history(known: Revision, now: TimeOfDay) -> Revision {
+    leap(known).max(of_time(now))
 }
 
 /// Skips the revisions that a lost history may have given out after `known`, if a wrong clock had taken it ahead of the time of day.
 pub fn leap_past(known: Revision, ledger: &mut GroupMeta) {
-    ledger.ext.advance_revisions(Revision(known.0.min(LATEST + LATEST / 2) + LEAP));
+    ledger.ext.advance_revisions(leap(known));
 }
 
 #[cfg(test)]

@@ -1,0 +1,40 @@
+//! Revisions after a loss exceed the lost ones.
+
+use std::time::Duration;
+
+use rightlink_protocol::MachineId;
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, Crash, Fault, Setup, World};
+use rightlink_wire::{Op, Outcome, Revision, Write};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn put(world: &mut World, through: &[MachineId]) -> Result<Revision, Violation> {
+    let client = world.add_client(ClientKind::Smart(through.to_vec()));
+    let write = Write::Put { key: "claim".into(), value: world.now().as_micros().to_string().into() };
+    world.call(client, Op::Write { id: None, write }, 10 * SECOND)?.result.expect("it is served");
+    match world.call(client, Op::Lookup { key: "claim".into() }, 10 * SECOND)?.result {
+        Ok(Outcome::Found { revision, .. }) => Ok(revision),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Bug 360.
+#[test]
+fn a_fork_of_two_machines_passes_the_lost_revisions_although_one_clock_is_slow() -> Result<(), Violation> {
+    let (survivors, lost) = ([3, 4].map(MachineId), [1, 2, 5].map(MachineId));
+    for slow in survivors {
+        let mut world = World::new(Setup { machines: 5, ..Setup::default() });
+        world.await_groups()?;
+        put(&mut world, &lost)?;
+        survivors.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
+        world.run_for(30 * SECOND)?;
+        let last = put(&mut world, &lost)?;
+        lost.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
+        world.inject(Fault::WallClock(slow, -3_600_000_000))?;
+        survivors.iter().try_for_each(|&machine| world.inject(Fault::Restart(machine)))?;
+        assert_eq!(world.fork(&survivors, 0)?, Ok(()));
+        assert!(put(&mut world, &survivors)? > last);
+    }
+    Ok(())
+}
