@@ -113,6 +113,8 @@ that the work began from.
 | [promises-with-segments](promises-with-segments.md) | The check of segments, lagging watermarks, sorted imports and continued backups |
 | [promises-with-shards](promises-with-shards.md) | The check of shards, scouts, the audit trail and the asyncio client |
 | [the-last-check](the-last-check.md) | The last check of the promises, and bugs 302 to 304 |
+| [combined-seeds](combined-seeds.md) | Seeds that combine the index, the feed and retention with faults |
+| [keys-that-read-as-scans](keys-that-read-as-scans.md) | Why retention cannot tell some binary keys from scans |
 | [promises-in-format-8](promises-in-format-8.md) | The check of quorums, forks, receipts, the upgrade and conditional writes |
 | [final-checks](final-checks.md) | The seeds, the torture and the reproductions, run on the last build |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of the numbered bugs cost |
@@ -300,6 +302,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [357](bug-357-lost-entries-forgotten.md) | A drain forgot that entries had been given up | fixed from format 9 on |
 | [358](bug-358-where-vouches-too-far.md) | A partial answer vouched for a time that the index had not reached | fixed |
 | [359](bug-359-scan-with-a-wild-time.md) | A scan that was dated in nanoseconds was left out | fixed |
+| [360](bug-360-slow-clock-lowers-restored-revisions.md) | One slow clock gave restored records lower revisions | fixed |
 | [361](bug-361-index-repeats-its-work.md) | The index did its work again for each debt | fixed |
 | [305](bug-305-python-late-puts.md) | Python's abandoned puts replaced confirmed ones | fixed |
 | [306](bug-306-restart-revives-deadlines.md) | A restart of all nodes revived deadlines that had passed | fixed |
@@ -322,5 +325,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [390](bug-390-callers-word-raises-alarms.md) | A caller's word raised alarms, and silenced one | partly fixed |
 | [392](bug-392-flipped-bit-between-machines.md) | Without TLS, a flipped bit was stored | fixed |
 | [431](bug-431-loopback-is-taken-for-a-trial.md) | On loopback, any cluster served a caller that named none | fixed |
+| [395](bug-395-index-sweep-stalls-requests.md) | Retention of a sealed index failed other depots' requests | fixed |
+| [398](bug-398-index-build-passes-the-memory-bound.md) | The index's build took nodes to twice their memory bound | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

@@ -19,6 +19,10 @@ We found no way to have the value, and built none of these:
 - Holding expiry back until a backup has passed would let a stopped job, or any reader, fill the disks and keep records beyond their retention.
 - Dropping the expired records of each leaf that has changed would bring back bug 333. An emptied leaf merges with a busy one, so nearly all have.
 - A list of the keys that expired after a recent write would be exact. It must last until the slowest backup has read it, and the cluster does not know its backups. It could only remove the old value, and not supply the new one.
+- The roster knows the time of the last backup, so expiry could hold back only the scans that are dated before it and were written after it. That bounds the space. But after a single backup such scans would stay for good, it knows only the newest of several backups, and a delete leaves no record to hold back.
+
+No change to the backup alone can help. Take two histories, in which one or the other of two neighbouring scans is corrected, and both then expire. The leaves end in the same state, so an increment learns the same in both.
+It must keep a wrong value in one of them, or drop a right one, which is bug 333. So a fix has to keep something of each such key beyond its retention, until every backup has read it, and for that backups would have to register with the cluster.
 
 ## Test
 
