@@ -26,7 +26,7 @@ pub use self::leaves::node::{
 pub use self::leaves::nodes::{NodeKey, Nodes};
 pub use self::leaves::view::{Source, View};
 pub use self::progress::Progress;
-pub use self::sessions::{Attempt, Ending, Growth, Revoked, Scope, Sessions, Verdict};
+pub use self::sessions::{Attempt, Ending, Growth, Revoked, Scope, Sessions, Verdict, WriteDigest};
 pub use self::staged::{Phase, Staged, Staging};
 use crate::base::extension::extension;
 use crate::recovery::Reversion;

@@ -76,12 +76,9 @@ fn a_revoked_proxy_is_doubted_by_a_leader_that_has_its_word_from_a_handoff_and_a
     world.run_for(SECOND)?;
     let assert_doubts = |world: &mut World| {
         let results = [0, 1, 2].map(|session| call(world, direct, first_delete(session, 17)));
-        assert!(matches!(results, [Err(Error::Unknown(_)), Err(Error::Unknown(_)), _]), "{results:?}");
+        assert!(matches!(results, [Err(Error::Unknown(_)), Err(Error::Unknown(_)), Ok(_)]), "{results:?}");
         let is_doubted = results.each_ref().map(|result| format!("{result:?}").contains("a revoked proxy"));
         assert_eq!(is_doubted, [true, true, false], "{results:?}");
-        // The word of the third proxy confirms its delete only while the key has no record.
-        let is_vacant = call(world, direct, Op::Get { key: scan(17) }) == Ok(Outcome::Value(None));
-        assert_eq!(results[2].is_ok(), is_vacant, "{results:?}");
     };
     assert_doubts(&mut world);
 

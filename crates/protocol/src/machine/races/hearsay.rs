@@ -2,10 +2,13 @@
 
 use bytes::Bytes;
 use rightlink_tree::RowsBuilder;
-use rightlink_wire::{Conditional, FailureKind, Fill, Op, Outcome, SessionId, Stamp, Via, Write, WriteId};
+use rightlink_wire::{
+    Condition, Conditional, FailureKind, Fill, Op, Outcome, SessionId, Stamp, Via, Write, WriteId,
+};
 
 use super::trio::Trio;
-use crate::proxy_id;
+use crate::roster::Settings;
+use crate::{Format, proxy_id};
 
 fn key(name: &str) -> Bytes {
     [&17u32.to_be_bytes(), name.as_bytes()].concat().into()
@@ -25,8 +28,11 @@ fn send(trio: &mut Trio, via: Via, number: u64, write: Write) -> Outcome {
 }
 
 /// Returns a cluster, and a write of each kind that would change it.
-fn cluster_and_writes() -> (Trio, [Write; 6]) {
-    let (mut trio, mut rows) = (Trio::new(), RowsBuilder::default());
+fn cluster_and_writes(format: Format) -> (Trio, [Write; 6]) {
+    let (mut trio, mut rows) = (
+        Trio::in_format(format, Settings { leaf_records: 4, ..Settings::default() }),
+        RowsBuilder::default(),
+    );
     for (number, name) in [(1, "a"), (2, "b1")] {
         assert_eq!(send(&mut trio, Via::DIRECT, number, put(name)), Outcome::Written);
     }
@@ -44,7 +50,7 @@ fn cluster_and_writes() -> (Trio, [Write; 6]) {
 
 #[test]
 fn a_write_whose_id_a_stolen_proxy_has_used_for_another_is_not_confirmed() {
-    let ((mut trio, writes), mut number) = (cluster_and_writes(), 10);
+    let ((mut trio, writes), mut number) = (cluster_and_writes(Format::NEWEST), 10);
     let decoys =
         [put("x"), Write::Reserve { key: key("x") }, Write::Clear { from: key("y"), to: Some(key("z")) }];
     for (thief, victim) in [
@@ -67,17 +73,69 @@ fn a_write_whose_id_a_stolen_proxy_has_used_for_another_is_not_confirmed() {
     }
 }
 
+/// A thief who gets every part right sends just what an honest proxy does in the next test.
 #[test]
-fn a_write_that_a_stolen_proxy_has_foreseen_and_undone_is_not_confirmed() {
+fn a_write_that_a_stolen_proxy_has_all_but_foreseen_and_undone_is_not_confirmed() {
     let mut trio = Trio::new();
-    send(&mut trio, through("stolen"), 1, put("a"));
-    send(&mut trio, through("stolen"), 2, Write::Delete { key: key("a") });
-    assert!(matches!(send(&mut trio, Via::DIRECT, 1, put("a")), Outcome::Failed(_)));
+    let guesses = [
+        (Stamp(2), put("a")),
+        (Stamp(1), put("aa")),
+        (Stamp(1), Write::Put { key: key("a"), value: "other".into() }),
+        (
+            Stamp(1),
+            Write::Conditional(Conditional::new(key("a"), Some("scanned".into()), Some(Condition::AddsOnly))),
+        ),
+    ];
+    for (number, (stamp, write)) in (1..).zip(guesses) {
+        let id = Some(WriteId { session: SessionId(7), number, stamp, settled_below: 1 });
+        let stolen = trio.call_via(through("stolen"), trio.roles()[0], Op::Write { id, write });
+        assert!(matches!(stolen, Outcome::Written | Outcome::Revised(_)));
+        // A second guess is a repeat, and must not count as applied.
+        send(&mut trio, through("stolen"), number, put("a"));
+        send(&mut trio, through("stolen"), 100 + number, Write::Delete { key: key("a") });
+        assert!(
+            matches!(send(&mut trio, Via::DIRECT, number, put("a")), Outcome::Failed(_)),
+            "guess {number}"
+        );
+    }
+}
+
+#[test]
+fn a_retry_that_leaves_an_honest_proxy_gets_the_first_answer_from_a_new_leader_after_its_keys_are_written_again()
+ {
+    for format in [Format::V8, Format::V9] {
+        let (mut trio, writes) = cluster_and_writes(format);
+        let send_all = |trio: &mut Trio, via| {
+            Vec::from_iter((10..).zip(writes.clone()).map(|(number, write)| send(trio, via, number, write)))
+        };
+        let first = send_all(&mut trio, through("lost"));
+        assert!(
+            !first.iter().any(|outcome| matches!(outcome, Outcome::Failed(_) | Outcome::Kept)),
+            "{first:?}"
+        );
+        let deletes = ["d", "e", "f", "g"].map(|name| Write::Delete { key: key(name) });
+        for (number, write) in (20..).zip([put("a"), put("b1")].into_iter().chain(deletes)) {
+            assert_eq!(send(&mut trio, through("lost"), number, write), Outcome::Written);
+        }
+        // Format 8 keeps the digests only in memory.
+        let restarted = &trio.roles()[..if format == Format::V8 { 1 } else { 3 }];
+        for &id in restarted {
+            trio.machine_mut(id).env.limits.checkpoint_interval = std::time::Duration::from_millis(100);
+        }
+        trio.run_ms(500);
+        trio.suspend(restarted[0]);
+        trio.run_ms(3000);
+        trio.resume(restarted[0]);
+        restarted.iter().for_each(|&id| trio.restart(id));
+        trio.run_ms(2000);
+        assert_eq!(send_all(&mut trio, through("other")), first);
+        assert_eq!(trio.call(trio.roles()[0], Op::Get { key: key("d") }), Outcome::Value(None));
+    }
 }
 
 #[test]
 fn a_retry_that_leaves_an_honest_proxy_gets_the_first_answer_even_from_a_leaf_on_disk() {
-    let (mut trio, writes) = cluster_and_writes();
+    let (mut trio, writes) = cluster_and_writes(Format::NEWEST);
     let unmet = Write::PutIfAbsent { key: key("d"), value: "other".into() };
     for (number, write) in (10..).zip(writes.into_iter().chain([unmet])) {
         for id in trio.roles() {

@@ -35,7 +35,7 @@ pub struct ClearInPlace {
 }
 
 impl ClearInPlace {
-    pub fn apply(self, attempt: &Attempt, at: Index, state: &mut GroupState) -> Applied {
+    pub fn apply(&self, attempt: &Attempt, at: Index, state: &mut GroupState) -> Applied {
         let ClearInPlace { fences, keys, is_last } = self;
         let Some(extent) = state.nodes.extent(Level::LEAF, Point::At(&fences.low)) else {
             return Applied::Elsewhere;
@@ -46,7 +46,7 @@ impl ClearInPlace {
         }
         let cursor = fences.high.key().filter(|_| !is_last).cloned();
         clear::step(attempt, &fences.low, cursor, state, |nodes, revision| {
-            for key in &keys {
+            for key in keys {
                 let delete = |leaf: &mut Node| write::change_leaf(Record::new(key, None), revision, leaf);
                 nodes.edit(Level::LEAF, Point::At(key), at, delete);
             }

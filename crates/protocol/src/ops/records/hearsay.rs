@@ -2,16 +2,20 @@
 //!
 //! A proxy passes ids on as they come, so a stolen one can use up a client's next ids for writes of its own. If such an id then
 //! arrives by another way, the group cannot tell that from an honest retry, and must not apply the write (Rule 8). But it need not
-//! believe the proxy either. The leader confirms the write only if the records are as it would have left them, and otherwise
-//! says that its outcome is unknown.
+//! believe the proxy either. The leader confirms the write only if the group has its [digest], or the records are as it would
+//! have left them. Otherwise it says that its outcome is unknown.
 
 use std::time::Duration;
 
+use rightlink_tree::Fences;
 use rightlink_wire::{Condition, FailureKind, Op, Outcome, Page, Scan, Write};
 
+use super::digest;
+use super::logged::{self, WriteEffect};
 use super::read::{Miss, Reader};
 use crate::env::Env;
 use crate::message::query::{Ask, Query};
+use crate::ops::Command;
 use crate::state::GroupState;
 
 /// How long a retry waits for its leaf to be read, and how many may wait.
@@ -32,7 +36,14 @@ impl Hearsay {
         let mut answers = Vec::new();
         for (query, outcome) in std::mem::take(&mut self.0) {
             let Ask::Op(Op::Write { write, .. }) = &query.ask else { unreachable!("only writes have ids") };
-            let answer = match is_borne_out(write, &outcome, &mut Reader::of(state, env)) {
+            let is_true = if has_stray_cursor(write, &outcome) {
+                Ok(false)
+            } else if was_applied(&query, write, &outcome, state) {
+                Ok(true)
+            } else {
+                is_borne_out(write, &outcome, &mut Reader::of(state, env))
+            };
+            let answer = match is_true {
                 Ok(true) => outcome,
                 Ok(false) => Outcome::failed(
                     FailureKind::Forgotten,
@@ -59,6 +70,25 @@ impl Hearsay {
     }
 }
 
+/// The client goes on from the cursor, so one outside the range would have it remove other keys.
+fn has_stray_cursor(write: &Write, outcome: &Outcome) -> bool {
+    let (Write::Clear { from, to }, Outcome::Cleared { cursor: Some(cursor) }) = (write, outcome) else {
+        return false;
+    };
+    cursor <= from || to.as_ref().is_some_and(|to| cursor > to)
+}
+
+/// Whether the group remembers that it has applied the `write` in `query`, whatever has become of the records since.
+fn was_applied(query: &Query, write: &Write, outcome: &Outcome, state: &GroupState) -> bool {
+    let effect = match write {
+        Write::Clear { from, to } => WriteEffect::Clear(Fences::new(from, to.as_deref()).into()),
+        Write::Reserve { key } => WriteEffect::Keep { key },
+        _ => WriteEffect::of(write),
+    };
+    let command = logged::normalize(logged::command(query, effect, state.ledger.format()));
+    matches!(command, Command::Logged(write) if digest::is_known(&write, outcome, &state.ledger.sessions))
+}
+
 /// Whether the records are as they would be just after the write had ended with this outcome.
 fn is_borne_out(write: &Write, outcome: &Outcome, reader: &mut Reader<'_>) -> Result<bool, Miss> {
     match (write, outcome) {
@@ -74,11 +104,9 @@ fn is_borne_out(write: &Write, outcome: &Outcome, reader: &mut Reader<'_>) -> Re
             Ok(so_far && matches!(reader.get(key)?, Outcome::Value(Some(found)) if found == value))
         }),
         (Write::Clear { from, to }, Outcome::Cleared { cursor }) => {
-            // The client goes on from the cursor, so one outside the range would have it remove other keys.
-            let is_within = |cursor| from < cursor && to.as_ref().is_none_or(|to| cursor <= to);
             let to = cursor.clone().or(to.clone());
             let scan = Scan { from: from.clone(), to, reverse: false, max_rows: 1, max_bytes: 0 };
-            Ok(cursor.as_ref().is_none_or(is_within) && is_vacant(scan, reader)?)
+            is_vacant(scan, reader)
         }
         _ => Ok(reader.get(write.key())? == Outcome::Value(write.value().cloned())),
     }

@@ -10,7 +10,7 @@ use rightlink_wire::{FailureKind, Op, Outcome, Write};
 use serde::{Deserialize, Serialize};
 
 use super::clear_in_place::ClearInPlace;
-use super::{clear, fill, write};
+use super::{clear, digest, fill, write};
 use crate::base::planted::planted;
 use crate::message::query::{Ask, Query};
 use crate::ops::{Applied, Command};
@@ -102,8 +102,18 @@ pub fn normalize(command: Command<'_>) -> Command<'_> {
 impl LoggedWrite<'_> {
     #[inline]
     pub fn apply(self, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
+        let needs_digest = digest::is_needed(&self, &state.ledger.sessions);
+        let applied = self.take_effect(at, state, limits);
+        if needs_digest && let Applied::Done(outcome) = &applied {
+            digest::note(&self, outcome, state);
+        }
+        applied
+    }
+
+    #[inline]
+    fn take_effect(&self, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
         let attempt = &self.attempt;
-        match self.effect {
+        match &self.effect {
             WriteEffect::Put { key, value } => {
                 write::apply(attempt, key, Some(Record::new(key, Some(value))), at, state)
             }
@@ -111,9 +121,9 @@ impl LoggedWrite<'_> {
                 write::apply(attempt, key, Some(Record::new(key, None)), at, state)
             }
             WriteEffect::Keep { key } => write::apply(attempt, key, None, at, state),
-            WriteEffect::Clear(fences) => clear::apply(attempt, &fences, at, state, limits),
+            WriteEffect::Clear(fences) => clear::apply(attempt, fences, at, state, limits),
             WriteEffect::ClearInPlace(step) => step.apply(attempt, at, state),
-            WriteEffect::Fill { range, rows } => fill::apply(attempt, &range, rows, at, state),
+            WriteEffect::Fill { range, rows } => fill::apply(attempt, range, rows, at, state),
         }
     }
 }

@@ -76,12 +76,12 @@ impl SessionReserve {
         sessions: &Sessions,
         limits: &Limits,
     ) -> bool {
-        let Growth { scope, block, bytes, revision_bytes } = Growth::of(attempt, write);
+        let Growth { scope, block, bytes, own_bytes } = Growth::of(attempt, write);
         let (party, caller) = party.split();
         let account = self.accounts.get(&(machine, party));
         let grant = account.and_then(|account| account.grants.get(&scope));
         let is_paid = block.is_some() && grant.is_some_and(|grant| grant.block == block);
-        let cost = revision_bytes + if is_paid { 0 } else { bytes };
+        let cost = own_bytes + if is_paid { 0 } else { bytes };
         let newest = grant.map_or(Stamp(0), |grant| grant.newest).max(attempt.id.stamp);
         let drawn_bytes = grant.map_or(0, |grant| grant.drawn_bytes) + cost;
         let free = (limits.session_bytes / 2).saturating_sub(self.drawn_bytes);

@@ -33,6 +33,12 @@ impl Attempt {
         Attempt { id, via, wants_revision: false }
     }
 
+    /// Whether it is known to have come through a proxy that has a certificate.
+    #[inline]
+    pub fn is_proxied(&self) -> bool {
+        self.via.is_some_and(|via| via.proxies.latest().is_some())
+    }
+
     /// Returns the scope in which it is recorded, if it writes to `depot`.
     #[inline]
     pub(super) fn scope(&self, depot: Option<u32>) -> Scope {

@@ -12,6 +12,7 @@
 
 mod attempt;
 mod encoding;
+mod per_write;
 mod room;
 mod session;
 #[cfg(test)]
@@ -32,9 +33,9 @@ pub use self::attempt::Attempt;
 pub use self::room::Growth;
 use self::room::Usage;
 use self::session::{Reach, Session};
-use crate::Limits;
 use crate::base::depots::{bound_as_key, id_depot_of_key};
 use crate::roster::RecoveryNumber;
+use crate::{Format, Limits};
 
 /// Sessions are sent in batches of about this size.
 const BATCH_BYTES: usize = 64 << 10;
@@ -93,6 +94,10 @@ pub struct Revoked {
     pub version: (RecoveryNumber, u64),
     pub proxies: BTreeSet<ProxyId>,
 }
+
+/// A cryptographic hash of what a write did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteDigest(pub [u8; 8]);
 
 /// How a write ended. Every retry is answered with this, whatever it would come to now.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -207,6 +212,22 @@ impl Sessions {
             chain.iter().all(is_on_way)
                 && session.judge(attempt.id.number) == Verdict::AlreadyApplied(ending.clone())
         })
+    }
+
+    /// Notes what an attempt did that has just been admitted as new, with this whole `key`.
+    pub fn note_digest(&mut self, attempt: &Attempt, key: &[u8], digest: WriteDigest, format: Format) {
+        let position = self.by_id.get_index_of(&attempt.scope(id_depot_of_key(key)));
+        if let Some((position, via)) = position.zip(attempt.via) {
+            self.edit(position, |parts, revoked| {
+                parts.part_for(via.proxies, revoked).note_digest(attempt.id.number, digest, format)
+            });
+        }
+    }
+
+    /// Whether a write with this id and this digest is known to have taken effect on `key`.
+    pub fn has_digest(&self, id: &WriteId, key: &[u8], digest: WriteDigest) -> bool {
+        let scopes = self.concerning(id, id_depot_of_key(key)).into_iter().flatten();
+        scopes.flat_map(|parts| &parts.by_chain).any(|(_, session)| session.has_digest(id.number, digest))
     }
 
     /// Returns all that counts for a write with this id to `depot`.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rightlink_tree::MAX_KEY_BYTES;
 use rightlink_wire::{Stamp, Via, Write};
 
-use super::session::{BLOCK, BLOCK_BYTES, CURSOR_BYTES, REVISION_BYTES, SESSION_BYTES};
+use super::session::{BLOCK, BLOCK_BYTES, CURSOR_BYTES, DIGEST_BYTES, REVISION_BYTES, SESSION_BYTES};
 use super::{Attempt, Parts, Scope, Sessions, Verdict};
 use crate::Limits;
 use crate::base::depots::{bound_as_key, id_depot};
@@ -43,8 +43,8 @@ pub struct Growth {
     /// Later writes of the scope with the same block add nothing more. A range delete has none, since each adds a cursor.
     pub block: Option<u64>,
     pub bytes: usize,
-    /// What its revision adds to that, whatever its block.
-    pub revision_bytes: usize,
+    /// What its revision and its digest add to that, whatever its block.
+    pub own_bytes: usize,
 }
 
 impl Growth {
@@ -54,7 +54,8 @@ impl Growth {
             scope: attempt.scope(id_depot(write)),
             block: (!has_cursor).then_some(attempt.id.number / BLOCK),
             bytes: SESSION_BYTES + BLOCK_BYTES + if has_cursor { CURSOR_BYTES + MAX_KEY_BYTES } else { 0 },
-            revision_bytes: if attempt.wants_revision { REVISION_BYTES } else { 0 },
+            own_bytes: REVISION_BYTES * usize::from(attempt.wants_revision)
+                + DIGEST_BYTES * usize::from(attempt.is_proxied()),
         }
     }
 }

@@ -7,7 +7,9 @@ use rightlink_wire::{Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Attempt, Ending, Verdict};
+use super::per_write::PerWrite;
+use super::{Attempt, Ending, Verdict, WriteDigest};
+use crate::Format;
 use crate::base::extension::extension;
 use crate::base::planted::planted;
 
@@ -17,11 +19,14 @@ const MAX_BLOCKS: usize = 1 << 14;
 pub const MAX_CURSORS: usize = 32;
 /// The same for revisions. A retry of a write whose revision is lost is only told that it was written.
 pub const MAX_REVISIONS: usize = 1 << 15;
+/// The same for digests. A retry that leaves its proxy is then confirmed only if the records still show its write.
+const MAX_DIGESTS: usize = 1 << 12;
 pub const BLOCK: u64 = u64::BITS as u64;
 /// What a part counts for. It is about its size when encoded, if each number takes ten bytes.
 pub const SESSION_BYTES: usize = 60;
 pub const BLOCK_BYTES: usize = 30;
 pub const REVISION_BYTES: usize = 18;
+pub const DIGEST_BYTES: usize = 18;
 /// Without the cursor's key.
 pub const CURSOR_BYTES: usize = 13;
 /// A session that is known may have this many blocks unsettled, so that a client which is at work can go on.
@@ -41,14 +46,19 @@ pub struct Session {
     /// The last number that came from another group. No verdict depends on it.
     #[serde(skip)]
     pub inherited: Option<u64>,
+    /// The digests that this replica took in format 8, which has no place for them on disk or in a message.
+    #[serde(skip)]
+    unsaved_digests: VecDeque<(u64, WriteDigest)>,
     #[serde(skip)]
     ext: SessionExt,
 }
 
 extension! {
     pub struct SessionExt for Session {
-        /// The revisions of those unsettled writes that asked for theirs, by ascending number.
+        /// The revisions of those unsettled writes that asked for theirs.
         1 => revisions: VecDeque<(u64, Revision)>,
+        /// The digests of those that came through a proxy and took effect. Since format 9.
+        2 => digests: VecDeque<(u64, WriteDigest)>,
     }
 }
 
@@ -115,9 +125,7 @@ impl Session {
             Some(block) => Verdict::AlreadyApplied(match self.cursors.iter().find(|(of, _)| *of == number) {
                 Some((_, cursor)) => Ending::Cleared(cursor.clone()),
                 None if block.no_effect & bit != 0 => Ending::Kept,
-                None => self
-                    .place_of_revision(number)
-                    .map_or(Ending::Written, |at| Ending::Revised(self.ext.revisions[at].1)),
+                None => self.ext.revisions.value_of(number).map_or(Ending::Written, Ending::Revised),
             }),
         }
     }
@@ -146,9 +154,8 @@ impl Session {
             match ending {
                 Ending::Written => {}
                 Ending::Revised(revision) => {
-                    let (Ok(place) | Err(place)) = self.place_of_revision(number);
-                    self.ext.revisions.insert(place, (number, *revision));
-                    self.trim_revisions();
+                    self.ext.revisions.set(number, *revision);
+                    self.trim();
                 }
                 Ending::Kept => _ = self.add(Block { no_effect: block.bits, ..block }),
                 Ending::Cleared(cursor) => self.add_cursors([(number, cursor.clone())]),
@@ -163,7 +170,7 @@ impl Session {
     pub fn record_in_last_block(&mut self, id: &WriteId, key: Reach) -> bool {
         let (new, settled_below) = (Block::of(id.number), self.settled_below.max(id.settled_below));
         let settles_nothing = self.cursors.is_empty()
-            && self.ext.revisions.is_empty()
+            && self.ext.revisions.len() + self.digest_count() == 0
             && self.applied.first().is_some_and(|first| first.first / BLOCK >= settled_below / BLOCK);
         let is_open = |last: &&mut Block| last.first == new.first && last.bits & new.bits == 0;
         let is_usual = settles_nothing && id.number >= settled_below && self.applied.len() <= MAX_BLOCKS;
@@ -186,11 +193,9 @@ impl Session {
         self.reach.widen(theirs.reach);
         self.settle_below(theirs.settled_below);
         self.add_cursors(theirs.cursors);
-        let mut revisions: Vec<_> = self.ext.revisions.drain(..).chain(theirs.ext.revisions).collect();
-        revisions.sort_by_key(|&(number, _)| number);
-        revisions.dedup_by_key(|(number, _)| *number);
-        self.ext.revisions = revisions.into();
-        self.trim_revisions();
+        self.ext.revisions.merge(theirs.ext.revisions);
+        self.ext.digests.merge(theirs.ext.digests);
+        self.trim();
         for block in theirs.applied {
             if let Some(highest) = self.add(block).checked_ilog2() {
                 self.inherited = Some(block.first + u64::from(highest));
@@ -206,15 +211,18 @@ impl Session {
         SESSION_BYTES
             + BLOCK_BYTES * self.applied.len()
             + REVISION_BYTES * self.ext.revisions.len()
+            + DIGEST_BYTES * self.digest_count()
             + cursors.sum::<usize>()
     }
 
     /// Whether a put or a delete adds nothing, or, if the part `may_grow`, only what fits in a few blocks.
     pub fn grows_little(&self, attempt: &Attempt, may_grow: bool) -> bool {
         let id = &attempt.id;
-        let frees_revision = self.ext.revisions.front().is_some_and(|&(number, _)| number < id.settled_below);
-        let adds_nothing =
-            self.block_around(id.number).is_some() && (frees_revision || !attempt.wants_revision);
+        let frees_revision = self.ext.revisions.has_any_below(id.settled_below);
+        let frees_digest = self.digests().any(|digests| digests.has_any_below(id.settled_below));
+        let adds_nothing = self.block_around(id.number).is_some()
+            && (frees_revision || !attempt.wants_revision)
+            && (frees_digest || !attempt.is_proxied());
         let settled = self.applied.partition_point(|block| block.first / BLOCK < id.settled_below / BLOCK);
         adds_nothing || (may_grow && self.applied.len() - settled < MODEST_BLOCKS)
     }
@@ -224,22 +232,31 @@ impl Session {
         position.ok().map(|position| &self.applied[position])
     }
 
-    fn place_of_revision(&self, number: u64) -> Result<usize, usize> {
-        self.ext.revisions.binary_search_by_key(&number, |&(known, _)| known)
+    pub fn note_digest(&mut self, number: u64, digest: WriteDigest, format: Format) {
+        let digests = if format >= Format::V9 { &mut self.ext.digests } else { &mut self.unsaved_digests };
+        digests.set(number, digest);
+        self.trim();
     }
 
-    /// Drops the revisions that are settled or too many, and the memory that a burst has left.
+    pub fn has_digest(&self, number: u64, digest: WriteDigest) -> bool {
+        self.digests().any(|digests| digests.value_of(number) == Some(digest))
+    }
+
     #[inline]
-    fn trim_revisions(&mut self) {
-        let revisions = &mut self.ext.revisions;
-        while revisions.len() > MAX_REVISIONS
-            || revisions.front().is_some_and(|&(number, _)| number < self.settled_below)
-        {
-            revisions.pop_front();
-        }
-        if revisions.capacity() > 4 * (revisions.len() + 1) {
-            revisions.shrink_to_fit();
-        }
+    fn digests(&self) -> impl Iterator<Item = &VecDeque<(u64, WriteDigest)>> {
+        [&self.ext.digests, &self.unsaved_digests].into_iter()
+    }
+
+    #[inline]
+    fn digest_count(&self) -> usize {
+        self.digests().map(VecDeque::len).sum()
+    }
+
+    #[inline]
+    fn trim(&mut self) {
+        self.ext.revisions.trim(self.settled_below, MAX_REVISIONS);
+        self.ext.digests.trim(self.settled_below, MAX_DIGESTS);
+        self.unsaved_digests.trim(self.settled_below, MAX_DIGESTS);
     }
 
     fn add_cursors(&mut self, cursors: impl IntoIterator<Item = (u64, Option<Key>)>) {
@@ -257,7 +274,7 @@ impl Session {
             self.applied.drain(..settled);
         }
         self.cursors.retain(|&(number, _)| number >= self.settled_below);
-        self.trim_revisions();
+        self.trim();
     }
 
     /// Returns the bits that were not set before.
