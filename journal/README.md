@@ -327,5 +327,12 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [431](bug-431-loopback-is-taken-for-a-trial.md) | On loopback, any cluster served a caller that named none | fixed |
 | [395](bug-395-index-sweep-stalls-requests.md) | Retention of a sealed index failed other depots' requests | fixed |
 | [398](bug-398-index-build-passes-the-memory-bound.md) | The index's build took nodes to twice their memory bound | fixed |
+| [381](bug-381-proxy-swallows-later-writes.md) | A stolen proxy got puts confirmed and not stored | fixed |
+| [388](bug-388-acts-without-an-audit-entry.md) | Some acts left no entry in the audit trail | fixed, and `hold` from format 9 on |
+| [389](bug-389-proxies-blur-the-audit-trail.md) | A proxy hid behind another, and a flood folded the entries of others | fixed |
+| [391](bug-391-callers-use-up-a-proxys-sessions.md) | The callers of one depot used up the sessions of a proxy | fixed |
+| [435](bug-435-retry-off-a-proxy-ends-as-unknown.md) | A retry that left its proxy ended as unknown | fixed |
+| [445](bug-445-one-party-takes-every-place.md) | A burst of range deletes got those of others refused | fixed |
+| [446](bug-446-answer-without-tls.md) | A machine with TLS answered in plain text | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

@@ -57,7 +57,7 @@ impl Identity {
     pub fn author(&self, claimed: Option<Author>, address: Option<IpAddr>) -> Author {
         let own = Author::new(&self.name, address);
         match claimed.filter(|_| self.role.serves_clients() || self.name.is_empty()) {
-            Some(claimed) => Author { via: Some(own.name), ..claimed },
+            Some(claimed) => claimed.through(&own.name),
             None => own,
         }
     }

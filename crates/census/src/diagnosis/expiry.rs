@@ -32,3 +32,16 @@ pub fn stopped(census: &Census) -> Option<String> {
          retention {span} --depots {depots} --cluster-id {cluster}`, which shows what it would remove and asks."
     ))
 }
+
+/// Returns the problem, if there is a retention and an operator's hold suspends it.
+pub fn held(census: &Census) -> Option<String> {
+    let holding =
+        Vec::from_iter(census.up().filter(|status| status.ext.holds_moves).map(|status| status.machine));
+    (census.roster.settings.retention.is_some() && !holding.is_empty()).then(|| {
+        format!(
+            "Expiry is held on {}, so old records are piling up. `rightlink audit` says who asked for that, and \
+             `rightlink hold moves 0s` resumes it.",
+            super::addresses(census, holding)
+        )
+    })
+}

@@ -72,6 +72,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(short_of_memory(census));
     problems.extend(health::faulty_disks(census));
     problems.extend(expiry::stopped(census));
+    problems.extend(expiry::held(census));
     problems.extend(wrong_clocks(census));
     distinct(problems)
 }

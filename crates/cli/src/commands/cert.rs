@@ -91,8 +91,9 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
         Action::Issue { name, role, host, valid_for } => {
             let life = valid_for.unwrap_or(Authority::USUAL_LIFE);
             let act = Announcement::IssueCertificate { name: name.clone(), role: role.to_string() };
-            output::line(Authority::open(&dir)?.issue(&Identity { name, role }, &host, life)?.display())?;
+            let path = Authority::open(&dir)?.issue(&Identity { name, role }, &host, life)?;
             announce(target, act).await;
+            output::line(path.display())?;
         }
         Action::Show => {
             let missing = || Exit::BadInput.because("which certificate? Give --tls DIR.");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rightlink_census::fleet::{Reply, for_each};
 use rightlink_census::words::distinct;
 use rightlink_census::{Census, Fleet};
-use rightlink_client::Error;
+use rightlink_client::{CommandId, Error};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore};
 use rightlink_wire::node_address;
@@ -50,9 +50,10 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let fleet = target.fleet()?;
     let roster = Census::take(&fleet).await?.roster;
     let addresses: Vec<_> = roster.machines.values().map(|entry| &entry.address).collect();
-    let hold = AdminRequest::Hold(chore, args.duration);
+    let (command, hold) = (CommandId::random(), AdminRequest::Hold(chore, args.duration));
     let replies =
-        for_each(&roster.machines, |(&id, entry)| tell(&fleet, id, &entry.address, hold.clone())).await;
+        for_each(&roster.machines, |(&id, entry)| tell(&fleet, id, &entry.address, command, hold.clone()))
+            .await;
     let missed: Vec<_> =
         addresses.iter().zip(replies).filter_map(|(at, reply)| Some((at, reply.err()?))).collect();
     if let Some((_, error)) = missed.first() {
@@ -70,12 +71,18 @@ pub async fn run(target: &Target, args: Args) -> Result {
 }
 
 /// Sends the request to `machine`, and not to another that answers at its address.
-async fn tell(fleet: &Fleet, machine: MachineId, address: &str, request: AdminRequest) -> Reply {
+async fn tell(
+    fleet: &Fleet,
+    machine: MachineId,
+    address: &str,
+    command: CommandId,
+    request: AdminRequest,
+) -> Reply {
     let mut connection = fleet.connect_to_probe(address);
     match connection.call(AdminRequest::Status).await? {
         AdminReply::Status(status) if status.machine != machine => {
             Err(Error::Refused { reason: format!("{address} leads to another machine"), kind: None })
         }
-        _ => connection.call(request).await,
+        _ => connection.call_as(command, request).await,
     }
 }

@@ -186,6 +186,21 @@ pub enum Chore {
     Sealing,
 }
 
+impl Chore {
+    /// Returns the word by which `rightlink hold` knows it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Chore::Relays => "relays",
+            Chore::Posts => "posts",
+            Chore::Moves | Chore::MovesDuringCheck => "moves",
+            Chore::Balance => "balance",
+            Chore::RightLinks => "right-links",
+            Chore::Forwarding => "forwarding",
+            Chore::Sealing => "sealing",
+        }
+    }
+}
+
 /// A request that fails is answered with [`Outcome::Failed`](rightlink_wire::Outcome::Failed) instead.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminReply {

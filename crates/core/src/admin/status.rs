@@ -81,6 +81,8 @@ extension! {
         30 => pub missing_mark: Option<String>,
         /// Some of its clients' requests have been refused for overload in the last half minute.
         31 => pub has_met_overload: bool,
+        /// An operator has suspended its handoffs, merges and expiries.
+        59 => pub holds_moves: bool,
     }
 }
 

@@ -1,11 +1,13 @@
 //! The acts that are recorded, and the requests that ask for them.
 
+use std::time::Duration;
+
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::recovery::{ForkRequest, GroupRequest, RecoveryRequest};
-use crate::admin::{AdminRequest, Setting, UpgradeRequest};
+use crate::admin::{AdminRequest, Chore, Setting, UpgradeRequest};
 use crate::roster::Roster;
 use crate::{ClusterId, Format, MachineId, TimeOfDay};
 
@@ -35,6 +37,8 @@ pub enum Act {
         since: TimeOfDay,
         keys: Option<Fences>,
     },
+    /// Since format 9.
+    Hold(Chore, Duration),
 }
 
 /// An act that only the command which does it can tell of. A restore consists of ordinary puts, and the authority is
@@ -63,6 +67,9 @@ impl Act {
             &Upgrade(UpgradeRequest::Seal(format) | UpgradeRequest::Activate(format)) => Act::Upgrade(format),
             Announce { act, .. } => Act::Announced(act.clone()),
             Recover(request) => Act::of_recovery(request, address(me), roster)?,
+            // Every `check` asks for this again and again. It only puts off a change in how records are stored.
+            Hold(Chore::Sealing, _) => return None,
+            &Hold(chore, span) => Act::Hold(chore, span),
             // Each is named, so that whoever adds a request has to decide whether it is recorded.
             Upgrade(UpgradeRequest::Status)
             | Roster
@@ -82,7 +89,6 @@ impl Act {
             | Shards
             | Callers
             | Join(_)
-            | Hold(..)
             | Move(_)
             | Scatter(_)
             | RaiseRevisions { .. }
@@ -130,6 +136,7 @@ impl Act {
             Act::Discard(..) => "discard-remains",
             Act::Fork { .. } => "fork",
             Act::Upgrade(_) => "upgrade",
+            Act::Hold(..) => "hold",
             Act::Announced(Announcement::Restore { .. }) => "restore",
             Act::Announced(Announcement::IssueCertificate { .. }) => "cert-issue",
             Act::Announced(Announcement::RotateAuthority) => "cert-rotate",
@@ -153,7 +160,12 @@ impl Act {
     pub fn is_remedy(&self) -> bool {
         matches!(
             self,
-            Act::Vouch(_) | Act::AcceptLoss(_) | Act::Discard(..) | Act::Fork { .. } | Act::Drain(_)
+            Act::Vouch(_)
+                | Act::AcceptLoss(_)
+                | Act::Discard(..)
+                | Act::Fork { .. }
+                | Act::Drain(_)
+                | Act::Hold(..)
         )
     }
 

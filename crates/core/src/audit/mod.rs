@@ -8,7 +8,7 @@ mod act;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_wire::Author;
+use rightlink_wire::{Author, WriteId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,8 +27,14 @@ pub struct EntryId {
     pub origin: Start,
 }
 
-/// What a client keeps the same when it retries: a write's session and number, or a command's random number and zero.
+/// What a client keeps the same when it retries: a number that names the act, and one that rises with its steps.
 pub type RequestKey = (u64, u64);
+
+/// Returns the key of one step of a range delete. Only its client knows whether it goes on from an earlier step, so one that
+/// names no `command` is an act of its own.
+pub fn key_of_erasure(id: WriteId, command: Option<u64>) -> RequestKey {
+    (command.unwrap_or_else(|| xxh3_64(&codec::encode(&(id.session, id.number)))), id.number)
+}
 
 /// The record that somebody asked for an act, and was allowed to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +78,7 @@ impl AuditEntry {
             (act, other) => act == other && (is_retry || act.has_many_requests()),
         };
         is_same_act
-            && self.author.name == other.author.name
+            && self.author.names().eq(other.author.names())
             && Duration::from_micros(self.time.0.abs_diff(other.time.0)) < COVERED_SPAN
     }
 }
@@ -98,6 +104,7 @@ pub fn without_repeats(mut entries: Vec<AuditEntry>) -> Vec<AuditEntry> {
 #[cfg(test)]
 mod tests {
     use rightlink_tree::Fences;
+    use rightlink_wire::{SessionId, Stamp};
 
     use super::*;
 
@@ -116,6 +123,24 @@ mod tests {
         let first = erase(5, "ann", 1, "b");
         let repeats = [erase(4, "ann", 2, "m"), erase(6, "ann", 1, "b"), erase(7, "ann", 3, "p")];
         assert_eq!(without_repeats([&repeats[..], &[first.clone(), first.clone()]].concat()), [first]);
+    }
+
+    #[test]
+    fn the_deletes_of_one_session_are_one_act_only_if_they_name_one_command_and_come_one_way() {
+        let acts = |commands: [Option<u64>; 2], proxies: [&str; 2]| {
+            let entry = |step: usize| {
+                let id =
+                    WriteId { session: SessionId(7), number: step as u64, stamp: Stamp(1), settled_below: 0 };
+                let (entry, request) =
+                    (erase(id.number, "ann", 0, ["b", "m"][step]), Some(key_of_erasure(id, commands[step])));
+                AuditEntry { request, author: entry.author.through(proxies[step]), ..entry }
+            };
+            without_repeats(vec![entry(0), entry(1)]).len()
+        };
+        assert_eq!(acts([Some(1), Some(1)], ["hub", "hub"]), 1);
+        assert_eq!(acts([Some(1), Some(2)], ["hub", "hub"]), 2);
+        assert_eq!(acts([None, None], ["hub", "hub"]), 2);
+        assert_eq!(acts([Some(1), Some(1)], ["hub", "stolen>hub"]), 2);
     }
 
     #[test]

@@ -15,6 +15,7 @@ pub mod ids;
 pub mod limits;
 pub mod moment;
 pub mod overload;
+pub mod places;
 pub mod planted;
 pub mod raft;
 pub mod time;

@@ -6,7 +6,7 @@ use rightlink_wire::{Op, Outcome, Request, Write};
 use super::Machine;
 use super::operator::invalid;
 use crate::admin::{AdminRequest, UpgradeRequest};
-use crate::audit::{Act, AuditEntry, RequestKey};
+use crate::audit::{Act, AuditEntry, RequestKey, key_of_erasure};
 use crate::base::deadline::Deadline;
 use crate::cluster::audit::Reach;
 use crate::{ClientId, Format, codec};
@@ -57,17 +57,22 @@ impl Machine {
     fn act_of(&mut self, request: &Request) -> Result<Option<(Act, Option<RequestKey>)>, Outcome> {
         let Request { op, validity, .. } = request;
         let deadline = Deadline { not_after: validity.not_after, ..Deadline::NONE };
+        let command = validity.attribution.as_ref().and_then(|attribution| attribution.command);
         if let Op::Write { id, write: Write::Clear { from, to } } = op {
             op.validate().map_err(invalid)?;
             self.unless_withdrawn(false)?;
             self.unless_lapsed(deadline)?;
             let keys = Fences::new(from, to.as_deref());
-            let key = id.map(|id| (id.session.0, id.number));
+            let key = id.map(|id| key_of_erasure(id, command));
             return Ok((!keys.is_empty()).then_some((Act::Erase(keys), key)));
         }
         let Op::Admin(encoded) = op else { return Ok(None) };
         let Ok(asked) = codec::decode(encoded) else { return Ok(None) };
         let Some(act) = Act::of(&asked, self.env.me, &self.env.roster) else { return Ok(None) };
+        // Format 8 has no entry for a hold. One without an author came by no connection, but from a simulation that stages a race.
+        if matches!(act, Act::Hold(..)) && (self.env.format() < Format::V9 || validity.author().is_none()) {
+            return Ok(None);
+        }
         if codec::encoded_len(&act) > MAX_ACT_BYTES && !matches!(act, Act::AcceptLoss(_)) {
             return Err(invalid("the request is longer than any of its kind"));
         }
@@ -76,7 +81,7 @@ impl Machine {
             AdminRequest::Announce { command, .. } => Some(command),
             // A directory can hold no entry until it is sealed, so this one step comes before its record.
             AdminRequest::Upgrade(seal @ UpgradeRequest::Seal(_)) => self.upgrade(seal).map(|_| None)?,
-            _ => validity.attribution.as_ref().and_then(|attribution| attribution.command),
+            _ => command,
         };
         Ok(Some((act, command.map(|command| (command, 0)))))
     }

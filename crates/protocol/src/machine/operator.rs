@@ -357,6 +357,7 @@ impl Machine {
                 alarms: self.receipt_alarms(),
                 missing_mark: self.env.health.missing_mark.clone(),
                 is_leaving: self.is_leaving(),
+                holds_moves: self.env.format() >= Format::V9 && self.env.is_held(crate::admin::Chore::Moves),
                 awaits_enrolment: self.awaits_enrolment(),
                 has_met_overload: self.env.load.gauge.has_refused(self.env.now),
                 elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),

@@ -57,6 +57,19 @@ impl Question {
 }
 
 impl Origin {
+    /// Returns the machine that took the request, and the party as that knows it, [with the caller](PartyId::with_caller) that it named.
+    pub fn sender(&self, me: MachineId) -> Option<(MachineId, PartyId)> {
+        match *self {
+            Origin::Client { client, caller, .. } => {
+                Some((me, client.party().with_caller(caller.and_then(|caller| caller.number))))
+            }
+            Origin::Search { machine, party: Author::Party(party) | Author::PartyVia(party, _), .. } => {
+                Some((machine, party))
+            }
+            Origin::Search { .. } => None,
+        }
+    }
+
     /// Returns the way by which the asker's write has come.
     #[inline]
     pub fn via(&self) -> Via {

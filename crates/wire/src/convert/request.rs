@@ -199,13 +199,18 @@ fn attribution_to_proto(Attribution { author, command }: &Attribution) -> proto:
         name: author.as_ref().map(|author| author.name.clone()),
         address: address.map(|address| address.to_string()).unwrap_or_default(),
         command: *command,
+        via: author.as_ref().and_then(|author| author.via.clone()),
     }
 }
 
 fn attribution_from_proto(
-    proto::Attribution { name, address, command }: proto::Attribution,
+    proto::Attribution { name, address, command, via }: proto::Attribution,
 ) -> Box<Attribution> {
-    Box::new(Attribution { author: name.map(|name| Author::new(&name, address.parse().ok())), command })
+    let author = name.map(|name| Author::new(&name, address.parse().ok()));
+    Box::new(Attribution {
+        author: author.map(|author| via.as_deref().into_iter().fold(author, Author::through)),
+        command,
+    })
 }
 
 fn write_id_to_proto(WriteId { session, number, stamp, settled_below }: WriteId) -> proto::WriteId {

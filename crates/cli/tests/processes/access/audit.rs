@@ -92,3 +92,56 @@ async fn each_act_is_listed_once_under_its_true_author_and_a_flood_of_denials_ta
         cluster.run("audit").succeeds().contains("janitor at 127.0.0.66 via office  delete-range  19..20")
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_delete_through_a_chain_of_proxies_is_listed_with_all_of_them() {
+    let cluster = Cluster::up(3, "--secure");
+    let [hub, depot] = ["hub", "depot"].map(|name| issue(&cluster, name, "proxy+erase --host 127.0.0.1"));
+    let proxy = cluster.proxy(0, Some(&hub)).await;
+    let mut line = Intruder::new(&cluster, 0, Some(&depot)).calling(proxy.address()).connect().unwrap();
+    // The hub numbers both in its own session, and they have the same end.
+    for first in [17, 18] {
+        let write = Write::Clear { from: start_of(first), to: Some(start_of(20)) };
+        let attribution =
+            Some(Box::new(Attribution { author: Some(Author::new("ann", None)), command: None }));
+        let request = Request {
+            validity: Validity { attribution, ..Validity::default() },
+            ..Request::new(1, Op::Write { id: None, write })
+        };
+        line.write(|out| request.encode_frame(out)).and_then(|()| line.frame()).unwrap();
+    }
+    let listed = cluster.run("audit").succeeds();
+    for range in ["17..20", "18..20"] {
+        assert!(
+            listed.lines().any(|line| line.contains("ann via depot>hub") && line.ends_with(range)),
+            "{listed}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_hold_is_listed_once_and_status_says_that_it_stops_expiry() {
+    let cluster = Cluster::up(3, "--secure");
+    cluster.run("set retention 30d --depots 17 --yes").succeeds();
+    let holds = ["moves 1h", "moves 0s", "moves 1h"];
+    for hold in holds {
+        cluster.run(&format!("hold {hold}")).succeeds();
+        assert_eq!(cluster.run("status").succeeds().contains("Expiry is held"), hold != "moves 0s");
+    }
+    let listed = cluster.run("audit").succeeds();
+    assert_eq!(
+        Vec::from_iter(listed.lines().filter_map(|line| Some(line.split_once(" hold ")?.1.trim()))),
+        holds
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_certificate_is_listed_even_if_its_path_cannot_be_printed() {
+    let cluster = Cluster::up(3, "--secure");
+    let authority = cluster.local.authority_dir();
+    let mut command =
+        cluster.command(&format!("cert issue second --role admin --dir {}", authority.display()));
+    command.stdout(std::fs::File::create("/dev/full").unwrap());
+    assert!(!command.output().unwrap().status.success());
+    assert!(cluster.run("audit").succeeds().contains("second (admin)"));
+}

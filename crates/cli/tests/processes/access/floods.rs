@@ -301,3 +301,10 @@ async fn a_health_watch_keeps_no_long_name() {
         assert_eq!(head.headers().contains_key("grpc-status"), is_refused);
     }
 }
+
+#[test]
+fn a_caller_that_is_turned_out_before_its_handshake_is_sent_no_plain_text() {
+    let cluster = Cluster::up(1, "--secure");
+    let socket = Intruder::new(&cluster, 0, None).socket().unwrap();
+    assert_eq!(socket.peek(&mut [0]).unwrap(), 0);
+}

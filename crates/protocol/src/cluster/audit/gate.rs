@@ -10,6 +10,7 @@ use rightlink_wire::{Author, Failure, FailureKind, Request};
 
 use super::{partners, store};
 use crate::audit::{Act, AuditEntry, EntryId, RequestKey};
+use crate::base::places::Places;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::Message;
@@ -50,7 +51,7 @@ pub struct Gate {
     /// These get their entries at the next poll, for which the driver reads the time of day.
     arrived: Vec<(Act, Option<RequestKey>, ClientId, Request)>,
     pending: BTreeMap<EntryId, Pending>,
-    held: usize,
+    held: Places<MAX_HELD>,
     safe: BTreeSet<EntryId>,
     last_tick: u64,
 }
@@ -96,7 +97,8 @@ impl Gate {
         if self.safe.contains(&entry.id) {
             return Some((client, request, Ok(())));
         }
-        if self.held >= MAX_HELD && entry.act.keys().is_some() {
+        let party = Some((env.me, client.party()));
+        if !self.held.has_room_for(party) && entry.act.keys().is_some() {
             let refusal =
                 Failure::new(FailureKind::Overloaded, "too many acts are waiting for the audit trail");
             return Some((client, request, Err(refusal)));
@@ -108,7 +110,7 @@ impl Gate {
         let (id, since) = (entry.id, env.now);
         let new = Pending { entry, since, offers: 0, logged_in, holders: Vec::new(), requests: Vec::new() };
         self.pending.entry(id).or_insert(new).requests.push((client, request, env.now));
-        self.held += 1;
+        self.held.take(party);
         None
     }
 
@@ -127,11 +129,11 @@ impl Gate {
         let partners = if reach == Reach::Silent { Vec::new() } else { partners(env) };
         self.pending.retain(|&id, pending| {
             let Some(verdict) = pending.advance(&partners, reach, env) else { return true };
-            self.held -= pending.requests.len();
             // A machine that was alone may not be so at the act's next step.
             let is_safe = verdict.is_ok() && (pending.holders.len() > 1 || pending.entry.act.is_remedy());
             self.safe.extend(is_safe.then_some(id));
             passages.extend(pending.requests.drain(..).map(|(client, mut request, since)| {
+                self.held.give_back(Some((env.me, client.party())));
                 request.time_left = request.time_left.map(|left| left.saturating_sub(env.now - since));
                 (client, request, verdict.clone())
             }));

@@ -7,8 +7,10 @@
 //! |---|---|
 //! | `gate` | holds a request back until its entry is on two disks |
 //! | `trail` | keeps this machine's entries, within a bound |
+//! | `fold` | chooses the entries that a full trail gives up, and sums them up |
 //! | `spread` | brings every machine's entries to all the others |
 
+mod fold;
 mod gate;
 mod spread;
 mod trail;

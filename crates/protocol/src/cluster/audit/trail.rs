@@ -1,17 +1,16 @@
 //! One machine's entries.
 //!
-//! A trail that is too large folds its entries into summaries. It takes the oldest entry of the largest *shelf*, which holds
-//! one kind of act by one certificate. So a flood displaces only its own kind, and still leaves a record of who, when and
+//! A trail that is too large folds its entries into summaries. It [chooses](super::fold) among those of the largest *shelf*, which
+//! holds one kind of act by one certificate. So a flood displaces only its own kind, and still leaves a record of who, when and
 //! which keys. A summary only widens, so it too merges in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use rightlink_tree::Fences;
-use rightlink_wire::Author;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::audit::{Act, AuditEntry, AuditPage, EntryId};
+use super::fold::{self, is_below, is_summary, widened};
+use crate::audit::{AuditEntry, AuditPage, EntryId};
 use crate::storage::LogSeq;
 use crate::{Start, codec};
 
@@ -44,10 +43,11 @@ pub struct AuditTrail {
 
 #[derive(Default)]
 struct Shelf {
-    /// It has the id of the newest entry that was folded into it, and stands for all up to that.
-    summary: Option<EntryId>,
-    whole: BTreeSet<EntryId>,
-    whole_bytes: usize,
+    /// By their authors' names. Each has the id of the newest entry that was folded into it.
+    summaries: BTreeMap<Vec<String>, EntryId>,
+    /// The weight of each entry, except for the summary of the whole shelf.
+    foldable: BTreeMap<EntryId, usize>,
+    foldable_bytes: usize,
 }
 
 #[derive(Default)]
@@ -106,10 +106,12 @@ impl AuditTrail {
     pub fn insert(&mut self, entry: AuditEntry) {
         self.merge(entry);
         while self.bytes > MAX_BYTES
-            && let Some(largest) = self.shelves.values().max_by_key(|shelf| shelf.whole_bytes)
-            && let Some(oldest) = largest.whole.first()
+            && let Some(largest) = self.shelves.values().max_by_key(|shelf| shelf.foldable_bytes)
+            && let Some(summary) = fold::busiest(
+                largest.foldable.iter().map(|(id, &weight)| (&self.entries[id], weight)).collect(),
+            )
         {
-            self.merge(summarise(&self.entries[oldest], None));
+            self.merge(summary);
         }
     }
 
@@ -118,18 +120,30 @@ impl AuditTrail {
         std::mem::take(&mut self.unsaved).into_iter().for_each(|id| save(id, self.entries.get(&id)));
     }
 
-    /// Returns the entry as it would be kept: whole, or within its shelf's summary.
+    /// Returns the entry as it would be kept: as it is, or within a summary.
     fn merged(&self, entry: AuditEntry) -> AuditEntry {
-        match self.shelves.get(&shelf_of(&entry)).and_then(|shelf| shelf.summary) {
-            Some(id) if entry.id <= id || is_summary(&entry) => summarise(&entry, self.entries.get(&id)),
-            _ => entry,
-        }
+        let Some(shelf) = self.shelves.get(&shelf_of(&entry)) else { return entry };
+        let names = names_of(&entry);
+        let standing_for_it = |depth| {
+            let is_its_own = depth == names.len() && is_summary(&entry);
+            shelf.summaries.get(&names[..depth]).filter(|&&id| entry.id <= id || is_its_own)
+        };
+        (1..=names.len())
+            .find_map(standing_for_it)
+            .map(|id| widened(&self.entries[id], &entry))
+            .unwrap_or(entry)
     }
 
     fn merge(&mut self, entry: AuditEntry) {
-        let entry = self.merged(entry);
+        let mut entry = self.merged(entry);
         if let Some(shelf) = self.shelves.get(&shelf_of(&entry)).filter(|_| is_summary(&entry)) {
-            let folded: Vec<_> = shelf.whole.range(..=entry.id).chain(&shelf.summary).copied().collect();
+            let older = shelf
+                .foldable
+                .range(..=entry.id)
+                .map(|(id, _)| id)
+                .chain(shelf.summaries.get(&names_of(&entry)));
+            let folded: Vec<_> = older.copied().filter(|id| is_below(&self.entries[id], &entry)).collect();
+            entry = folded.iter().fold(entry, |summary, id| widened(&summary, &self.entries[id]));
             folded.into_iter().for_each(|id| self.remove(id));
         }
         self.remove(entry.id);
@@ -139,10 +153,11 @@ impl AuditTrail {
     fn add(&mut self, entry: AuditEntry) {
         let (id, shelf) = (entry.id, self.shelves.entry(shelf_of(&entry)).or_default());
         if is_summary(&entry) {
-            shelf.summary = Some(id);
-        } else {
-            shelf.whole.insert(id);
-            shelf.whole_bytes += weight(&entry);
+            shelf.summaries.insert(names_of(&entry), id);
+        }
+        if !is_summary(&entry) || entry.author.via.is_some() {
+            shelf.foldable.insert(id, weight(&entry));
+            shelf.foldable_bytes += weight(&entry);
         }
         self.bytes += weight(&entry);
         self.by_series.insert((entry.series(), id));
@@ -153,8 +168,9 @@ impl AuditTrail {
     fn remove(&mut self, id: EntryId) {
         let Some(entry) = self.entries.remove(&id) else { return };
         let shelf = self.shelves.get_mut(&shelf_of(&entry)).expect("every entry is on its shelf");
-        if shelf.whole.remove(&id) {
-            shelf.whole_bytes -= weight(&entry);
+        shelf.foldable_bytes -= shelf.foldable.remove(&id).unwrap_or(0);
+        if is_summary(&entry) {
+            shelf.summaries.remove(&names_of(&entry));
         }
         self.bytes -= weight(&entry);
         self.by_series.remove(&(entry.series(), id));
@@ -180,33 +196,18 @@ fn weight(entry: &AuditEntry) -> usize {
     OVERHEAD_BYTES + codec::encoded_len(entry)
 }
 
-fn is_summary(entry: &AuditEntry) -> bool {
-    matches!(entry.act, Act::Summary { .. })
-}
-
-/// Returns the narrowest summary that stands for both entries, which are of one shelf.
-fn summarise(entry: &AuditEntry, other: Option<&AuditEntry>) -> AuditEntry {
-    let other = other.unwrap_or(entry);
-    let since =
-        |entry: &AuditEntry| if let Act::Summary { since, .. } = entry.act { since } else { entry.time };
-    let hull = |(a, b): (&Fences, &Fences)| Fences {
-        low: (&a.low).min(&b.low).clone(),
-        high: (&a.high).max(&b.high).clone(),
-    };
-    let ((author, name), keys) = (shelf_of(entry), entry.act.keys().zip(other.act.keys()).map(hull));
-    AuditEntry {
-        id: entry.id.max(other.id),
-        time: entry.time.max(other.time),
-        author: Author { name: author, ..Author::default() },
-        request: None,
-        act: Act::Summary { name, since: since(entry).min(since(other)), keys },
-    }
+fn names_of(entry: &AuditEntry) -> Vec<String> {
+    entry.author.names().map(String::from).collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use rightlink_tree::Fences;
+    use rightlink_wire::Author;
+
     use super::*;
     use crate::TimeOfDay;
+    use crate::audit::Act;
 
     fn entry(tick: u64, name: &str, act: Act) -> AuditEntry {
         let (id, author) = (EntryId { tick, origin: Start(1) }, Author::new(name, None));
@@ -235,6 +236,42 @@ mod tests {
         let Act::Summary { since, keys: Some(keys), .. } = &kept[2].act else { panic!("{:?}", kept[2]) };
         assert_eq!((&kept[2].author.name[..], since.0, kept[2].time.0 + 1), ("proxy", 10, kept[3].time.0));
         assert!((10..=kept[2].time.0).all(|tick| keys.encloses(erase(tick, "").act.keys().unwrap())));
+    }
+
+    fn erase_via(tick: u64, name: &str, proxies: &str) -> AuditEntry {
+        let entry = erase(tick, name);
+        AuditEntry { author: entry.author.through(proxies), ..entry }
+    }
+
+    #[test]
+    fn floods_through_a_proxy_fold_no_entry_of_its_other_callers_on_any_machine() {
+        let (mut trails, mut rng) =
+            ([AuditTrail::default(), AuditTrail::default()], fastrand::Rng::with_seed(1));
+        let others = Vec::from_iter(
+            (1..30).map(|tick| erase_via(tick, "ann", ["hub", "depot>hub"][tick as usize % 2])),
+        );
+        others.iter().for_each(|entry| trails[0].insert(entry.clone()));
+        for tick in 100..6000 {
+            trails[rng.usize(..2)].insert(match rng.u8(..3) {
+                0 => erase_via(tick, "gate", "hub"),
+                1 => erase_via(tick, "gate", "depot>hub"),
+                _ => erase_via(tick, "ann", &format!("invented-{tick}>stolen>hub")),
+            });
+        }
+        for from in [0, 1, 0, 1] {
+            Vec::from_iter(trails[from].entries().cloned())
+                .into_iter()
+                .for_each(|entry| trails[1 - from].insert(entry));
+        }
+        assert!(trails[0].entries().eq(trails[1].entries()));
+        assert!(trails[0].entries().map(weight).sum::<usize>() <= MAX_BYTES);
+        assert!(trails[0].entries().take(others.len()).eq(&others));
+        let folded =
+            trails[0].entries().filter(|entry| is_summary(entry)).map(|entry| names_of(entry).join(" "));
+        assert_eq!(
+            BTreeSet::from_iter(folded),
+            ["hub depot gate", "hub gate", "hub stolen"].map(String::from).into()
+        );
     }
 
     #[test]

@@ -12,6 +12,7 @@ use rightlink_wire::{FailureKind, Op, Outcome, Write};
 use serde::{Deserialize, Serialize};
 
 use super::{clear, logged, write};
+use crate::base::places::{Holder, Places};
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::{Applied, Proposals, WriteEffect};
@@ -85,15 +86,18 @@ pub struct Clears {
     pending: usize,
     /// Those that are to cut no leaf. They are planned together, with one look at the proposals.
     waiting: Vec<Query>,
+    /// Each of either kind has one.
+    places: Places<MOST_UNAPPLIED>,
 }
 
 impl Clears {
-    pub fn is_full(&self) -> bool {
-        self.pending + self.waiting.len() >= MOST_UNAPPLIED
+    pub fn has_room_for(&self, query: &Query, env: &Env) -> bool {
+        self.places.has_room_for(holder_of(query, env))
     }
 
     /// Takes a range delete whose first key the group serves.
     pub fn push(&mut self, query: Query, state: &GroupState, proposals: &mut Proposals, env: &Env) {
+        self.places.take(holder_of(&query, env));
         let (fences, nodes) = (range_of(&query), &state.nodes);
         if adds_leaves(&fences, nodes) && self.is_fragmented(&fences.low, nodes, env) {
             self.waiting.push(query);
@@ -112,12 +116,14 @@ impl Clears {
         }
         let (format, nodes) = (state.ledger.format(), &mut state.nodes);
         let is_here = |query: &Query| nodes.serves(Level::LEAF, Point::At(&range_of(query).low));
-        let (here, elsewhere): (Vec<_>, _) = std::mem::take(&mut self.waiting).into_iter().partition(is_here);
+        let (here, elsewhere): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut self.waiting).into_iter().partition(is_here);
         let coming = keys_to_be_stored(proposals);
         let plan = |query| ClearInPlace::plan(query, coming.as_ref()?, nodes, env);
         let steps: Vec<_> = here.iter().map(plan).collect();
         for (query, step) in here.into_iter().zip(steps) {
             if env.is_too_late_for(&query) {
+                self.places.give_back(holder_of(&query, env));
                 env.answer(query, Answer::lapsed());
             } else if let Some(step) = step {
                 self.pending += 1;
@@ -125,9 +131,11 @@ impl Clears {
                     logged::command(query, WriteEffect::ClearInPlace(step.into()), format)
                 });
             } else {
+                self.places.give_back(holder_of(&query, env));
                 env.answer(query, Answer::failed(FailureKind::Busy, "the key's leaf has yet to be read"));
             }
         }
+        elsewhere.iter().for_each(|query| self.places.give_back(holder_of(query, env)));
         elsewhere
     }
 
@@ -140,9 +148,10 @@ impl Clears {
     }
 
     /// Notes that the command which was proposed for `query` has been applied.
-    pub fn handle_applied(&mut self, query: &Query) {
+    pub fn handle_applied(&mut self, query: &Query, env: &Env) {
         if matches!(query.ask, Ask::Op(Op::Write { write: Write::Clear { .. }, .. })) {
             self.pending = self.pending.saturating_sub(1);
+            self.places.give_back(holder_of(query, env));
         }
     }
 
@@ -186,6 +195,11 @@ fn keys_to_be_stored(proposals: &Proposals) -> Option<Vec<&[u8]>> {
     keys.sort();
     keys.dedup();
     Some(keys)
+}
+
+/// A proxy counts as one party, since it could invent callers.
+fn holder_of(query: &Query, env: &Env) -> Option<Holder> {
+    query.asker.sender(env.me).map(|(machine, party)| (machine, party.split().0))
 }
 
 fn range_of(query: &Query) -> Fences {

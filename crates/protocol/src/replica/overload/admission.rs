@@ -13,7 +13,7 @@ use crate::base::raft::{Payload, RaftMessage};
 use crate::checkpoint::Checkpoints;
 use crate::env::Env;
 use crate::message::index::IndexAsk;
-use crate::message::query::{Answer, Ask, Author, Origin, Query};
+use crate::message::query::{Answer, Ask, Query};
 use crate::ops::records::logged;
 use crate::ops::{Command, LoggedWrite, Proposals, WriteEffect};
 use crate::persist::Purpose;
@@ -181,17 +181,8 @@ impl Admission {
     fn can_remember(&mut self, query: &Query, write: &Write, core: &Core, env: &Env) -> bool {
         let (sessions, attempt) =
             (&core.state.ledger.sessions, logged::attempt_of(query, core.state.ledger.format()));
-        let sender = || match query.asker {
-            Origin::Client { client, caller, .. } => {
-                Some((env.me, client.party().with_caller(caller.and_then(|caller| caller.number))))
-            }
-            Origin::Search { machine, party: Author::Party(party) | Author::PartyVia(party, _), .. } => {
-                Some((machine, party))
-            }
-            Origin::Search { .. } => None,
-        };
         sessions.has_room_for(&attempt, write, self.session_bytes_elsewhere, &env.limits)
-            || sender().is_some_and(|sender| {
+            || query.asker.sender(env.me).is_some_and(|sender| {
                 self.session_reserve.admits(sender, &attempt, write, sessions, &env.limits)
             })
     }

@@ -7,11 +7,13 @@
 //!
 //! A proxy or a gateway is one party, and names the caller of each write that it passes on. The party's share is divided
 //! among those callers. It does not grow with their number, so a stolen proxy gains nothing by inventing more. But it speaks for
-//! many, so it gets a larger share, more finely divided, for as long as half of the reserve is left for all the others.
+//! many, so it gets a larger share, more finely divided, for as long as half of the reserve is left for all the others. Callers that
+//! flood some depots cannot take the last part of that share, which is for those who write to other depots.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rightlink_tree::first_bytes;
 use rightlink_wire::{CallerNumber, Stamp, Write};
 
 use crate::state::{Attempt, Growth, Scope, Sessions};
@@ -27,6 +29,9 @@ const FREE_PER_CALLERS_BYTE: usize = 3;
 /// much as a party, and the hundredth about thirty sessions.
 const SURPLUS_PER_HELD: usize = 4;
 const SURPLUS_PER_CALLERS_BYTE: usize = 40;
+/// The same two figures for all the callers of one depot, which may go further into the surplus while they hold little.
+const SURPLUS_PER_HELD_BY_DEPOTS: usize = 2;
+const SURPLUS_PER_DEPOTS_BYTE: usize = 80;
 /// Each leader in turn may give out a reserve, but none does beyond this many times [`Limits::session_bytes`].
 const CEILING: usize = 4;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -52,6 +57,8 @@ struct Account {
     drawn_bytes: usize,
     /// What each of its named callers holds, reckoned in the same way.
     held_by: BTreeMap<CallerNumber, usize>,
+    /// What the reserve gave for the keys of each depot, by their first four bytes.
+    drawn_for: BTreeMap<[u8; 4], usize>,
     grants: BTreeMap<Scope, Grant>,
 }
 
@@ -64,6 +71,8 @@ struct Grant {
     drawn_bytes: usize,
     /// Who last wrote under it. Only a proxy's own session has several writers.
     caller: Option<CallerNumber>,
+    /// The depot of its first write that drew on the reserve.
+    depot: [u8; 4],
 }
 
 impl SessionReserve {
@@ -88,13 +97,17 @@ impl SessionReserve {
         let surplus = if caller.is_some() { free.saturating_sub(limits.session_bytes / 4) } else { 0 };
         let claim =
             |per_callers_byte| account.map_or(0, |account| account.claim_of(caller, per_callers_byte));
+        let depot = grant.map_or(first_bytes(write.key()), |grant| grant.depot);
+        let depots_claim = account.map_or(0, |account| account.claim_of_depot(depot));
         let has_share = claim(FREE_PER_CALLERS_BYTE) * FREE_PER_HELD < free
-            || claim(SURPLUS_PER_CALLERS_BYTE) * SURPLUS_PER_HELD < surplus;
+            || claim(SURPLUS_PER_CALLERS_BYTE) * SURPLUS_PER_HELD < surplus
+            || depots_claim.max(claim(SURPLUS_PER_DEPOTS_BYTE)) * SURPLUS_PER_HELD_BY_DEPOTS < surplus;
         if (cost > 0 && !has_share) || sessions.total_bytes() >= CEILING * limits.session_bytes {
             return false;
         }
         let account = self.accounts.entry((machine, party)).or_default();
-        account.grants.insert(scope, Grant { block, newest, drawn_bytes, caller });
+        account.grants.insert(scope, Grant { block, newest, drawn_bytes, caller, depot });
+        *account.drawn_for.entry(depot).or_default() += cost;
         if let Some(caller) = caller.filter(|_| cost > 0) {
             *account.held_by.entry(caller).or_default() += cost;
         }
@@ -126,13 +139,19 @@ impl Account {
         self.held_bytes + per_callers_byte * own
     }
 
+    fn claim_of_depot(&self, depot: [u8; 4]) -> usize {
+        self.held_bytes + SURPLUS_PER_DEPOTS_BYTE * self.drawn_for.get(&depot).copied().unwrap_or(0)
+    }
+
     fn review(&mut self, sessions: &Sessions, limits: &Limits) {
         self.held_bytes = 0;
         self.held_by.clear();
+        self.drawn_for.clear();
         let mut drawn_by = BTreeMap::<CallerNumber, usize>::new();
         self.grants.retain(|scope, grant| {
             let Some(bytes) = sessions.bytes_to_keep(scope, grant.newest) else { return false };
             grant.drawn_bytes = grant.drawn_bytes.min(bytes);
+            *self.drawn_for.entry(grant.depot).or_default() += grant.drawn_bytes;
             match grant.caller {
                 Some(caller) => {
                     *self.held_by.entry(caller).or_default() += bytes;
@@ -166,6 +185,7 @@ mod tests {
         now: Time,
         /// Whom the party names in its writes, unless this is zero.
         caller: u16,
+        is_in_other_depot: bool,
         /// What other parties have drawn.
         others_bytes: usize,
     }
@@ -182,7 +202,7 @@ mod tests {
         fn admits(&mut self, party: u64, id: &WriteId) -> bool {
             let party = ClientId(party << (u64::BITS - ClientId::PARTY_BITS)).party();
             let sender = (MachineId(1), party.with_caller(CallerNumber::new(self.caller)));
-            let write = Write::Delete { key: "k".into() };
+            let write = Write::Delete { key: if self.is_in_other_depot { "l" } else { "k" }.into() };
             self.reserve.admits(sender, &Attempt::direct(*id), &write, &self.sessions, &self.limits)
         }
 
@@ -259,6 +279,22 @@ mod tests {
             assert!((0..300).all(|number| group.writes(1, id(u64::MAX, 300 * second + number))));
             group.review();
         }
+    }
+
+    #[test]
+    fn any_number_of_callers_that_flood_one_depot_through_a_proxy_leave_room_for_another_depot() {
+        let mut group = Group::default();
+        for caller in 1..=1000 {
+            group.caller = caller;
+            group.flood(1);
+        }
+        group.review();
+        for caller in 1..=1000 {
+            group.caller = caller;
+            group.flood(1);
+        }
+        (group.caller, group.is_in_other_depot) = (1001, true);
+        assert!(group.flood(1) >= 150);
     }
 
     #[test]

@@ -190,7 +190,10 @@ impl Door {
     }
 
     fn turn_out(&mut self, token: Token, reason: String) {
-        if let Some((Stranger::Awaited(stream), _)) = self.lobby.remove(token) {
+        // A caller that is about to begin its handshake would conclude from plain words that this machine has no TLS.
+        if let Some((Stranger::Awaited(stream), _)) = self.lobby.remove(token)
+            && (self.handshakes.is_none() || stream.pass().is_some())
+        {
             refuse(stream, reason);
         }
     }
