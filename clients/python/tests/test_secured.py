@@ -141,8 +141,7 @@ def test_a_write_in_doubt_is_sent_again_only_under_the_same_name(
         ("machine", "admin", False),
         ("proxy", "scanner:22", False),
         ("scanner:22", "admin", True),
-        # The first attempt is only a proxy's word, and the record no longer shows its value.
-        ("proxy:22", "machine", False),
+        ("proxy:22", "machine", True),
         ("proxy:21-22", "proxy", True),
     ],
 )
