@@ -287,6 +287,12 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [322](bug-322-restart-misses-a-recovery.md) | A restart missed a recovery after one rollback | fixed, unless every laggard was drained or one replaced |
 | [323](bug-323-answers-without-receipts.md) | `where`, counts, exports and the gRPC feed hid a rollback | fixed |
 | [324](bug-324-removed-watermark.md) | A removed watermark went unnoticed | fixed |
+| [325](bug-325-remains-go-unreported.md) | Remains went unreported at a reused address, or on an earlier release | fixed |
+| [326, 327](bug-326-absent-leaver-goes-last.md) | A dead member was removed too late | fixed |
+| [328](bug-328-leader-that-is-not-answered.md) | A leader that nobody answered kept a majority from serving | fixed |
+| [329](bug-329-replaced-machine-is-too-old-to-compare.md) | A replaced machine needed an operator after 512 elections | fixed |
+| [330](bug-330-fork-reports-wrongly.md) | `fork` reported without looking | fixed |
+| [436](bug-436-older-history-serves.md) | Of two histories, the older could serve | fixed |
 | [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stored a claim that had failed | fixed in format 9 |
 | [413](bug-413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |

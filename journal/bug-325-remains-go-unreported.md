@@ -1,9 +1,9 @@
-# Bug 325: remains go unreported
+# Bug 325: remains went unreported
 
-Status: open. No fix has been tried.
+An independent test of upgrades and recoveries found two cases in which `status` said nothing of a removed machine that ran with 2,000 records which the cluster lacked.
 
-An independent test of upgrades and recoveries found it on real processes. `status` does not report what a removed machine keeps if another has its address, or if it runs an earlier release after `upgrade finalize`.
+In one, a new machine had been given its address. The roster lists no keeper at a member's address, and the census took an answer from another machine for silence. The census now lists any removed machine that answers, so `remains` accepts it too.
+The test is `remains_are_reported_and_saved_although_another_machine_has_their_address`.
 
-The cause, by reading: `Roster::lacks_keeper` passes over an address that a member has, and the greeting of an earlier release is refused before the roster hears of it.
-
-That test has yet to be made a case of `tests/known-issues`.
+In the other, it ran an earlier release after `upgrade finalize`, so no member could hear it. `status` now asks the drained machines that have not said farewell, and names those that cannot read the cluster's format.
+That costs up to half a second while such an address drops packets. The case needs two releases, so only the independent test's script has checked it.

@@ -23,6 +23,9 @@ const MOST_LOOKS_FOR_ELECTIONS: u32 = 5;
 /// So many machines are asked to try a group that seems to have stopped.
 const MACHINES_TO_TRY_FROM: usize = 3;
 
+/// Most drained machines that have not said farewell are gone for good, and must not slow every `status`.
+const WAIT_FOR_DRAINED: Duration = Duration::from_millis(500);
+
 /// A disk is taken to have hung once a sync of its log has taken this long.
 const HUNG_AFTER: Duration = Duration::from_secs(2);
 
@@ -31,6 +34,8 @@ pub struct Census {
     pub machines: BTreeMap<MachineId, Presence>,
     /// The [keepers](Roster::keepers), which are not in the cluster.
     pub keepers: BTreeMap<MachineId, Presence>,
+    /// The drained nodes that run a release which the cluster no longer hears. Only a [confirmed](Census::take_confirmed) census looks.
+    pub shut_out: Vec<Address>,
     /// Empty unless this census has been [compared](Census::after) with an earlier one.
     pub lags: Vec<Lag>,
     /// `None` while a group of the tree has no leader, which is a problem already.
@@ -85,6 +90,7 @@ impl Census {
             roster,
             machines,
             keepers: BTreeMap::new(),
+            shut_out: Vec::new(),
             lags: Vec::new(),
             suspicion: None,
             were_electing: Vec::new(),
@@ -109,7 +115,11 @@ impl Census {
             tokio::time::sleep(Census::PAUSE).await;
             // A machine that has been silent twice would only make every further look wait for it.
             let presence = |id| census.machines.get(&id).or(census.keepers.get(&id));
-            let is_silent = |id| census.looks > 1 && matches!(presence(id), Some(Presence::Down));
+            let is_taken = |id| {
+                census.keepers.keys().any(|&other| other != id && census.address(other) == census.address(id))
+            };
+            let is_silent =
+                |id| census.looks > 1 && matches!(presence(id), Some(Presence::Down)) && !is_taken(id);
             census = Census::take_without(fleet, is_silent).await?.after(&census);
         }
         if census
@@ -119,6 +129,7 @@ impl Census {
         {
             census.indirect = IndirectView::take(fleet, &census.roster).await;
         }
+        census.shut_out = shut_out(&census.roster, fleet).await;
         let serves = |(address, group): (Address, GroupId)| async move {
             fleet.probe(&address, AdminRequest::try_group(group)).await.is_ok().then_some(group)
         };
@@ -206,18 +217,27 @@ impl Census {
         Ok(census)
     }
 
-    async fn by(fleet: &Fleet, roster: Roster, is_skipped: impl Fn(MachineId) -> bool) -> Census {
+    async fn by(fleet: &Fleet, mut roster: Roster, is_skipped: impl Fn(MachineId) -> bool) -> Census {
         let listed = roster.machines.iter().map(|(&id, entry)| (id, entry.address.clone()));
         let (skipped, probes): (Vec<_>, Vec<_>) =
             listed.chain(roster.keepers().clone()).partition(|&(id, _)| is_skipped(id));
         let cluster = roster.cluster;
         let probe = |(id, address): (MachineId, Address)| async move {
-            (id, Presence::at(&address, id, cluster, fleet).await)
+            (id, Presence::at(&address, cluster, fleet).await, address)
         };
-        let answers = for_each(probes, probe).await.into_iter();
-        let (machines, keepers) = answers
-            .chain(skipped.into_iter().map(|(id, _)| (id, Presence::Down)))
-            .partition(|(id, _)| roster.machines.contains_key(id));
+        let mut answers: BTreeMap<_, _> =
+            skipped.iter().chain(&probes).map(|&(id, _)| (id, Presence::Down)).collect();
+        for (listed, presence, address) in for_each(probes, probe).await {
+            // The disk of a removed machine runs only at its own address, which another may have been given since.
+            let id = presence.status().map_or(listed, |status| status.machine);
+            if roster.has_removed_machine(id) {
+                roster.add_keeper(id, address);
+            } else if id != listed {
+                continue;
+            }
+            answers.insert(id, presence);
+        }
+        let (machines, keepers) = answers.into_iter().partition(|(id, _)| roster.machines.contains_key(id));
         Census { keepers, ..Census::new(roster, machines) }
     }
 
@@ -409,12 +429,25 @@ pub fn total(status: &MachineStatus, of: impl Fn(&ReplicaStatus) -> u64) -> u64 
     status.replicas.iter().filter(|replica| !is_roster_group(replica.group)).map(of).sum()
 }
 
+/// Returns the drained nodes that run, but cannot read the cluster's format. No member hears what they keep.
+async fn shut_out(roster: &Roster, fleet: &Fleet) -> Vec<Address> {
+    let ask = |(machine, address): (MachineId, Address)| async move {
+        let mut connection = fleet.connect_to_probe(&address);
+        let reply =
+            tokio::time::timeout(WAIT_FOR_DRAINED, connection.call(AdminRequest::Status)).await.ok()?;
+        let is_there = matches!(reply, Ok(AdminReply::Status(status)) if status.machine == machine);
+        (is_there && !connection.format()?.reads.contains(roster.format().number()))
+            .then(|| node_address(&address).into())
+    };
+    distinct(for_each(roster.untold.clone(), ask).await.into_iter().flatten())
+}
+
 impl Presence {
-    /// Asks whoever listens at the address of `machine`.
-    async fn at(address: &str, machine: MachineId, cluster: ClusterId, fleet: &Fleet) -> Presence {
+    /// Asks whoever listens at `address`.
+    async fn at(address: &str, cluster: ClusterId, fleet: &Fleet) -> Presence {
         let mut connection = fleet.connect_to_probe(address);
         match connection.call(AdminRequest::Status).await {
-            Ok(AdminReply::Status(status)) if status.machine == machine => Presence::Up(status),
+            Ok(AdminReply::Status(status)) => Presence::Up(status),
             Ok(AdminReply::StandsAside) => Presence::StandsAside,
             Err(Error::Refused { kind: Some(FailureKind::Busy), .. }) => {
                 match connection.call(AdminRequest::Drafts).await {

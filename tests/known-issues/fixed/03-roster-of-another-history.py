@@ -1,5 +1,6 @@
 """All three machines are restored from images that include their watermarks, and run on. Then one returns to the disk
-that it had before, whose roster has more editions. The others must not adopt it.
+that it had before, whose roster has more editions. The others must not adopt it, and must serve nothing until they
+have been restarted without it.
 """
 
 # passes
@@ -36,5 +37,8 @@ with Site(watermarks=True) as site:
     restore("c", "later")
     site.start("c")
     time.sleep(5)
+    has_served = site.cli("put", "k", "v", "--timeout", "2s", at="a").returncode == 0
+    site.kill(*"abc"), site.start("a"), site.start("b")
+    site.until(lambda: site.cli("put", "k", "v", at="a").returncode == 0, "the chosen side did not serve")
     minutes = json.loads(site.cli("status", "--json", at="a").stdout)["repair_after_ms"] // 60_000
-    judge(minutes != 7, f"repair-after was last set to 7 minutes, and is now {minutes}")
+    judge(minutes != 7 or has_served, f"repair-after was set to 7 minutes, and is {minutes}. A side served: {has_served}")

@@ -60,6 +60,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(partition::old_disks(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(remains::problems(census));
+    problems.extend(remains::shut_out_problem(census));
     problems.extend(fork::leaving_machines(census));
     problems.extend(displaced_machines(census));
     problems.extend(empty_machines(census));

@@ -2,6 +2,7 @@
 
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::MachineStatus;
+use rightlink_protocol::roster::is_stash;
 use rightlink_tree::GroupId;
 
 use super::{addresses, stopped_groups};
@@ -49,12 +50,22 @@ pub(super) fn problems(census: &Census) -> impl Iterator<Item = String> {
                  hold acknowledged writes that the cluster lacks. Save it for `restore`, or give it up with --discard in \
                  place of --save DIR: {}",
                 census.address(status.machine),
-                count(groups.len(), "removed group"),
+                count(groups.len(), if groups.iter().copied().all(is_stash) { "stashed replica" } else { "removed group" }),
                 list(&groups),
                 count(replicas.map(|replica| replica.records).sum::<u64>(), "record"),
                 command(census, status.machine, &groups)
             )
         })
+    })
+}
+
+pub(super) fn shut_out_problem(census: &Census) -> Option<String> {
+    (!census.shut_out.is_empty()).then(|| {
+        format!(
+            "Drained, but running an earlier release, which this cluster no longer hears: {}. It may hold acknowledged \
+             writes that the cluster lacks, so do not empty its directory. Restart it with this release, and ask again.",
+            list(&census.shut_out)
+        )
     })
 }
 

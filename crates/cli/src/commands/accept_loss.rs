@@ -182,7 +182,10 @@ pub fn show_losses(lost: &[LostGroup], refounds_roster: bool) {
     for LostGroup { id, survivors, .. } in lost.iter().filter(|group| !is_roster_group(group.id)) {
         let survivors: Vec<_> = survivors
             .iter()
-            .map(|(address, records)| format!("{address} ({})", count(*records, "record")))
+            .map(|(address, records, has_unapplied)| {
+                let more = if *has_unapplied { ", and any that it has yet to apply" } else { "" };
+                format!("{address} ({}{more})", count(*records, "record"))
+            })
             .collect();
         note(match survivors[..] {
             [] => format!("  Retire group {id}. No replica of it survives."),

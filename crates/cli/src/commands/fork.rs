@@ -3,7 +3,8 @@
 use rightlink_census::Fleet;
 use rightlink_census::fleet::for_each;
 use rightlink_client::{Binding, ClusterId};
-use rightlink_protocol::recovery::{ForkPlan, ForkRequest, Procedure, Progress, Waivers};
+use rightlink_protocol::admin::AdminReply;
+use rightlink_protocol::recovery::{ForkPlan, ForkRequest, Procedure, Progress, RecoveryReply, Waivers};
 use rightlink_wire::Address;
 
 use super::accept_loss::{self, Driver};
@@ -88,6 +89,23 @@ async fn require_this_release(fleet: &Fleet, machines: &[Address]) -> Result {
             list(&old)
         ))
     })
+}
+
+/// Returns the newest of the clusters that these machines are in, if only an interrupted fork has parted them.
+pub(super) async fn unfinished_among(target: &Target) -> Result<Option<ClusterId>> {
+    let fleet = target.fleet_of(Vec::new())?.bound_by(&Binding::never());
+    let replies = fleet.probe_all(&target.addresses()?, &ForkRequest::Inspect.into()).await;
+    let candidate = |reply| match reply {
+        Ok(AdminReply::Recovery(RecoveryReply::Candidate(candidate))) => Some(candidate),
+        _ => None,
+    };
+    let found: Vec<_> = replies.into_iter().filter_map(candidate).collect();
+    let newest = found.iter().max_by_key(|candidate| candidate.edition);
+    Ok(newest
+        .filter(|newest| {
+            newest.may_leave.is_some() && found.iter().all(|other| other.may_leave == newest.may_leave)
+        })
+        .and_then(|newest| newest.cluster()))
 }
 
 fn seeds(machines: &[Address]) -> String {

@@ -21,7 +21,13 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
-    let census = Census::take_confirmed(&target.fleet()?).await?;
+    let mut fleet = target.fleet()?;
+    if fleet.bind().await.is_err()
+        && let Some(cluster) = super::fork::unfinished_among(target).await?
+    {
+        fleet = fleet.bound_by(&rightlink_client::Binding::to(cluster));
+    }
+    let census = Census::take_confirmed(&fleet).await?;
     let mut notes = diagnosis::notes(&census);
     notes.extend(stray_entries(target, &census).await);
     if args.json { output::line(to_json(&census, &notes)) } else { output::line(to_text(&census, &notes)) }

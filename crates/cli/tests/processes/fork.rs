@@ -80,7 +80,11 @@ async fn the_one_survivor_of_a_secure_cluster_forks_with_two_spares_and_keeps_ev
     })
     .await;
 
-    cluster.local.kill(&[2, 3, 4]).unwrap();
+    cluster.local.kill(&[3, 4]).unwrap();
+    until("its keys are refused", || on(&cluster, &new, "get k --timeout 1s").code == Some(3)).await;
+    cluster.run(&advised).fails(3, "some keys of the new cluster are refused");
+
+    cluster.local.kill(&[2]).unwrap();
     cluster.local.start(&[2, 3, 4]).unwrap();
     assert_eq!(on(&cluster, &new, "scan --json").succeeds(), records);
 }
@@ -154,4 +158,16 @@ fn a_node_does_not_start_if_it_is_to_leave_another_cluster() {
         "{}",
         ran.stderr
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_takes_survivors_of_which_only_some_have_entered_the_new_cluster() {
+    let cluster = Cluster::up(5, "--cache-mb 8");
+    cluster.local.kill(&cluster.local.nodes()).unwrap();
+    restart_to_leave(&cluster, &[0, 1]);
+    let new = new_address(cluster.run(&advised_fork(&cluster).await));
+    restart_to_leave(&cluster, &[2]);
+    let [entered, outside] = [0, 2].map(|node| cluster.local.address(node));
+    let status = rightlink(&format!("status --cluster {outside},{entered}")).succeeds();
+    assert!(status.contains(id_in(&new)), "{status}");
 }

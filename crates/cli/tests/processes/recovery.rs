@@ -124,6 +124,32 @@ async fn writes_that_only_a_returning_member_has_are_saved_by_the_advised_comman
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn remains_are_reported_and_saved_although_another_machine_has_their_address() {
+    let (cluster, [node, _]) = after_a_loss().await;
+    let (address, dir) = (cluster.local.address(node), cluster.local.data_dir(node));
+    let is_up = || {
+        let status = cluster.status();
+        status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|node| node["address"] == *address && node["up"] == true)
+    };
+    cluster.run(&format!("drain {address}")).succeeds();
+    fs::rename(&dir, cluster.dir().join("old-disk")).unwrap();
+    cluster.local_command(&format!("start --node {node}")).succeeds();
+    until("the new machine has joined", is_up).await;
+    cluster.local.kill(&[node]).unwrap();
+    fs::remove_dir_all(&dir).unwrap();
+    fs::rename(cluster.dir().join("old-disk"), &dir).unwrap();
+    cluster.local.start(&[node]).unwrap();
+    until("status reports the old disk", || cluster.run("status").stdout.contains("keeps what is left"))
+        .await;
+    let save = format!("remains {address} --groups 1 --save {}", cluster.dir().join("saved").display());
+    assert!(cluster.run(&save).succeeds().contains("Saved 41 records"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_sound_writes_beside_a_damaged_page_of_a_returning_member_are_saved() {
     let cluster = Cluster::up(6, "");
     cluster.run("hold balance 1h").succeeds();

@@ -34,6 +34,9 @@ impl Machine {
     pub fn handle_envelope(&mut self, now: Time, envelope: Envelope) {
         self.env.set_time(now);
         if self.stands_aside() || self.is_leaving() {
+            if !envelope.messages.iter().any(|message| matches!(message, Message::StandAside)) {
+                self.answer_while_aside(envelope.from, envelope.from_start);
+            }
             return;
         }
         if !self.env.roster.knows_run(envelope.lineage_head) {
@@ -66,7 +69,7 @@ impl Machine {
                     self.env.identity.twins.evict(Eviction::Twin { witness: from }, LogSeq::default())
                 }
                 Message::Descent(descent) => self.handle_descent(from, from_start, &descent),
-                Message::StandAside => self.handle_stand_aside(to_start),
+                Message::StandAside => self.handle_stand_aside(from, to_start),
                 // The clock readings in it mean nothing to any other pair of processes.
                 Message::MachineHeartbeat(_) if !is_present_start || to_start != Some(self.env.start) => {}
                 Message::Heartbeat(_) | Message::Replica(..) if !is_present_start => must_challenge = true,
@@ -270,7 +273,8 @@ impl Machine {
             roster,
             limits.frame_bytes - Envelope::HEADER_BYTES,
             |to, address, to_start, mut messages, fit| {
-                if is_silent {
+                messages.retain(|message| !is_silent || matches!(message, Message::StandAside));
+                if is_silent && messages.is_empty() {
                     return;
                 }
                 messages.iter_mut().for_each(|message| self.searches.redate(message, *now, clock));

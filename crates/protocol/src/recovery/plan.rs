@@ -34,8 +34,8 @@ pub struct Plan {
 #[derive(Clone, Debug)]
 pub struct LostGroup {
     pub id: GroupId,
-    /// The machines that answered and hold something of it, each with its number of records.
-    pub survivors: Vec<(Address, u64)>,
+    /// The machines that answered and hold something of it, each with its number of records, and whether it may have more.
+    pub survivors: Vec<(Address, u64, bool)>,
 }
 
 /// What the machines say of themselves, and the newest roster that any of them has.
@@ -421,7 +421,9 @@ impl View {
 
     pub fn describe(&self, id: GroupId) -> LostGroup {
         let holders = self.replicas(id).filter(|(_, replica)| replica.may_hold_nodes());
-        let survivors = holders.map(|(machine, replica)| (self.name(machine), replica.records)).collect();
+        let survivors = holders
+            .map(|(machine, replica)| (self.name(machine), replica.records, replica.has_unapplied))
+            .collect();
         LostGroup { id, survivors }
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rightlink_census::diagnosis::{problems, unsalvaged};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
-use rightlink_protocol::roster::{FIRST_GROUP, is_roster_group};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings, is_roster_group};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, Fault, Injury, Setup, World};
 use rightlink_tree::{GroupId, Key, Level};
@@ -82,6 +82,27 @@ fn a_replica_of_a_retired_group_is_dropped_after_a_few_elections() -> Result {
 #[test]
 fn a_replica_of_a_retired_group_is_dropped_after_a_hundred_elections() -> Result {
     needs_no_operator_after(100)
+}
+
+#[test]
+fn a_replaced_member_that_returns_after_six_hundred_elections_needs_no_operator() -> Result {
+    let settings = Settings { repair_after: 2 * SECOND, ..Settings::default() };
+    let (mut world, away) = (World::new(Setup { machines: 4, settings, ..Setup::default() }), MachineId(3));
+    world.settle()?;
+    world.run_for(10 * SECOND)?;
+    world.inject(Fault::Crash(away, Crash::Kill))?;
+    world.run_for(20 * SECOND)?;
+    assert!(!world.roster().members_of(FIRST_GROUP).contains(&away));
+    for _ in 0..600 {
+        let leader = world.leader_of(FIRST_GROUP).expect("the group has a leader");
+        world.inject(Fault::Crash(leader, Crash::Kill))?;
+        world.inject(Fault::Restart(leader))?;
+        world.run_for(SECOND / 4)?;
+        assert!(world.run_until(10 * SECOND, |world| world.leader_of(FIRST_GROUP).is_some())?);
+    }
+    world.inject(Fault::Restart(away))?;
+    world.settle()?;
+    world.demand_all_is_well()
 }
 
 /// Expected to fail (bug 93). The group has forgotten the terms by which the replica could be compared with it.

@@ -98,6 +98,11 @@ impl History {
         }
     }
 
+    /// Whether [`History::trim`] may have anything to forget.
+    pub fn is_long(&self) -> bool {
+        self.0.len() > TERMS_KEPT
+    }
+
     /// Forgets the oldest terms, given that every member has the log up to `index`.
     pub fn trim(&mut self, index: Index) {
         let begun = self.0.partition_point(|first| first.index <= index);

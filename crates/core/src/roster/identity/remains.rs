@@ -103,8 +103,13 @@ impl Roster {
 
     pub(crate) fn note_keeper(&mut self, machine: MachineId, address: Address) {
         if self.lacks_keeper(machine, &address) {
-            self.recoveries.remains.keepers.insert(machine, address);
+            self.add_keeper(machine, address);
         }
+    }
+
+    /// Lists a removed machine among the keepers. An operator's tool does so in its own copy when it meets one.
+    pub fn add_keeper(&mut self, machine: MachineId, address: Address) {
+        self.recoveries.remains.keepers.insert(machine, address);
     }
 }
 

@@ -94,6 +94,8 @@ struct Peer {
     /// The `sent_at` of the heartbeat that is to be echoed next, and when that arrived.
     to_echo: Option<(Time, Time)>,
     round_trip: Duration,
+    /// The running time since it last echoed a heartbeat.
+    unanswered_for: Duration,
     clock_rate: ClockRate,
     report: SelfReport,
     /// For how long it has lately been an outlier.
@@ -146,7 +148,7 @@ impl Judge {
         peer.clock_rate.observe(sent_at, now);
         if let Some((echoed, held)) = vitals.echo {
             // Without an echo, the peer may only be missing the heartbeats of a group that this machine has left.
-            peer.accuses_me = vitals.accuses_you;
+            (peer.accuses_me, peer.unanswered_for) = (vitals.accuses_you, Duration::ZERO);
             let held = peer.clock_rate.to_local(Duration::from_micros(held));
             peer.round_trip = now - (Time::from_micros(echoed) + held);
         }
@@ -160,6 +162,11 @@ impl Judge {
     /// The latest round trip to `peer`, or zero if none was measured.
     pub fn round_trip(&self, peer: MachineId) -> Duration {
         self.peers.get(&peer).map_or(Duration::ZERO, |peer| peer.round_trip)
+    }
+
+    /// For how long `peer` has been heard without answering this machine's heartbeats.
+    pub fn unanswered_for(&self, peer: MachineId) -> Duration {
+        self.peers.get(&peer).map_or(Duration::ZERO, |peer| peer.unanswered_for)
     }
 
     /// Returns whether most of the peers that are alive accuse this machine, and at least two.
@@ -191,6 +198,9 @@ impl Judge {
             self.abstains_until = now + ABSTENTION;
         }
         for (&id, peer) in &mut self.peers {
+            // A peer that has been silent needs a round trip to answer.
+            peer.unanswered_for =
+                if detector.is_alive(now, id) { peer.unanswered_for + elapsed } else { Duration::ZERO };
             let usual = latencies.median_without(id).zip(slowdowns.median_without(id));
             let is_outlier = usual.is_some_and(|(latency, slowdown)| {
                 // The judge's own network shows in every round trip. Its own disk and processor must be allowed for.

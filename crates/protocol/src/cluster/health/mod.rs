@@ -129,6 +129,11 @@ impl Health {
         self.disk.has_hung_log()
     }
 
+    /// For how long `peer` has been heard without answering this machine's heartbeats.
+    pub fn unanswered_for(&self, peer: MachineId) -> Duration {
+        self.judge.unanswered_for(peer)
+    }
+
     /// The latest round trip to `peer`, or zero if none was measured.
     pub fn round_trip(&self, peer: MachineId) -> Duration {
         self.judge.round_trip(peer)

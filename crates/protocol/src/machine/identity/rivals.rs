@@ -1,8 +1,8 @@
 //! Meeting a machine that has another history of the roster (Rule 9).
 //!
 //! If the rosters of two machines have [forked](crate::roster::Ancestry), each may hold acknowledged writes that the other
-//! lacks, and only an operator can choose. The one that started later is the one that has returned, so it *stands aside*:
-//! until it is restarted it hears no machine, speaks to none, and refuses every request.
+//! lacks, and only an operator can choose. So both *stand aside*: until it is restarted, such a machine takes no part and
+//! refuses every request. It tells the processes that it knew to do the same, so neither history is served.
 //!
 //! A machine that a recovery [overlooked](crate::roster::Roster::has_overlooked_machine) always stands aside too. It may
 //! belong to a whole cluster of which the recovery found only one forgotten disk.
@@ -24,10 +24,10 @@ use crate::{MachineId, Start, Time};
 /// Why a machine has stood aside, and what an operator can do. Its log, its refusals and `status` all say this.
 pub const RIVAL_HISTORIES: &str = "Most machines were restored from images and some were not, or a loss was \
     accepted on disks from before some machines joined. So the \
-    cluster has two histories, and each may hold writes that the other lacks. Where they meet, the machine that has \
-    returned stops serving, and keeps its data. The history that is serving may be the older one, so empty no \
-    directory before you have a backup of each. Run `rightlink backup`, stop the machines that are serving, restart those \
-    that have stood aside, and run it again. Then move away the directories of the side that you give up, and start its \
+    cluster has two histories, and each may hold writes that the other lacks. Once they have met, the machines \
+    stop serving, and keep their data. Either history may be the older one, so empty no \
+    directory before you have a backup of each. Stop all machines, start those of one side, and run `rightlink backup`. Do \
+    the same for the other. Then move away the directories of the side that you give up, and start its \
     machines with --join.";
 
 /// The least time between two requests to compare lineages.
@@ -38,11 +38,13 @@ pub struct Rivals {
     started_at: Time,
     may_compare_at: Time,
     pub stands_aside: bool,
+    /// It stands aside because two histories have met, and so must all others.
+    stops_others: bool,
 }
 
 impl Rivals {
     pub fn new(now: Time) -> Rivals {
-        Rivals { started_at: now, may_compare_at: now, stands_aside: false }
+        Rivals { started_at: now, may_compare_at: now, stands_aside: false, stops_others: false }
     }
 }
 
@@ -90,7 +92,7 @@ impl Machine {
         for message in messages {
             match message {
                 Message::Descent(descent) => self.handle_descent(from, from_start, &descent),
-                Message::StandAside => self.handle_stand_aside(to_start),
+                Message::StandAside => self.handle_stand_aside(from, to_start),
                 Message::Gossip(gossip) => gossip.keep_address(from, &mut self.env),
                 // A roster may come in pieces. The envelope that they make up is judged in its turn.
                 Message::Roster(_) | Message::Piece(_) | Message::Pull(_) => {
@@ -108,7 +110,7 @@ impl Machine {
         }
     }
 
-    /// Has a machine whose roster has forked from this one decide which of the two stands aside.
+    /// Has a machine whose roster has forked from this one compare the two.
     pub(crate) fn compare_descent(&mut self, with: MachineId) {
         if let Some(descent) = self.descent_if_due() {
             self.env.send(with, descent);
@@ -128,10 +130,7 @@ impl Machine {
         })
     }
 
-    /// Brings the sender up to date, or if it is a rival, sees to it that one of the two stands aside.
-    ///
-    /// A message that was slow makes its sender look younger, so each may take itself for the elder. That is why the
-    /// elder gives an order: both then stand aside, and never neither.
+    /// Brings the sender up to date, or if it is a rival, has both stand aside.
     pub(crate) fn handle_descent(&mut self, from: MachineId, start: Start, theirs: &Descent) {
         let env = &mut self.env;
         let has_forked = env.roster.has_forked_from(theirs.edition, &theirs.ancestry);
@@ -141,15 +140,28 @@ impl Machine {
             }
             return;
         }
-        if env.now - self.rivals.started_at > theirs.uptime {
-            env.peers.send_to_start(from, start, Message::StandAside);
-        } else {
-            self.rivals.stands_aside = true;
+        env.peers.send_to_start(from, start, Message::StandAside);
+        self.stand_aside_for(from);
+    }
+
+    /// A machine that a recovery overlooked stops nobody, since an operator has chosen that recovery's history.
+    fn stand_aside_for(&mut self, rival: MachineId) {
+        if !self.env.roster.has_overlooked_machine(rival) {
+            (self.rivals.stands_aside, self.rivals.stops_others) = (true, true);
+        }
+    }
+
+    /// Answers a process that has yet to stand aside. One that has started since may be of the side that an operator has chosen.
+    pub(crate) fn answer_while_aside(&mut self, from: MachineId, start: Start) {
+        if self.rivals.stops_others && self.env.peers.start_of(from) == Some(start) {
+            self.env.peers.send_to_start(from, start, Message::StandAside);
         }
     }
 
     /// An order that was meant for an earlier start is void, since the operator may have chosen this history since.
-    pub(crate) fn handle_stand_aside(&mut self, to_start: Option<Start>) {
-        self.rivals.stands_aside |= to_start == Some(self.env.start);
+    pub(crate) fn handle_stand_aside(&mut self, from: MachineId, to_start: Option<Start>) {
+        if to_start == Some(self.env.start) {
+            self.stand_aside_for(from);
+        }
     }
 }

@@ -389,6 +389,9 @@ fn a_roster_of_another_history_neither_spreads_nor_is_replaced() {
         trio.restart(FORKED);
         trio.run_ms(3000);
         assert_eq!(ALL.map(|id| repair_after(&trio, id)), [60, 5, 5]);
+        assert_eq!(ALL.map(|id| trio.machine(id).stands_aside()), [true; 3]);
+        OTHERS.into_iter().for_each(|id| trio.restart(id));
+        trio.run_ms(3000);
         assert_eq!(ALL.map(|id| trio.machine(id).stands_aside()), [true, false, false]);
         set_repair_after(&mut trio, OTHERS[0], 7);
         trio.run_ms(1000);

@@ -42,6 +42,8 @@ pub async fn run(
         Surveyed::Ready(survey) => survey,
         Surveyed::Finished(roster) => {
             link.tell(Progress::AlreadyOver(roster.ranges_at_risk().into())).await;
+            link.tell(Progress::Entered(roster.cluster)).await;
+            await_service(&link, &roster).await.map_err(Failure::Refused)?;
             link.tell(Progress::Forked { cluster: roster.cluster, machines: present(&roster) }).await;
             return Ok(());
         }
@@ -60,6 +62,20 @@ async fn carry_out(link: &Link, claim: &Roster, options: Options) -> Attempt<()>
     let (view, lost) = await_leaders(link, &founded).await?;
     let (view, plan) = view.into_plan(&lost);
     Run::new(link.clone(), view, options).carry_out(&plan).await
+}
+
+/// Waits until every group of the cluster that an earlier run has made serves.
+async fn await_service(link: &Link, roster: &Roster) -> Attempt<()> {
+    let deadline = link.now() + PATIENCE;
+    while View::of(roster.clone(), link).await.check_leaders(&BTreeSet::new()).is_err() {
+        let obstacle = format!(
+            "the fork has ended, but some keys of the new cluster are refused. See `rightlink status --cluster {}@{}`",
+            roster.cluster,
+            present(roster).join(",")
+        );
+        link.pause(deadline, obstacle).await?;
+    }
+    Ok(())
 }
 
 /// Has every machine enter the new cluster, and waits until each has started in it.

@@ -270,6 +270,11 @@ impl GroupPeers {
         others.map(committed).min().unwrap_or(core.consensus.committed())
     }
 
+    /// Returns the least of `index` and what the replicas in touch have applied, whether they are members or not.
+    pub fn least_applied(&self, index: Index) -> Index {
+        self.standings.values().map(|(standing, _)| standing.applied.index).fold(index, Index::min)
+    }
+
     /// Whether every majority includes a voter that knows the membership to be committed. Until then an
     /// election may still be counted by the last one, and fail for want of a member that has left.
     pub fn have_kept_membership(&self, core: &Core, env: &Env) -> bool {

@@ -1,7 +1,8 @@
 //! Bringing a group's membership into line with the roster, one machine at a time.
 //!
-//! A newcomer joins as a learner, and votes only once it is proven and has caught up. Nobody leaves until
-//! everyone who should be a voter is one, so a group never has fewer copies than it had.
+//! A newcomer joins as a learner, and votes only once it is proven and has caught up. No sound member leaves
+//! until everyone who should be a voter is one, so a group never has fewer copies than it had. One that is silent or unproven goes
+//! first, once its successor is ready. As a fourth voter it would only make the majority harder to reach.
 //!
 //! A last entry that changes nobody closes the move, and only then is the roster told. That entry brings to a
 //! majority's disks the news that the removal is committed, or after a power cut they would await the word of a
@@ -55,26 +56,34 @@ pub fn follow_roster(core: &mut Core, env: &mut Env) {
 
 fn next_step(listed: &[MachineId], core: &Core, env: &Env) -> Option<Membership> {
     let mut next = Membership { is_closing: false, ..core.consensus.membership().clone() };
+    let is_proven =
+        |member| core.mates.live(member, env).is_some_and(|mate| mate.ability == RejoinPhase::Proven);
     let is_ready = |member| {
-        let proven = core.mates.live(member, env).is_some_and(|mate| mate.ability == RejoinPhase::Proven);
         // Until it has acknowledged something, its standing may be that of a replica which it has dropped.
         let has_acknowledged = core.consensus.matched(member) > Index(0);
         member == env.me
-            || (proven && has_acknowledged && core.consensus.is_near(member, core.consensus.committed()))
+            || (is_proven(member)
+                && has_acknowledged
+                && core.consensus.is_near(member, core.consensus.committed()))
     };
+    // A leader that is to leave hands over first, and its successor removes it.
+    let is_leaver = |voter: &MachineId| !listed.contains(voter) && *voter != env.me;
+    let absent_leaver = next.voters.iter().position(|voter| is_leaver(voter) && !is_proven(*voter));
     if let Some(unwanted) = next.learners.iter().position(|learner| !listed.contains(learner)) {
         next.learners.remove(unwanted);
     } else if let Some(&newcomer) = listed.iter().find(|&&member| !next.includes(member)) {
         next.learners.push(newcomer);
     } else if let Some(ready) = next.learners.iter().position(|&learner| is_ready(learner)) {
-        next.voters.push(next.learners.remove(ready));
+        match absent_leaver.filter(|_| next.voters.len() >= REPLICAS) {
+            Some(leaver) => _ = next.voters.remove(leaver),
+            None => next.voters.push(next.learners.remove(ready)),
+        }
     } else if next.learners.is_empty() && next.voters.len() == listed.len() {
         let reseating = env.roster.groups.get(&core.state.group())?.reseating.as_ref();
         reseating.filter(|_| newly_settled(core, env).is_none())?;
         next.is_closing = true;
     } else if next.learners.is_empty() {
-        // A leader that is to leave hands over first, and its successor removes it.
-        let leaver = next.voters.iter().position(|&voter| !listed.contains(&voter) && voter != env.me)?;
+        let leaver = absent_leaver.or_else(|| next.voters.iter().position(is_leaver))?;
         next.voters.remove(leaver);
     } else {
         return None;

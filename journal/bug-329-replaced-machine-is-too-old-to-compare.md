@@ -1,0 +1,8 @@
+# Bug 329: a replaced machine needed an operator after 512 elections
+
+An independent test of replication let a dead machine be replaced, held 512 elections, and started it again. Its groups had forgotten the terms by which it could be compared, so it kept its replicas for `remains`, and moves to it hung.
+
+A group already forgot no term while a member was silent. It now forgets none while any machine is missing, or a former member that is in touch needs them. That costs about twelve bytes for each election meanwhile.
+A machine that was drained while it was dead can still be too old to compare, as in [bug 93](bug-93-old-copy-of-a-retired-group.md). Most such machines never return, so their terms would have to be kept for ever.
+
+The test is `a_replaced_member_that_returns_after_six_hundred_elections_needs_no_operator`.
