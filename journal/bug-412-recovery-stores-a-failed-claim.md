@@ -6,6 +6,7 @@ That disk is the same in a run in which the entry reached the next leader and wa
 It now leaves out the conditional writes that the survivor does not know to be committed, and the survivor [stashes](bug-318-last-write-is-overwritten.md#the-fix) the leaves as its whole log would have made them.
 
 Format 8 logs such a write as a plain put, so the fix needs `Command::Conditional` of format 9, and works only after `upgrade finalize`.
-The cost is that the last confirmed conditional writes, imported rows and add-only puts before a loss may have to be brought back with `remains`. A merge of that stash would also store the claim that failed.
+At first a survivor that had restarted left out its last import too, however long ago that was. So fills are exempt, since nobody is told that one failed, and a replica logs at its next tick that a conditional write is committed.
+The cost is that sync in an idle group, and that the conditional writes and add-only puts of the last moments before a loss may have to be brought back with `remains`. A merge of that stash would also store the claim that failed.
 
-The test is `rule11-failed-claim-is-not-salvaged`.
+The tests are `rule11-failed-claim-is-not-salvaged`, which failed before, and `rule11-confirmed-claim-is-salvaged`.

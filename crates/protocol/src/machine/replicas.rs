@@ -302,6 +302,11 @@ impl Replicas {
         self.by_group.iter().filter(|(_, replica)| replica.is_unsalvaged(env)).map(|(&group, _)| group)
     }
 
+    /// The replicas that operators are told of. Most stashes go within moments, and need nobody.
+    pub fn shown(&self, env: &Env) -> impl Iterator<Item = &Replica> {
+        self.iter().filter(|replica| !replica.is_stash() || replica.is_unsalvaged(env))
+    }
+
     /// Destroys a replica.
     pub fn drop_replica(&mut self, group: GroupId, env: &mut Env) {
         let replica = self.by_group.remove(&group).expect("the machine has the replica");

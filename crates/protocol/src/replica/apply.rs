@@ -83,6 +83,9 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
             {
                 crate::ops::records::clear::uncache_cut_leaves(fences, &mut core.state.nodes);
             }
+            if command.is_conditional() {
+                core.last_conditional = Some(position);
+            }
             let id = if let Command::Logged(write) = &command { Some(write.attempt.id) } else { None };
             let last_revision = core.state.ledger.last_revision();
             let coming = leader.as_mut().and_then(|leader| leader.tail.before(&command, last_revision));

@@ -67,8 +67,9 @@ pub fn attempt_of(query: &Query, format: Format) -> Attempt {
 #[inline]
 pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Command<'a> {
     let attempt @ Attempt { id, via, .. } = attempt_of(query, format);
+    // The author of a fill that fails only sends its rows another way.
     let is_conditional = format >= Format::V9
-        && !matches!(effect, WriteEffect::Keep { .. })
+        && !matches!(effect, WriteEffect::Keep { .. } | WriteEffect::Fill { .. })
         && matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.condition().is_some());
     match effect {
         _ if is_conditional => Command::Conditional(LoggedWrite { attempt, effect, is_conditional }),
