@@ -65,7 +65,10 @@ impl Probe<'_> {
         let (sent_at, mut refused) = (self.world.now(), Vec::new());
         for (leaf, should_serve, leader, ticket) in probes {
             let ended = self.wait(ticket)?;
-            if should_serve && self.is_true_overload(&ended, sent_at, leaf, leader)? {
+            if should_serve
+                && (self.has_outlived_its_session(&ended)
+                    || self.is_true_overload(&ended, sent_at, leaf, leader)?)
+            {
                 refused.push(leaf);
                 continue;
             }
@@ -79,6 +82,12 @@ impl Probe<'_> {
             }
         }
         self.demand_service_at_rest(&refused)
+    }
+
+    /// Whether a put was forgotten after it had waited for longer than sessions last, which in some seeds is under a second.
+    fn has_outlived_its_session(&self, ended: &Ended) -> bool {
+        matches!(&ended.result, Err(Error::Unknown(Cause::Failed(failure))) if failure.kind == FailureKind::Forgotten)
+            && ended.took >= self.world.setup().limits.session_life
     }
 
     /// Whether a put was refused as overload, and the disk of the leaf's leader bears that out. The leaf or the lead may
