@@ -109,8 +109,12 @@ impl Machine {
     }
 
     fn read_sound_part(&mut self, group: GroupId, keys: &Fences) -> Result<Sequel, Outcome> {
-        let nodes = &replica_to_read(group, &self.replicas, &self.env)?.core().state.nodes;
-        let part = recover::read_sound_part(keys, nodes, &mut self.env.storage.pages);
+        let replica = replica_to_read(group, &self.replicas, &self.env)?;
+        let state = &replica.core().state;
+        let mut part = recover::read_sound_part(keys, &state.nodes, &mut self.env.storage.pages);
+        if replica.is_halted() {
+            part = part.map(|part| recover::without_index_entries(part, &state.ledger));
+        }
         self.reply_with_sound_part(part)
     }
 

@@ -264,20 +264,25 @@ pub fn read_older_copy(
         preview::leaves_after(Some(&keys), applied, &unapplied, state, &env.roster.settings, &env.limits);
     match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
         Some(low) if *low <= keys.low => {
-            let mut reply = read_sound_part(&keys, &nodes, &mut env.storage.pages)?;
+            let reply = read_sound_part(&keys, &nodes, &mut env.storage.pages)?;
             // The index may have been turned off since this replica fell behind.
-            if let RecoveryReply::SoundPart { keys, part, .. } = &mut reply {
-                let keys = index::keys_of_records(keys, &state.ledger);
-                for delta in &mut part.deltas {
-                    delta.changes = keys.as_ref().map(|keys| delta.changes.clip(keys)).unwrap_or_default();
-                }
-            }
-            return Ok(reply);
+            return Ok(without_index_entries(reply, &state.ledger));
         }
         Some(low) => keys.high = High::Key(low.clone()),
         None => {}
     }
     Ok(RecoveryReply::SoundPart { keys, changed_at: Index::default(), part: SoundPart::default() })
+}
+
+/// Takes the entries of the parcel index out of a sound part.
+pub fn without_index_entries(mut reply: RecoveryReply, ledger: &GroupMeta) -> RecoveryReply {
+    if let RecoveryReply::SoundPart { keys, part, .. } = &mut reply {
+        let keys = index::keys_of_records(keys, ledger);
+        for delta in &mut part.deltas {
+            delta.changes = keys.as_ref().map(|keys| delta.changes.clip(keys)).unwrap_or_default();
+        }
+    }
+    reply
 }
 
 fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {

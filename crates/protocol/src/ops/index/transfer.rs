@@ -11,6 +11,7 @@ use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::leaves::Run;
 use crate::roster::IndexBuild;
+use crate::roster::Roster;
 use crate::state::{GroupMeta, GroupState, Nodes, Outgoing};
 use crate::{Format, Index};
 
@@ -36,6 +37,13 @@ fn reaches_in(run: &Run) -> bool {
 
 pub(super) fn is_giving_from_range(state: &GroupState) -> bool {
     state.ledger.handoffs.outgoing().iter().any(|outgoing| reaches_in(&Run::of(&outgoing.forwarding)))
+}
+
+/// Has [`keys_of_records`] leave out the index's range if the index has ever been on. That is for a halted replica whose
+/// leaves are from another moment than its ledger.
+pub fn suspect_entries(ledger: &mut GroupMeta, roster: &Roster) {
+    let switches = &mut ledger.ext.indexed.build.switches;
+    *switches |= u32::from(*switches > 0 || roster.parcel_index().switches > 0);
 }
 
 /// Returns those of `keys`, which lie in one of the group's leaves, that are for records. A salvage takes only these.

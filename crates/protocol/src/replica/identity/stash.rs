@@ -16,16 +16,17 @@ use crate::base::raft::{Position, RaftMessage};
 use crate::checkpoint::restart::RecoveredReplica;
 use crate::env::Env;
 use crate::ops::identity::preview;
+use crate::ops::index;
 use crate::replica::{Core, Replica};
 use crate::roster::{RecoveryNumber, STASH_NUMBERS, is_stash};
-use crate::state::{Leaf, Node};
+use crate::state::{GroupMeta, Leaf, Node};
 use crate::{Index, Term};
 
 /// Leaves that do not overlap, on their way to becoming a stash.
 pub struct Stash {
     leaves: Vec<Node>,
     needs_operator: bool,
-    known_recovery: RecoveryNumber,
+    ledger: GroupMeta,
 }
 
 /// A replica's part in making stashes.
@@ -54,7 +55,7 @@ impl Stash {
         let number = numbers.find(|&number| !is_taken(number)).expect("the numbers never end");
         let mut stash = RecoveredReplica::empty(number, &env.roster.settings);
         (stash.forgetful, stash.kept_at) = (false, self.needs_operator.then(|| stash.saved.last()));
-        stash.state.ledger.handoffs.pause(self.known_recovery, 0);
+        stash.state.ledger = self.ledger;
         self.leaves.into_iter().for_each(|leaf| stash.state.nodes.insert(leaf.map_leaf(Leaf::detached)));
         let mut replica = Replica::new(stash, env);
         replica.halt(env);
@@ -87,11 +88,19 @@ impl Stasher {
 }
 
 impl Core {
-    fn stash(&mut self, leaves: Vec<Node>, needs_operator: bool) {
+    fn stash(&mut self, mut leaves: Vec<Node>, needs_operator: bool, env: &Env) {
+        let mut ledger = GroupMeta::default();
+        ledger.ext.indexed.build = self.state.ledger.ext.indexed.build;
+        index::suspect_entries(&mut ledger, &env.roster);
+        leaves.retain(|leaf| {
+            leaf.leaf().and_then(Leaf::exact_records) != Some(0)
+                && index::keys_of_records(leaf.fences(), &ledger).is_some()
+        });
         if leaves.is_empty() {
             return;
         }
-        self.stasher.new.push(Stash { leaves, needs_operator, known_recovery: self.known_recovery() });
+        ledger.handoffs.pause(self.known_recovery(), 0);
+        self.stasher.new.push(Stash { leaves, needs_operator, ledger });
         if needs_operator {
             self.stasher.durability = Durability::AwaitsCheckpoint;
         }
@@ -130,7 +139,7 @@ impl Core {
             );
             let changed =
                 nodes.overlapping(Level::LEAF, &Fences::all()).filter(|leaf| leaf.changed_at >= first);
-            self.stash(changed.cloned().collect(), true);
+            self.stash(changed.cloned().collect(), true, env);
         }
     }
 
@@ -155,14 +164,14 @@ impl Core {
         let shared = self.consensus.unapplied_entries_of(history).count() as u64;
         let first = Index(self.consensus.applied().index.next().0 + shared);
         self.give_up_log_from(first, self.consensus.term(), env);
-        self.stash(self.state.staged.departed_leaves(&self.state.nodes), false);
+        self.stash(self.state.staged.departed_leaves(&self.state.nodes), false, env);
     }
 
     /// Stashes the runs whose handoffs have just ended, if the replica has heard late of that.
     pub(crate) fn stash_departed_runs(&mut self, env: &Env) {
         for run in std::mem::take(&mut self.state.departed_runs) {
             if self.lag.may_lag(env.now) && !self.consensus.leads() {
-                self.stash(run, false);
+                self.stash(run, false, env);
             }
         }
     }
@@ -183,7 +192,7 @@ impl Replica {
         if !self.is_halted && core.state.is_whole() {
             core.give_up_log_from(core.consensus.committed().next(), core.consensus.term(), env);
             if self.stashed_overlooked.replace(env.roster.recoveries()) != Some(env.roster.recoveries()) {
-                core.stash(core.overlooked_leaves(env).cloned().collect(), true);
+                core.stash(core.overlooked_leaves(env).cloned().collect(), true, env);
             }
         }
         core.stasher.new.is_empty() && core.stasher.is_durable()

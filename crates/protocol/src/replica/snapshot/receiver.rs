@@ -12,6 +12,7 @@ use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::message::heartbeat::RejoinPhase;
 use crate::message::leaves::{Part, SnapshotMessage};
+use crate::ops::index;
 use crate::ops::tree::split;
 use crate::persist::LogRecord;
 use crate::replica::Core;
@@ -125,14 +126,15 @@ impl Intake {
 
     /// Puts the leaves of an unfinished copy in place of the older ones, once a halted replica has applied its whole log. They
     /// also stay staged, so that a restart still knows where they came from.
-    pub fn salvage(&mut self, core: &mut Core) {
-        let GroupState { staged, nodes, .. } = &mut core.state;
+    pub fn salvage(&mut self, core: &mut Core, env: &Env) {
+        let GroupState { staged, nodes, ledger, .. } = &mut core.state;
         let (Intake::Fetching(_), Some(copy)) = (&self, staged.progress()) else { return };
         *self = Intake::Idle;
         if core.consensus.has_applied(copy.newest()) {
             return;
         }
         for leaf in staged.fetched_leaves() {
+            index::suspect_entries(ledger, &env.roster);
             for bound in leaf.fences().bounds() {
                 let cut =
                     nodes.covering(Level::LEAF, Point::At(bound)).filter(|old| old.fences().low != *bound);
