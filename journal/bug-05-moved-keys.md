@@ -15,7 +15,7 @@
 **What is left.**
 
 - A former group that is down, if the lost receipt is of a term that was lost whole, and lies beyond the ending that was carried. Two runs look alike to the new group. In one, the former group elects a leader, serves the write, goes back, gives the range away and dies. In the other it gives the range away, elects a leader, serves another key and dies.
-  The caller presents the same receipt in both, and in the second a dead group must not stop a healthy range. A time in the receipt would tell them apart, but gRPC callers were promised 22 bytes.
+  The caller presents the same receipt in both, and in the second a dead group must not stop a healthy range. A time in the receipt would tell them apart, but gRPC callers were promised 22 bytes. `known-05-dead-group-has-lost-a-whole-term` shows it, and is expected to fail.
 - A former group that is down, before `upgrade finalize`, or beyond the 64 givers and four terms that a group keeps.
 - A client for which more than 13 to 15 groups may have had the key. Presenting them all would cost each cold read 38 round trips in a cluster of 600 groups. A better way would be one number that rises whenever a member restarts without its mark, travels with handoffs, and makes a client have all its receipts checked once.
   It needs a new field in every answer and a new request, and was not built.
