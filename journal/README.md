@@ -340,5 +340,12 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [435](bug-435-retry-off-a-proxy-ends-as-unknown.md) | A retry that left its proxy ended as unknown | fixed |
 | [445](bug-445-one-party-takes-every-place.md) | A burst of range deletes got those of others refused | fixed |
 | [446](bug-446-answer-without-tls.md) | A machine with TLS answered in plain text | fixed |
+| [437](bug-437-refused-range-delete.md) | A refused range delete dropped expired records from a backup | fixed |
+| [438](bug-438-retention-hides-deletes.md) | A refused or cancelled retention hid deletes from a backup | fixed |
+| [439](bug-439-old-backup-drops-expired-records.md) | A backup that `ddb46317` began still dropped expired records | fixed |
+| [440](bug-440-restore-takes-an-earlier-point.md) | A restore took an earlier point unasked | fixed |
+| [441](bug-441-follower-without-a-manifest.md) | A follower was silent when its manifest was gone | fixed |
+| [442](bug-442-another-run-finishes-first.md) | A follower ended if another run finished the full copy first | fixed |
+| [443](bug-443-late-note-of-the-last-link.md) | A late request broke the next backup in its place | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

@@ -16,11 +16,15 @@ Only the last was built.
 | Refuse to continue after a leaf is given up | One damaged page would cost a new full copy |
 | **A link says where earlier records are spared, by the roster and the audit trail** | It needs nothing new of the machines, so it works before an upgrade is finalized |
 
-An act is in the trail before it begins. So the backup reads the trail after its pages, and reads the pages again if it finds a new act. It does so only when a page replaces a range or the roster has changed. A spared record goes when the trail shows a range delete over it, or the feed the delete of its own key.
+An act is in the trail before it begins. So the backup reads the trail after its pages, and reads the pages again if it finds a new act. It does so only when a page replaces a range or the roster has changed. A spared record goes when the trail shows a committed step of a range delete over it, or the feed the delete of its own key.
+
+At first the backup took the trail's requests for their effects, which was wrong in both directions (bugs [437](bug-437-refused-range-delete.md) and [438](bug-438-retention-hides-deletes.md)). A request is now only a reason to spare a record, and what a retention has left is copied again when it ends.
 
 ## What it costs
 
 Where a delete cannot be told from a loss, the record stays. That is so for a single key which is deleted between two increments, if by the second it is old enough to expire or its leaf has been given up.
-The trail also lists acts that then failed, and a retention is taken to last a minute beyond its end. Records that those would have removed are spared too, so a later delete of one reaches only a follower that keeps up.
+The same holds for the first deletes in a leaf that was to be given up, and then was not.
+
+A range delete leaves spared records if its entries are missed. That is so in format 8, if a leader fails between a step and passing its entry on, and for the oldest of more than about 12,000 steps between two increments.
 
 A retention is missed if it is set and lifted between two increments, and the trail folds both entries before the second. That takes 12,000 other acts.

@@ -101,7 +101,10 @@ impl Role {
                 Ok(AdminRequest::NoteBackup(_)) => {
                     require(*self == Role::Backup, "may not report a backup, which takes the role `backup`")
                 }
-                Ok(AdminRequest::Announce { act: Announcement::Restore { .. }, .. }) => Err("may not write"),
+                Ok(AdminRequest::Announce {
+                    act: Announcement::Restore { .. } | Announcement::Restored { .. },
+                    ..
+                }) => Err("may not write"),
                 request => {
                     require(request.is_ok_and(|request| request.only_reads()), "may not operate the cluster")
                 }
@@ -114,7 +117,10 @@ impl Role {
                 Ok(AdminRequest::Naming(NamingRequest::ReportUnnamed(_))) => Ok(()),
                 Ok(
                     AdminRequest::Scatter(keys)
-                    | AdminRequest::Announce { act: Announcement::Restore { keys, .. }, .. },
+                    | AdminRequest::Announce {
+                        act: Announcement::Restore { keys, .. } | Announcement::Restored { keys, .. },
+                        ..
+                    },
                 ) => require(
                     depots
                         .as_ref()

@@ -17,6 +17,8 @@ use crate::words::list;
 pub struct Trail {
     /// The oldest first.
     pub entries: Vec<AuditEntry>,
+    /// The entries that tell of effects and not of requests, in the order of their ids.
+    pub effects: Vec<AuditEntry>,
     /// The machines that could not be read, each with the reason.
     pub unread: Vec<(Address, Error)>,
 }
@@ -42,7 +44,8 @@ impl Trail {
                 unread.push((address, error));
             }
         }
-        Trail { entries: without_repeats(entries.into_values().collect()), unread }
+        let (requests, effects) = entries.into_values().partition(|entry| entry.act.is_request());
+        Trail { entries: without_repeats(requests), effects, unread }
     }
 }
 
@@ -55,7 +58,8 @@ async fn read_into(
     loop {
         let page = page(&mut machine, before, most).await?.entries;
         let Some(oldest) = page.last() else { return Ok(()) };
-        (before, most) = (Some(oldest.id), most.saturating_sub(page.len() as u32));
+        let requests = page.iter().filter(|entry| entry.act.is_request()).count();
+        (before, most) = (Some(oldest.id), most.saturating_sub(requests as u32));
         for entry in page {
             // A summary has the id of the last entry that it stands for, and no other machine may have the earlier ones.
             if matches!(entry.act, Act::Summary { .. }) || !entries.contains_key(&entry.id) {
@@ -114,7 +118,7 @@ fn time(time: TimeOfDay) -> String {
 fn what(act: &Act) -> String {
     use humantime::format_duration;
     match act {
-        Act::Erase(keys) => ScanKey::show_range(keys),
+        Act::Erase(keys) | Act::Erased(keys) => ScanKey::show_range(keys),
         Act::Set(Setting::RepairAfter(span)) => format!("repair-after {}", format_duration(*span)),
         Act::Set(Setting::Retention(None)) => "retention off".into(),
         Act::Set(Setting::Retention(Some(retention))) => {
@@ -134,7 +138,7 @@ fn what(act: &Act) -> String {
         Act::Fork { from, to } => format!("from cluster {from} to {to}"),
         Act::Hold(chore, span) => format!("{} {}", chore.name(), format_duration(*span)),
         Act::Upgrade(format) => format!("to format {format}"),
-        Act::Announced(Announcement::Restore { backup, keys }) => {
+        Act::Announced(Announcement::Restore { backup, keys } | Announcement::Restored { backup, keys }) => {
             format!("{} from the {backup}", ScanKey::show_range(keys))
         }
         Act::Announced(Announcement::IssueCertificate { name, role }) => format!("{name} ({role})"),

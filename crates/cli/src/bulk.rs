@@ -6,8 +6,8 @@ use std::ops::Range;
 
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use rightlink_client::{Client, Error, FailureKind};
-use rightlink_tree::{Fences, RowsBuilder};
+use rightlink_client::{Client, Error, FailureKind, Scan, ScanRange};
+use rightlink_tree::{Fences, Key, RowsBuilder};
 use rightlink_wire::Fill;
 
 use crate::failure::Result;
@@ -49,6 +49,13 @@ pub fn describe_expired(records: u64) -> String {
          `rightlink set retention off`, and repeat this command.",
         count(records, "record")
     )
+}
+
+/// Returns the first of these keys that has a record.
+pub async fn first_key(keys: &Fences, client: &Client) -> std::result::Result<Option<Key>, Error> {
+    let Scan { from, to, .. } = Scan::of(keys);
+    let rows = client.scan(ScanRange { from, to, ..ScanRange::default() }.limit(1)).next_page().await;
+    Ok(rows.map_err(|stop| stop.error)?.and_then(|rows| rows.iter().next().map(|(key, _)| key.into())))
 }
 
 /// Spreads a load over the machines: call this before writing these records to a range that is theirs alone. If

@@ -105,7 +105,7 @@ impl Chain {
     pub fn open(archive: &Archive) -> Result<Chain> {
         let manifest = archive.finished()?;
         let listing: BTreeSet<Name> = archive.names()?.iter().filter_map(|name| name.parse().ok()).collect();
-        let noted = archive.read_note::<(u64, Point)>(LATEST)?.map_or(0, |(number, _)| number);
+        let noted = noted_link(archive, manifest.origin)?.unwrap_or(0);
         let listed = listing.iter().filter(|name| !matches!(name, Name::Part { .. })).map(|name| name.link());
         let mut chain = Chain {
             archive: archive.clone(),
@@ -260,6 +260,19 @@ impl Chain {
 
     pub(super) fn flawed(&self, name: Name, flaw: &Flaw) -> Failure {
         self.archive.flawed(&name.to_string(), flaw)
+    }
+}
+
+/// Returns the number in `latest`, unless a late request of another backup has left that file. An earlier release names no backup there.
+fn noted_link(archive: &Archive, origin: Origin) -> Result<Option<u64>> {
+    match archive
+        .read(LATEST)
+        .and_then(|file| file.decode_with_appendix::<(u64, Point), Option<Origin>>(CHAIN))
+    {
+        Ok(((number, _), of)) => Ok(of.is_none_or(|of| of == origin).then_some(number)),
+        // The manifest has been read, so a file with another key is another backup's.
+        Err(Flaw::Missing | Flaw::NeedsKey | Flaw::WrongKey | Flaw::Unencrypted) => Ok(None),
+        Err(flaw) => Err(archive.flawed(LATEST, &flaw)),
     }
 }
 

@@ -4,12 +4,13 @@
 //! by itself. What earlier links have there is *spared*: it stays although the cluster lacks it, now and in later links, until a delete
 //! names its key. A record that is written again afterwards is like any other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rightlink_protocol::audit::EntryId;
-use rightlink_protocol::{Retention, TimeOfDay};
+use rightlink_protocol::{Retention, Start, TimeOfDay};
 use rightlink_tree::{Fences, Key, RangeSet};
+use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::chain::Link;
@@ -17,7 +18,7 @@ use super::chain::Link;
 /// Why records of earlier links are no longer in the cluster.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Causes {
-    /// A user has deleted these ranges.
+    /// A user has deleted these ranges, so the spared records in them go too.
     pub erased: Vec<Fences>,
     /// The leaves of these keys were given up. In a base, these are the ranges in which its own records are spared.
     pub spared: Vec<Fences>,
@@ -36,8 +37,16 @@ pub struct Expired {
 pub struct Watch {
     pub recoveries: u16,
     pub retention: Option<Retention>,
-    /// The newest entry of the audit trail.
-    pub newest_entry: Option<EntryId>,
+    /// The roster's count, if its format has one.
+    pub retention_changes: Option<u64>,
+    /// The retentions that have ended, until what they left in the cluster is read again.
+    pub lapsed: Vec<Expired>,
+    /// When no group can go by those any more.
+    pub lapsed_by: Stamp,
+    /// The cluster's clock at the last look.
+    pub looked_at: Stamp,
+    /// For each process, the tick of the last step of a range delete that it is known to have recorded.
+    pub erased_through: BTreeMap<Start, u64>,
     /// The trail's entries that gave up leaves or set the retention.
     pub known_entries: BTreeSet<EntryId>,
     /// The keys that were to be given up, and that the feed has not replaced since.
@@ -142,7 +151,7 @@ impl Removals {
                     spared.extend(take(&mut in_cluster, places(&range), has_expired));
                 }
             }
-            for range in step.replaced.overlapping(keys).chain(step.erased.overlapping(keys)) {
+            for range in step.replaced.overlapping(keys) {
                 take(&mut in_cluster, places(&range), |_| true);
             }
             for range in step.erased.overlapping(keys) {

@@ -19,7 +19,7 @@ use crate::failure::{Exit, Result};
 #[derive(Clone, Copy)]
 pub struct Share {
     number: usize,
-    of: usize,
+    pub of: usize,
 }
 
 impl FromStr for Share {

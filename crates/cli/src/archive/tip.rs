@@ -45,7 +45,11 @@ impl Tip {
             return Ok(false);
         }
         self.link = link;
-        archive.write_note(LATEST, &(self.link.number, self.link.point), Clash::Replace)
+        archive.write_note(
+            LATEST,
+            &(self.link.number, self.link.point, Some(self.link.origin)),
+            Clash::Replace,
+        )
     }
 
     /// Says whether the place still holds the link that the next is to follow, and no base has passed that.

@@ -84,6 +84,13 @@ impl Backup {
         self.0.iter().map(|chain| chain.base.point.ended).max().expect("there is a share")
     }
 
+    /// Returns the earliest time as of which it has all its links.
+    pub fn latest(&self) -> Result<SystemTime> {
+        self.0
+            .iter()
+            .try_fold(self.earliest(), |latest, chain| Ok(latest.max(chain.link(chain.last)?.point.ended)))
+    }
+
     pub fn knows_its_end(&self) -> bool {
         self.0.iter().all(|chain| chain.knows_its_end)
     }

@@ -19,7 +19,7 @@ pub async fn run(target: &Target, Args { json }: Args) -> Result {
     let roster = fleet.any_roster().await?;
     roster.require(Format::V8, "the audit trail").map_err(|problem| Exit::BadInput.because(problem))?;
     let machines = roster.machines.values().map(|entry| entry.address.clone()).collect();
-    let Trail { entries, mut unread } = Trail::read(&fleet, machines, u32::MAX).await;
+    let Trail { entries, mut unread, .. } = Trail::read(&fleet, machines, u32::MAX).await;
     if unread.len() == roster.machines.len() {
         return Err(unread.swap_remove(0).1.into());
     }

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
+use rightlink_protocol::audit::Announcement;
+use rightlink_tree::Fences;
 use tempfile::TempDir;
 
 use crate::backup::{Job, SMALL_NODES, fill, parts_in, scans};
@@ -65,24 +67,50 @@ async fn no_share_of_a_restore_writes_into_a_cluster_that_has_other_records() {
     assert_holds_exactly(&target, &own).await;
 }
 
+async fn begin_last_restore_again(target: &Cluster) {
+    let trail = target.run("audit").succeeds();
+    let backup = trail.lines().rev().find_map(|line| line.split_once(" from the ")).unwrap().1.trim().into();
+    target.client().await.announce(Announcement::Restore { backup, keys: Fences::all() }).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_restore_that_is_run_again_finishes_its_point_although_the_backup_has_grown() {
     let mut records = scans(100);
     let ((cluster, path), target) = (cluster_with(&records).await, Cluster::up(1, ""));
     cluster.run(&format!("backup {path}")).succeeds();
-    // The first point is the full copy, and the second a link.
-    for _ in 0..2 {
+    // The first point is the full copy, and the others are links.
+    for flags in ["", "", "--at 2099-01-01T00:00:00Z", "--share 1/1"] {
+        let restore = format!("restore {path} {flags}");
         target.run("delete --from 0 --yes").succeeds();
-        target.run(&format!("restore {path}")).succeeds();
-        // This leaves what an interruption would have left.
+        target.run(&restore).succeeds();
+        // This leaves what an interruption would have left: some of the records, and a restore that has not ended.
         target.run("delete --from 5 --yes").succeeds();
+        begin_last_restore_again(&target).await;
         cluster.client().await.delete(records.keys().next().unwrap().clone()).await.unwrap();
         cluster.run(&format!("backup {path} --incremental")).succeeds();
-        target.run(&format!("restore {path}")).succeeds();
+        target.run(&restore).succeeds();
         assert_holds_exactly(&target, &records).await;
         // A job that wants the latest point must not be told that it has it.
-        target.run(&format!("restore {path}")).fails(2, "not empty");
+        target.run(&restore).fails(2, "not empty");
         records.pop_first();
+    }
+}
+
+#[tokio::test]
+async fn a_restore_takes_no_earlier_point_from_one_that_has_ended_or_was_another_command() {
+    let mut records = scans(100);
+    let ((cluster, path), target) = (cluster_with(&records).await, Cluster::up(1, ""));
+    cluster.run(&format!("backup {path}")).succeeds();
+    for flags in [&format!("--at {}", now()), "--merge --to 5", ""] {
+        target.run("delete --from 0 --yes").succeeds();
+        target.run(&format!("restore {path} {flags}")).succeeds();
+        target.run("delete --from 5 --yes").succeeds();
+        if !flags.is_empty() {
+            begin_last_restore_again(&target).await;
+        }
+        cluster.client().await.delete(records.pop_first().unwrap().0).await.unwrap();
+        cluster.run(&format!("backup {path} --incremental")).succeeds();
+        target.run(&format!("restore {path}")).fails(2, "not empty");
     }
 }
 

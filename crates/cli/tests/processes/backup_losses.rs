@@ -4,7 +4,10 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use rightlink_census::{Census, Fleet};
 use rightlink_client::ScanKey;
+use rightlink_protocol::Retention;
+use rightlink_protocol::admin::{AdminRequest, Setting};
 
 use crate::backup_links::now;
 use crate::support::*;
@@ -94,6 +97,27 @@ async fn records_stay_in_a_backup_although_their_retention_was_set_and_lifted_be
     site.cluster.run(&format!("restore {} --merge --to {}", site.path, ScanKey::show(&old[9]))).succeeds();
     site.assert_saved().await;
     site.delete(&old[3]).await;
+    site.assert_saved().await;
+}
+
+#[tokio::test]
+async fn a_scan_that_a_retention_has_left_is_deleted_like_any_other() {
+    let old = [1, 2].map(|depot| scans_aged(depot, 5));
+    let mut site = Site::new(records_of(&[&old[0], &old[1], &scans_aged(1, 0)])).await;
+    let fleet =
+        Fleet::new(vec![site.cluster.local.address(0).to_string().into()], Duration::from_secs(30), None);
+    // Its anchor disagrees with the clocks, so it removes nothing, like one that is lifted before its first pass.
+    let mut anchor = Census::take(&fleet).await.unwrap().clocks().unwrap();
+    anchor.time_of_day = anchor.time_of_day.earlier_by(2 * Retention::CLOCK_TOLERANCE);
+    let retention =
+        Retention { span: Duration::from_secs(3600), depots: "0-4000000000".parse().unwrap(), anchor };
+    for retention in [Some(retention), None] {
+        fleet.ask_any(AdminRequest::Set(Setting::Retention(retention))).await.unwrap();
+    }
+    site.assert_saved().await;
+    for depot in &old {
+        site.delete(&depot[3]).await;
+    }
     site.assert_saved().await;
 }
 

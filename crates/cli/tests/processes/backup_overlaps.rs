@@ -213,3 +213,40 @@ fn a_mistyped_variable_is_named() {
         run(command.args(["backup", "s3://scans/north", "--verify"]), "").fails(2, name);
     }
 }
+
+#[tokio::test]
+async fn a_follower_continues_a_full_copy_that_another_run_has_finished_first() {
+    let mut site = Site::new().await;
+    let trap = site.bucket.trap("follower PUT begun", Fault::Hold, ALL);
+    let mut follower = site.start("follower", "backup --follow");
+    trap.sprung().await;
+    site.run("backup").succeeds();
+    drop(trap);
+    site.add_and_await(&mut follower).await;
+}
+
+#[tokio::test]
+async fn a_follower_says_that_the_manifest_is_gone() {
+    let (site, _) = Site::with_links().await;
+    let trap = site.bucket.trap("follower PUT latest", Fault::Hold, ALL);
+    let mut follower = site.start("follower", "backup --follow");
+    trap.sprung().await;
+    site.bucket.remove("manifest");
+    drop(trap);
+    follower.says("its manifest is missing").await;
+}
+
+#[tokio::test]
+async fn a_late_note_of_the_last_link_does_not_harm_the_next_backup_in_its_place() {
+    let (site, _) = Site::with_links().await;
+    let trap = site.bucket.trap("late PUT latest", Fault::Hold, ALL);
+    let late = site.start("late", "backup --incremental");
+    trap.sprung().await;
+    site.bucket.remove("");
+    site.run("backup").succeeds();
+    drop(trap);
+    late.succeeds();
+    site.run("backup --verify").succeeds();
+    site.run("backup --incremental").succeeds();
+    site.assert_restores().await;
+}

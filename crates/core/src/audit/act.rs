@@ -39,16 +39,33 @@ pub enum Act {
     },
     /// Since format 9.
     Hold(Chore, Duration),
+    /// This is no request, but the effect of one: a step of a range delete has been committed for these keys. It is there for
+    /// backups, which may hold records that the cluster no longer had. It needs format 9.
+    Erased(Fences),
 }
+
+const ERASED: &str = "erased";
+const RESTORED: &str = "restored";
 
 /// An act that only the command which does it can tell of. A restore consists of ordinary puts, and the authority is
 /// kept away from the machines.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Announcement {
-    Restore { backup: String, keys: Fences },
-    IssueCertificate { name: String, role: String },
+    Restore {
+        backup: String,
+        keys: Fences,
+    },
+    IssueCertificate {
+        name: String,
+        role: String,
+    },
     RotateAuthority,
     RetireAuthority,
+    /// The restore that was announced in the same words has ended. It needs format 9.
+    Restored {
+        backup: String,
+        keys: Fences,
+    },
 }
 
 impl Act {
@@ -142,7 +159,14 @@ impl Act {
             Act::Announced(Announcement::RotateAuthority) => "cert-rotate",
             Act::Announced(Announcement::RetireAuthority) => "cert-retire",
             Act::Summary { name, .. } => name,
+            Act::Erased(_) => ERASED,
+            Act::Announced(Announcement::Restored { .. }) => RESTORED,
         }
+    }
+
+    /// Says whether somebody has asked for it. All others tell of effects, and are not listed.
+    pub fn is_request(&self) -> bool {
+        ![ERASED, RESTORED].contains(&self.name())
     }
 
     /// Returns the keys that the act may change, if it names any.

@@ -8,7 +8,7 @@ mod act;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_wire::{Author, WriteId};
+use rightlink_wire::{Author, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,6 +25,16 @@ pub struct EntryId {
     pub tick: u64,
     /// The process that made the entry.
     pub origin: Start,
+}
+
+impl EntryId {
+    /// The ids of so many entries fit into a millisecond of the cluster's clock.
+    pub const TICKS_PER_MS: u64 = 64;
+
+    /// Returns when the entry was made, by the cluster's clock.
+    pub fn stamp(self) -> Stamp {
+        Stamp(self.tick / EntryId::TICKS_PER_MS)
+    }
 }
 
 /// What a client keeps the same when it retries: a number that names the act, and one that rises with its steps.
@@ -87,6 +97,7 @@ impl AuditEntry {
 pub fn without_repeats(mut entries: Vec<AuditEntry>) -> Vec<AuditEntry> {
     entries.sort_by_key(|entry| (entry.time, entry.id));
     entries.dedup();
+    entries.retain(|entry| entry.act.is_request());
     let mut series: BTreeMap<u64, Vec<AuditEntry>> = BTreeMap::new();
     for entry in entries {
         let kept = series.entry(entry.series()).or_default();
@@ -104,7 +115,7 @@ pub fn without_repeats(mut entries: Vec<AuditEntry>) -> Vec<AuditEntry> {
 #[cfg(test)]
 mod tests {
     use rightlink_tree::Fences;
-    use rightlink_wire::{SessionId, Stamp};
+    use rightlink_wire::SessionId;
 
     use super::*;
 

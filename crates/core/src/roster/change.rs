@@ -142,7 +142,11 @@ impl Roster {
             Change::Set(Setting::Retention(Some(new))) if new.depots.runs() > MAX_DEPOT_RUNS => {
                 return Err(format!("a retention can name at most {MAX_DEPOT_RUNS} separate runs of depots"));
             }
-            Change::Set(Setting::Retention(retention)) => self.settings.retention = retention,
+            Change::Set(Setting::Retention(retention)) => {
+                let is_counted = self.format() >= Format::V9 && self.settings.retention != retention;
+                self.ext.retention_changes += u64::from(is_counted);
+                self.settings.retention = retention
+            }
             Change::Set(Setting::Revoke(name)) => self.revoke(name)?,
             Change::Set(Setting::Reinstate(name)) => _ = self.settings.revoked.remove(&name),
             Change::Set(Setting::ParcelIndex(on)) => self.switch_parcel_index(on)?,

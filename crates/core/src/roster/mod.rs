@@ -118,6 +118,8 @@ extension! {
         60 => pub backed_up: Option<TimeOfDay>,
         61 => parcel_index: IndexBuild,
         41 => salvages: Salvages,
+        /// How often the retention has changed since the cluster reached format 9.
+        62 => pub retention_changes: u64,
     }
 }
 

@@ -30,6 +30,8 @@ use crate::target::Target;
 
 pub struct FullCopy<'a> {
     pub slot: &'a Slot,
+    /// Whether the command adds to a backup that is finished.
+    pub continues: bool,
     /// Whether it tries again for ever, once it has begun.
     pub outlasts_outages: bool,
     pub target: &'a Target,
@@ -38,9 +40,13 @@ pub struct FullCopy<'a> {
 }
 
 impl FullCopy<'_> {
-    /// Begins or resumes the copy, and finishes it. Returns its parts, and the keys that it left out.
-    pub fn make(&self, cuts: &BTreeSet<Key>, partial: bool) -> Result<(Origin, Vec<Entry>, Vec<Fences>)> {
-        let manifest = self.begin_or_resume()?;
+    /// Finishes the copy that has this manifest. Returns its parts, and the keys that it left out.
+    pub fn finish(
+        &self,
+        manifest: Manifest,
+        cuts: &BTreeSet<Key>,
+        partial: bool,
+    ) -> Result<(Origin, Vec<Entry>, Vec<Fences>)> {
         let serve = async { Ok(Served::new(self.target.fleet()?, self.census).await) };
         let (origin, served) = (manifest.origin, partial.then(|| block_on(serve)).transpose()?);
         let parts = loop {
@@ -62,7 +68,8 @@ impl FullCopy<'_> {
         matches!(self.slot.archive.manifest(), Ok(Some(other)) if other.origin != origin)
     }
 
-    fn begin_or_resume(&self) -> Result<Manifest> {
+    /// Returns the manifest of the backup that is here, or else of one that it begins. Another run may just have finished either.
+    pub fn begin_or_resume(&self) -> Result<Manifest> {
         let (roster, Slot { archive, keys, .. }) = (&self.census.roster, self.slot);
         // Another run may begin at any moment, so what else is here is looked at first.
         let stranger = archive.occupant()?;
@@ -74,6 +81,7 @@ impl FullCopy<'_> {
             Some(Manifest { origin, parts: None, .. }) => {
                 Some(format!("an unfinished {origin}, another cluster"))
             }
+            Some(finished) if self.continues => return Ok(finished),
             // To call that success would tell a nightly job that it has tonight's records.
             Some(Manifest { origin, .. }) => {
                 Some(format!("a finished {origin}, to which only --incremental adds"))

@@ -11,6 +11,7 @@ use rightlink_wire::ChangePage;
 
 use super::follow::INTERVAL;
 use super::observer::{News, Observer};
+use super::survivors;
 use crate::archive::Archive;
 use crate::archive::Origin;
 use crate::archive::chain::{Link, Point};
@@ -59,6 +60,10 @@ pub struct Linker<'a> {
     tip: Tip,
     /// Whether the chain must be opened again before the next pass.
     is_outdated: bool,
+    /// Whether the last pass was whole.
+    was_whole: bool,
+    /// Whether this pass has [set its cursor back](survivors), and has stored no link yet.
+    is_rewound: bool,
     observer: Observer,
     added: Added,
     pub fleet: Fleet,
@@ -86,6 +91,8 @@ impl<'a> Linker<'a> {
             return Ok(Linker {
                 tip,
                 is_outdated: false,
+                was_whole: false,
+                is_rewound: false,
                 observer,
                 added: Added::default(),
                 fleet,
@@ -113,7 +120,10 @@ impl<'a> Linker<'a> {
             let mut whole_passes = vec![self.tip.link.point.complete_to];
             while whole_passes.len() <= 2 {
                 match self.pass(&client, Some(&progress)).await {
-                    Ok(Pass::Whole) => break,
+                    Ok(Pass::Whole) => match self.observer.lapsed() {
+                        Some((_, lapsed_by)) => tokio::time::sleep_until(lapsed_by.into()).await,
+                        None => break,
+                    },
                     Ok(Pass::Outdated) => {}
                     Ok(Pass::Partial(outage) | Pass::Refused(outage)) => {
                         if Instant::now() >= *give_up_at.get_or_insert(Instant::now() + self.crew.patience())
@@ -140,11 +150,20 @@ impl<'a> Linker<'a> {
     ) -> std::result::Result<Pass, Stop> {
         self.take_place()?;
         self.look(false).await?;
+        let (mut cursor, was_whole) = (self.tip.link.cursor.clone(), std::mem::take(&mut self.was_whole));
+        // It takes every range to be up, and must not keep the others from being saved while one is down.
+        let lapsed = self.observer.lapsed().filter(|&(_, by)| was_whole && Instant::now() >= by);
+        self.is_rewound = lapsed.is_some();
+        if let Some((lapsed, _)) = lapsed {
+            match survivors::rewind(&cursor, lapsed, client, self.target).await {
+                Ok(rewound) => cursor = rewound,
+                Err(failure) => return Ok(Pass::Refused(Failure { exit: Exit::Refused, ..failure })),
+            }
+        }
         let (began, keys, origin) = (SystemTime::now(), self.tip.chain.keys.clone(), self.origin());
         let refused = |error| Stop::ForGood(explain(origin, error));
         let to = keys.high.key().map(|high| &high[..]);
-        let mut feed =
-            client.changes(&keys.low, to, Some(&self.tip.link.cursor), Until::CaughtUp).map_err(refused)?;
+        let mut feed = client.changes(&keys.low, to, Some(&cursor), Until::CaughtUp).map_err(refused)?;
         let (mut pages, mut bytes, mut outage, mut has_read) = (Vec::new(), 0, None, false);
         let mut give_up_at = Instant::now() + INTERVAL;
         // A range that is down may be refused a leaf at a time, and must not keep the others' changes from being stored.
@@ -220,13 +239,16 @@ impl<'a> Linker<'a> {
         complete_to: Option<SystemTime>,
     ) -> std::result::Result<Option<Pass>, Stop> {
         let Link { origin, number, point, .. } = self.tip.link;
-        let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
         let replaced = Vec::from_iter(pages.iter_mut().flat_map(|page| page.replaced.drain(..)));
         let unexplained = range_set(replaced.iter().filter(|range| !is_one_key(range)));
         if let Some(end) = self.look(unexplained.iter().next().is_some()).await? {
             return Ok(Some(end));
         }
+        let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
         self.is_outdated = true;
+        if std::mem::take(&mut self.is_rewound) {
+            self.observer.handle_rewind();
+        }
         let (causes, watch) = (self.observer.explain(&unexplained, point.ended), self.observer.watch.clone());
         let link = Link {
             origin,
@@ -247,10 +269,7 @@ impl<'a> Linker<'a> {
         {
             return Ok(Some(Pass::Outdated));
         }
-        self.is_outdated = false;
-        if complete_to.is_some() {
-            self.observer.handle_whole_pass();
-        }
+        (self.is_outdated, self.was_whole) = (false, complete_to.is_some());
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
         Ok(None)

@@ -6,6 +6,7 @@ mod full;
 mod links;
 mod observer;
 mod report;
+mod survivors;
 
 use indicatif::HumanBytes;
 use rightlink_census::Census;
@@ -84,16 +85,26 @@ pub fn run(target: &Target, args: Args) -> Result {
         Some(share) => root.join(share, census.roster.cluster, &cuts)?,
         None => Slot::whole(&root),
     };
-    let (archive, mut reporter) = (&slot.archive, Reporter::new(&root, &crew));
+    let (archive, mut reporter) = (&slot.archive, Reporter::new(&root, &slot.archive, &crew));
     archive.claim()?;
-    let is_new = slot.manifest()?.is_none_or(|manifest| manifest.parts.is_none()) || !continues;
+    let full = FullCopy {
+        slot: &slot,
+        continues,
+        outlasts_outages: args.follow,
+        target,
+        census: &census,
+        crew: &crew,
+    };
+    let manifest = match slot.manifest()? {
+        Some(finished) if continues && finished.parts.is_some() => finished,
+        _ => full.begin_or_resume()?,
+    };
+    let is_new = manifest.parts.is_none() || !continues;
     if is_new {
-        let full =
-            FullCopy { slot: &slot, outlasts_outages: args.follow, target, census: &census, crew: &crew };
-        let (origin, parts, gaps) = full.make(&cuts, args.partial)?;
+        let (origin, parts, gaps) = full.finish(manifest, &cuts, args.partial)?;
         require_whole(origin, &parts, &gaps)?;
         if !args.follow {
-            reporter.require_files(archive)?;
+            reporter.require_files()?;
         }
         if census.roster.format() >= Format::V8 {
             reporter.report(&target.fleet()?);
@@ -105,7 +116,7 @@ pub fn run(target: &Target, args: Args) -> Result {
     } else if !is_new {
         let mut linker = Linker::new(archive, target, &census, &crew)?;
         let added = linker.catch_up()?;
-        reporter.require_files(archive)?;
+        reporter.require_files()?;
         reporter.report(&linker.fleet);
         let (records, bytes) = (count(added.records, "record"), HumanBytes(added.bytes));
         output::line(format!("Added {records} ({bytes}) to the {}. {}", linker.origin(), linker.claim()))

@@ -1,17 +1,20 @@
 //! Finding out why records have left the cluster, which the change feed does not say.
 //!
 //! The roster and the audit trail do. An act is in the trail before it begins, so a look at them after some pages were read
-//! finds every act that those pages show. See [`removals`](crate::archive::removals) for what a backup does with that.
+//! finds every act that those pages show. But such an act may have failed. So a request is only ever a reason to spare a record,
+//! and it takes a committed effect to remove one. See [`removals`](crate::archive::removals) for what a backup does with that.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::audit::Trail;
 use rightlink_census::{Census, Fleet};
 use rightlink_protocol::admin::Setting;
-use rightlink_protocol::audit::{Act, AuditEntry};
-use rightlink_protocol::{ClockReading, Retention, TimeOfDay};
+use rightlink_protocol::audit::{Act, AuditEntry, EntryId};
+use rightlink_protocol::{ClockReading, Format, Retention, TimeOfDay};
 use rightlink_tree::{Fences, GroupId, RangeSet};
+use rightlink_wire::Stamp;
 
+use crate::archive::Origin;
 use crate::archive::chain::Link;
 use crate::archive::removals::{Causes, Expired, Watch, range_set};
 use crate::crew::Crew;
@@ -20,23 +23,29 @@ use crate::target::Target;
 
 /// A group may still go by a retention for this long after another was asked for.
 const LAG_OF_A_SETTING: Duration = Duration::from_secs(60);
+/// From format 9 on, every machine needs a lease for that. So it ends this long after the roster has changed.
+const LAG_UNDER_A_LEASE: Duration = Retention::LEASE.saturating_add(Duration::from_secs(1));
+/// A range delete that comes to light later than this is passed over, since what it would remove may have been written after it.
+const LATEST_ERASURE: Duration = Duration::from_secs(60);
 
 /// What the cluster's machines say at one time.
 pub struct Survey {
     edition: u64,
     recoveries: u16,
-    now: TimeOfDay,
+    now: ClockReading,
+    retention_changes: Option<u64>,
     /// The retention, with the furthest horizon that any machine may go by.
     expired: Option<Expired>,
     /// The oldest first.
     entries: Vec<AuditEntry>,
+    erased: Vec<(EntryId, Fences)>,
 }
 
 impl Survey {
     pub async fn take(fleet: &Fleet, census: &Census) -> Result<Survey> {
         let trail =
             Trail::read(fleet, census.addresses(census.up().map(|status| status.machine)), u32::MAX).await;
-        let Some(now) = census.time_of_day() else {
+        let Some(now) = census.clocks() else {
             return Err(Exit::Refused.because("no machine answers at its own address."));
         };
         let is_unread = |machine| trail.unread.iter().any(|(address, _)| *address == census.address(machine));
@@ -57,23 +66,49 @@ impl Survey {
             edition: roster.edition,
             recoveries: roster.recoveries().into(),
             now,
+            retention_changes: (roster.format() >= Format::V9).then_some(roster.ext.retention_changes),
             expired,
             entries: trail.entries,
+            erased: trail.effects.into_iter().filter_map(erasure).collect(),
         })
     }
 
     /// Returns what a backup knows that begins now.
     pub fn watch(&self) -> Watch {
-        self.watch_of(&self.entries)
-    }
-
-    fn watch_of(&self, known: &[AuditEntry]) -> Watch {
         let is_watched = |entry: &&AuditEntry| given_up(entry).is_some() || retention_set(entry).is_some();
         Watch {
             recoveries: self.recoveries,
             retention: self.retention(),
-            newest_entry: known.iter().map(|entry| entry.id).max(),
-            known_entries: known.iter().filter(is_watched).map(|entry| entry.id).collect(),
+            retention_changes: self.retention_changes,
+            looked_at: self.now.elapsed,
+            erased_through: self.erased.iter().map(|(id, _)| (id.origin, id.tick)).collect(),
+            known_entries: self.entries.iter().filter(is_watched).map(|entry| entry.id).collect(),
+            ..Watch::default()
+        }
+    }
+
+    /// Returns what a backup knows that has kept no watch, and whose last pass began at `since`. No link has spared anything, so
+    /// every retention since its beginning is news.
+    fn first_watch(&self, origin: Origin, since: TimeOfDay) -> Watch {
+        let before = |time: TimeOfDay| {
+            let surely = time.earlier_by(Retention::CLOCK_TOLERANCE);
+            self.entries.iter().filter(move |entry| entry.time < surely)
+        };
+        let settings = || before(time_of_day(origin.began)).filter(|entry| retention_set(entry).is_some());
+        // Only its span was noted, and one that was set in format 7 has no entry.
+        let retention = origin.retention.map(|span| {
+            let set = settings().filter_map(|entry| retention_set(entry)?).rfind(|it| it.span == span);
+            let current = self.retention().filter(|it| it.anchor.time_of_day < time_of_day(origin.began));
+            let depots = format!("0-{}", u32::MAX).parse().expect("these are all depots");
+            current.or(set.cloned()).unwrap_or(Retention { span, depots, anchor: self.now })
+        });
+        let known = settings().chain(before(since).filter(|entry| given_up(entry).is_some()));
+        let idle = self.now.time_of_day.since_1970().saturating_sub(since.since_1970());
+        Watch {
+            recoveries: self.recoveries,
+            retention,
+            looked_at: Stamp(self.now.elapsed.0.saturating_sub(idle.as_millis() as u64)),
+            known_entries: known.map(|entry| entry.id).collect(),
             ..Watch::default()
         }
     }
@@ -81,6 +116,10 @@ impl Survey {
     fn retention(&self) -> Option<Retention> {
         self.expired.as_ref().map(|expired| expired.retention.clone())
     }
+}
+
+fn erasure(entry: AuditEntry) -> Option<(EntryId, Fences)> {
+    if let Act::Erased(keys) = entry.act { Some((entry.id, keys)) } else { None }
 }
 
 /// Returns the keys whose leaves this entry gave up.
@@ -100,6 +139,16 @@ fn time_of_day(time: SystemTime) -> TimeOfDay {
     TimeOfDay(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64)
 }
 
+fn later(time: Stamp, by: Duration) -> Stamp {
+    Stamp(time.0.saturating_add(by.as_millis() as u64))
+}
+
+/// Returns how far a retention can have got by this time. It never runs ahead of the cluster's clock, whatever the wall clocks show.
+fn expired_by(retention: &Retention, end: Stamp) -> Expired {
+    let micros = (retention.anchor.offset() + i128::from(end.0) * 1000).clamp(0, u64::MAX.into());
+    Expired { retention: retention.clone(), horizon: TimeOfDay(micros as u64).earlier_by(retention.span) }
+}
+
 /// What a look at the cluster has found.
 #[derive(Debug, PartialEq, Eq)]
 pub enum News {
@@ -110,8 +159,8 @@ pub enum News {
 }
 
 /// Keeps a backup's [`Watch`] up to date, and works out the [`Causes`] of each link.
-#[derive(Default)]
 pub struct Observer {
+    origin: Origin,
     /// A link of an earlier release has none.
     pub watch: Option<Watch>,
     /// When the last link's pass began.
@@ -119,20 +168,22 @@ pub struct Observer {
     /// The roster's edition at the last look.
     edition: Option<u64>,
     expired: Option<Expired>,
-    /// The retentions that have ended, and that no link has told of yet.
-    lapsed: Vec<Expired>,
-    /// The ranges that users have asked to delete, and that the feed has not replaced since.
-    erasing: RangeSet,
-    /// What that held when the last whole pass ended.
-    was_erasing: RangeSet,
+    /// See [`Watch::lapsed_by`]. This is by our own clock, and is known after a look.
+    lapsed_by: Option<Instant>,
+    /// What the next link has to tell of.
+    untold: Causes,
 }
 
 impl Observer {
     pub fn after(link: &Link) -> Observer {
         Observer {
+            origin: link.origin,
             watch: link.watch.clone(),
             since: time_of_day(link.point.complete_to),
-            ..Observer::default()
+            edition: None,
+            expired: None,
+            lapsed_by: None,
+            untold: Causes::default(),
         }
     }
 
@@ -156,100 +207,97 @@ impl Observer {
     }
 
     fn absorb(&mut self, survey: Survey) -> News {
-        let Survey { entries, now, .. } = &survey;
-        let surely_known = self.since.earlier_by(Retention::CLOCK_TOLERANCE);
-        let watch = self.watch.get_or_insert_with(|| {
-            survey.watch_of(&entries[..entries.partition_point(|entry| entry.time < surely_known)])
-        });
+        let watch = self.watch.get_or_insert_with(|| survey.first_watch(self.origin, self.since));
         if survey.recoveries > watch.recoveries {
             return News::OfRecovery;
         }
-        let (mut news, current) = (News::None, survey.retention());
-        // The last setting that was known may have taken effect only since.
-        let (mut in_force, mut last_setting) = (Vec::new(), None);
-        let mut is_changed = watch.retention != current;
-        for entry in entries {
-            if let Act::Erase(keys) = &entry.act
-                && Some(entry.id) > watch.newest_entry
-            {
-                self.erasing.insert(keys);
-                self.was_erasing.remove(keys);
-            } else if let Some(keys) = given_up(entry).filter(|_| watch.known_entries.insert(entry.id)) {
+        let mut has_losses = note_retentions(watch, &survey);
+        for entry in &survey.entries {
+            if let Some(keys) = given_up(entry).filter(|_| watch.known_entries.insert(entry.id)) {
                 watch.giving_up.push(keys.clone());
-                news = News::OfLosses;
-            } else if let Some(retention) = retention_set(entry) {
-                let is_new = watch.known_entries.insert(entry.id);
-                in_force.retain(|&(_, was_new)| was_new || is_new);
-                in_force.push((retention, is_new));
-                (is_changed, last_setting) = (is_changed || is_new, Some((entry.time, retention)));
+                has_losses = true;
             }
         }
-        if is_changed {
-            let terms = |retention: Option<&Retention>| retention.map(|it| (it.span, it.depots.clone()));
-            let is_current = |retention: Option<&Retention>| terms(retention) == terms(current.as_ref());
-            let asked =
-                last_setting.filter(|&(_, retention)| is_current(retention)).map_or(*now, |(time, _)| time);
-            let end = TimeOfDay(asked.0.saturating_add(LAG_OF_A_SETTING.as_micros() as u64));
-            let all = in_force.into_iter().filter_map(|(retention, _)| retention).chain(&watch.retention);
-            let ended = all.filter(|&retention| !is_current(Some(retention)));
-            self.lapsed
-                .extend(ended.map(|it| Expired { retention: it.clone(), horizon: end.earlier_by(it.span) }));
-            news = News::OfLosses;
+        let is_recent = |id: EntryId, looked_at| later(id.stamp(), LATEST_ERASURE) >= looked_at;
+        for (id, keys) in survey.erased.iter().filter(|(id, _)| is_recent(*id, watch.looked_at)) {
+            let known = watch.erased_through.entry(id.origin).or_default();
+            self.untold.erased.extend((id.tick > *known).then(|| keys.clone()));
+            *known = id.tick.max(*known);
         }
-        watch.newest_entry = watch.newest_entry.max(entries.iter().map(|entry| entry.id).max());
-        (watch.retention, self.edition, self.expired) = (current, Some(survey.edition), survey.expired);
-        news
+        watch.looked_at = watch.looked_at.max(survey.now.elapsed);
+        watch
+            .erased_through
+            .retain(|&origin, &mut tick| is_recent(EntryId { tick, origin }, watch.looked_at));
+        let left = Duration::from_millis(watch.lapsed_by.0.saturating_sub(survey.now.elapsed.0));
+        self.lapsed_by = Some(Instant::now() + left);
+        (self.edition, self.expired) = (Some(survey.edition), survey.expired);
+        if has_losses { News::OfLosses } else { News::None }
     }
 
-    /// Forgets the range deletes that a whole pass has brought no further. They failed or found nothing, and must not be taken for
-    /// the cause of a later removal.
-    pub fn handle_whole_pass(&mut self) {
-        for range in self.was_erasing.iter() {
-            if self.erasing.encloses(&range) {
-                self.erasing.remove(&range);
-            }
-        }
-        self.was_erasing = self.erasing.clone();
+    /// Returns the retentions that have ended, if what they have left is yet to be read again, and from when on that can be done.
+    pub fn lapsed(&self) -> Option<(&[Expired], Instant)> {
+        Some(&self.watch.as_ref()?.lapsed[..]).filter(|lapsed| !lapsed.is_empty()).zip(self.lapsed_by)
+    }
+
+    /// Notes that the next link's cursor reads again what those have left. That link is the last to spare their keys.
+    pub fn handle_rewind(&mut self) {
+        self.untold.expired.extend(self.watch.iter_mut().flat_map(|watch| watch.lapsed.drain(..)));
     }
 
     /// Returns why records have left these ranges, which the feed has replaced as a whole, for a link that ends now. If there are
     /// any, a look must have found no news since their pages were read.
     pub fn explain(&mut self, replaced: &RangeSet, now: SystemTime) -> Causes {
         let Some(watch) = &mut self.watch else { return Causes::default() };
-        let take_replaced = |pending: &mut RangeSet| {
-            let mut taken = Vec::new();
-            for range in replaced.iter() {
-                taken.extend(pending.overlapping(&range).filter_map(|keys| keys.intersect(&range)));
-                pending.remove(&range);
-            }
-            taken
-        };
-        let mut giving_up = range_set(&watch.giving_up);
-        let (erased, spared) = (take_replaced(&mut self.erasing), take_replaced(&mut giving_up));
-        let mut expired = std::mem::take(&mut self.lapsed);
-        expired.extend(self.expired.clone().filter(|_| replaced.iter().next().is_some()));
+        let (mut causes, mut giving_up) = (std::mem::take(&mut self.untold), range_set(&watch.giving_up));
+        for range in replaced.iter() {
+            causes.spared.extend(giving_up.overlapping(&range).filter_map(|keys| keys.intersect(&range)));
+            giving_up.remove(&range);
+        }
+        let possible = watch.lapsed.iter().chain(&self.expired);
+        if replaced.iter().next().is_some() || !causes.erased.is_empty() {
+            causes.expired.extend(possible.clone().cloned());
+        }
         let by_our_clock =
             watch.retention.as_ref().map(|retention| time_of_day(now).earlier_by(retention.span));
-        let horizons = expired.iter().chain(&self.expired).map(|expired| expired.horizon).chain(by_our_clock);
+        let horizons = possible.chain(&causes.expired).map(|expired| expired.horizon).chain(by_our_clock);
         (watch.giving_up, watch.expired_before) =
             (giving_up.iter().collect(), horizons.max().max(watch.expired_before));
-        Causes { erased, spared, expired }
+        causes
     }
 }
 
-#[test]
-fn a_range_delete_explains_removals_only_while_it_goes_on() {
-    let keys = |low: u8, high: u8| Fences::new(&[low], Some(&[high]));
-    let mut observer =
-        Observer { watch: Some(Watch::default()), erasing: range_set([&keys(1, 9)]), ..Observer::default() };
-    let mut pass = |replaced: &[Fences]| {
-        let causes = observer.explain(&range_set(replaced), SystemTime::UNIX_EPOCH);
-        observer.handle_whole_pass();
-        causes.erased
+/// Notes the retentions that may have been in force since the last look, and have ended. Says whether the setting may have changed.
+fn note_retentions(watch: &mut Watch, survey: &Survey) -> bool {
+    // The last setting that was known may have taken effect only since.
+    let (mut in_force, mut last_setting) = (Vec::new(), None);
+    let mut settings =
+        Vec::from_iter(survey.entries.iter().filter_map(|it| Some((it.id, retention_set(it)?))));
+    settings.sort_by_key(|&(id, _)| id);
+    for (id, retention) in settings {
+        let is_new = watch.known_entries.insert(id);
+        in_force.retain(|&(_, was_new)| was_new || is_new);
+        in_force.push((retention, is_new));
+        last_setting = Some((id.stamp(), retention));
+    }
+    let (current, changes) = (survey.retention(), survey.retention_changes);
+    let previous = std::mem::replace(&mut watch.retention, current.clone());
+    let may_have_changed = match std::mem::replace(&mut watch.retention_changes, changes) {
+        None => in_force.iter().any(|&(_, is_new)| is_new),
+        known => known != changes,
     };
-    assert_eq!(pass(&[]), []);
-    assert_eq!(pass(&[keys(0, 3)]), [keys(1, 3)]);
-    assert_eq!(pass(&[keys(2, 5)]), [keys(3, 5)]);
-    assert_eq!(pass(&[]), []);
-    assert_eq!(pass(&[keys(0, 9)]), []);
+    if previous == current && !may_have_changed {
+        return false;
+    }
+    let terms = |retention: Option<&Retention>| retention.map(|it| (it.span, it.depots.clone()));
+    let is_current = |retention: Option<&Retention>| terms(retention) == terms(current.as_ref());
+    let latest = later(survey.now.elapsed, changes.map_or(LAG_OF_A_SETTING, |_| LAG_UNDER_A_LEASE));
+    let asked = last_setting.filter(|&(_, retention)| is_current(retention));
+    let end = asked.map_or(latest, |(time, _)| later(time, LAG_OF_A_SETTING).min(latest));
+    let all = in_force.into_iter().filter_map(|(retention, _)| retention).chain(&previous);
+    watch.lapsed.extend(all.filter(|&it| !is_current(Some(it))).map(|it| expired_by(it, end)));
+    watch.lapsed_by = watch.lapsed_by.max(end);
+    true
 }
+
+#[cfg(test)]
+mod tests;

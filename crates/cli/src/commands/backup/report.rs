@@ -17,19 +17,21 @@ use crate::runtime::block_on;
 
 pub struct Reporter<'a> {
     root: &'a Archive,
+    /// The share that this command has made or continued, or else the root.
+    own: &'a Archive,
     crew: &'a Crew<'a>,
     /// That of each share, by its place.
     inventories: BTreeMap<String, Inventory>,
 }
 
 impl<'a> Reporter<'a> {
-    pub fn new(root: &'a Archive, crew: &'a Crew<'a>) -> Reporter<'a> {
-        Reporter { root, crew, inventories: BTreeMap::new() }
+    pub fn new(root: &'a Archive, own: &'a Archive, crew: &'a Crew<'a>) -> Reporter<'a> {
+        Reporter { root, own, crew, inventories: BTreeMap::new() }
     }
 
-    /// Fails if the chain in `archive` lacks a file.
-    pub fn require_files(&mut self, archive: &Archive) -> Result {
-        let checked = Chain::with(archive, |chain| self.check(chain));
+    /// Fails if its own chain lacks a file.
+    pub fn require_files(&mut self) -> Result {
+        let checked = Chain::with(self.own, |chain| self.check(chain));
         checked.map(drop).map_err(|failure| {
             failure.and("The backup cannot be restored like this. If that lasts, keep it, and begin a new one elsewhere.")
         })
@@ -54,11 +56,12 @@ impl<'a> Reporter<'a> {
         }
     }
 
-    /// Returns the time before which the backup has every write, or `None` while a share has no full copy.
+    /// Returns the time before which the backup has every write, or `None` while another share has no full copy.
     fn complete_to(&mut self) -> Result<Option<SystemTime>> {
-        for slot in self.root.shares()? {
+        let known = [self.own, self.root].map(Archive::show);
+        for slot in self.root.shares()?.iter().filter(|slot| !known.contains(&slot.archive.show())) {
             if slot.archive.manifest()?.is_none_or(|manifest| manifest.parts.is_none()) {
-                return Ok(None);
+                return Chain::with(self.own, |chain| self.check(chain)).map(|_| None);
             }
         }
         Backup::with(self.root, |backup| {

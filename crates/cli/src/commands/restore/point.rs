@@ -3,9 +3,11 @@
 use std::time::SystemTime;
 
 use rightlink_census::audit::Trail;
-use rightlink_protocol::audit::{Act, Announcement};
+use rightlink_protocol::audit::{Act, Announcement, AuditEntry};
 use rightlink_protocol::roster::Roster;
+use rightlink_tree::Fences;
 
+use super::Args;
 use crate::archive::Origin;
 use crate::archive::view::{Backup, Instant};
 use crate::failure::Result;
@@ -13,21 +15,52 @@ use crate::target::Target;
 
 const AS_OF: &str = ", as of ";
 
-/// Returns what the trail calls this point of a backup. One that has no other point needs no time.
-pub fn describe(origin: Origin, time: Option<SystemTime>) -> String {
-    format!("{origin}{}", time.map(|time| format!("{AS_OF}{}", Instant(time))).unwrap_or_default())
+/// Returns what the trail calls a restore of this point. A backup that does not say when it ended has no other point.
+pub fn describe(origin: Origin, point: Option<SystemTime>, args: &Args) -> String {
+    let as_of = point.map(|time| format!("{AS_OF}{}", Instant(time)));
+    format!("{origin}{}{}", as_of.unwrap_or_default(), manner(args))
 }
 
-/// Returns the point that the cluster's last restore of this backup took.
-pub async fn last_restored(backup: &Backup, target: &Target, roster: &Roster) -> Result<Option<SystemTime>> {
+/// Returns the words in which two runs of one command agree, and so do its shares.
+fn manner(Args { at, share, merge, .. }: &Args) -> String {
+    let flags = [
+        at.map(|time| format!(", with --at {time}")),
+        merge.then(|| ", with --merge".into()),
+        share.map(|share| format!(", in {} shares", share.of)),
+    ];
+    flags.into_iter().flatten().collect()
+}
+
+/// An earlier run of this command, or of another of its shares.
+pub struct EarlierRun {
+    pub point: SystemTime,
+    /// Whether it had the same keys. Before format 9, nothing but the records then says whether it has ended.
+    pub had_our_keys: bool,
+}
+
+/// Returns the cluster's last restore, if that was this command, and is not known to have ended for these keys.
+pub async fn unfinished(
+    backup: &Backup,
+    ours: &Fences,
+    args: &Args,
+    target: &Target,
+    roster: &Roster,
+) -> Result<Option<EarlierRun>> {
     let machines = roster.machines.values().map(|entry| entry.address.clone()).collect();
-    let (trail, origin) =
-        (Trail::read(&target.fleet()?, machines, u32::MAX).await, backup.origin().to_string());
-    Ok(trail.entries.iter().rev().find_map(|entry| {
-        let Act::Announced(Announcement::Restore { backup: text, .. }) = &entry.act else { return None };
-        match text.strip_prefix(&origin)?.strip_prefix(AS_OF) {
-            Some(time) => time.parse().ok().map(|Instant(time)| time),
-            None => Some(backup.earliest()),
+    let Trail { entries, effects, .. } = Trail::read(&target.fleet()?, machines, u32::MAX).await;
+    let mut entries = [entries, effects].concat();
+    entries.sort_by_key(|entry| entry.id);
+    let newest_first = entries.iter().rev().filter_map(|AuditEntry { act, .. }| match act {
+        Act::Announced(Announcement::Restore { backup, keys }) => Some((backup, keys, false)),
+        Act::Announced(Announcement::Restored { backup, keys }) => Some((backup, keys, true)),
+        _ => None,
+    });
+    Ok(newest_first.clone().next().and_then(|(last, ..)| {
+        let time = last.strip_prefix(&format!("{}{AS_OF}", backup.origin()))?.strip_suffix(&manner(args))?;
+        let Instant(point) = time.parse().ok()?;
+        match newest_first.clone().find(|&(text, keys, _)| (text, keys) == (last, ours)) {
+            Some((.., true)) => None,
+            begun => Some(EarlierRun { point, had_our_keys: begun.is_some() }),
         }
     }))
 }

@@ -1,7 +1,7 @@
 //! `rightlink set`
 
 mod parcel_index;
-mod retention;
+pub(super) mod retention;
 
 use std::time::{Duration, Instant};
 

@@ -64,7 +64,7 @@ pub async fn run(target: &Target, Args { duration, depots, consent }: Args) -> R
 }
 
 /// Waits until the leaders have applied what is in their logs now, which may be removals by the old setting.
-async fn await_logs(target: &Target) -> Result {
+pub async fn await_logs(target: &Target) -> Result {
     let (fleet, deadline, mut ends) = (target.fleet()?, Instant::now() + target.timeout, BTreeMap::new());
     let unsure = || {
         Exit::Unknown.because(

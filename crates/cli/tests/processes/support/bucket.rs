@@ -69,6 +69,11 @@ impl MockBucket {
         command
     }
 
+    /// Removes the files whose names end in this way.
+    pub fn remove(&self, end: &str) {
+        self.files.lock().unwrap().retain(|name, _| !name.ends_with(end));
+    }
+
     /// Catches so many of the requests whose key id, method and name have all these words between them.
     pub fn trap(&self, words: &str, fault: Fault, most: usize) -> Arc<Trap> {
         let trap = Arc::new(Trap {

@@ -64,6 +64,16 @@ impl Cursor {
         found
     }
 
+    /// Forgets what the reader has seen of these keys, so that it is sent all their records again.
+    pub fn rewind(&mut self, keys: &Fences) {
+        let Some(keys) = keys.intersect(&self.range) else { return };
+        for bound in keys.bounds().filter(|bound| self.range.contains(bound)) {
+            self.pieces.insert(bound.clone(), self.piece_at(bound));
+        }
+        let pieces = self.pieces.range_mut::<Key, _>(&keys.low..).take_while(|(low, _)| keys.contains(low));
+        pieces.for_each(|(_, piece)| piece.since = Revision::NONE);
+    }
+
     pub fn range(&self) -> &Fences {
         &self.range
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rightlink_wire::{Author, Failure, FailureKind, Request};
 
-use super::{partners, store};
+use super::{new_entry, partners, store};
 use crate::audit::{Act, AuditEntry, EntryId, RequestKey};
 use crate::base::places::Places;
 use crate::base::planted::planted;
@@ -29,8 +29,6 @@ const WIDENING: (Duration, usize) = (Duration::from_millis(100), 16);
 const MAX_HELD: usize = 8192;
 /// So many of the latest entries are remembered to be safe. An older one that covers a request is offered again.
 const SAFE_KEPT: usize = 1024;
-/// The ids of so many entries fit into a millisecond of the cluster's clock.
-const TICKS_PER_MS: u64 = 64;
 
 /// A request that has waited, and the reason if it may not go on.
 pub type Passage = (ClientId, Request, Result<(), Failure>);
@@ -53,7 +51,6 @@ pub struct Gate {
     pending: BTreeMap<EntryId, Pending>,
     held: Places<MAX_HELD>,
     safe: BTreeSet<EntryId>,
-    last_tick: u64,
 }
 
 struct Pending {
@@ -78,11 +75,8 @@ impl Gate {
     }
 
     /// Returns the entry for an act: one that covers it already, or else a new one.
-    fn entry_for(&mut self, act: Act, author: Author, request: Option<RequestKey>, env: &Env) -> AuditEntry {
-        let newest = env.audit.entries().next_back().map_or(0, |entry| entry.id.tick);
-        self.last_tick = (self.last_tick.max(newest) + 1).max(env.clock.read(env.now).0 * TICKS_PER_MS);
-        let id = EntryId { tick: self.last_tick, origin: env.start };
-        let entry = AuditEntry { id, time: env.time_of_day, author, request, act };
+    fn entry_for(act: Act, author: Author, request: Option<RequestKey>, env: &mut Env) -> AuditEntry {
+        let entry = new_entry(act, author, request, env);
         env.audit.covering(&entry).cloned().unwrap_or(entry)
     }
 
@@ -123,7 +117,8 @@ impl Gate {
     pub fn poll(&mut self, reach: Reach, env: &mut Env) -> Vec<Passage> {
         let mut passages = Vec::new();
         for (act, key, client, request) in std::mem::take(&mut self.arrived) {
-            let entry = self.entry_for(act, request.validity.author().cloned().unwrap_or_default(), key, env);
+            let entry =
+                Gate::entry_for(act, request.validity.author().cloned().unwrap_or_default(), key, env);
             passages.extend(self.begin(entry, client, request, env));
         }
         let partners = if reach == Reach::Silent { Vec::new() } else { partners(env) };

@@ -15,15 +15,36 @@ mod gate;
 mod spread;
 mod trail;
 
+use rightlink_tree::Fences;
+use rightlink_wire::{Author, Op, Outcome, Write};
+
 pub use self::gate::{Gate, Reach};
 pub use self::spread::Spread;
 pub use self::trail::AuditTrail;
-use crate::audit::AuditEntry;
+use crate::audit::{Act, AuditEntry, EntryId, RequestKey};
 use crate::env::Env;
+use crate::message::query::Ask;
 use crate::persist::LogRecord;
 use crate::persist::Purpose;
 use crate::storage::LogSeq;
-use crate::{MachineId, codec};
+use crate::{Format, MachineId, codec};
+
+fn new_entry(act: Act, author: Author, request: Option<RequestKey>, env: &mut Env) -> AuditEntry {
+    let id = EntryId { tick: env.audit.next_tick(env.clock.read(env.now)), origin: env.start };
+    AuditEntry { id, time: env.time_of_day, author, request, act }
+}
+
+/// Records which keys a committed write has [erased](Act::Erased), if it is a step of a range delete.
+#[inline]
+pub fn note_effect(ask: &Ask, outcome: &Outcome, env: &mut Env) {
+    if let Outcome::Cleared { cursor } = outcome
+        && let Ask::Op(Op::Write { write: Write::Clear { from, to }, .. }) = ask
+        && env.format() >= Format::V9
+    {
+        let keys = Fences::new(from, cursor.as_deref().or(to.as_deref()));
+        store(&new_entry(Act::Erased(keys), Author::default(), None, env), env);
+    }
+}
 
 /// Adds an entry to the trail and to the log. Returns the batch by which it is on disk, or `None` if the log has no room.
 fn store(entry: &AuditEntry, env: &mut Env) -> Option<LogSeq> {

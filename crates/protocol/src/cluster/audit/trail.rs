@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use rightlink_wire::Stamp;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::fold::{self, is_below, is_summary, widened};
@@ -39,6 +40,7 @@ pub struct AuditTrail {
     unsaved: BTreeSet<EntryId>,
     /// Every entry is on disk once this batch is.
     pub logged_in: LogSeq,
+    last_tick: u64,
 }
 
 #[derive(Default)]
@@ -60,6 +62,13 @@ impl AuditTrail {
     /// Lists the entries, oldest first.
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = &AuditEntry> {
         self.entries.values()
+    }
+
+    /// Returns the tick of the next entry that this machine makes.
+    pub fn next_tick(&mut self, now: Stamp) -> u64 {
+        let newest = self.entries().next_back().map_or(0, |entry| entry.id.tick);
+        self.last_tick = (self.last_tick.max(newest) + 1).max(now.0 * EntryId::TICKS_PER_MS);
+        self.last_tick
     }
 
     /// Returns a digest of all the entries, which is zero if there are none.

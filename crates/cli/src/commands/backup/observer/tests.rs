@@ -1,0 +1,90 @@
+use rightlink_protocol::{ClusterId, Start};
+use rightlink_wire::Author;
+
+use super::*;
+
+const DAY: u64 = 86_400;
+
+/// Returns what true clocks show so many seconds after the founding.
+fn clocks(second: u64) -> ClockReading {
+    ClockReading {
+        time_of_day: TimeOfDay((1_800_000_000 + second) * 1_000_000),
+        elapsed: Stamp(second * 1000),
+    }
+}
+
+fn id(second: u64, origin: u64) -> EntryId {
+    EntryId { tick: second * 1000 * EntryId::TICKS_PER_MS, origin: Start(origin) }
+}
+
+fn retention(days: u64, set_at: u64) -> Retention {
+    Retention { span: Duration::from_secs(days * DAY), depots: "7".parse().unwrap(), anchor: clocks(set_at) }
+}
+
+fn setting(second: u64, retention: Option<Retention>) -> AuditEntry {
+    let (time, act) = (clocks(second).time_of_day, Act::Set(Setting::Retention(retention)));
+    AuditEntry { id: id(second, 1), time, author: Author::default(), request: None, act }
+}
+
+/// Returns that of a cluster in format 8, whose retention is off.
+fn survey(second: u64, entries: Vec<AuditEntry>) -> Survey {
+    let (now, erased) = (clocks(second), Vec::new());
+    Survey { edition: second, recoveries: 0, now, retention_changes: None, expired: None, entries, erased }
+}
+
+/// Returns that of a backup which began on day 10, and to which an earlier release added on day 20.
+fn observer(retention: Option<Duration>) -> Observer {
+    let began = SystemTime::UNIX_EPOCH + clocks(10 * DAY).time_of_day.since_1970();
+    Observer {
+        origin: Origin { cluster: ClusterId(1), began, retention },
+        watch: None,
+        since: clocks(20 * DAY).time_of_day,
+        edition: None,
+        expired: None,
+        lapsed_by: None,
+        untold: Causes::default(),
+    }
+}
+
+fn causes(observer: &mut Observer, survey: Survey) -> Causes {
+    observer.absorb(survey);
+    observer.explain(&range_set([&Fences::all()]), SystemTime::UNIX_EPOCH)
+}
+
+fn horizons(mut observer: Observer, entries: Vec<AuditEntry>) -> Vec<TimeOfDay> {
+    causes(&mut observer, survey(21 * DAY, entries)).expired.iter().map(|expired| expired.horizon).collect()
+}
+
+#[test]
+fn a_backup_of_an_earlier_release_spares_what_every_retention_since_its_beginning_removed() {
+    let (set, lifted) = (setting(11 * DAY, Some(retention(1, 11 * DAY))), setting(15 * DAY, None));
+    let expected = [clocks(14 * DAY + 60).time_of_day];
+    assert_eq!(horizons(observer(None), vec![set, lifted.clone()]), expected);
+    assert_eq!(horizons(observer(Some(Duration::from_secs(DAY))), vec![lifted]), expected);
+    let before_it_began = vec![setting(DAY, Some(retention(1, DAY))), setting(2 * DAY, None)];
+    assert_eq!(horizons(observer(None), before_it_began), []);
+}
+
+#[test]
+fn the_end_of_a_retention_does_not_depend_on_the_wall_clock_of_the_machine_that_was_asked() {
+    let lifted = AuditEntry { time: clocks(12 * DAY).time_of_day, ..setting(15 * DAY, None) };
+    let entries = vec![lifted, setting(13 * DAY, Some(retention(1, 13 * DAY)))];
+    assert_eq!(horizons(observer(None), entries), [clocks(14 * DAY + 60).time_of_day]);
+}
+
+#[test]
+fn each_committed_step_of_a_range_delete_is_obeyed_once_and_no_request_is() {
+    let keys = |low: u8| Fences::new(&[low], Some(&[low + 1]));
+    let (mut observer, now) = (observer(None), 21 * DAY);
+    let mut look = |second, steps: &[(EntryId, u8)]| {
+        let request = AuditEntry { act: Act::Erase(Fences::all()), ..setting(second, None) };
+        let erased = steps.iter().map(|&(id, low)| (id, keys(low))).collect();
+        causes(&mut observer, Survey { erased, ..survey(second, vec![request]) }).erased
+    };
+    let [long_hidden, briefly_hidden, seen] = [1, 2, 3].map(|n| (id(now + n, n), n as u8));
+    assert_eq!(look(now, &[]), []);
+    assert_eq!(look(now + 4, &[seen]), [keys(3)]);
+    assert_eq!(look(now + 9, &[briefly_hidden, seen]), [keys(2)]);
+    assert_eq!(look(now + DAY, &[briefly_hidden, seen]), []);
+    assert_eq!(look(now + 2 * DAY, &[long_hidden, briefly_hidden, seen]), []);
+}

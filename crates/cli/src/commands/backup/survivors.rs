@@ -1,0 +1,37 @@
+//! Finding the records that a retention might have removed, and did not.
+//!
+//! A link spares all that may have expired, and a spared record does not go when its leaf is replaced. So once a retention has
+//! ended, the backup copies again whatever it has left. Those records can then be deleted like any other.
+
+use rightlink_client::Client;
+use rightlink_protocol::client::feed::Cursor;
+use rightlink_tree::{Fences, High};
+
+use crate::archive::removals::Expired;
+use crate::bulk::first_key;
+use crate::commands::set::retention::await_logs;
+use crate::failure::{Exit, Result};
+use crate::target::Target;
+
+/// Returns `cursor`, set back wherever the cluster still has records that these retentions covered. No group may go by them any more.
+pub async fn rewind(cursor: &[u8], lapsed: &[Expired], client: &Client, target: &Target) -> Result<Vec<u8>> {
+    let mut cursor =
+        Cursor::decode(cursor).map_err(|damaged| Exit::BadInput.because(format!("{damaged}.")))?;
+    await_logs(target).await?;
+    for Expired { retention, horizon } in lapsed {
+        let mut rest = cursor.range().clone();
+        let next_range = |rest: &Fences| retention.expired_range_from(&rest.low, *horizon)?.intersect(rest);
+        // Most depots have no records, so it asks for the next key and not about each range.
+        while let Some(Fences { low, .. }) = next_range(&rest)
+            && let Some(key) = first_key(&Fences { low, ..rest.clone() }, client).await?
+        {
+            rest.low = key;
+            if let Some(range) = next_range(&rest).filter(|range| range.contains(&rest.low)) {
+                cursor.rewind(&range);
+                let High::Key(next) = range.high else { break };
+                rest.low = next;
+            }
+        }
+    }
+    Ok(cursor.encode())
+}
