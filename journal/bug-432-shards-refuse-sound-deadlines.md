@@ -4,7 +4,7 @@ Three Python tests failed now and then after the fix of [bug 306](bug-306-restar
 
 ## The fix
 
-A router keeps a stamp for each run, and remembers which run answers for each group on each connection. It repeats a write's first lapse at once, at no cost to the retry budget.
+A router keeps a stamp for each run, and remembers which run answers for each group on each connection. We also tried repeating a write's first lapse at once, outside the retry budget. Writes lapse in long queues too, so that added to an overload, and one seed of `host_failure` failed 19 requests.
 
 Reading that code also showed that a write which one machine had forwarded could reach a later process of another, whose clock had gone back. That process now refuses it.
 

@@ -128,7 +128,6 @@ struct Setbacks {
     rotate_from: Vec<Peer>,
     /// The latest failure says that the range is unavailable, and comes from a machine that is not cut off.
     is_down: bool,
-    has_lapsed: bool,
     /// No further attempt can do better.
     hopeless: bool,
     cause: Option<Box<Failure>>,
@@ -340,17 +339,12 @@ impl<T> Operation<T> {
 
     /// Notes that an attempt came too late by the cluster's clock. If the router can date the next anew, that gets
     /// all the time that the operation may take, since the link may be slow. If not, no other can do better.
-    ///
-    /// Returns whether to repeat it at once. A first lapse usually means only that the machine did not know the stamp's run.
-    pub fn handle_lapse(&mut self, can_redate: bool) -> bool {
-        let setbacks = self.setbacks.get_or_insert_default();
-        setbacks.cause.get_or_insert_with(|| Box::new(Failure::lapsed()));
+    pub fn handle_lapse(&mut self, can_redate: bool) {
         if can_redate {
             self.deadline = self.latest_deadline;
         } else {
-            setbacks.hopeless = true;
+            self.setbacks.get_or_insert_default().hopeless = true;
         }
-        !std::mem::replace(&mut setbacks.has_lapsed, true) && can_redate
     }
 
     /// Makes no further attempt, if the range has just been called unavailable.

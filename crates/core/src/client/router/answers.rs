@@ -228,10 +228,7 @@ impl<T> Router<T> {
             let can_redate = self
                 .relayed_deadline(slot)
                 .is_none_or(|given| self.clocks.is_ahead(now, given, (attempt.peer, attempt.group)));
-            if self.operations[slot.0].handle_lapse(can_redate) {
-                self.operations[slot.0].release();
-                return self.advance(now, slot);
-            }
+            self.operations[slot.0].handle_lapse(can_redate);
         }
         let operation = &mut self.operations[slot.0];
         // A stamp from the future is turned away as busy, and a failure brings no other.
