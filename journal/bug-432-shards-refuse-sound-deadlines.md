@@ -5,6 +5,7 @@ Three Python tests failed now and then after the fix of [bug 306](bug-306-restar
 ## The fix
 
 A router keeps a stamp for each run, and remembers which run answers for each group on each connection. We also tried repeating a write's first lapse at once, outside the retry budget. Writes lapse in long queues too, so that added to an overload, and one seed of `host_failure` failed 19 requests.
+A gateway may still not know the run of a stamp that came by another connection. The Python clients then fetch a stamp from the same machine, where they used to move to the next.
 
 Reading that code also showed that a write which one machine had forwarded could reach a later process of another, whose clock had gone back. That process now refuses it.
 

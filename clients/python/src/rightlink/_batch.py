@@ -142,7 +142,14 @@ async def perform(machines: Machines, batch: Batch, deadline: float) -> Outcomes
                 pending.append(place)
         return not pending
 
-    await machines.retry(attempt, deadline, trouble)
+    async def attempt_or_redate(machine: Machine, patience: float, is_retry: bool) -> bool:
+        """A machine that only wants a deadline by a stamp of its own is no reason to move to another."""
+        if await attempt(machine, patience, is_retry):
+            return True
+        has_lapsed = all(troubled[place].has_lapsed for place in pending)
+        return has_lapsed and await machines.budget.spend(deadline) and await attempt(machine, patience, True)
+
+    await machines.retry(attempt_or_redate, deadline, trouble)
     for place in pending:
         outcomes.errors[place] = setbacks_of(place).error(trouble.text)
     return outcomes
