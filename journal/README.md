@@ -347,5 +347,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [441](bug-441-follower-without-a-manifest.md) | A follower was silent when its manifest was gone | fixed |
 | [442](bug-442-another-run-finishes-first.md) | A follower ended if another run finished the full copy first | fixed |
 | [443](bug-443-late-note-of-the-last-link.md) | A late request broke the next backup in its place | fixed |
+| [447](bug-447-honest-or-stolen-proxy.md) | A group cannot always tell an honest proxy from a stolen one | open |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |
