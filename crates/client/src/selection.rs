@@ -53,7 +53,8 @@ impl Selection {
 
     /// Returns the keys of the depot whose times are selected.
     fn times_at(&self, depot: u32) -> Fences {
-        let end = match self.until.or(end_of_times(depot)) {
+        // No depot's span may be empty unless all are, since going through such depots would never yield the thread.
+        let end = match self.until.or(end_of_times(depot).filter(|&end| self.since < Some(end))) {
             // Without its trailing zeros, or keys that are too short for any depot would come before it.
             None => ScanKey::bound(depot + 1, None).slice(..4 - (depot + 1).trailing_zeros() as usize / 8),
             until => ScanKey::bound(depot, until),

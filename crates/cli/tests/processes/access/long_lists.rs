@@ -31,7 +31,9 @@ async fn a_list_of_depots_beyond_the_limit_is_refused() {
 /// No request would be made for any of them, so going through them would never yield the thread.
 #[test]
 fn a_selection_of_no_times_has_no_depots_to_go_through() {
-    for (since, until) in [(Some(5), Some(5)), (Some(6), Some(5)), (None, Some(0)), (Some(u64::MAX), None)] {
+    for (since, until) in
+        [(Some(5), Some(5)), (Some(6), Some(5)), (None, Some(0)), (Some(u64::MAX), Some(u64::MAX))]
+    {
         let selection = Selection { depots: "0-1000".parse().ok(), since, until, ..Selection::default() };
         assert_eq!(selection.ranges(), []);
     }
