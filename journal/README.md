@@ -348,5 +348,16 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [442](bug-442-another-run-finishes-first.md) | A follower ended if another run finished the full copy first | fixed |
 | [443](bug-443-late-note-of-the-last-link.md) | A late request broke the next backup in its place | fixed |
 | [447](bug-447-honest-or-stolen-proxy.md) | A group cannot always tell an honest proxy from a stolen one | open |
+| [362](bug-362-first-feed-stops-at-a-dead-range.md) | A first feed held back all keys behind a dead range | fixed |
+| [371](bug-371-feed-stays-with-a-cut-off-machine.md) | A Python or gRPC feed stayed with a machine or a proxy that was cut off | fixed |
+| [372](bug-372-where-stays-with-a-cut-off-machine.md) | `where` stayed with a machine that was cut off | fixed |
+| [373](bug-373-python-streams-ignore-the-timeout.md) | Python's feeds, counts and exports ignored the timeout, and hung beyond 200 streams | fixed |
+| [374](bug-374-feed-never-ends-with-a-large-cursor.md) | Python's feed never ended once its cursor passed 4 MiB | fixed |
+| [375](bug-375-dead-range-holds-up-async-client.md) | Through one `AsyncClient`, a dead range got a healthy range's puts refused | fixed |
+| [376](bug-376-python-believes-cut-off-machines.md) | With one zone cut off, new Python clients were refused keys that were served | fixed |
+| [377](bug-377-python-put-many-blames-sound-records.md) | One huge value made `put_many` call sound records invalid | fixed |
+| [415](bug-415-clients-trust-a-retired-authority.md) | Running clients went on trusting a retired authority | fixed |
+| [416](bug-416-python-where-outlasts-its-timeout.md) | While a range was down, Python's `where` waited anew for each page | fixed |
+| [448](bug-448-python-waits-for-ever-for-a-retry.md) | Python's blocking client could wait for ever for a retry | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

@@ -1,13 +1,13 @@
-# Bug 415: running clients go on trusting a retired authority
+# Bug 415: running clients went on trusting a retired authority
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent check of clients' requests against the promises.
 
-**How it shows.** After `cert retire`, a new client refuses a machine that has a certificate of the old key. Ten seconds later, a running `changes --follow` and a Python client still take its answers. Python even connects anew after that machine restarts.
+**How it showed.** Ten seconds after `cert retire`, a running `changes --follow` and a Python client still took the answers of a machine with a certificate of the old key.
 
-**Cause,** from reading. Only a node or a proxy reviews its open connections. A Rust client rereads its files only when it dials. Python rereads them only after a call has failed, and gRPC redials by itself with the old roots.
+**Cause.** A Rust client reread its files only when it dialled. Python reread them only after a failure, and gRPC redials by itself with the old roots.
 
-**Fix to try.** Have both clients reread their files regularly, and close their connections when the authorities have changed.
+**Fix.** While in use, both reread their files every half second, and drop the connections that were made under an authority which has gone. A Rust client whose own certificate is not valid under the new `ca.pem` still keeps all its earlier files, since that is how a replacement looks halfway.
 
-**Test.** `tests/known-issues/415-clients-trust-a-retired-authority.py`.
+**Test.** `tests/known-issues/fixed/415-clients-trust-a-retired-authority.py`.

@@ -9,7 +9,7 @@ import pytest
 from cluster import PATIENCE_S
 
 from rightlink import store_pb2 as pb
-from rightlink._machines import read_credentials
+from rightlink._credentials import Credentials
 
 
 class Plain:
@@ -26,7 +26,7 @@ class Plain:
 
 def plain(address: str, tls: Path | None = None, cluster_id: str | None = None) -> Plain:
     if tls:
-        return Plain(grpc.secure_channel(address, grpc.ssl_channel_credentials(*read_credentials(tls))), cluster_id)
+        return Plain(grpc.secure_channel(address, grpc.ssl_channel_credentials(*Credentials(tls).current())), cluster_id)
     # Otherwise the library widens its window to what the link could carry, which on loopback is a lot.
     return Plain(grpc.insecure_channel(address, [("grpc.http2.bdp_probe", 0)]))
 

@@ -13,7 +13,7 @@ from taps import Taps
 
 from rightlink import AsyncClient, Client, ConditionFailed, Denied, Incomplete, Invalid, Key, OutcomeUnknown, Refused, Selection
 from rightlink import store_pb2 as pb
-from rightlink._async_io import CALLS_AT_ONCE
+from rightlink._io import CALLS_AT_ONCE
 
 
 def client_of(cluster: Cluster) -> AsyncClient:
@@ -139,7 +139,11 @@ def test_the_next_write_shuts_out_those_that_were_cancelled(shared: Cluster) -> 
     asyncio.run(main())
 
 
-def test_calls_wait_for_room_on_the_connection_and_cancelled_ones_give_theirs_back(shared: Cluster) -> None:
+def test_calls_wait_for_room_on_the_connection_and_cancelled_ones_give_theirs_back(
+    shared: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # However busy the computer is, no call counts as one for a dead range.
+    monkeypatch.setattr("rightlink._async_io.SET_ASIDE_AFTER_S", PATIENCE_S)
     under_way = most = 0
 
     async def count(request: pb.BatchRequest, patience: float | None, batch: Any) -> Any:

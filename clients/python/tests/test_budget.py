@@ -1,5 +1,6 @@
 """How often the client tries again, with machines that are only pretended."""
 
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -28,3 +29,10 @@ def test_threads_that_all_keep_failing_share_one_small_budget(monkeypatch: pytes
         list(threads.map(lambda _: run(machines.retry(fail, deadline, Trouble())), range(calls)))
     attempts = len(made)
     assert calls < attempts <= 1.1 * calls + RESERVE + seconds / TRICKLE_S + 1
+
+
+def test_a_wait_ends_though_its_time_is_up_before_it_begins() -> None:
+    waiter = threading.Thread(target=lambda: [run(BlockingIo().queue().take(1e-9)) for _ in range(200_000)], daemon=True)
+    waiter.start()
+    waiter.join(120)
+    assert not waiter.is_alive()

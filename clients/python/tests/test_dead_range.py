@@ -1,5 +1,6 @@
 """One group has lost its majority, and the others have not."""
 
+import asyncio
 import itertools
 
 import pytest
@@ -7,7 +8,7 @@ from cluster import Cluster, insist, until
 from grpc import StatusCode
 from plain import REFUSED, failure, plain
 
-from rightlink import Client, Incomplete, Key, Refused
+from rightlink import AsyncClient, Client, Incomplete, Key, Refused
 
 
 def fill(cluster: Cluster) -> dict[Key, bytes]:
@@ -40,6 +41,15 @@ def pin(cluster: Cluster, keys: list[Key]) -> dict[Key, set[str]]:
     return looks[-1]
 
 
+async def read_behind_many(cluster: Cluster, dead: Key, healthy: Key) -> set[object]:
+    """At twenty retries a second, the lookups of the dead key would keep their turns for longer than the timeout."""
+    async with AsyncClient(cluster.addresses, timeout=30) as client:
+        await client.get(healthy)
+        endings = await asyncio.gather(*map(client.get, [dead, healthy] * 1000), return_exceptions=True)
+        assert {type(error) for error in endings[::2]} == {Refused}
+        return set(endings[1::2])
+
+
 def test_a_dead_range_is_refused_while_the_others_serve() -> None:
     with Cluster(nodes=6) as cluster:
         cluster.up("--leaf-records", 16)
@@ -61,10 +71,13 @@ def test_a_dead_range_is_refused_while_the_others_serve() -> None:
             assert [result.failure.code for result in results] == codes
             assert [result.value for result in results] == [b"" if key in dead else b"before" for key in sample]
         for caller in callers:
-            assert failure(lambda: caller.call("Delete", key=dead[0])) == (StatusCode.UNAVAILABLE, REFUSED)
+            trailers = REFUSED | {"rightlink-cause": "RANGE_DOWN"}
+            assert failure(lambda: caller.call("Delete", key=dead[0])) == (StatusCode.UNAVAILABLE, trailers)
             results = caller.call("Batch", operations=[{"put": {"key": key}} for key in sample]).results
             assert [result.failure.refused for result in results] == [key in dead for key in sample]
             assert [result.failure.code for result in results] == codes
+
+        assert asyncio.run(read_behind_many(cluster, dead[0], healthy[0])) == {b""}
 
         # A new client has no stamp, and asks for one by way of its first key.
         client = cluster.client()

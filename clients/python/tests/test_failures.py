@@ -110,8 +110,9 @@ def test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place(cluster
         rows.extend(scan)
     arrived = [last_page]
     code, trailers = failure(lambda: arrived.extend(pages))
-    assert (code, trailers) == (StatusCode.UNAVAILABLE, REFUSED | {"rightlink-cursor-bin": arrived[-1].cursor})
-    assert failure(lambda: caller.call("Put", key=key)) == (StatusCode.UNAVAILABLE, REFUSED)
+    cut_off = REFUSED | {"rightlink-cause": "MAY_BE_CUT_OFF"}
+    assert (code, trailers) == (StatusCode.UNAVAILABLE, cut_off | {"rightlink-cursor-bin": arrived[-1].cursor})
+    assert failure(lambda: caller.call("Put", key=key)) == (StatusCode.UNAVAILABLE, cut_off)
     with pytest.raises(Refused, match="Nothing was changed"):
         Client(cluster.addresses, timeout=5).put(key, b"")
 

@@ -14,7 +14,7 @@ from plain import REFUSED, plain
 from rightlink import Client, Key, OutcomeUnknown
 from rightlink import store_pb2 as pb
 from rightlink._binding import HEADER
-from rightlink._machines import read_credentials
+from rightlink._credentials import Credentials
 
 PUTS = 20
 
@@ -47,7 +47,7 @@ class Proxy(grpc.GenericRpcHandler):
         self._machine, self._forges = plain(cluster.addresses[0], tls, cluster.id), forges
         self.answers_to_lose = self.refusals_to_make = 0
         self.ids: list[tuple[int, int]] = []
-        _, key, certificate = read_credentials(tls)
+        _, key, certificate = Credentials(tls).current()
         self.server = grpc.server(ThreadPoolExecutor(2), [self], options=[("grpc.http2.max_ping_strikes", 0)])
         port = self.server.add_secure_port(address, grpc.ssl_server_credentials([(key, certificate)]))
         self.address = f"127.0.0.1:{port}"

@@ -12,7 +12,7 @@ from plain import REFUSED, Plain, failure, plain
 
 from rightlink import Client, Key, OutcomeUnknown, Refused
 from rightlink import store_pb2 as pb
-from rightlink._machines import Machine
+from rightlink._machine import Machine
 from rightlink._setbacks import CallFailed
 
 

@@ -36,7 +36,7 @@ def test_a_probe_that_runs_out_of_time_does_not_hide_what_a_machine_said(
     shared: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     client = Client(shared.addresses[0], timeout=3, cluster_id="0123456789abcdef")
-    health = client._machines._all[0].health
+    health = client._machines._all[0]._channels[0].methods["Check"]
     answers: list[Any] = []
     probe = health.with_call
 

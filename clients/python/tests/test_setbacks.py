@@ -34,3 +34,11 @@ def test_a_write_with_an_outdated_stamp_ends_at_once_and_is_sent_anew_only_if_no
         write.note(earlier)
         write.note(outdated)
         assert write.is_hopeless and type(write.error("")) is expected
+
+
+def test_machines_that_may_be_cut_off_are_believed_only_once_all_were_tried_and_busy_ones_never() -> None:
+    for cause, has_tried_all in itertools.product(["RANGE_DOWN", "MAY_BE_CUT_OFF", "BUSY"], [False, True]):
+        read = Setbacks(writes=False)
+        for _ in range(5):
+            read.note(Failure(code=UNAVAILABLE.code, refused=True, cause=cause), has_tried_all=has_tried_all)
+        assert read.is_hopeless == (cause == "RANGE_DOWN" or (cause == "MAY_BE_CUT_OFF" and has_tried_all))

@@ -42,3 +42,6 @@ def test_a_scan_crosses_a_slow_link() -> None:
             insist(client, records)
         with Client(slow_link_to(cluster.addresses[0]), timeout=5) as client:
             assert dict(client.scan()) == records
+        # One page takes longer than this timeout.
+        with Client(slow_link_to(cluster.addresses[0]), timeout=2) as client:
+            assert dict(client.export()) == records

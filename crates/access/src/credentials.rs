@@ -63,6 +63,7 @@ impl Default for Tickets {
 pub(crate) struct Edition {
     pub number: u64,
     texts: [String; 3],
+    authorities: Arc<[CertificateDer<'static>]>,
     certificate: Certificate,
     expiry: Expiry,
     verifier: Arc<dyn ClientCertVerifier>,
@@ -149,12 +150,26 @@ impl Credentials {
         address: &str,
         tickets: Option<&Tickets>,
     ) -> io::Result<(Session, Identity)> {
+        let edition = self.latest();
+        Ok((edition.dial(address, tickets)?, edition.certificate.identity.clone()))
+    }
+
+    /// Returns a test of whether a session was dialled under authorities that are all still trusted. A client must end any
+    /// other, since its machine may have a certificate of a retired key.
+    pub fn review(&self) -> impl Fn(&Session) -> bool + use<> {
+        let authorities = self.latest().authorities.clone();
+        move |session| {
+            Arc::ptr_eq(&session.authorities, &authorities)
+                || session.authorities.iter().all(|authority| authorities.contains(authority))
+        }
+    }
+
+    fn latest(&self) -> Arc<Edition> {
         // A machine has a thread for this, and reports what is wrong. A client makes do with the earlier files.
         if self.0.listener.is_none() {
             let _ = self.refresh();
         }
-        let edition = self.current();
-        Ok((edition.dial(address, tickets)?, edition.certificate.identity.clone()))
+        self.current()
     }
 
     /// Begins a session with a caller, who must show a certificate.
@@ -233,7 +248,16 @@ impl Edition {
         server.ticketer = ring::Ticketer::new().map_err(|e| bad(KEY_FILE, &e))?;
 
         let (client, server) = (client.into(), server.into());
-        let edition = Edition { number, texts, certificate, expiry, verifier, client, server };
+        let edition = Edition {
+            number,
+            texts,
+            authorities: trusted.into(),
+            certificate,
+            expiry,
+            verifier,
+            client,
+            server,
+        };
         if let Some(Listener { address, .. }) = listener {
             edition.dial(address, None).and_then(|caller| rehearse(caller, edition.answer()?)).map_err(
                 |error| {
@@ -257,7 +281,7 @@ impl Edition {
         }
         let connection = ClientConnection::new(config, host_of(address)?);
         let mut session = Session::new(connection.map_err(io::Error::other)?.into(), self.number);
-        session.queue_notice = notice;
+        (session.queue_notice, session.authorities) = (notice, self.authorities.clone());
         Ok(session)
     }
 

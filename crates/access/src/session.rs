@@ -2,9 +2,11 @@
 //! passes the bytes through here.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::BytesMut;
+use rustls::pki_types::CertificateDer;
 use rustls::{Connection, HandshakeKind, InvalidMessage, ServerConnection};
 
 use crate::certificate::is_in_date;
@@ -20,6 +22,8 @@ pub struct Session {
     pub(crate) connection: Connection,
     /// That of the [`Credentials`](crate::Credentials) by which the other side's certificate is judged.
     pub(crate) edition: u64,
+    /// Those that were trusted when it was dialled.
+    pub(crate) authorities: Arc<[CertificateDer<'static>]>,
     /// How much of the owner's outbox is encrypted already.
     sealed: usize,
     /// How much more [`Session::shake_hands`] may read.
@@ -37,6 +41,7 @@ impl Session {
         Session {
             connection,
             edition,
+            authorities: Arc::default(),
             sealed: 0,
             handshake_budget: MAX_HANDSHAKE_BYTES,
             queue_notice: QueueNotice::Absent,

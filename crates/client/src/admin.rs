@@ -229,8 +229,11 @@ impl AdminConnection {
         deadline: Instant,
     ) -> Result<Response, Error> {
         let (address, writes) = (&self.address, !request.only_reads());
+        let is_trusted = |connection: &Connection| {
+            self.tls.as_ref().zip(connection.session()).is_none_or(|(tls, session)| tls.review()(session))
+        };
         // Taken out while in use, so that after a timeout or a dropped future no later call reads this answer.
-        let mut connection = match self.connection.take() {
+        let mut connection = match self.connection.take().filter(is_trusted) {
             Some(connection) => connection,
             None => {
                 parse_address(node_address(address)).map_err(|reason| Error::Invalid { reason })?;

@@ -111,6 +111,10 @@ impl Connection {
         Ok((connection, hello))
     }
 
+    pub fn session(&self) -> Option<&Session> {
+        self.tls.as_deref().map(|(session, _)| session)
+    }
+
     /// Only buffers the request, so that all of a batch leave in one write.
     pub fn queue(&mut self, request: &Request) {
         self.framing.write(&mut self.outbox, |out| request.encode_frame(out));

@@ -5,6 +5,8 @@ use rightlink_wire::{EXPIRED, Failure, FailureKind, NAMES_NO_CLUSTER};
 
 use crate::ScanKey;
 
+const MAY_BE_CUT_OFF: &str = ", says a machine that may be cut off itself";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The request is at fault, and sending it again will not help. Nothing was changed.
@@ -54,6 +56,11 @@ impl Error {
         matches!(self, Error::Invalid { reason } if reason.starts_with(EXPIRED))
     }
 
+    /// Whether the machine that called the keys unavailable may be cut off itself, so that another might serve them.
+    pub fn may_be_cut_off(&self) -> bool {
+        matches!(self, Error::Refused { reason, .. } if reason.ends_with(MAY_BE_CUT_OFF))
+    }
+
     pub(crate) fn unanswered(reason: impl Into<String>) -> Error {
         Error::Refused { reason: reason.into(), kind: None }
     }
@@ -101,8 +108,10 @@ impl Error {
 fn describe(failure: &Failure) -> String {
     // A machine speaks of one attempt. Whether anything was changed by any of them is for the client to say.
     let message = failure.message.trim_end_matches(" Nothing was changed.").trim_end_matches('.');
+    let is_hearsay = failure.kind == FailureKind::Unavailable && failure.may_be_cut_off;
+    let caveat = if is_hearsay { MAY_BE_CUT_OFF } else { "" };
     match &failure.range {
-        Some(range) => format!("{}: {message}", ScanKey::show_range(range)),
-        None => message.to_string(),
+        Some(range) => format!("{}: {message}{caveat}", ScanKey::show_range(range)),
+        None => format!("{message}{caveat}"),
     }
 }

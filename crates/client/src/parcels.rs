@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::RowsBuilder;
-use rightlink_wire::{FailureKind, Gap, Op, Outcome, Seen, Where, Whereabouts};
+use rightlink_wire::{ENTRIES_UNREAD, FailureKind, Gap, Op, Outcome, Seen, Where, Whereabouts};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::client::mismatch;
@@ -39,6 +39,11 @@ impl Client {
         self.await_whereabouts(request, seen, Instant::now() + self.timeout()).await
     }
 
+    /// Does the same, but does not wait for a gap to close.
+    pub async fn where_page_at_once(&self, request: &Where, seen: Seen) -> Result<Whereabouts, Error> {
+        self.await_whereabouts(request, seen, Instant::now()).await
+    }
+
     /// Returns why the index is not yet as its setting says, and current if that is on.
     pub async fn parcel_index_gap(&self) -> Result<Option<Gap>, Error> {
         Ok(self.ask_where(Where::default(), Seen::default()).await?.gap)
@@ -60,12 +65,12 @@ impl Client {
                 self.ask_where(request.clone(), seen.clone()).await
             };
             match timeout_at(deadline, again).await {
-                Ok(Ok(newer)) => page = newer,
+                Ok(Ok(newer)) if newer.gap.is_none() || newer.scans.len() >= page.scans.len() => page = newer,
                 Ok(Err(
                     error @ (Error::Invalid { .. }
                     | Error::Refused { kind: Some(FailureKind::RolledBack), .. }),
                 )) => return Err(error),
-                Ok(Err(_)) => {}
+                Ok(_) => {}
                 Err(_) => break,
             }
             pause = (2 * pause).min(LONGEST_PAUSE);
@@ -74,8 +79,13 @@ impl Client {
     }
 
     async fn ask_where(&self, request: Where, seen: Seen) -> Result<Whereabouts, Error> {
-        match self.call_presenting(Op::Where(Box::new(request)), seen).await?.outcome {
-            Outcome::Whereabouts(page) => Ok(*page),
+        match self.call_presenting(Op::Where(Box::new(request)), seen).await.map(|answer| answer.outcome) {
+            Ok(Outcome::Whereabouts(page)) => Ok(*page),
+            // No machine that the router has asked can reach them.
+            Err(Error::Refused { reason, .. }) if reason.starts_with(ENTRIES_UNREAD) => {
+                Ok(Whereabouts { gap: Some(Gap { reason, ..Gap::default() }), ..Whereabouts::default() })
+            }
+            Err(error) => Err(error),
             _ => Err(mismatch(false)),
         }
     }

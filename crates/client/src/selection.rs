@@ -173,7 +173,8 @@ impl<T: Send + 'static> SideBySide<T> {
         let mut depot = depot_and_time(&range.low).0;
         let last = range.high.key().map_or(u32::MAX, |high| depot_and_time(high).0);
         let rest_from = |key: &[u8]| range.intersect(&Fences::new(key, None));
-        if last - depot > MOST_DEPOTS_UNSOUGHT {
+        // A search that began outside the selection might meet a range that is down, and of no concern.
+        if last - depot > MOST_DEPOTS_UNSOUGHT && self.selection.times_at(depot).intersect(&range).is_some() {
             let sought = rest_from(&self.selection.times_at(depot).low).expect("the range has later depots");
             let scan = Scan { max_rows: 1, ..Scan::of(&sought) };
             let (page, _) = self.client.scan_page_presenting(scan, self.seen.clone()).await?;

@@ -32,7 +32,7 @@ impl Refusal {
         };
         let message = format!("refused: {reason}. Nothing was changed.");
         if grpc::is_call(request) {
-            Status::from(Failure { code: code.into(), message, refused: true }).into_http()
+            Status::from(Failure::refusal(code, message)).into_http()
         } else {
             (status, message + "\n").into_response()
         }

@@ -12,16 +12,18 @@ import grpc
 import grpc.aio
 
 from ._fork import require_unspoilt
-from ._io import Io, Job
+from ._io import CALLS_AT_ONCE, Io, Job, WithMethod
 from ._setbacks import CallFailed, failure_of
 
 T = TypeVar("T")
 
-# One connection carries so many. More would wait inside gRPC, where a write that times out is left in doubt.
-CALLS_AT_ONCE = 200
+# A machine can take two seconds to refuse a dead range. So an attempt that has lasted this long gives its turn to the next,
+# unless so many have done that and are still under way. A later attempt must have been quicker, or all may be overloaded.
+SET_ASIDE_AFTER_S = 0.25
+MOST_SET_ASIDE = 1500
 
 
-async def response_of(address: str, begin: Callable[[], Any]) -> Any:
+async def response_of(address: str, begin: Callable[[], Any], timeout: float | None = None) -> Any:
     """Awaits a call in a task of its own, since gRPC reports a closed channel by cancelling whoever awaits the call."""
 
     async def call() -> Any:
@@ -32,9 +34,11 @@ async def response_of(address: str, begin: Callable[[], Any]) -> Any:
 
     task = asyncio.create_task(call())
     try:
-        await asyncio.wait([task])
+        await asyncio.wait([task], timeout=timeout)
     finally:
         task.cancel()
+    if not task.done():
+        raise CallFailed(failure_of(TimeoutError("it was silent"), address))
     if task.cancelled():
         raise CallFailed(failure_of(ValueError("its channel was closed"), address))
     if isinstance(task.result(), CallFailed):
@@ -47,8 +51,8 @@ class AsyncStream:
         self._call: Any = None
         self._address, self._begin, self._loop = address, begin, asyncio.get_running_loop()
 
-    async def read(self) -> Any:
-        return await response_of(self._address, self._next)
+    async def read(self, timeout: float | None = None) -> Any:
+        return await response_of(self._address, self._next, timeout)
 
     async def _next(self) -> Any:
         self._call = self._call or self._begin()
@@ -81,7 +85,10 @@ class AsyncIo(Io):
             self._loop = asyncio.get_running_loop()
         except RuntimeError:
             raise RuntimeError("make an AsyncClient inside the event loop that will use it, such as in `async def main`") from None
-        self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
+        self._turns = {is_retry: asyncio.Semaphore(CALLS_AT_ONCE) for is_retry in [False, True]}
+        self._set_aside = 0
+        # When the latest attempt began that has proved quick.
+        self._quick_at = 0.0
         # The loop keeps only weak references to its tasks.
         self._spawned: set[asyncio.Task[None]] = set()
 
@@ -92,15 +99,21 @@ class AsyncIo(Io):
     async def call(self, address: str, begin: Callable[[], Any]) -> Any:
         return await response_of(address, begin)
 
-    async def call_with_headers(self, address: str, method: Any, request: Any, patience: float) -> Any:
+    async def call_with_headers(self, address: str, begin: WithMethod, request: Any, patience: float) -> Any:
         async def call() -> tuple[Any, dict[str, Any]]:
-            begun = method(request, timeout=patience)
+            begun = begin(lambda method: method(request, timeout=patience))
             return await begun, dict(list(await begun.initial_metadata()))
 
         return await response_of(address, call)
 
     def stream(self, address: str, begin: Callable[[], Any]) -> AsyncStream:
         return AsyncStream(address, begin)
+
+    def when_over(self, call: Any, notify: Callable[[], None]) -> None:
+        if call is None:
+            notify()
+        else:
+            call.add_done_callback(lambda _: notify())
 
     async def close(self, channel: Any) -> None:
         await channel.close()
@@ -111,15 +124,30 @@ class AsyncIo(Io):
     def queue(self) -> AsyncQueue:
         return AsyncQueue()
 
-    async def in_turn(self, job: Callable[[], Job[None]], deadline: float) -> None:
-        turn = asyncio.create_task(self._turns.acquire())
+    async def in_turn(self, job: Callable[[], Job[None]], deadline: float, is_retry: bool) -> None:
+        turns, is_aside, timer = self._turns[is_retry], False, None
+
+        def set_aside() -> None:
+            nonlocal is_aside
+            if is_aside := self._set_aside < MOST_SET_ASIDE and self._quick_at > began:
+                self._set_aside += 1
+                turns.release()
+
+        turn = asyncio.create_task(turns.acquire())
         try:
             await asyncio.wait([turn], timeout=deadline - time.monotonic())
             if turn.done():
+                began, timer = time.monotonic(), self._loop.call_later(SET_ASIDE_AFTER_S, set_aside)
                 await job()
+                if time.monotonic() - began < SET_ASIDE_AFTER_S / 2:
+                    self._quick_at = max(self._quick_at, began)
         finally:
-            if not turn.cancel() and not turn.cancelled():
-                self._turns.release()
+            if timer:
+                timer.cancel()
+            if is_aside:
+                self._set_aside -= 1
+            elif not turn.cancel() and not turn.cancelled():
+                turns.release()
 
     def spawn(self, job: Job[None]) -> None:
         self._spawned.add(task := self._loop.create_task(job))

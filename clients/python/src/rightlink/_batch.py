@@ -7,13 +7,13 @@ than to send it, so the usual path makes few passes over a batch.
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from itertools import islice
 from operator import attrgetter
 from typing import NamedTuple
 
 from . import store_pb2 as pb
 from ._errors import Error
-from ._machines import Machine, Machines, Trouble
+from ._machine import Machine
+from ._machines import Machines, Trouble
 from ._receipts import Receipts
 from ._setbacks import CallFailed, Setbacks, TooLarge
 
@@ -57,17 +57,19 @@ def puts_of(keys: list[bytes], values: list[bytes]) -> Iterator[Batch]:
     for kind in {*map(type, keys), *map(type, values)}:
         if not issubclass(kind, bytes):
             raise TypeError(f"a key or a value must be bytes, not {kind.__name__}. Nothing was changed.")
-    records = zip(keys, values, strict=True)
-    while True:
-        batch, room = Batch(), MAX_BYTES
-        add = batch.operations.add
-        for key, value in islice(records, MAX_OPERATIONS):
-            put = add().put
-            put.key, put.value = key, value
-            if (room := room - len(key) - len(value)) <= 0:
-                break
-        if not batch.operations:
-            return
+    batch, count, room = Batch(), 0, MAX_BYTES
+    add = batch.operations.add
+    for key, value in zip(keys, values, strict=True):
+        size = len(key) + len(value)
+        # So a record that is too large for any request goes alone, and takes no others down with it.
+        if count == MAX_OPERATIONS or (count and size > room):
+            yield batch
+            batch, count, room = Batch(), 0, MAX_BYTES
+            add = batch.operations.add
+        put = add().put
+        put.key, put.value = key, value
+        count, room = count + 1, room - size
+    if count:
         yield batch
 
 
@@ -130,16 +132,18 @@ async def perform(machines: Machines, batch: Batch, deadline: float) -> Outcomes
         results = await ask_with_receipts(machine, part, machines.receipts, patience)
         if is_retry and not any(result.HasField("failure") for result in results):
             machines.budget.refund()
-        asked, pending = pending, []
+        asked, pending, causes = pending, [], set()
         for place, result in zip(asked, results, strict=True):
             if not result.HasField("failure"):
                 outcomes.results[place] = result
                 continue
-            (setbacks := setbacks_of(place)).note(result.failure)
+            (setbacks := setbacks_of(place)).note(result.failure, has_tried_all=trouble.has_tried_all)
+            causes.add(result.failure.cause)
             if setbacks.is_hopeless:
                 outcomes.errors[place] = setbacks.error(trouble.text)
             else:
                 pending.append(place)
+        trouble.is_range_down = pb.RANGE_DOWN in causes
         return not pending
 
     async def attempt_or_redate(machine: Machine, patience: float, is_retry: bool) -> bool:

@@ -7,9 +7,12 @@ Retries are decided only on the caller's thread, so none is sent after an interr
 from __future__ import annotations
 
 import sys
+import threading
 import time
 import types
+import weakref
 from collections.abc import Callable, Generator, Iterable, Iterator
+from contextlib import suppress
 from functools import partial, wraps
 from queue import Empty, SimpleQueue
 from typing import Any, ParamSpec, TypeVar
@@ -17,7 +20,7 @@ from typing import Any, ParamSpec, TypeVar
 import grpc
 
 from ._fork import between_forks, is_spoilt, require_unspoilt
-from ._io import Io, Job
+from ._io import Io, Job, WithMethod
 from ._setbacks import CallFailed, failure_of
 from ._shield import Ending, ending_of, shielded, start, unwrap
 
@@ -72,30 +75,37 @@ def run_all(jobs: Iterable[Job[T]], depth: int) -> list[T]:
     return [results[place] for place in sorted(results)]
 
 
+def outcome_of(address: str, call: Callable[[], T]) -> T:
+    try:
+        return call()
+    # gRPC raises a ValueError for a call on a channel that another thread has just closed.
+    except (grpc.RpcError, ValueError) as error:
+        failure = failure_of(error, address)
+    # The error of a stream is the stream itself, so it must not reach the caller's thread as this one's context.
+    raise CallFailed(failure)
+
+
 @types.coroutine
 def on_another_thread(address: str, call: Callable[[], T]) -> Generator[Callable[[], T], Ending[T], T]:
-    def work() -> T:
-        try:
-            return call()
-        # gRPC raises a ValueError for a call on a channel that another thread has just closed.
-        except (grpc.RpcError, ValueError) as error:
-            failure = failure_of(error, address)
-        # The error of a stream is the stream itself, so it must not reach the caller's thread as this one's context.
-        raise CallFailed(failure)
-
     require_unspoilt()
-    return unwrap((yield work))
+    return unwrap((yield partial(outcome_of, address, call)))
 
 
 class BlockingStream:
     """A gRPC stream that is read on other threads. It is dropped on one too, since that runs gRPC's code to cancel it."""
 
     def __init__(self, address: str, begin: Callable[[], Iterator[Any]]) -> None:
-        self._held: list[Iterator[Any]] = []
+        self._held: list[Any] = []
         self._address, self._begin = address, begin
 
-    async def read(self) -> Any:
-        return await on_another_thread(self._address, self._next)
+    async def read(self, timeout: float | None = None) -> Any:
+        require_unspoilt()
+        ended = BlockingQueue()
+        start(lambda: ended.put_nowait(ending_of(partial(outcome_of, self._address, self._next))))
+        if (ending := await ended.take(timeout)) is not None:
+            return unwrap(ending)
+        shielded(lambda: [call.cancel() for call in self._held])
+        raise CallFailed(failure_of(TimeoutError("it was silent"), self._address))
 
     def _next(self) -> Any:
         if not self._held:
@@ -110,11 +120,28 @@ class BlockingStream:
 
 
 class BlockingQueue(SimpleQueue[Any]):
+    """It waits on a lock, since `SimpleQueue.get` can wait for ever if its timeout passes at the wrong moment."""
+
+    def __init__(self) -> None:
+        self._bell = threading.Lock()
+
+    def put_nowait(self, item: Any) -> None:
+        self.put(item)
+        self._ring()
+
     async def take(self, timeout: float | None) -> Any:
-        try:
-            return self.get(timeout=timeout)
-        except Empty:
-            return None
+        deadline = None if timeout is None else time.monotonic() + timeout
+        while True:
+            with suppress(Empty):
+                item = self.get_nowait()
+                self._ring()  # There may be another item, and another thread that waits.
+                return item
+            if not self._bell.acquire(timeout=-1 if deadline is None else max(0, deadline - time.monotonic())):
+                return None
+
+    def _ring(self) -> None:
+        with suppress(RuntimeError):  # It has been rung already.
+            self._bell.release()
 
 
 class BlockingIo(Io):
@@ -126,15 +153,22 @@ class BlockingIo(Io):
     async def call(self, address: str, begin: Callable[[], Any]) -> Any:
         return await on_another_thread(address, begin)
 
-    async def call_with_headers(self, address: str, method: Any, request: Any, patience: float) -> tuple[Any, dict[str, Any]]:
+    async def call_with_headers(self, address: str, begin: WithMethod, request: Any, patience: float) -> Any:
         def call() -> tuple[Any, dict[str, Any]]:
-            response, ended = method.with_call(request, patience)
+            response, ended = begin(lambda method: method.with_call(request, patience))
             return response, dict(ended.initial_metadata() or ())
 
         return await on_another_thread(address, call)
 
     def stream(self, address: str, begin: Callable[[], Any]) -> BlockingStream:
         return BlockingStream(address, begin)
+
+    def when_over(self, call: Any, notify: Callable[[], None]) -> None:
+        # Only a stream outlasts its method, and each is dropped when it has ended.
+        if isinstance(call, grpc.Call):
+            weakref.finalize(call, notify)
+        else:
+            notify()
 
     async def close(self, channel: Any) -> None:
         # A channel would wait for its other threads, which will not run again. The process's end closes the sockets.
@@ -147,7 +181,7 @@ class BlockingIo(Io):
     def queue(self) -> BlockingQueue:
         return BlockingQueue()
 
-    async def in_turn(self, job: Callable[[], Job[None]], deadline: float) -> None:
+    async def in_turn(self, job: Callable[[], Job[None]], deadline: float, is_retry: bool) -> None:
         # The number of the program's threads is limit enough.
         await job()
 

@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from typing import TypeVar
 
 from . import store_pb2 as pb
-from ._io import Stream
-from ._machines import Machine, Machines
+from ._machine import Responses
+from ._machines import Begin, Machines
 from ._receipts import GROUP, Span, split
 
 Response = TypeVar("Response", pb.CountResponse, pb.ExportResponse, pb.ChangesResponse)
@@ -40,11 +39,11 @@ class ReceiptCheck:
         return not self._doubted
 
     async def read_on(
-        self, stream: Stream[Response] | None, begin: Callable[[Machine], Stream[Response]], timeout: float
-    ) -> tuple[Response, Stream[Response]]:
+        self, stream: Responses[Response] | None, begin: Begin[Response], timeout: float, *, may_go_back: bool = False
+    ) -> tuple[Response, Responses[Response]]:
         """Does as `Machines.read_on`, and begins a new stream in place of one whose response is in doubt."""
         while True:
-            response, stream = await self._machines.read_on(stream, begin, timeout)
+            response, stream = await self._machines.read_on(stream, begin, timeout, may_go_back=may_go_back)
             if self.believes(response.receipts, self._keys):
                 return response, stream
             stream = None

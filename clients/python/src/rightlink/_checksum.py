@@ -7,7 +7,6 @@ from zlib import crc32
 
 from grpc import StatusCode
 
-from ._io import Stream
 from ._setbacks import CallFailed
 from .store_pb2 import Failure
 
@@ -38,11 +37,3 @@ def sound(response: Any) -> Any:
     if response is DAMAGED:
         raise CallFailed(Failure(code=StatusCode.UNAVAILABLE.value[0], message="the network has damaged an answer."))
     return response
-
-
-class SoundStream:
-    def __init__(self, stream: Stream[Any]) -> None:
-        self._stream = stream
-
-    async def read(self) -> Any:
-        return sound(await self._stream.read())

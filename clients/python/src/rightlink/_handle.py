@@ -27,6 +27,10 @@ class Handle:
         tls: str | Path | None = None,
         cluster_id: str | None = None,
     ) -> None:
+        if not timeout > 0:
+            raise ValueError(f"the timeout must be a number of seconds above zero, not {timeout}")
+        if not isinstance(cluster_id, str | None):
+            raise TypeError(f"a cluster's id must be text, not {cluster_id!r}")
         cluster_id, hosts = parse_address(addresses, cluster_id)
         self._machines = Machines(hosts, Path(tls) if tls else None, Binding(cluster_id), self._make_io())
         self._session = Session()

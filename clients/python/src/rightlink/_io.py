@@ -11,13 +11,18 @@ from typing import Any, Protocol, TypeVar
 T = TypeVar("T")
 T_co = TypeVar("T_co", covariant=True)
 Job = Coroutine[Any, Any, T]
+# Chooses a channel, and applies the given function to one of its methods.
+WithMethod = Callable[[Callable[[Any], Any]], Any]
+
+# One connection carries so many. More would wait inside gRPC, where a write that times out is left in doubt.
+CALLS_AT_ONCE = 200
 
 
 class Stream(Protocol[T_co]):
     """The responses of one call, which begins when it is first read. Dropping the stream cancels the call."""
 
-    async def read(self) -> T_co | None:
-        """Returns the next response, or `None` after the last. Raises `CallFailed`."""
+    async def read(self, timeout: float | None = None) -> T_co | None:
+        """Returns the next response, or `None` after the last. Raises `CallFailed`, also if so many seconds pass first."""
 
 
 class Queue(Protocol[T]):
@@ -39,11 +44,14 @@ class Io(Protocol):
     async def call(self, address: str, begin: Callable[[], Any]) -> Any:
         """Returns the response of the call that `begin` makes to this address. Raises `CallFailed`."""
 
-    async def call_with_headers(self, address: str, method: Any, request: Any, patience: float) -> tuple[Any, dict[str, Any]]:
+    async def call_with_headers(self, address: str, begin: WithMethod, request: Any, patience: float) -> Any:
         """Calls a method of a channel, and returns the response with its headers. Raises `CallFailed`."""
 
     def stream(self, address: str, begin: Callable[[], Any]) -> Stream[Any]:
         """Returns the responses of the call that `begin` makes to this address."""
+
+    def when_over(self, call: Any, notify: Callable[[], None]) -> None:
+        """Calls `notify` once a call takes no more room on its connection. `call` is what its method returned, or `None`."""
 
     async def close(self, channel: Any) -> None:
         """Closes a channel. Its calls then fail."""
@@ -52,8 +60,8 @@ class Io(Protocol):
 
     def queue(self) -> Queue[Any]: ...
 
-    async def in_turn(self, job: Callable[[], Job[None]], deadline: float) -> None:
-        """Runs a job once there is room for one more call, or not at all if the deadline comes first."""
+    async def in_turn(self, job: Callable[[], Job[None]], deadline: float, is_retry: bool) -> None:
+        """Runs an attempt once there is room for it, or not at all if the deadline comes first. Retries queue by themselves."""
 
     def spawn(self, job: Job[None]) -> None:
         """Runs a job in the background. It outlasts an interruption of the caller, so it must not write."""

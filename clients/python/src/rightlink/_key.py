@@ -6,6 +6,8 @@ import re
 from collections.abc import Callable
 from datetime import date, datetime, timedelta, timezone
 
+from ._arguments import whole
+
 EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 MICROSECOND = timedelta(microseconds=1)
 DEPOT_END, TIME_END = 4, 12
@@ -21,7 +23,7 @@ class Key(bytes):
     __slots__ = ()
 
     def __new__(cls, depot: int, time: date | int | None = None, parcel: str | bytes = b"") -> Key:
-        if not 0 <= depot < 1 << 32:
+        if not 0 <= (depot := whole("a depot", depot)) < 1 << 32:
             raise ValueError(f"{depot} is not a depot: give a number from 0 to 4294967295")
         if parcel and (time is None or type(time) is date):
             raise ValueError("a key with a parcel needs a time")
@@ -31,7 +33,7 @@ class Key(bytes):
     @classmethod
     def of(cls, stored: bytes) -> Key:
         """The store takes any bytes for a key. Asking a short one for a field that it lacks is a ValueError."""
-        return bytes.__new__(cls, stored)
+        return bytes.__new__(cls, stored if type(stored) is bytes else memoryview(stored))
 
     @property
     def depot(self) -> int:
@@ -92,9 +94,11 @@ def escape(data: bytes, also: str = "") -> str:
 
 def bound_micros_of(time: date | int) -> int:
     """Returns the time of a bound, which may also be a date alone. That stands for its midnight in UTC."""
-    if isinstance(time, (datetime, int)):
+    if isinstance(time, datetime):
         return micros_of(time)
-    return micros_of(datetime(time.year, time.month, time.day, tzinfo=timezone.utc))
+    if isinstance(time, date):
+        return micros_of(datetime(time.year, time.month, time.day, tzinfo=timezone.utc))
+    return micros_of(whole("a time that is no datetime or date counts microseconds, and", time))
 
 
 def micros_of(time: datetime | int) -> int:

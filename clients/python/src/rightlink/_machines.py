@@ -8,18 +8,15 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
-import grpc
-from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
-
-from . import _checksum
 from . import store_pb2 as pb
-from ._binding import HEADER, Binding
+from ._binding import Binding
 from ._budget import RetryBudget
-from ._certificate import owner_of_ids
 from ._clock import Clock
-from ._io import Io, Queue, Stream
+from ._credentials import Credentials
+from ._io import Io, Queue
+from ._machine import Machine, Responses
 from ._receipts import Receipts
 from ._setbacks import CallFailed, Setbacks
 
@@ -28,41 +25,21 @@ T = TypeVar("T")
 # A machine takes under two seconds to refuse a dead range, and is told to give up a little before we do.
 FIRST_PATIENCE_S = 2.5
 PROBE_PATIENCE_S = 1.0
-PING_TIMEOUT_MS = 750
 # A machine that has answered nothing for this long is probed again before it is sent a write.
 QUIET_S = 2.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.005, 0.25
-CHANNEL_OPTIONS = [
-    # By default gRPC waits up to two minutes before it dials a machine again.
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 1000),
-    # This is its time for one dial, and it looks the name up again only after that. The defaults are 20 s and 30 s.
-    ("grpc.min_reconnect_backoff_ms", 2000),
-    ("grpc.dns_min_time_between_resolutions_ms", 250),
-    # When a call has met a quarter of a second of silence, gRPC pings the machine. One that is only busy answers, and
-    # keeps the call. One that does not answer in time loses its connection, and its calls move to another.
-    ("grpc.keepalive_time_ms", 250),
-    ("grpc.keepalive_timeout_ms", PING_TIMEOUT_MS),
-    ("grpc.http2.ping_timeout_ms", PING_TIMEOUT_MS),
-    ("grpc.http2.max_pings_without_data", 0),
-    # What a scan has read ahead is thrown away with its stream, so that should stay little.
-    ("grpc.http2.bdp_probe", 0),
-    ("grpc.http2.lookahead_bytes", 1 << 20),
-    # Otherwise a thread of gRPC's own serves each stream, and no fork could wait for that.
-    ("SingleThreadedUnaryStream", 1),
-]
-
-
-def read_credentials(tls: Path | None) -> list[bytes]:
-    return [(tls / name).read_bytes() for name in ["ca.pem", "key.pem", "cert.pem"]] if tls else []
 
 
 class Trouble:
-    """Why one call could not ask a machine."""
+    """What one call has met with so far."""
 
     def __init__(self) -> None:
+        # Why it could not ask a machine.
         self.text = "the time ran out before any was asked."
         self._was_said = False
+        self.has_tried_all = False
+        # Its latest attempt failed only for a range that is down, which is no fault of the machine's.
+        self.is_range_down = False
 
     def note(self, text: str, *, was_said: bool) -> None:
         # What a machine said tells more than a silence, which the call's own deadline may have caused.
@@ -70,64 +47,20 @@ class Trouble:
             self.text, self._was_said = text, was_said
 
 
-# Begins a call of the store's, given its request and how many seconds it may take.
-Method = Callable[[Any, float | None], Any]
-
-
-class Machine:
-    def __init__(self, address: str, credentials: list[bytes], binding: Binding, io: Io) -> None:
-        self.address, self.credentials, self._io = address, credentials, io
-        self.owner_of_ids = owner_of_ids(credentials[-1]) if credentials else b""
-        self.is_trusted = False
-        self.answered_at = 0.0
-        # A channel dials only when it is first used.
-        if credentials:
-            self.channel = io.channels.secure_channel(address, grpc.ssl_channel_credentials(*credentials), CHANNEL_OPTIONS)
-        else:
-            self.channel = io.channels.insecure_channel(address, CHANNEL_OPTIONS)
-        unary, stream = self.channel.unary_unary, self.channel.unary_stream
-
-        def method(kind: Any, name: str, request: Any, response: Any) -> Method:
-            encode = request.SerializeToString if credentials else _checksum.encode
-            call = kind(f"/rightlink.store.v1.Store/{name}", encode, partial(_checksum.decode, response))
-            return lambda message, patience: call(message, timeout=patience, metadata=binding.metadata)
-
-        self.batch = method(unary, "Batch", pb.BatchRequest, pb.BatchResponse)
-        self.stamp = method(unary, "GetStamp", pb.GetStampRequest, pb.GetStampResponse)
-        self.scan = method(stream, "Scan", pb.ScanRequest, pb.ScanResponse)
-        self.changes = method(stream, "Changes", pb.ChangesRequest, pb.ChangesResponse)
-        self.count = method(stream, "Count", pb.CountRequest, pb.CountResponse)
-        self.export = method(stream, "Export", pb.ExportRequest, pb.ExportResponse)
-        self.where = method(unary, "Where", pb.WhereRequest, pb.WhereResponse)
-        self.health = unary(
-            "/grpc.health.v1.Health/Check", HealthCheckRequest.SerializeToString, HealthCheckResponse.FromString
-        )
-
-    async def call(self, method: Method, request: Any, patience: float) -> Any:
-        answer = await self._io.call(self.address, partial(method, request, patience))
-        self.answered_at = time.monotonic()
-        return _checksum.sound(answer)
-
-    def stream(self, method: Method, request: Any, patience: float | None) -> Stream[Any]:
-        return _checksum.SoundStream(self._io.stream(self.address, partial(method, request, patience)))
-
-    async def check_health(self, patience: float) -> tuple[bool, str | None]:
-        """Returns whether the machine is serving, and its cluster, unless it is in none."""
-        health, headers = await self._io.call_with_headers(self.address, self.health, HealthCheckRequest(), patience)
-        return health.status == HealthCheckResponse.SERVING, headers.get(HEADER)
-
-
+Begin = Callable[[Machine, float], Responses[T]]
 Attempt = Callable[[Machine, float, bool], Awaitable[bool]]
 
 
 class Machines:
     def __init__(self, addresses: Sequence[str], tls: Path | None, binding: Binding, io: Io) -> None:
-        self._tls, self.binding, self.io, credentials = tls, binding, io, read_credentials(tls)
-        self._all = io.shielded(lambda: [Machine(address, credentials, binding, io) for address in addresses])
+        self._credentials, self.binding, self.io = Credentials(tls), binding, io
+        self._all = io.shielded(lambda: [Machine(address, self._credentials, binding, io) for address in addresses])
         # So that clients which were given the same list spread over it, and so do those of a machine that dies.
         random.shuffle(self._all)
         self._current = 0
         self.budget = RetryBudget(io)
+        # Retries for ranges that are down have their own, so that they keep no others waiting.
+        self._outage_budget = RetryBudget(io)
         self.receipts = Receipts()
         self.clock = Clock()
         self._is_closed = False
@@ -141,37 +74,78 @@ class Machines:
     async def retry(self, attempt: Attempt, deadline: float, trouble: Trouble) -> None:
         """Calls `attempt` with whom to ask, how long to wait and whether it is a retry, until it returns true or time is up.
 
-        Each retry is paid for from the retry budget. The attempt refunds that if it succeeds.
+        It tries each machine in turn. A retry is paid for from a budget, unless it seeks the second opinion on a range that is
+        down. The attempt refunds that if it succeeds.
         """
-        await self.io.in_turn(partial(self._retry, attempt, deadline, trouble), deadline)
-
-    async def _retry(self, attempt: Attempt, deadline: float, trouble: Trouble) -> None:
         self.budget.earn()
-        is_retry = False
+        is_retry = is_done = has_second_opinion = False
+        debt: RetryBudget | None = None
+        tried: set[int] = set()
         pause, patience, probe_patience = FIRST_PAUSE_S, FIRST_PATIENCE_S, PROBE_PATIENCE_S
-        while (now := time.monotonic()) < deadline:
+
+        async def try_next() -> None:
+            nonlocal is_retry, is_done, has_second_opinion, debt, patience, probe_patience
+            began = time.monotonic()
+            if self.binding.cluster_id is None and len(self._all) > 1:
+                await self._compare_clusters(min(probe_patience, (deadline - began) / 2))
+            place = self._next_place(tried)
+            trouble.has_tried_all |= len(tried) == len(self._all)
+            # A machine that was trusted long ago may have died since.
+            needs_probe = is_retry or place != self._current
+            machine = await self._renewed(place)
+            needs_probe |= not machine.is_trusted
+            if not needs_probe or await self._probe(machine, min(probe_patience, deadline - time.monotonic()), trouble):
+                trouble.is_range_down = False
+                is_done = await attempt(machine, min(patience, deadline - time.monotonic()), is_retry)
+                is_retry, debt = True, self.budget
+                if trouble.is_range_down:
+                    debt, has_second_opinion = self._outage_budget if has_second_opinion else None, True
+                    return
+                if is_done:
+                    if needs_probe:
+                        self._current = place
+                    return
+            self.leave(machine)
+            # Perhaps the network is slow, and not the machines.
+            if time.monotonic() - began >= probe_patience:
+                patience, probe_patience = patience * 1.5, probe_patience * 1.5
+
+        while time.monotonic() < deadline:
             if self._is_closed:
                 trouble.note("the client is closed.", was_said=True)
                 return
-            if self.binding.cluster_id is None and len(self._all) > 1:
-                await self._compare_clusters(min(probe_patience, (deadline - now) / 2))
-            place = self._current
-            machine = self._renewed(place)
-            if machine.is_trusted or await self._probe(machine, min(probe_patience, deadline - time.monotonic()), trouble):
-                if is_retry and not await self.budget.spend(deadline):
-                    return
-                if await attempt(machine, min(patience, deadline - time.monotonic()), is_retry):
-                    return
-                is_retry = True
-            # Another call may have moved on already.
-            machine.is_trusted = False
-            if self._current == place:
-                self._current = (place + 1) % len(self._all)
-            # Perhaps the network is slow, and not the machines.
-            if time.monotonic() - now >= probe_patience:
-                patience, probe_patience = patience * 1.5, probe_patience * 1.5
+            await self.io.in_turn(try_next, deadline, is_retry)
+            if is_done:
+                return
             await self.io.sleep(max(0, min(random.uniform(pause / 2, pause), deadline - time.monotonic())))
             pause = min(2 * pause, LONGEST_PAUSE_S)
+            if debt is not None and not await debt.spend(deadline):
+                return
+            debt = None
+
+    @property
+    def current(self) -> Machine:
+        return self._all[self._current]
+
+    def keep_to(self, machine: Machine) -> None:
+        self._current = next(place for place, each in enumerate(self._all) if each.address == machine.address)
+
+    def leave(self, machine: Machine) -> None:
+        """Has later calls begin at the next machine, unless another call has moved them on already."""
+        machine.is_trusted = False
+        if self._all[place := self._current] is machine:
+            self._current = place = (place + 1) % len(self._all)
+            self._all[place].is_trusted = False
+
+    def _next_place(self, tried: set[int]) -> int:
+        """Returns the first place from the current one on that a call has not tried in this round, and notes it."""
+        if len(tried) == len(self._all):
+            tried.clear()
+        place = self._current
+        while place in tried:
+            place = (place + 1) % len(self._all)
+        tried.add(place)
+        return place
 
     async def read(self, call: Callable[[Machine, float], Awaitable[T]], deadline: float) -> T:
         """Makes a call that changes nothing, as often as it takes."""
@@ -182,7 +156,8 @@ class Machines:
             try:
                 answers.append(await call(machine, patience))
             except CallFailed as failed:
-                setbacks.note(failed.failure)
+                setbacks.note(failed.failure, has_tried_all=trouble.has_tried_all)
+                trouble.is_range_down = failed.failure.cause == pb.RANGE_DOWN
                 return setbacks.is_hopeless
             if is_retry:
                 self.budget.refund()
@@ -199,32 +174,47 @@ class Machines:
         return reading.stamp
 
     async def read_on(
-        self, stream: Stream[T] | None, begin: Callable[[Machine], Stream[T]], timeout: float
-    ) -> tuple[T, Stream[T]]:
-        """Returns a stream's next response, or failing that the first of a new stream, together with the stream that gave it."""
+        self, stream: Responses[T] | None, begin: Begin[T], timeout: float, *, may_go_back: bool = False
+    ) -> tuple[T, Responses[T]]:
+        """Returns a stream's next response, or failing that the first of a new stream, together with the stream that gave it.
+
+        If a new stream `may_go_back`, it could come to the same failure again and again, so a final one is raised at once.
+        """
         if stream is not None:
-            with suppress(CallFailed):
+            try:
                 if (response := await stream.read()) is not None:
                     return response, stream
+            except CallFailed as failed:
+                (setbacks := Setbacks(writes=False)).note(failed.failure)
+                if may_go_back and setbacks.is_hopeless:
+                    raise setbacks.error("") from None
+                if failed.failure.cause != pb.RANGE_DOWN:
+                    self.leave(stream.machine)
 
-        async def call(machine: Machine, _patience: float) -> tuple[T, Stream[T]]:
-            if (response := await (stream := begin(machine)).read()) is None:
+        async def call(machine: Machine, patience: float) -> tuple[T, Responses[T]]:
+            if (response := await (stream := begin(machine, patience)).read(timeout)) is None:
                 raise CallFailed(pb.Failure(message=f"{machine.address} ended a stream before its first response."))
             return response, stream
 
         return await self.read(call, time.monotonic() + timeout)
 
-    def _dial(self, address: str, credentials: list[bytes]) -> Machine:
-        return self.io.shielded(partial(Machine, address, credentials, self.binding, self.io))
+    def _dial(self, address: str) -> Machine:
+        return self.io.shielded(partial(Machine, address, self._credentials, self.binding, self.io))
 
-    def _renewed(self, place: int) -> Machine:
-        """A connection ends when its certificate expires. By then there should be a new one in its files."""
-        machine = self._all[place]
-        if not machine.is_trusted:
-            with suppress(OSError):  # They are being replaced just now.
-                if (credentials := read_credentials(self._tls)) != machine.credentials:
-                    machine = self._all[place] = self._dial(machine.address, credentials)
-        return machine
+    async def _renewed(self, place: int) -> Machine:
+        """Returns the machine, with new connections if the credentials have changed.
+
+        Connections that work are kept until their certificate expires, unless an authority is no longer trusted.
+        """
+        old = self._all[place]
+        is_due = old.trusts_too_much() if old.is_trusted else self._credentials.current(max_age_s=0) != old.credentials
+        if is_due and not self._is_closed:
+            new = self._dial(old.address)
+            # Another thread may have been quicker.
+            if self._all[place] is old:
+                self._all[place] = new
+            await old.close()
+        return self._all[place]
 
     async def _compare_clusters(self, patience: float) -> None:
         """If the addresses spanned two clusters, it would be luck which one the client kept to."""
@@ -239,14 +229,14 @@ class Machines:
                 answers.put_nowait((machine.address, theirs))
 
         # Channels of their own, so that no connection is left open to the machines that the client does not use.
-        machines = [self._dial(machine.address, machine.credentials) for machine in self._all]
+        machines = [self._dial(machine.address) for machine in self._all]
         try:
             for machine in machines:
                 self.io.spawn(ask(machine))
             await self.binding.compare(answers, len(machines))
         finally:
             for machine in machines:
-                await self.io.close(machine.channel)
+                await machine.close()
 
     async def _probe(self, machine: Machine, patience: float, trouble: Trouble) -> bool:
         """gRPC does not say whether a failed call was ever sent, so a write to a dead machine would be left in doubt."""
@@ -267,4 +257,4 @@ class Machines:
     async def close(self) -> None:
         self._is_closed = True
         for machine in self._all:
-            await self.io.close(machine.channel)
+            await machine.close()

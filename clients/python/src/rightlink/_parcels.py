@@ -9,10 +9,11 @@ from typing import NamedTuple
 from . import store_pb2 as pb
 from ._batch import required
 from ._checks import ReceiptCheck
-from ._errors import Invalid, Refused, RolledBack
+from ._errors import Refused
 from ._handle import Handle
 from ._key import EPOCH, MICROSECOND, Key
-from ._machines import Machine
+from ._machine import Machine
+from ._setbacks import CallFailed
 
 
 class Whereabouts(NamedTuple):
@@ -30,6 +31,8 @@ async def where(client: Handle, parcel: str | bytes) -> Whereabouts:
 
     It waits up to the timeout for an answer that lacks nothing, and then returns what it has, with a `gap`.
     """
+    if isinstance(parcel, Key):
+        raise TypeError("give a parcel, such as `key.parcel`, and not a whole key")
     machines, timeout = client._machines, client._timeout
     scans: list[tuple[Key, bytes]] = []
     gaps: list[pb.Gap] = []
@@ -45,16 +48,30 @@ async def where(client: Handle, parcel: str | bytes) -> Whereabouts:
             if check.believes(page.receipts, (min(keys), max(keys)) if keys else None):
                 return page
 
-    while True:
-        # A machine waits for a whole answer only as long as one call's patience.
-        page = await machines.read(call, time.monotonic() + timeout)
-        while page.HasField("gap") and time.monotonic() < deadline:
+    async def read_page() -> pb.WhereResponse:
+        """A gap may be the machine's own, so each is asked in turn. The one that gave the most is asked for further pages."""
+        partial: list[tuple[pb.WhereResponse, Machine]] = []
+
+        async def call_for_whole(machine: Machine, patience: float) -> pb.WhereResponse:
+            if (page := await call(machine, patience)).HasField("gap"):
+                partial[:] = [max([(page, machine), *partial], key=lambda each: len(each[0].rows))]
+                raise CallFailed(pb.Failure(message=page.gap.reason, refused=True, cause=pb.BUSY))
+            return page
+
+        if not gaps and time.monotonic() < deadline:
             try:
-                page = await machines.read(call, deadline)
-            except (Invalid, RolledBack):
-                raise
-            except Refused:
-                break
+                return await machines.read(call_for_whole, deadline)
+            except Refused as refusal:
+                if type(refusal) is not Refused or not (partial or request.cursor):
+                    raise
+        if partial:
+            machines.keep_to(partial[0][1])
+            return partial[0][0]
+        request.accepts_gap = True
+        return await machines.read(call, time.monotonic() + timeout)
+
+    while True:
+        page = await read_page()
         scans += ((Key.of(row.key), row.value) for row in page.rows)
         if page.HasField("gap"):
             gaps.append(page.gap)

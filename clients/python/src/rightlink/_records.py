@@ -11,6 +11,7 @@ from typing import NamedTuple, TypeVar
 
 from . import _batch
 from . import store_pb2 as pb
+from ._arguments import whole
 from ._batch import Batch, Outcomes, lookups_of, required
 from ._errors import ConditionFailed, Error, Incomplete, Invalid, Refused
 from ._handle import Handle
@@ -65,7 +66,7 @@ async def put(client: Handle, key: bytes, value: bytes, *, if_absent: bool = Fal
     if if_absent and if_revision is not None:
         raise TypeError("give `if_absent` or `if_revision`, not both. Nothing was changed.")
     if if_absent or if_revision is not None:
-        condition = pb.Condition(absent=True) if if_absent else pb.Condition(revision=if_revision)
+        condition = pb.Condition(absent=True) if if_absent else pb.Condition(revision=whole("a revision", if_revision))
         request = pb.PutIfRequest(key=required(key), value=required(value), condition=condition)
         return await _write_if(client, pb.Operation(put_if=request), condition)
     put = pb.PutRequest(key=required(key), value=required(value), wants_revision=True)
@@ -77,7 +78,7 @@ async def delete(client: Handle, key: bytes, *, if_revision: int | None = None) 
     if if_revision is None:
         await _write_one(client, pb.Operation(delete=pb.DeleteRequest(key=required(key))))
     else:
-        request = pb.DeleteIfRequest(key=required(key), condition=pb.Condition(revision=if_revision))
+        request = pb.DeleteIfRequest(key=required(key), condition=pb.Condition(revision=whole("a revision", if_revision)))
         await _write_if(client, pb.Operation(delete_if=request), request.condition)
 
 
@@ -107,6 +108,8 @@ async def put_many(client: Handle, records: Mapping[AnyKey, bytes]) -> None:
         _, errors = await _batch.shrink_if_too_large(partial(_write, client), batch, MODEST_PUTS)
         return [(Key.of(batch.operations[place].put.key), errors[place]) for place in sorted(errors)]
 
+    if not hasattr(records, "values"):
+        raise TypeError(f"records must map keys to values, so give `dict(records)` and not a {type(records).__name__}")
     batches = _batch.puts_of(list(records), list(records.values()))
     if failures := dict(chain(*await client._machines.io.pipeline(map(write, batches), _batch.PIPELINE_DEPTH))):
         raise Incomplete(failures)

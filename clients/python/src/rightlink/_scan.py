@@ -6,9 +6,11 @@ import time
 from contextlib import suppress
 
 from . import store_pb2 as pb
+from ._arguments import whole
 from ._handle import Handle
 from ._io import Stream
-from ._machines import Machine, Machines
+from ._machine import Machine
+from ._machines import Machines
 from ._pages import Rows
 from ._receipts import span_of
 from ._setbacks import CallFailed
@@ -48,6 +50,7 @@ def scan(
 
     Each comes at most once, and none is missed that was acknowledged before the scan began. It is no snapshot.
     """
+    limit = None if limit is None else whole("a limit", limit)
     request = pb.ScanRequest(start=start, end=end, reverse=reverse, limit=limit)
     return Scan(client._machines, None if limit == 0 else request, client._timeout)
 

@@ -1,6 +1,6 @@
 """Counts and exports, which outlast the machine that they began on.
 
-One response may take many pages of reading, so their streams have no deadline. Pings find a machine that has frozen.
+One response may take many pages of reading, so the timeout is for each of those.
 """
 
 from __future__ import annotations
@@ -13,9 +13,9 @@ from typing import Any, NamedTuple
 from . import store_pb2 as pb
 from ._checks import ReceiptCheck
 from ._handle import Handle
-from ._io import Stream
 from ._key import EPOCH, MICROSECOND, bound_micros_of
-from ._machines import Machine, Machines
+from ._machine import Machine, Responses
+from ._machines import Machines
 from ._pages import Rows
 from ._receipts import span_of
 
@@ -58,14 +58,16 @@ def numbers_of(depots: Iterable[int]) -> tuple[int, ...]:
     if isinstance(depots, (str, bytes, bytearray)):
         raise TypeError(f"depots must be numbers, such as [17], and not the text {depots!r}")
     given = tuple(depots)
-    if any(int(depot) != float(depot) for depot in given):
+    if any(isinstance(depot, bool) or int(depot) != float(depot) for depot in given):
         raise TypeError("depots must be whole numbers")
     return tuple(map(int, given))
 
 
 def message_of(selection: Selection | None) -> pb.Selection | None:
     """Returns the selection as the machines take it, or `None` if it has no depots."""
-    selection = selection or Selection()
+    selection = Selection() if selection is None else selection
+    if not isinstance(selection, Selection):
+        raise TypeError(f"give a Selection, such as Selection(depots=[17]), and not {selection!r}")
     depots = None if selection.depots is None else ",".join(str(int(depot)) for depot in selection.depots)
     if depots == "":
         return None
@@ -82,7 +84,7 @@ class Export(Rows[pb.Selection]):
     def __init__(self, machines: Machines, selection: pb.Selection | None, timeout: float) -> None:
         self._check, self._timeout = ReceiptCheck(machines), timeout
         self._place = ((), 0, selection)
-        self._stream: Stream[pb.ExportResponse] | None = None
+        self._stream: Responses[pb.ExportResponse] | None = None
 
     async def _fetch_page(self) -> None:
         stream, self._stream = self._stream, None
@@ -94,11 +96,11 @@ class Export(Rows[pb.Selection]):
         rest.start = page.cursor
         self._place, self._stream = (page.rows, 0, rest if page.HasField("cursor") else None), stream
 
-    def _begin(self, machine: Machine) -> Stream[pb.ExportResponse]:
+    def _begin(self, machine: Machine, patience: float) -> Responses[pb.ExportResponse]:
         _, _, rest = self._place
         assert rest is not None
         receipts = self._check.present(span_of(rest.start, rest.end))
-        return machine.stream(machine.export, pb.ExportRequest(selection=rest, receipts=receipts), None)
+        return machine.stream(machine.export, pb.ExportRequest(selection=rest, receipts=receipts), patience)
 
 
 async def count(client: Handle, selection: Selection | None = None) -> int:
@@ -126,10 +128,10 @@ async def _counts(client: Handle, selection: Selection | None, by: pb.CountReque
     check, rest, stream = ReceiptCheck(client._machines), message_of(selection), None
     counts: list[pb.Count] = []
 
-    def begin(machine: Machine) -> Stream[pb.CountResponse]:
+    def begin(machine: Machine, patience: float) -> Responses[pb.CountResponse]:
         assert rest is not None
         receipts = check.present(span_of(rest.start, rest.end))
-        return machine.stream(machine.count, pb.CountRequest(selection=rest, by=by, receipts=receipts), None)
+        return machine.stream(machine.count, pb.CountRequest(selection=rest, by=by, receipts=receipts), patience)
 
     while rest is not None:
         response, stream = await check.read_on(stream, begin, client._timeout)

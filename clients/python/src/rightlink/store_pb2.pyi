@@ -6,6 +6,17 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class Cause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    UNSAID: _ClassVar[Cause]
+    RANGE_DOWN: _ClassVar[Cause]
+    MAY_BE_CUT_OFF: _ClassVar[Cause]
+    BUSY: _ClassVar[Cause]
+UNSAID: Cause
+RANGE_DOWN: Cause
+MAY_BE_CUT_OFF: Cause
+BUSY: Cause
+
 class GetRequest(_message.Message):
     __slots__ = ("key", "receipts")
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -205,20 +216,22 @@ class ChangesRequest(_message.Message):
     def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., follow: bool = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class ChangesResponse(_message.Message):
-    __slots__ = ("replaced", "rows", "cursor", "held_back", "is_last", "receipts")
+    __slots__ = ("replaced", "rows", "cursor", "held_back", "is_last", "is_opening", "receipts")
     REPLACED_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     HELD_BACK_FIELD_NUMBER: _ClassVar[int]
     IS_LAST_FIELD_NUMBER: _ClassVar[int]
+    IS_OPENING_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     replaced: _containers.RepeatedCompositeFieldContainer[KeyRange]
     rows: _containers.RepeatedCompositeFieldContainer[ChangedRow]
     cursor: bytes
     held_back: HeldBack
     is_last: bool
+    is_opening: bool
     receipts: bytes
-    def __init__(self, replaced: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., rows: _Optional[_Iterable[_Union[ChangedRow, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., held_back: _Optional[_Union[HeldBack, _Mapping]] = ..., is_last: bool = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, replaced: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., rows: _Optional[_Iterable[_Union[ChangedRow, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., held_back: _Optional[_Union[HeldBack, _Mapping]] = ..., is_last: bool = ..., is_opening: bool = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class KeyRange(_message.Message):
     __slots__ = ("start", "end")
@@ -239,12 +252,14 @@ class ChangedRow(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., revision: _Optional[int] = ...) -> None: ...
 
 class HeldBack(_message.Message):
-    __slots__ = ("keys", "reason")
+    __slots__ = ("keys", "reason", "cause")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
     keys: KeyRange
     reason: str
-    def __init__(self, keys: _Optional[_Union[KeyRange, _Mapping]] = ..., reason: _Optional[str] = ...) -> None: ...
+    cause: Cause
+    def __init__(self, keys: _Optional[_Union[KeyRange, _Mapping]] = ..., reason: _Optional[str] = ..., cause: _Optional[_Union[Cause, str]] = ...) -> None: ...
 
 class Selection(_message.Message):
     __slots__ = ("start", "end", "depots", "since", "until")
@@ -279,14 +294,16 @@ class CountRequest(_message.Message):
     def __init__(self, selection: _Optional[_Union[Selection, _Mapping]] = ..., by: _Optional[_Union[CountRequest.By, str]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class CountResponse(_message.Message):
-    __slots__ = ("counts", "cursor", "receipts")
+    __slots__ = ("counts", "is_opening", "cursor", "receipts")
     COUNTS_FIELD_NUMBER: _ClassVar[int]
+    IS_OPENING_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     counts: _containers.RepeatedCompositeFieldContainer[Count]
+    is_opening: bool
     cursor: bytes
     receipts: bytes
-    def __init__(self, counts: _Optional[_Iterable[_Union[Count, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, counts: _Optional[_Iterable[_Union[Count, _Mapping]]] = ..., is_opening: bool = ..., cursor: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class Count(_message.Message):
     __slots__ = ("depot", "hour", "records")
@@ -307,24 +324,28 @@ class ExportRequest(_message.Message):
     def __init__(self, selection: _Optional[_Union[Selection, _Mapping]] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class ExportResponse(_message.Message):
-    __slots__ = ("rows", "cursor", "receipts")
+    __slots__ = ("rows", "is_opening", "cursor", "receipts")
     ROWS_FIELD_NUMBER: _ClassVar[int]
+    IS_OPENING_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
+    is_opening: bool
     cursor: bytes
     receipts: bytes
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., cursor: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., is_opening: bool = ..., cursor: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class WhereRequest(_message.Message):
-    __slots__ = ("parcel", "cursor", "receipts")
+    __slots__ = ("parcel", "cursor", "accepts_gap", "receipts")
     PARCEL_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_GAP_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     parcel: bytes
     cursor: bytes
+    accepts_gap: bool
     receipts: bytes
-    def __init__(self, parcel: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, parcel: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., accepts_gap: bool = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class WhereResponse(_message.Message):
     __slots__ = ("rows", "cursor", "gap", "receipts")
@@ -391,11 +412,13 @@ class OperationResult(_message.Message):
     def __init__(self, failure: _Optional[_Union[Failure, _Mapping]] = ..., value: _Optional[bytes] = ..., revision: _Optional[int] = ..., written: bool = ..., receipt: _Optional[bytes] = ...) -> None: ...
 
 class Failure(_message.Message):
-    __slots__ = ("code", "message", "refused")
+    __slots__ = ("code", "message", "refused", "cause")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
     code: int
     message: str
     refused: bool
-    def __init__(self, code: _Optional[int] = ..., message: _Optional[str] = ..., refused: bool = ...) -> None: ...
+    cause: Cause
+    def __init__(self, code: _Optional[int] = ..., message: _Optional[str] = ..., refused: bool = ..., cause: _Optional[_Union[Cause, str]] = ...) -> None: ...

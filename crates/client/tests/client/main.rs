@@ -232,3 +232,14 @@ async fn an_operators_request_takes_any_timeout() {
     std::thread::spawn(move || closed.incoming().for_each(drop));
     assert!(admin(&address, AdminRequest::Status, Duration::MAX, None).await.is_err());
 }
+
+#[tokio::test]
+async fn an_export_of_a_span_of_time_does_not_look_into_a_dead_range_after_that() {
+    let (machine, client) = start(0, 1).await;
+    let wanted = ScanKey::new(18, 1, "p").encode();
+    client.put(wanted.clone(), "v").await.unwrap();
+    machine.state().dead = Some(Fences::new(&key(50), Some(&key(200))));
+    let mut export = client.export(Selection { until: Some(10), ..Selection::between(&key(100), None) });
+    let rows = export.next_page().await.unwrap().unwrap();
+    assert_eq!(rows.iter().map(|(key, _)| key).collect::<Vec<_>>(), [&wanted[..]]);
+}

@@ -61,7 +61,7 @@ fn fit(value: Bytes, found_bytes: &AtomicUsize, caller: &Caller) -> Result<Bytes
         return caller.keep(value.len()).map(|()| value);
     }
     let message = "the batch's response is full. Ask for this key again.".into();
-    Err(Failure { code: Code::ResourceExhausted.into(), message, refused: true })
+    Err(Failure::refusal(Code::ResourceExhausted, message))
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn a_full_batch_of_long_failures_fits_beside_the_values() {
     let mut message = format!("refused: {}: the group has no majority", "é".repeat(4000));
     shorten(&mut message);
     assert!(message.starts_with("refused: ") && message.ends_with("the group has no majority"));
-    let failure = Some(Failure { code: Code::Unavailable.into(), message, refused: true });
+    let failure = Some(Failure::refusal(Code::Unavailable, message));
     let response = BatchResponse { results: vec![OperationResult { failure, ..Default::default() }; 1000] };
     assert!(prost::Message::encoded_len(&response) + MAX_FOUND_BYTES + (64 << 10) < 4 << 20);
 }

@@ -21,6 +21,8 @@ pub struct Caller {
     identity: Arc<Identity>,
     visitor: Arc<Visitor>,
     client: Client,
+    /// It has given a timeout for each page, and so is told at once that its stream has begun.
+    pub wants_opening: bool,
 }
 
 impl Caller {
@@ -28,13 +30,15 @@ impl Caller {
         let (metadata, mut extensions, message) = request.into_parts();
         let identity = extensions.remove().expect("every connection names its caller");
         let visitor: Arc<Visitor> = extensions.remove().expect("every connection has its visitor");
-        let patience = metadata.get("grpc-timeout").and_then(|text| parse_timeout(text.to_str().ok()?));
+        let [deadline, page_timeout] = ["grpc-timeout", "rightlink-page-timeout"]
+            .map(|name| parse_timeout(metadata.get(name)?.to_str().ok()?));
+        let patience = deadline.into_iter().chain(page_timeout).min();
         let client = match patience {
             // Give up a little before the caller does, so that it hears whether anything was changed.
             Some(patience) => visitor.client().with_timeout((patience - patience / 10).min(MAX_TIMEOUT)),
             None => visitor.client(),
         };
-        (Caller { identity, visitor, client }, message)
+        (Caller { identity, visitor, client, wants_opening: page_timeout.is_some() }, message)
     }
 
     /// The client with which to do `op`, if the caller's role allows it.

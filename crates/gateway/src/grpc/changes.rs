@@ -10,7 +10,7 @@ use rightlink_wire::{Op, Scan};
 use tonic::Status;
 
 use super::caller::Caller;
-use super::proto::{ChangedRow, ChangesRequest, ChangesResponse, Failure, HeldBack, KeyRange};
+use super::proto::{Cause, ChangedRow, ChangesRequest, ChangesResponse, Failure, HeldBack, KeyRange};
 use super::receipts;
 
 /// An empty response is sent after this long, so that a caller is never left waiting in silence.
@@ -22,6 +22,9 @@ const CURSOR_GROWTH: usize = 16;
 /// It takes this much for each piece of the cursor that it begins with, however few bytes a caller has written that in.
 const PIECE_BYTES: usize = 448;
 const MAX_PIECES: usize = 100_000;
+pub const MAX_CURSOR_BYTES: usize = 15 << 20;
+/// A machine that may be cut off ends a stream that follows, once it has read no page for this long.
+const LONGEST_DROUGHT: Duration = Duration::from_secs(5);
 /// A cursor grows with the number of extents. A larger one than this is sent once as many bytes of rows have been, and with
 /// each heartbeat.
 const SMALL_CURSOR_BYTES: usize = 1024;
@@ -32,13 +35,7 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
     let ChangesRequest { start, end, cursor, follow, receipts } = request;
     let mut whole = Op::Scan(Scan::of(&Fences::new(&start, end.as_deref())));
     let until = if follow { Until::Dropped } else { Until::CaughtUp };
-    let pieces = Feed::pieces_in(&cursor);
-    if pieces > MAX_PIECES {
-        return Err(Failure::invalid(format!(
-            "the cursor has more than {MAX_PIECES} pieces. Follow the keys with several feeds"
-        )));
-    }
-    let charged = PIECE_BYTES * pieces;
+    let charged = PIECE_BYTES * pieces_in(&cursor)?;
     caller.keep(charged)?;
     let cursor = Some(&cursor[..]).filter(|cursor| !cursor.is_empty());
     let (client, log) = caller.admit(&mut whole)?.noting_receipts();
@@ -51,16 +48,31 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
         whole,
         charged,
         cursor: SentCursor::default(),
+        drought: Drought { since: Instant::now(), ending: None },
     };
     // The first is sent even if it is empty, since it tells the caller that its cursor was accepted.
     let first = reader.respond(Duration::ZERO).await?;
-    let rest = stream::try_unfold((!first.is_last).then_some(reader), |reader| async move {
+    let rest = stream::try_unfold((!first.is_last).then_some(reader), move |reader| async move {
         let Some(mut reader) = reader else { return Ok(None) };
+        if let Some(error) = reader.drought.ending.take().filter(|_| follow) {
+            return Err(Failure::from(error).into());
+        }
         let response = reader.respond(HEARTBEAT).await?;
         let reader = (!response.is_last).then_some(reader);
         Ok(Some((response, reader)))
     });
     Ok(stream::iter([Ok(first)]).chain(rest).boxed())
+}
+
+/// Returns the number of a cursor's pieces. It refuses one that is too large, whether that is to be taken or given out.
+fn pieces_in(cursor: &[u8]) -> Result<usize, Failure> {
+    let pieces = Feed::pieces_in(cursor);
+    if pieces > MAX_PIECES || cursor.len() > MAX_CURSOR_BYTES {
+        return Err(Failure::invalid(format!(
+            "the cursor has more than {MAX_PIECES} pieces or {MAX_CURSOR_BYTES} bytes. Follow the keys with several feeds"
+        )));
+    }
+    Ok(pieces)
 }
 
 struct Reader {
@@ -72,6 +84,14 @@ struct Reader {
     /// The most bytes that the feed has held so far.
     charged: usize,
     cursor: SentCursor,
+    drought: Drought,
+}
+
+/// The time in which the feed has read no page.
+struct Drought {
+    since: Instant,
+    /// Why its caller should now ask another machine.
+    ending: Option<Error>,
 }
 
 /// What is known of the cursor that was sent last.
@@ -97,9 +117,10 @@ impl SentCursor {
 
 impl Reader {
     async fn respond(&mut self, patience: Duration) -> Result<ChangesResponse, Failure> {
-        let mut response = next_response(&mut self.feed, patience).await?;
+        let mut response = next_response(&mut self.feed, &mut self.drought, patience).await?;
         response.receipts = receipts::encode(self.log.take());
         self.cursor.attach(&mut response, || self.feed.cursor());
+        pieces_in(&response.cursor)?;
         // The stream may outlast its caller's certificate.
         self.caller.admit(&mut self.whole)?;
         let held = self.feed.bytes_in_flight() + CURSOR_GROWTH * self.cursor.bytes;
@@ -111,10 +132,18 @@ impl Reader {
 }
 
 /// Returns the next update, but passes over empty pages for as long as `patience`.
-async fn next_response(feed: &mut Feed, patience: Duration) -> Result<ChangesResponse, Error> {
+async fn next_response(
+    feed: &mut Feed,
+    drought: &mut Drought,
+    patience: Duration,
+) -> Result<ChangesResponse, Error> {
     let (mut response, began) = (ChangesResponse::default(), Instant::now());
     loop {
-        match feed.next_update().await? {
+        let update = feed.next_update().await?;
+        if matches!(update, Some(Update::Page(_))) {
+            drought.since = Instant::now();
+        }
+        match update {
             Some(Update::Page(page)) if page.is_empty() && began.elapsed() < patience => continue,
             Some(Update::Page(page)) => {
                 response.replaced = page.replaced.iter().map(range).collect();
@@ -125,8 +154,13 @@ async fn next_response(feed: &mut Feed, patience: Duration) -> Result<ChangesRes
                 }));
             }
             Some(Update::HeldBack { keys, error }) => {
-                response.held_back =
-                    Some(HeldBack { keys: Some(range(&keys)), reason: error.reason().into() });
+                let (cause, reason) = (Cause::of(&error), error.reason().into());
+                response.held_back = Some(HeldBack { keys: Some(range(&keys)), reason, cause: cause.into() });
+                if matches!(cause, Cause::MayBeCutOff | Cause::Busy)
+                    && drought.since.elapsed() >= LONGEST_DROUGHT
+                {
+                    drought.ending = Some(error);
+                }
             }
             None => response.is_last = true,
         }

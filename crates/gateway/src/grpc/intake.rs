@@ -11,11 +11,14 @@ use futures_util::stream::{self, StreamExt};
 use prost::Message;
 use tokio::sync::mpsc;
 
+use super::changes::MAX_CURSOR_BYTES;
 use super::proto::Failure;
 use crate::visitor::Visitor;
 
 /// What gRPC's libraries take by default.
-const MAX_BYTES: usize = 4 << 20;
+pub const MAX_BYTES: usize = 4 << 20;
+/// A feed's request has room for the largest cursor.
+const MAX_FEED_BYTES: usize = MAX_CURSOR_BYTES + (1 << 20);
 const MAX_OPERATIONS: usize = 1000;
 /// What an operation takes while it waits: its future, its timer, and its places in the lane and the router.
 const OPERATION_BYTES: usize = 2048;
@@ -53,12 +56,13 @@ pub async fn read_ahead(request: Request) -> Request {
     })
 }
 
-/// Reads the whole request, and refuses it if it is beyond the limits.
-pub async fn read(request: &mut Request) -> Result<(), Failure> {
+/// Reads the whole request, and refuses it if it is beyond the limits. Returns its size.
+pub async fn read(request: &mut Request) -> Result<usize, Failure> {
+    let limit = if request.uri().path().ends_with("/Changes") { MAX_FEED_BYTES } else { MAX_BYTES };
     let body = std::mem::take(request.body_mut());
     // Or it broke off, and then nobody is left to read the reason.
-    let too_large = |_| Failure::invalid(format!("the request is beyond the limit of {MAX_BYTES} bytes"));
-    let body = to_bytes(body, MAX_BYTES).await.map_err(too_large)?;
+    let too_large = |_| Failure::invalid(format!("the request is beyond the limit of {limit} bytes"));
+    let body = to_bytes(body, limit).await.map_err(too_large)?;
     if request.uri().path().ends_with("/Batch") {
         let outline = Outline::decode(body.get(HEADER_BYTES..).unwrap_or_default());
         let count = outline
@@ -75,6 +79,7 @@ pub async fn read(request: &mut Request) -> Result<(), Failure> {
             return Err(Failure::over_allowance());
         }
     }
+    let bytes = body.len();
     *request.body_mut() = Body::from(body);
-    Ok(())
+    Ok(bytes)
 }

@@ -72,8 +72,10 @@ pub(crate) fn is_for_store(request: &Request) -> bool {
 
 pub(crate) async fn call_store(request: &mut Request) -> Response {
     match intake::read(request).await {
-        Ok(()) => {
-            let Ok(response) = StoreServer::new(service::Service).call(std::mem::take(request)).await;
+        Ok(bytes) => {
+            let mut server =
+                StoreServer::new(service::Service).max_decoding_message_size(bytes.max(intake::MAX_BYTES));
+            let Ok(response) = server.call(std::mem::take(request)).await;
             response.map(Body::new)
         }
         Err(failure) => Status::from(failure).into_http(),

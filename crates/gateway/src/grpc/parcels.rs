@@ -7,10 +7,14 @@ use super::proto::{Failure, Gap, WhereRequest, WhereResponse};
 use super::{receipts, scan};
 
 pub async fn find(caller: &Caller, request: WhereRequest) -> Result<WhereResponse, Failure> {
+    let accepts_gap = request.accepts_gap;
     let (seen, request) =
         (receipts::decode(&request.receipts)?, Where { parcel: request.parcel, cursor: request.cursor });
     let client = caller.admit(&mut Op::Where(Box::new(request.clone())))?;
-    let page = client.where_page(&request, seen).await?;
+    let page = match accepts_gap {
+        true => client.where_page_at_once(&request, seen).await?,
+        false => client.where_page(&request, seen).await?,
+    };
     caller.keep(page.scans.packed_len() + size_of_val(&page.receipts[..]))?;
     let receipts = receipts::encode(page.receipts);
     let gap = page.gap.map(|gap| Gap { reason: gap.reason, complete_until: gap.complete_until });

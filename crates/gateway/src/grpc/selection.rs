@@ -40,7 +40,7 @@ pub fn count(caller: &Caller, request: CountRequest) -> Result<Responses<CountRe
         let cursor = end.and_then(|end| end.key().cloned()).map(Bytes::from);
         let receipts = receipts::encode(log.take());
         let counter = cursor.is_some().then_some((counter, log));
-        Ok(Some((CountResponse { counts: counts.collect(), cursor, receipts }, counter)))
+        Ok(Some((CountResponse { counts: counts.collect(), cursor, receipts, is_opening: false }, counter)))
     });
     Ok(responses.boxed())
 }
@@ -59,7 +59,7 @@ pub fn export(caller: &Caller, request: ExportRequest) -> Result<Responses<Expor
         };
         let rows = scan::rows_of(&rows);
         let cursor = rows.last().map(|row| Key::after(&row.key).into());
-        Ok(Some((ExportResponse { rows, cursor, receipts }, Some((export, log)))))
+        Ok(Some((ExportResponse { rows, cursor, receipts, is_opening: false }, Some((export, log)))))
     });
     Ok(responses.boxed())
 }

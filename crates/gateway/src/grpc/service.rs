@@ -1,5 +1,6 @@
 //! The methods of `Store`.
 
+use futures_util::stream::{self, StreamExt};
 use rightlink_wire::{Op, Reading};
 use tonic::{Request, Response, Status};
 
@@ -62,17 +63,21 @@ impl store_server::Store for Service {
 
     async fn changes(&self, request: Request<ChangesRequest>) -> Reply<changes::Responses> {
         let (caller, request) = Caller::of(request);
-        Ok(Response::new(changes::begin(caller, request).await?))
+        let opening =
+            caller.wants_opening.then(|| ChangesResponse { is_opening: true, ..Default::default() });
+        Ok(Response::new(opened(changes::begin(caller, request).await?, opening)))
     }
 
     async fn count(&self, request: Request<CountRequest>) -> Reply<Self::CountStream> {
         let (caller, request) = Caller::of(request);
-        Ok(Response::new(selection::count(&caller, request)?))
+        let opening = caller.wants_opening.then(|| CountResponse { is_opening: true, ..Default::default() });
+        Ok(Response::new(opened(selection::count(&caller, request)?, opening)))
     }
 
     async fn export(&self, request: Request<ExportRequest>) -> Reply<Self::ExportStream> {
         let (caller, request) = Caller::of(request);
-        Ok(Response::new(selection::export(&caller, request)?))
+        let opening = caller.wants_opening.then(|| ExportResponse { is_opening: true, ..Default::default() });
+        Ok(Response::new(opened(selection::export(&caller, request)?, opening)))
     }
 
     async fn r#where(&self, request: Request<WhereRequest>) -> Reply<WhereResponse> {
@@ -93,4 +98,12 @@ impl store_server::Store for Service {
         // Zero is what a caller sends who forgot the stamp.
         Ok(Response::new(GetStampResponse { stamp: stamp.0.max(1), run: run.0 }))
     }
+}
+
+/// Puts the response first by which a caller tells a stream that is at work from one that has not begun.
+fn opened<T: Send + 'static>(
+    responses: selection::Responses<T>,
+    opening: Option<T>,
+) -> selection::Responses<T> {
+    stream::iter(opening.map(Ok)).chain(responses).boxed()
 }

@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, Key, Revision, RowsBuilder};
-use rightlink_wire::{Failure, FailureKind, Gap, Op, Outcome, Receipt, Scan, Seen, Where, Whereabouts};
+use rightlink_wire::{
+    ENTRIES_UNREAD, Failure, FailureKind, Gap, Op, Outcome, Receipt, Scan, Seen, Where, Whereabouts,
+};
 
 use crate::ClientId;
 use crate::base::codec;
@@ -120,6 +122,25 @@ impl ParcelLookups {
             receipts: BTreeMap::new(),
         };
         self.proceed(self.last, lookup, asks, env);
+    }
+
+    /// Ends a lookup that has no scan to give, because this search could not reach its entries. Returns whom to give the
+    /// failure. Its client then asks other machines, as it does for any request.
+    pub fn end_if_fruitless(
+        &mut self,
+        id: LookupId,
+        search: u16,
+        outcome: &mut Outcome,
+    ) -> Option<(ClientId, u64)> {
+        let Outcome::Failed(failure) = outcome else { return None };
+        if search != OF_ENTRIES
+            || failure.kind != FailureKind::Unavailable
+            || !self.active.get(&id)?.candidates.is_empty()
+        {
+            return None;
+        }
+        (failure.message, failure.range) = (format!("{ENTRIES_UNREAD}: {}", failure.message), None);
+        self.active.remove(&id).map(|lookup| lookup.asker)
     }
 
     pub fn take_wanted(&mut self) -> Vec<(Owner, Ask, Seen)> {

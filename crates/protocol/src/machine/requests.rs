@@ -144,14 +144,26 @@ impl Machine {
 
     /// Passes on the outcomes of this machine's searches.
     pub(super) fn deliver_finished(&mut self) {
-        for finished in self.searches.take_finished() {
+        for mut finished in self.searches.take_finished() {
             match finished.owner {
                 Owner::Client(client, id, _) => {
                     let response = self.response_after_search(id, finished);
                     self.env.replies.push((client, response));
                 }
                 Owner::Lookup(id, search) => {
-                    self.parcels.handle_outcome(id, search, finished.outcome, finished.receipt, &mut self.env)
+                    match self.parcels.end_if_fruitless(id, search, &mut finished.outcome) {
+                        Some((client, id)) => {
+                            let response = self.response_after_search(id, finished);
+                            self.env.replies.push((client, response));
+                        }
+                        None => self.parcels.handle_outcome(
+                            id,
+                            search,
+                            finished.outcome,
+                            finished.receipt,
+                            &mut self.env,
+                        ),
+                    }
                 }
                 Owner::InternalQuery(group, errand) => {
                     if let Some(replica) = self.replicas.get_mut(group) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rightlink_tree::{Fact, GroupId, Level, Point};
+use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
 
 use super::SearchContext;
 use crate::Time;
@@ -28,6 +28,8 @@ pub struct Detour {
     disowner: Option<GroupId>,
     /// Whom to blame, once every lead is spent and nobody has the key.
     pub absentee: Option<GroupId>,
+    /// The keys around the search's own that no live group has reported.
+    pub unserved: Option<Fences>,
 }
 
 impl Detour {

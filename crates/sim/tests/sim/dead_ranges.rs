@@ -366,3 +366,22 @@ fn a_leaf_whose_group_died_while_handing_it_over_is_refused_promptly() -> Result
     }
     Ok(())
 }
+
+/// A feed skips the keys that a refusal names. After a restart, a machine takes all keys for the first group's.
+#[test]
+fn a_refusal_names_no_keys_that_a_live_group_serves() -> Result {
+    let mut cluster = Cluster::with_leaves(8)?;
+    cluster.move_leaves([3, 4], FIRST_GROUP, SECOND_GROUP)?;
+    cluster.kill(&(1..=9).map(MachineId).collect::<Vec<_>>())?;
+    (4..=9).try_for_each(|machine| cluster.world.inject(Fault::Restart(MachineId(machine))))?;
+    cluster.world.run_for(20 * SECOND)?;
+    let refused = cluster.ask_one(9, cluster.get(0))?.result;
+    let Err(Error::Refused(Cause::Failed(failure))) = refused else { panic!("{refused:?}") };
+    assert_eq!(
+        failure.range,
+        Some(rightlink_tree::Fences::new(b"", Some(&cluster.leaves[3]))),
+        "{failure:?}"
+    );
+    assert!(cluster.ask_one(9, cluster.get(3))?.result.is_ok());
+    Ok(())
+}

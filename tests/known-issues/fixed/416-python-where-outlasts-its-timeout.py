@@ -1,10 +1,10 @@
-"""While a range is down, Python's `where` waits anew for each page of 64 scans, and so far outlasts its timeout.
+"""While a range is down, Python's `where` must not wait anew for each page of 64 scans.
 
 The dead range has none of the parcel's scans and none of its entries. The command, and the Rust client, wait only once.
 In the control the parcel's scans fit in one page.
 """
 
-# fails sometimes
+# passes
 # passes: control
 
 import itertools

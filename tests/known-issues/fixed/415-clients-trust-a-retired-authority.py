@@ -1,4 +1,4 @@
-"""A running client goes on trusting an authority that its ca.pem no longer has.
+"""A running client must cease to trust an authority that its ca.pem no longer has.
 
 The authority's key is replaced as docs/security.md says, but the machine keeps a certificate of the old key, as one whose key
 was stolen would. Once a client's ca.pem no longer has that key, new clients refuse the machine. Running ones must too.
@@ -9,9 +9,9 @@ was stolen would. Once a client's ca.pem no longer has that key, new clients ref
 In the control the client is started anew once the key is retired.
 """
 
-# fails always: command
-# fails always: python
-# fails always: python restart
+# passes: command
+# passes: python
+# passes: python restart
 # passes: command restart
 # passes: command control
 # passes: python control
