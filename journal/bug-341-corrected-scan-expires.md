@@ -14,6 +14,8 @@ The correction leaves the cluster before any backup has read it.
 
 Only the claim is fixed. Each point notes how far retention may have got, and every command says that older scans are as the last increment before their expiry found them.
 
+A range delete is obeyed since the fix of [bug 437](bug-437-refused-range-delete.md), because the trail has its effect. Puts and single deletes are too many for that.
+
 We found no way to have the value, and built none of these:
 
 - Holding expiry back until a backup has passed would let a stopped job, or any reader, fill the disks and keep records beyond their retention.
