@@ -56,10 +56,12 @@ impl Selection {
         // No depot's span may be empty unless all are, since going through such depots would never yield the thread.
         let end = match self.until.or(end_of_times(depot).filter(|&end| self.since < Some(end))) {
             // Without its trailing zeros, or keys that are too short for any depot would come before it.
-            None => ScanKey::bound(depot + 1, None).slice(..4 - (depot + 1).trailing_zeros() as usize / 8),
-            until => ScanKey::bound(depot, until),
+            None => depot
+                .checked_add(1)
+                .map(|next| ScanKey::bound(next, None).slice(..4 - next.trailing_zeros() as usize / 8)),
+            until => Some(ScanKey::bound(depot, until)),
         };
-        Fences::new(&ScanKey::bound(depot, Some(self.since.unwrap_or(0))), Some(&end))
+        Fences::new(&ScanKey::bound(depot, Some(self.since.unwrap_or(0))), end.as_deref())
     }
 }
 

@@ -39,6 +39,16 @@ fn a_selection_of_no_times_has_no_depots_to_go_through() {
     }
 }
 
+#[test]
+fn the_last_depot_is_counted_from_a_time_beyond_every_date() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put --hex ffffffff200000000000000050 00").succeeds();
+    for (since, count) in [(1 << 60, "1"), (u64::MAX, "0")] {
+        let words = format!("count --depots {} --since {since} --time-unit us", u32::MAX);
+        assert_eq!(cluster.run(&words).succeeds().split_whitespace().next(), Some(count));
+    }
+}
+
 #[tokio::test]
 async fn a_cursor_with_too_many_pieces_is_refused() {
     let cluster = Cluster::up(1, "--secure");
