@@ -7,6 +7,7 @@
 pub(crate) mod activate;
 #[cfg(test)]
 mod effects;
+mod growth;
 pub(crate) mod identity;
 pub(crate) mod index;
 mod proposals;
@@ -19,6 +20,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Key, Revision, Visit};
 use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
+pub use self::growth::Growth;
 use self::identity::recover;
 pub use self::proposals::{Probe, Proposals};
 pub use self::records::logged::{LoggedWrite, Target, WriteEffect};

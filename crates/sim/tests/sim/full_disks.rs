@@ -7,7 +7,8 @@ use rightlink_protocol::admin::Chore;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Setup, World};
-use rightlink_wire::{Op, Write};
+use rightlink_tree::RowsBuilder;
+use rightlink_wire::{Fill, Op, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
@@ -205,4 +206,23 @@ fn tombstones_leave_room_for_a_range_delete() -> Result {
         }
     }
     cluster.assert_deleting_frees_room()
+}
+
+/// Bug 397: a full follower took every fill, and then had no room for the checkpoint that would have freed its pages.
+#[test]
+fn a_full_follower_keeps_its_reserve_through_a_bulk_load() -> Result {
+    let mut cluster = Cluster::new(3)?;
+    let full = cluster.members[1];
+    cluster.exhaust(&[full])?;
+    for number in 100..300 {
+        let mut rows = RowsBuilder::default();
+        rows.push(key(number).as_bytes(), &[7; VALUE_BYTES]);
+        assert!(cluster.writes(Write::Fill(Fill::new(rows.finish())))?, "fill {number}");
+        cluster.world.run_for(SECOND / 20)?;
+    }
+    cluster.world.run_for(6 * SECOND)?;
+    assert!(cluster.records_on(cluster.members[0]) >= 300);
+    cluster.clear(0..300)?;
+    assert!(cluster.records_on(full) < 10, "{} are left", cluster.records_on(full));
+    Ok(())
 }

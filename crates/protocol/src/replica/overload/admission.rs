@@ -15,7 +15,7 @@ use crate::env::Env;
 use crate::message::index::IndexAsk;
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::records::logged;
-use crate::ops::{Command, LoggedWrite, Proposals, WriteEffect};
+use crate::ops::{Growth, Proposals};
 use crate::persist::Purpose;
 use crate::recovery::GroupRequest;
 use crate::replica::Core;
@@ -251,11 +251,10 @@ pub fn store_takes(append: &RaftMessage, core: &Core, env: &Env) -> bool {
     });
     let (mut has_records, mut has_tombstones) = (false, false);
     for command in commands {
-        match command {
-            Command::Logged(LoggedWrite { effect: WriteEffect::Delete { .. }, .. }) => has_tombstones = true,
-            Command::Logged(LoggedWrite { effect: WriteEffect::Put { .. }, .. }) => has_records = true,
-            Command::TakeOver { .. } | Command::Adopt(_) | Command::Revert(_) => has_records = true,
-            _ => {}
+        match command.growth() {
+            Growth::Records => has_records = true,
+            Growth::Tombstones => has_tombstones = true,
+            Growth::Slight => {}
         }
     }
     // Their leader took these before it knew that the disks were full. No delete can be committed until they are.
