@@ -8,7 +8,7 @@ use super::snapshot::Snapshots;
 use crate::base::identity::receipt::CommitReceipt;
 use crate::base::raft::Payload;
 use crate::env::Env;
-use crate::ops::{Command, LoggedWrite, WriteEffect};
+use crate::ops::Command;
 use crate::{Index, ops};
 
 /// A start applies a long log in one poll. It lets go of the entries at this interval, or it would hold all of it twice.
@@ -64,6 +64,7 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
     if !encoded.is_empty() {
         core.last_change = core.state.draft.receipt;
     }
+    core.state.nodes.is_disk_full = env.health.disk_full;
     let (mut undecoded, mut commands) = (ops::commands(encoded), Vec::with_capacity(VISITS));
     loop {
         // So many can have their leaves fetched side by side.
@@ -78,11 +79,6 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
             commands.retain(|command| !command.is_conditional());
         }
         for command in commands.drain(..) {
-            if env.health.disk_full
-                && let Command::Logged(LoggedWrite { effect: WriteEffect::Clear(fences), .. }) = &command
-            {
-                crate::ops::records::clear::uncache_cut_leaves(fences, &mut core.state.nodes);
-            }
             if command.is_conditional() {
                 core.last_conditional = Some(position);
             }

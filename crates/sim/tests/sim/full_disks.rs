@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::{Limits, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Setup, World};
 use rightlink_tree::RowsBuilder;
@@ -224,5 +224,32 @@ fn a_full_follower_keeps_its_reserve_through_a_bulk_load() -> Result {
     assert!(cluster.records_on(cluster.members[0]) >= 300);
     cluster.clear(0..300)?;
     assert!(cluster.records_on(full) < 10, "{} are left", cluster.records_on(full));
+    Ok(())
+}
+
+/// Bug 396: expiry split each depot's segment at the horizon, and the leader wrote all their records again at once.
+#[test]
+fn a_shorter_retention_frees_full_disks_that_hold_segments() -> Result {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let limits = Limits { unsealed_nodes: 0, cold_after: 2 * SECOND, ..Limits::default() };
+    let mut cluster =
+        Cluster::with(Setup { machines: 3, limits, cache_bytes: 64 << 20, ..Setup::default() })?;
+    let now = World::time_of_day(cluster.world.now());
+    for (depot, hours) in (1..=8u32).flat_map(|depot| (0..500).rev().map(move |hours| (depot, hours))) {
+        let key =
+            [&depot.to_be_bytes()[..], &now.earlier_by(hours * HOUR).0.to_be_bytes(), b"parcel"].concat();
+        assert!(cluster.writes(Write::Put { key: key.into(), value: vec![7; 4000].into() })?);
+    }
+    cluster.world.run_for(20 * SECOND)?;
+    assert!(cluster.world.coverage().reached.contains_key(&Moment::SegmentSealed));
+    let members = cluster.members.clone();
+    cluster.exhaust(&members)?;
+    let before = cluster.records_on(members[0]);
+    let home = cluster.world.leader_of(cluster.world.roster().home()).expect("the roster has a leader");
+    let request = cluster.world.retention(100 * HOUR, "1-8");
+    cluster.world.ask(home, &request)?.expect("the roster takes it");
+    cluster.world.run_for(60 * SECOND)?;
+    let after: Vec<_> = members.iter().map(|&id| cluster.records_on(id)).collect();
+    assert!(after.iter().all(|&after| after < before / 2), "{after:?} are left of {before}");
     Ok(())
 }

@@ -45,16 +45,6 @@ pub fn step(
     logged::answer(attempt, low, verdict, ending, state)
 }
 
-/// Makes the parts of the leaves that `fences` will cut share their pages. The parts of a cached leaf would each be
-/// written anew, and a full disk may not have the room for that before the checkpoint that frees the old pages.
-pub fn uncache_cut_leaves(fences: &Fences, nodes: &mut Nodes) {
-    for bound in fences.bounds() {
-        if nodes.serving(Level::LEAF, Point::At(bound)).is_some_and(|node| node.fences().low != *bound) {
-            nodes.rearrange(Point::At(bound), |leaf| *leaf = leaf.clone().uncached());
-        }
-    }
-}
-
 /// Replaces the keys in `fences`, which the group serves, with one empty leaf. An expiry has no `revision`.
 pub fn empty(fences: &Fences, revision: Revision, at: Index, nodes: &mut Nodes) {
     for bound in fences.bounds() {

@@ -68,7 +68,14 @@ pub fn half_split(key: &NodeKey, cuts: &[Key], at: Index, nodes: &mut Nodes) {
     insert_parts(nodes.remove(key), cuts, at, nodes);
 }
 
-fn insert_parts(whole: Node, cuts: &[Key], at: Index, nodes: &mut Nodes) {
+fn insert_parts(mut whole: Node, cuts: &[Key], at: Index, nodes: &mut Nodes) {
+    // The parts of a cached leaf are each written anew, and a full disk may not have the room for that before the checkpoint
+    // that frees the old pages. Those of an uncached one share its pages, until the compactor finds room for them.
+    if nodes.is_disk_full
+        && let Body::Leaf(leaf) = &mut whole.body
+    {
+        leaf.uncache();
+    }
     let group = nodes.group();
     let headers = whole.header.half_split(cuts, group);
     nodes.note(if whole.header.level == Level::LEAF { Moment::LeafSplit } else { Moment::InteriorSplit });

@@ -42,6 +42,8 @@ pub struct Nodes {
     /// The part of a segment that was read last.
     opened: PagePart,
     moments: Moments,
+    /// Whether this replica's disk is full. That decides how the parts of a leaf are stored, and never what they hold.
+    pub is_disk_full: bool,
 }
 
 struct Indexes {
@@ -105,6 +107,7 @@ impl Nodes {
             to_lay_out: Vec::new(),
             opened: PagePart::whole(Arc::default()),
             moments: Moments::new(),
+            is_disk_full: false,
         }
     }
 
