@@ -56,6 +56,10 @@ pub struct Share {
     pub of: usize,
 }
 
+impl Share {
+    pub const ALL: Share = Share { records: 1, of: 1 };
+}
+
 /// All that a page holds within some fences. A page that is no segment has one part, for all keys.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PagePart {

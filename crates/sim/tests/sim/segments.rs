@@ -54,9 +54,16 @@ impl Stage {
     }
 
     fn put(&mut self, numbers: impl Iterator<Item = usize>) -> Result {
-        for burst in numbers.collect::<Vec<_>>().chunks(50) {
-            let put = |&number: &usize| Write::Put { key: key(number), value: value(number) };
-            let ops = burst.iter().map(|number| Op::Write { id: None, write: put(number) });
+        self.write(numbers.map(|number| Write::Put { key: key(number), value: value(number) }))
+    }
+
+    fn delete(&mut self, numbers: impl Iterator<Item = usize>) -> Result {
+        self.write(numbers.map(|number| Write::Delete { key: key(number) }))
+    }
+
+    fn write(&mut self, writes: impl Iterator<Item = Write>) -> Result {
+        for burst in writes.collect::<Vec<_>>().chunks(50) {
+            let ops = burst.iter().map(|write| Op::Write { id: None, write: write.clone() });
             for ticket in ops.map(|op| self.world.submit(self.client, op, 5 * SECOND)).collect::<Vec<_>>() {
                 self.world.wait(ticket)?.result.expect("the write is served");
             }
@@ -287,5 +294,32 @@ fn expiry_and_a_range_delete_end_within_segments_and_free_their_pages() -> Resul
     let kept = [0, 1000, 2000, 2100, 2998, 3000, 3498, 3500].map(|number| stage.holds(number).unwrap());
     assert_eq!(kept, [false, false, false, true, true, false, false, true]);
     assert!(stage.world.page_bytes(machine) < before * 2 / 5);
+    Ok(())
+}
+
+/// Bug 402: a peer gave all of a segment or nothing. With one member down, each of the others needs its own sound leaves too.
+#[test]
+fn a_segment_is_repaired_from_replicas_that_have_each_lost_another_leaf_of_it() -> Result {
+    for running in [3, 2] {
+        let mut stage = Stage::filled(Format::NEWEST)?;
+        stage.put((1..2 * RECORDS).step_by(200))?;
+        stage.delete((0..2 * RECORDS).step_by(200))?;
+        stage.world.run_for(3 * SECOND)?;
+        let machines = stage.world.machines();
+        for (&id, position) in machines.iter().zip([0, 10, 20]) {
+            stage.world.inject(Fault::Injure(id, Injury::DamageSegments(position)))?;
+            stage.world.inject(Fault::Crash(id, Crash::Kill))?;
+        }
+        machines[..running].iter().try_for_each(|&id| stage.world.inject(Fault::Restart(id)))?;
+        stage.world.run_for(20 * SECOND)?;
+        for &id in &machines[..running] {
+            let status = stage.world.machine(id).expect("it is up").status();
+            let left: Vec<_> = status.replicas.iter().map(|replica| replica.damaged_pages).collect();
+            assert!(left.iter().all(|&pages| pages == 0), "{left:?} are damaged, among {running}");
+            assert!(status.counters.pages_repaired as usize >= RECORDS / 4 / SEGMENT_LEAVES);
+        }
+        stage.put((3..2 * RECORDS).step_by(200))?;
+        stage.finish(RECORDS + RECORDS / 100)?;
+    }
     Ok(())
 }

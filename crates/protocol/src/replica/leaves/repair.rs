@@ -2,6 +2,7 @@
 //!
 //! A request or the [`Scrub`] meets a damaged page. Each leaf that needs it is a *wound*. A peer sends its records for
 //! that leaf's fences ([`super::repair_transfer`]), and they take the page's place once this replica has applied as much as the peer had.
+//! A segment can be put together from the leaves that each replica can still read of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use crate::message::leaves::{MendMessage, Want};
 use crate::replica::Core;
 use crate::state::{Leaf, Node, NodeKey, Nodes};
 use crate::storage::PageId;
+use crate::storage::segment::PagePart;
 use crate::{Index, MachineId, Moment, Time};
 
 /// A truncated file leaves tens of thousands of wounds. These bound what is asked for in one tick.
@@ -57,6 +59,8 @@ pub struct PageRepair {
 struct DamagedLeaf {
     /// Of the leaf when the damage was found. It may have split since.
     fences: Fences,
+    /// Encloses the keys for which it then needed the page.
+    wanted: Fences,
     /// The entry that had last changed the leaf by then. Any peer that has applied it can answer, however far behind.
     since: Index,
     bytes: usize,
@@ -105,6 +109,13 @@ impl PageRepair {
             self.look(&verified, usize::MAX, core, env);
         }
         self.tidier.tick(&core.state.nodes);
+        // A peer's whole copy is the cheaper cure, so this waits until a request has failed to bring one.
+        let uncured = self.wounds.iter().filter(|(_, wound)| wound.asks > 1 && core.state.is_whole());
+        for (page, low) in uncured.map(|(key, _)| key).collect::<Vec<_>>() {
+            if !env.storage.pages.is_store_busy() {
+                rescue_sound_leaves(*page, low, &mut core.state.nodes, env);
+            }
+        }
         self.find_wounds(core, env);
         // The groups share one file, so damage to any of them is a warning to all.
         let seen_before = std::mem::replace(&mut self.damage_seen, env.counters.pages_damaged);
@@ -139,7 +150,7 @@ impl PageRepair {
                 break;
             }
             (bytes, wound.asks, wound.asked_at) = (bytes + wound.bytes, wound.asks + 1, env.now);
-            wants.push(Want { page, fences: wound.fences.clone(), since: wound.since });
+            wants.push(Want { page, fences: wound.wanted.clone(), since: wound.since });
         }
         self.fetch = Some(Fetch::begin(peer, wants, self.patience, core, env));
     }
@@ -168,9 +179,13 @@ impl PageRepair {
             if looked_at == most || self.wounds.len() >= MAX_WOUNDS {
                 return Some(node.fences().low.clone());
             }
-            for page in node.leaf().into_iter().flat_map(Leaf::pages).filter(|page| damaged.contains(page)) {
+            let Some(leaf) = node.leaf() else { continue };
+            for page in leaf.pages().filter(|page| damaged.contains(page)) {
                 let (fences, since) = (node.fences().clone(), node.changed_at);
-                let wound = DamagedLeaf { fences, since, bytes: node.bytes(), asks: 0, asked_at: Time::ZERO };
+                let span = |a: Fences, b: Fences| Fences { low: a.low.min(b.low), high: a.high.max(b.high) };
+                let wanted = leaf.keys_in(page, &fences).reduce(span).unwrap_or_else(|| fences.clone());
+                let wound =
+                    DamagedLeaf { fences, wanted, since, bytes: node.bytes(), asks: 0, asked_at: Time::ZERO };
                 self.wounds.entry((page, wound.fences.low.clone())).or_insert(wound);
             }
         }
@@ -203,7 +218,9 @@ impl PageRepair {
         let usable: Vec<_> = reached.filter(|leaf| core.consensus.has_applied(leaf.as_of)).collect();
         // There may be thousands of wounds, and a poll comes with every request.
         if std::mem::take(&mut self.has_ticked) || !usable.is_empty() {
-            usable.into_iter().for_each(|leaf| replace_page(leaf, &mut core.state.nodes, env));
+            for Replacement { page, fences, as_of, records } in usable {
+                replace_page(page, PagePart { fences, records }, as_of.index, &mut core.state.nodes, env);
+            }
             self.close_wounds(core, env);
         }
         if let Some(fetch) = self.fetch.as_mut().filter(|_| self.replacements.is_empty()) {
@@ -241,19 +258,34 @@ fn leaves_using<'a>(page: PageId, fences: &'a Fences, nodes: &'a Nodes) -> impl 
     nodes.overlapping(Level::LEAF, fences).filter(|node| fences.low <= node.fences().low).filter(uses_page)
 }
 
-/// Puts a peer's records in the place of the damaged page. They are of no use to a leaf that has absorbed a neighbour
-/// since they were asked for, whose wound is measured again after [`MAX_ASKS`].
-fn replace_page(Replacement { page, fences, as_of, records }: Replacement, nodes: &mut Nodes, env: &mut Env) {
-    let is_covered = |node: &&Node| {
-        fences.encloses(node.fences()) && node.leaf().is_some_and(|leaf| leaf.merged_at() <= as_of.index)
-    };
-    let hurt = leaves_using(page, &fences, nodes).filter(is_covered);
-    let hurt: Vec<_> = hurt.map(|node| (node.fences().clone(), node.changed_at.min(as_of.index))).collect();
+/// Puts records that are as of the entry `as_of` in the place of the damaged page, for those of their keys that still need it.
+/// They are of no use to a leaf that has absorbed a neighbour since, whose wound is measured again after [`MAX_ASKS`].
+fn replace_page(page: PageId, part: PagePart, as_of: Index, nodes: &mut Nodes, env: &mut Env) {
+    let mut hurt = Vec::new();
+    for node in nodes.overlapping(Level::LEAF, &part.fences) {
+        let Some(leaf) = node.leaf().filter(|leaf| leaf.merged_at() <= as_of) else { continue };
+        // Keys that are mended already may have newer records, beneath which these would bring back deleted ones.
+        let ranges = leaf.keys_in(page, node.fences()).filter_map(|keys| keys.intersect(&part.fences));
+        hurt.extend(ranges.map(|keys| (keys, node.fences().clone(), node.changed_at.min(as_of))));
+    }
     if !hurt.is_empty() {
-        let sound = env.storage.pages.save(records);
-        for (fences, as_of) in hurt {
-            nodes.rearrange(Point::At(&fences.low), |leaf| leaf.mend(&sound, fences.clone(), as_of));
+        let sound = env.storage.pages.save(part.records);
+        for (keys, fences, as_of) in hurt {
+            nodes.rearrange(Point::At(&fences.low), |leaf| leaf.mend(&sound, keys, &fences, as_of));
         }
+    }
+}
+
+/// Moves the first leaf of each range that the segment at `low` has in the damaged page to a page of its own, if it can be read.
+/// This replica may have the only sound copy of it.
+fn rescue_sound_leaves(page: PageId, low: &Key, nodes: &mut Nodes, env: &mut Env) {
+    let segment = nodes.covering(Level::LEAF, Point::At(low)).filter(|node| node.is_segment());
+    let Some((node, leaf)) = segment.and_then(|node| Some((node, node.leaf()?))) else { return };
+    let (pages, cache, as_of) = (&mut env.storage.pages, &mut env.storage.cache, node.changed_at);
+    let read =
+        |keys: Fences| leaf.read_part(&keys, Point::At(&keys.low), Default::default(), pages, cache).ok();
+    for part in leaf.keys_in(page, node.fences()).filter_map(read).collect::<Vec<_>>() {
+        replace_page(page, part, as_of, nodes, env);
     }
 }
 

@@ -18,8 +18,9 @@ use crate::message::leaves::{MendMessage, RequestId, Want};
 use crate::message::replica::ReplicaMessage;
 use crate::persist::Unread;
 use crate::replica::Core;
-use crate::state::read_ahead;
+use crate::state::{Node, read_ahead};
 use crate::storage::PageId;
+use crate::storage::segment::Share;
 use crate::transfer::{Decoder, Piece, Pull, Receiver, Sender};
 use crate::{MachineId, Moment, Time, transfer};
 
@@ -151,20 +152,38 @@ impl Supply {
         while self.sender.has_room() {
             let Some(want) = self.wants.pop_front() else { return self.sender.close() };
             let Some(node) = first_leaf(&want) else { continue };
-            match node.image(&mut env.storage.pages) {
-                Ok(image) => {
-                    let fences = want.fences.intersect(node.fences()).expect("the leaf covers the low key");
-                    let records = Arc::new(image.leaf().expect("the lowest level").clip(&fences));
-                    if let Some(rest) = want.fences.without(&fences).next() {
-                        self.wants.push_front(Want { fences: rest, ..want });
-                    }
-                    self.sender.push(&Replacement { page: want.page, fences, as_of, records });
-                }
-                Err(Unread::Reading(_)) => {
-                    read_ahead(self.wants.iter().filter_map(first_leaf), &mut env.storage.pages);
-                    return self.wants.push_front(want);
-                }
-                Err(_) => {}
+            let keys = want.fences.intersect(node.fences()).expect("the leaf covers the low key");
+            let Some((fences, records)) = read_first(node, keys, env) else {
+                read_ahead(self.wants.iter().filter_map(first_leaf), &mut env.storage.pages);
+                return self.wants.push_front(want);
+            };
+            if let Some(rest) = want.fences.without(&fences).next() {
+                self.wants.push_front(Want { fences: rest, ..want });
+            }
+            if let Some(records) = records {
+                self.sender.push(&Replacement { page: want.page, fences, as_of, records });
+            }
+        }
+    }
+}
+
+/// Returns the first range of the node's `keys`, with its records unless they are damaged, or `None` while they are being read.
+/// The range has all the keys, except in a damaged segment, which is read a leaf at a time.
+fn read_first(node: &Node, keys: Fences, env: &mut Env) -> Option<(Fences, Option<Arc<Records>>)> {
+    let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
+    match node.image(pages) {
+        Ok(image) => {
+            let records = image.leaf().map(|records| Arc::new(records.clip(&keys)));
+            Some((keys, records))
+        }
+        Err(Unread::Reading(_)) => None,
+        Err(Unread::Damaged(_)) if !node.is_segment() => Some((keys, None)),
+        Err(Unread::Damaged(_)) => {
+            let leaf = node.leaf().expect("a segment is on the lowest level");
+            match leaf.read_part(&keys, Point::At(&keys.low), Share::ALL, pages, cache) {
+                Ok(part) => Some((part.fences, Some(part.records))),
+                Err(Unread::Reading(_)) => None,
+                Err(Unread::Damaged(page)) => Some((leaf.first_unreadable(page, &keys, pages), None)),
             }
         }
     }

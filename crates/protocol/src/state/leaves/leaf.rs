@@ -6,6 +6,7 @@
 //! upload costs a small page rather than a rewritten leaf.
 
 mod layout;
+mod mend;
 mod segment;
 
 use std::sync::Arc;
@@ -444,17 +445,6 @@ impl Leaf {
         let late_keys = self.pages().last().filter(|_| self.is_segment).and_then(|page| pages.filter(page));
         let ext = LeafRowExt { late_keys: late_keys.cloned().unwrap_or_default() };
         LeafRow { layers: layers.collect(), size: self.size(), merged_at: self.merged_at, ext }
-    }
-
-    /// Replaces the pages that were made up to the entry `as_of` with `sound`, which has another replica's records for all
-    /// of the leaf's `fences` as of that entry. The leaf must have absorbed no neighbour since.
-    ///
-    /// No earlier page stays above `sound`, since its writes would pass for the newer ones if the page after it went bad.
-    pub fn mend(&mut self, sound: &Page, fences: Fences, as_of: Index) {
-        let replaced = self.layers.partition_point(|layer| layer.as_of <= as_of);
-        self.forget_upper();
-        self.layers.drain(..replaced);
-        self.layers.insert(0, Layer { page: sound.clone(), clip: Some(Box::new(fences)), as_of });
     }
 
     /// The memory that the cache could win back from this leaf, and has not counted yet. Growth is offered only once it

@@ -181,11 +181,11 @@ impl Leaf {
         let mut alike = self.same_pages_around(point, keys);
         for page in self.layers.iter().filter(|layer| layer.covers(point)).map(|layer| layer.page.id()) {
             if pages.damaged().contains(&page) {
-                if self.is_laid_out() && page == self.layers[0].page.id() {
+                if page == self.layers[0].page.id() {
                     pages.locate_hang(page)?;
                 }
                 // The caller goes on to the following leaves.
-                match pages.request_part(page, point, Share { records: 1, of: 1 }) {
+                match pages.request_part(page, point, Share::ALL) {
                     Ok(part) => narrow(&mut alike, &part.fences),
                     Err(Unread::Damaged(_)) => {
                         pages.damaged_part(page, point).iter().for_each(|part| narrow(&mut alike, part))
@@ -198,7 +198,7 @@ impl Leaf {
     }
 
     /// Returns the part of `fences` around `point` in which no page's clip begins or ends.
-    fn same_pages_around(&self, point: Point<'_>, fences: &Fences) -> Fences {
+    pub(super) fn same_pages_around(&self, point: Point<'_>, fences: &Fences) -> Fences {
         let mut fences = fences.clone();
         for bound in self.layers.iter().flat_map(|layer| layer.clip.iter().flat_map(|clip| clip.bounds())) {
             if point.has_reached(bound) && *bound > fences.low {
