@@ -47,6 +47,15 @@ pub struct PartRequest {
     bound: High,
     is_leftward: bool,
     ahead: Share,
+    until: Option<Key>,
+}
+
+/// How far a read goes on beyond the leaf that it needs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadAhead<'a> {
+    pub share: Share,
+    /// Where the scan ends, if that comes sooner.
+    pub until: Option<&'a [u8]>,
 }
 
 /// So many of a segment's records, of so many in all. The disk chooses how many leaves that is.
@@ -56,8 +65,8 @@ pub struct Share {
     pub of: usize,
 }
 
-impl Share {
-    pub const ALL: Share = Share { records: 1, of: 1 };
+impl ReadAhead<'_> {
+    pub const ALL: Self = ReadAhead { share: Share { records: 1, of: 1 }, until: None };
 }
 
 /// All that a page holds within some fences. A page that is no segment has one part, for all keys.
@@ -84,10 +93,15 @@ impl PartRequest {
             Point::At(key) | Point::Below(key) => High::Key(key.into()),
             Point::End => High::End,
         };
-        PartRequest { bound, is_leftward: !matches!(point, Point::At(_)), ahead }
+        PartRequest { bound, is_leftward: !matches!(point, Point::At(_)), ahead, until: None }
     }
 
-    fn point(&self) -> Point<'_> {
+    /// Asks for no neighbour beyond the one that has this key.
+    pub fn until(self, key: Option<&[u8]>) -> PartRequest {
+        PartRequest { until: key.map(Key::from), ..self }
+    }
+
+    pub fn point(&self) -> Point<'_> {
         match &self.bound {
             High::Key(key) if self.is_leftward => Point::Below(key),
             High::Key(key) => Point::At(key),
@@ -138,6 +152,8 @@ pub fn select(
     let run = |request: &PartRequest| {
         let leaf = locate(request.point()).filter(|&leaf| leaf < leaves)?;
         let neighbours = (request.ahead.records * leaves).div_ceil(request.ahead.of.max(1));
+        let last = request.until.as_ref().and_then(|key| locate(Point::At(key)));
+        let neighbours = last.map_or(neighbours, |last| neighbours.min(last.abs_diff(leaf)));
         Some(match request.is_leftward {
             true => leaf.saturating_sub(neighbours)..leaf + 1,
             false => leaf..leaves.min(leaf + 1 + neighbours),

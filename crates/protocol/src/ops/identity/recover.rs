@@ -319,7 +319,8 @@ fn page_of_leaves(
         let read = if let Some(segment) = damaged.and_then(Node::leaf) {
             segment.first_alike(&fences, pages).and_then(|alike| {
                 fences = alike;
-                let (node, read) = nodes.fetch_part(Point::At(&low), 0, pages, cache).expect("it is here");
+                let (node, read) =
+                    nodes.fetch_part(Point::At(&low), 0, None, pages, cache).expect("it is here");
                 let (part, records) = read?;
                 fences.high = fences.high.clone().min(part.high.clone());
                 Ok((node, records))

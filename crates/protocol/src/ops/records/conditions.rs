@@ -65,23 +65,28 @@ impl ConditionalWrites {
             }
             let write = write_of(&query);
             let (key, condition) = (write.key(), write.condition().expect("only these wait here"));
-            let holds =
-                match nodes.fetch_part(Point::At(key), 0, &mut env.storage.pages, &mut env.storage.cache) {
-                    Some((leaf, Err(_))) if !leaf.leaving && planted!(ColdLeafIsEmpty) => {
-                        Some(condition.holds(None, None))
-                    }
-                    Some((leaf, records)) if !leaf.leaving => {
-                        let value = write.value().map(|value| &value[..]);
-                        records.ok().map(|(fences, records)| match write {
-                            Write::Fill(fill) => fill::is_acceptable(fill, fences, records, retention, now),
-                            _ => condition.holds(records.get(key), value),
-                        })
-                    }
-                    _ => {
-                        elsewhere.push(query);
-                        continue;
-                    }
-                };
+            let holds = match nodes.fetch_part(
+                Point::At(key),
+                0,
+                None,
+                &mut env.storage.pages,
+                &mut env.storage.cache,
+            ) {
+                Some((leaf, Err(_))) if !leaf.leaving && planted!(ColdLeafIsEmpty) => {
+                    Some(condition.holds(None, None))
+                }
+                Some((leaf, records)) if !leaf.leaving => {
+                    let value = write.value().map(|value| &value[..]);
+                    records.ok().map(|(fences, records)| match write {
+                        Write::Fill(fill) => fill::is_acceptable(fill, fences, records, retention, now),
+                        _ => condition.holds(records.get(key), value),
+                    })
+                }
+                _ => {
+                    elsewhere.push(query);
+                    continue;
+                }
+            };
             match holds {
                 Some(true) if unapplied.may_break(write) && !planted!(ConditionIgnoresProposals) => {
                     env.moments |= Moment::ConditionAwaitedWrite;

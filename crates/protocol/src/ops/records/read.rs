@@ -59,7 +59,8 @@ impl<'a> Reader<'a> {
         for _ in 0..LEAVES_A_PAGE {
             let (from, to) = rest_of(scan, cursor.as_deref());
             let point = if scan.reverse { Point::below(to) } else { Point::At(from) };
-            let (node, fences, records) = match self.part(point, page.max_rows - page.rows.rows()) {
+            let until = if scan.reverse { Some(from) } else { to };
+            let (node, fences, records) = match self.part(point, page.max_rows - page.rows.rows(), until) {
                 Ok(part) => part,
                 Err(miss) if cursor.is_none() => return Err(miss),
                 Err(miss @ Miss::Unread(_)) if patient => return Err(miss),
@@ -102,8 +103,9 @@ impl<'a> Reader<'a> {
         &mut self,
         point: Point<'_>,
         rows: usize,
+        until: Option<&[u8]>,
     ) -> Result<(&Node, &Fences, &Arc<Records>), Miss> {
-        match self.nodes.fetch_part(point, rows, self.pages, self.cache) {
+        match self.nodes.fetch_part(point, rows, until, self.pages, self.cache) {
             Some((node, read)) if !node.leaving => {
                 read.map(|(fences, records)| (node, fences, records)).map_err(Miss::Unread)
             }

@@ -10,11 +10,11 @@ use rightlink_tree::{Fences, Key, LeafLimits, Point, Records, Revision};
 use super::encoded::EncodedPages;
 use super::filter::KeyFilter;
 use super::hang::Hang;
-use super::parts::Parts;
+use super::parts::ArrivedParts;
 use crate::Time;
 use crate::base::planted::planted;
 use crate::roster::Settings;
-use crate::storage::segment::{Layout, LayoutRequest, PagePart, PartRequest, PartsRead, Share};
+use crate::storage::segment::{Layout, LayoutRequest, PagePart, PartRequest, PartsRead, ReadAhead, Share};
 use crate::storage::{DiskRequest, PageId, Stack, StoreWrite};
 
 /// A page that was read for somebody who has not come back for it is dropped after this long.
@@ -118,7 +118,9 @@ pub struct Pages {
     arrived_encoded: BTreeMap<PageId, (Bytes, Time)>,
     /// A page has one read at a time, so the parts that one poll wants of it are asked for together.
     wanted_parts: BTreeMap<PageId, BTreeSet<PartRequest>>,
-    arrived_parts: Parts<Time>,
+    /// What the outstanding reads of parts are for.
+    asked_parts: BTreeMap<PageId, BTreeSet<PartRequest>>,
+    arrived_parts: ArrivedParts,
     /// The keys of segments' late pages, and the memory that those filters take.
     filters: BTreeMap<PageId, KeyFilter>,
     filter_bytes: usize,
@@ -238,11 +240,15 @@ impl Pages {
     }
 
     /// Returns the part of a page that covers `point`, or asks for it and for what lies `ahead`.
-    pub fn request_part(&mut self, id: PageId, point: Point<'_>, ahead: Share) -> Result<PagePart, Unread> {
+    pub fn request_part(
+        &mut self,
+        id: PageId,
+        point: Point<'_>,
+        ahead: ReadAhead<'_>,
+    ) -> Result<PagePart, Unread> {
         // What is at hand stays so, since the caller may still be waiting for another page.
-        if let Some((part, at)) = self.arrived_parts.covering(id, point) {
-            *at = self.ticked_at.max(*at);
-            return Ok(part.clone());
+        if let Some(part) = self.arrived_parts.renew(id, point, self.ticked_at) {
+            return Ok(part);
         }
         if let Some(records) = self.arrived.get(&id).map(|(records, _)| records).or(self.unstored.get(&id)) {
             return Ok(PagePart::whole(records.clone()));
@@ -251,8 +257,11 @@ impl Pages {
             return Err(Unread::Damaged(id));
         }
         if !self.reading.contains_key(&id) {
-            let ahead = if self.hangs.contains_key(&id) { Share::default() } else { ahead };
-            self.wanted_parts.entry(id).or_default().insert(PartRequest::new(point, ahead));
+            let ahead = if self.hangs.contains_key(&id) { ReadAhead::default() } else { ahead };
+            self.wanted_parts
+                .entry(id)
+                .or_default()
+                .insert(PartRequest::new(point, ahead.share).until(ahead.until));
         }
         Err(Unread::Reading(id))
     }
@@ -277,7 +286,7 @@ impl Pages {
 
     /// Takes the part that begins at `low`, if it has been read and is still here.
     pub fn take_part(&mut self, id: PageId, low: &Key) -> Option<PagePart> {
-        self.arrived_parts.0.remove(&(id, low.clone())).map(|(part, _)| part)
+        self.arrived_parts.take(id, low)
     }
 
     /// Begins to read those of the pages that are not at hand, and says whether all are.
@@ -335,11 +344,14 @@ impl Pages {
         }
     }
 
-    fn begin_read_even_if_stuck(&mut self, id: PageId, request: impl FnOnce(PageId) -> DiskRequest) {
-        if !self.reading.contains_key(&id) && !self.encoded.is_unstored(id) {
+    /// Returns whether the read has begun.
+    fn begin_read_even_if_stuck(&mut self, id: PageId, request: impl FnOnce(PageId) -> DiskRequest) -> bool {
+        let begins = !self.reading.contains_key(&id) && !self.encoded.is_unstored(id);
+        if begins {
             self.reading.insert(id, self.ticked_at);
             self.requests.push(request(id));
         }
+        begins
     }
 
     /// A page that [`Pages::request`] has just found at hand.
@@ -502,7 +514,12 @@ impl Pages {
                 .chain(&parts.damaged)
                 .for_each(|leaf| hang.handle_read(leaf));
         }
-        parts.sound.into_iter().for_each(|part| _ = self.arrived_parts.insert(id, part, now));
+        let asked = self.asked_parts.remove(&id).unwrap_or_default();
+        for part in parts.sound {
+            if self.arrived_parts.has_room() || asked.iter().any(|asked| part.fences.covers(asked.point())) {
+                self.arrived_parts.insert(id, part, now);
+            }
+        }
         if parts.damaged.is_empty() {
             self.failed_reads = self.failed_reads.saturating_sub(1);
             return false;
@@ -551,7 +568,7 @@ impl Pages {
         self.arrived.retain(|_, (_, at)| now - *at < UNCLAIMED);
         self.arrived_encoded.retain(|_, (_, at)| now - *at < UNCLAIMED);
         self.damaged_parts.retain(|id, _| self.damaged.contains(id));
-        self.arrived_parts.0.retain(|_, (_, at)| now - *at < UNCLAIMED);
+        self.arrived_parts.retain(|at| now - at < UNCLAIMED);
         if now >= self.retry_at {
             self.retry_at = now + RETRY_INTERVAL;
             self.retry_damaged();
@@ -623,9 +640,10 @@ impl Pages {
         }
         while let Some((id, parts)) = self.wanted_parts.pop_first() {
             if !self.stuck.contains_key(&id) || self.hangs.contains_key(&id) {
-                self.begin_read_even_if_stuck(id, |id| {
-                    DiskRequest::ReadParts(id, parts.into_iter().collect())
-                });
+                let request = |id| DiskRequest::ReadParts(id, parts.iter().cloned().collect());
+                if self.begin_read_even_if_stuck(id, request) {
+                    self.asked_parts.insert(id, parts);
+                }
             }
         }
         self.requests.drain(..).for_each(&mut request);
@@ -640,7 +658,43 @@ impl Pages {
 
 #[cfg(test)]
 mod tests {
+    use rightlink_tree::Record;
+
     use super::*;
+    use crate::storage::segment;
+
+    /// Reads the leaf at `point` of so many segments, each with 32 leaves of 8 KiB. Returns how many leaves are then held.
+    fn leaves_held(segments: u64, point: Point<'_>, ahead: ReadAhead<'_>) -> usize {
+        let (mut pages, mut records, mut read) = (Pages::default(), Records::default(), Vec::new());
+        (0..32).for_each(|key| _ = records.push(Record::new(&[key], Some(&[0; 8 << 10]))));
+        let limits = LeafLimits { records: 1, ..pages.leaf_limits() };
+        for id in (1..=segments).map(PageId) {
+            assert!(pages.request_part(id, point, ahead).is_err());
+            let mut requests = Vec::new();
+            pages.poll(usize::MAX, |request| requests.push(request));
+            let [DiskRequest::ReadParts(_, wanted)] = &requests[..] else { panic!("{requests:?}") };
+            let parts = segment::parts(&records, Some(limits), wanted);
+            read.extend(parts.sound.iter().map(|part| Arc::downgrade(&part.records)));
+            pages.handle_parts(Time::ZERO, id, parts);
+            assert!(pages.request_part(id, point, ahead).is_ok(), "the leaf that is waited for is kept");
+        }
+        read.iter().filter(|part| part.strong_count() > 0).count()
+    }
+
+    /// Bug 399.
+    #[test]
+    fn a_scan_has_no_leaf_read_beyond_its_end() {
+        let until = |key| ReadAhead { until: Some(key), ..ReadAhead::ALL };
+        assert_eq!(leaves_held(1, Point::At(&[10]), until(&[12])), 3);
+        assert_eq!(leaves_held(1, Point::Below(&[13]), until(&[10])), 3);
+    }
+
+    /// Bug 399.
+    #[test]
+    fn leaves_that_were_read_ahead_in_vain_take_bounded_memory() {
+        let held = leaves_held(200, Point::At(&[0]), ReadAhead::ALL);
+        assert!(held < 1300, "{held} leaves are held");
+    }
 
     #[test]
     fn a_page_that_is_still_at_hand_is_verified_on_the_disk() {

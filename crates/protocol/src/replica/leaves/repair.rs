@@ -18,7 +18,7 @@ use crate::message::leaves::{MendMessage, Want};
 use crate::replica::Core;
 use crate::state::{Leaf, Node, NodeKey, Nodes};
 use crate::storage::PageId;
-use crate::storage::segment::PagePart;
+use crate::storage::segment::{PagePart, ReadAhead};
 use crate::{Index, MachineId, Moment, Time};
 
 /// A truncated file leaves tens of thousands of wounds. These bound what is asked for in one tick.
@@ -283,7 +283,7 @@ fn rescue_sound_leaves(page: PageId, low: &Key, nodes: &mut Nodes, env: &mut Env
     let Some((node, leaf)) = segment.and_then(|node| Some((node, node.leaf()?))) else { return };
     let (pages, cache, as_of) = (&mut env.storage.pages, &mut env.storage.cache, node.changed_at);
     let read =
-        |keys: Fences| leaf.read_part(&keys, Point::At(&keys.low), Default::default(), pages, cache).ok();
+        |keys: Fences| leaf.read_part(&keys, Point::At(&keys.low), ReadAhead::default(), pages, cache).ok();
     for part in leaf.keys_in(page, node.fences()).filter_map(read).collect::<Vec<_>>() {
         replace_page(page, part, as_of, nodes, env);
     }

@@ -20,7 +20,7 @@ use crate::persist::Unread;
 use crate::replica::Core;
 use crate::state::{Node, read_ahead};
 use crate::storage::PageId;
-use crate::storage::segment::Share;
+use crate::storage::segment::ReadAhead;
 use crate::transfer::{Decoder, Piece, Pull, Receiver, Sender};
 use crate::{MachineId, Moment, Time, transfer};
 
@@ -180,7 +180,7 @@ fn read_first(node: &Node, keys: Fences, env: &mut Env) -> Option<(Fences, Optio
         Err(Unread::Damaged(_)) if !node.is_segment() => Some((keys, None)),
         Err(Unread::Damaged(_)) => {
             let leaf = node.leaf().expect("a segment is on the lowest level");
-            match leaf.read_part(&keys, Point::At(&keys.low), Share::ALL, pages, cache) {
+            match leaf.read_part(&keys, Point::At(&keys.low), ReadAhead::ALL, pages, cache) {
                 Ok(part) => Some((part.fences, Some(part.records))),
                 Err(Unread::Reading(_)) => None,
                 Err(Unread::Damaged(page)) => Some((leaf.first_unreadable(page, &keys, pages), None)),

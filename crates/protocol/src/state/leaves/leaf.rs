@@ -20,7 +20,7 @@ use crate::Index;
 use crate::admin::recovery::{Delta, SoundPart};
 use crate::base::extension::extension;
 use crate::persist::{KeyFilter, Page, Pages, Unread};
-use crate::storage::segment::Share;
+use crate::storage::segment::ReadAhead;
 use crate::storage::{PageId, Size, Stack};
 
 /// A leaf with more pages than this is read, so that those above the first can be written again as one.
@@ -364,7 +364,7 @@ impl Leaf {
             let records = match sound.contains(&page) {
                 true => Some(pages.share(page)),
                 false if self.is_segment => pages
-                    .request_part(page, Point::At(&keys.low), Share::default())
+                    .request_part(page, Point::At(&keys.low), ReadAhead::default())
                     .ok()
                     .map(|part| part.records),
                 false => None,

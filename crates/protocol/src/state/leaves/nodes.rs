@@ -11,7 +11,7 @@ use crate::base::coverage::Coverage;
 use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
 use crate::state::{Body, Leaf, Node, Size, Span};
-use crate::storage::segment::{PagePart, Share};
+use crate::storage::segment::{PagePart, ReadAhead, Share};
 use crate::{Index, Moment, Moments};
 
 /// An interior node is sparse when it is down to this part of the fan-out, or to one child.
@@ -359,20 +359,22 @@ impl Nodes {
     }
 
     /// Does as [`Nodes::fetch`], but reads only one leaf of a segment, and returns the fences of what it has read. The disk
-    /// also reads ahead for a scan of so many `rows`.
+    /// also reads ahead for a scan of so many `rows`, `until` the key at which that ends.
     #[inline]
     #[expect(clippy::type_complexity, reason = "it is that of `fetch`, with fences")]
     pub fn fetch_part(
         &mut self,
         point: Point<'_>,
         rows: usize,
+        until: Option<&[u8]>,
         pages: &mut Pages,
         cache: &mut Cache,
     ) -> Option<(&Node, Result<(&Fences, &Arc<Records>), Unread>)> {
         let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
         if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_segment()) {
             let Size { records, bytes } = leaf.size();
-            let ahead = Share { records: rows.min(records * SCAN_AHEAD_BYTES / bytes.max(1)), of: records };
+            let share = Share { records: rows.min(records * SCAN_AHEAD_BYTES / bytes.max(1)), of: records };
+            let ahead = ReadAhead { share, until };
             let read =
                 leaf.read_part(node.fences(), point, ahead, pages, cache).map(|part| self.opened = part);
             return Some((node, read.map(|()| (&self.opened.fences, &self.opened.records))));

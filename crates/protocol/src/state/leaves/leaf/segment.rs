@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::{Layer, Layers, Leaf, narrowed};
 use crate::Index;
 use crate::persist::{Cache, Page, Pages, Unread};
-use crate::storage::segment::{self, PagePart, Share};
+use crate::storage::segment::{self, PagePart, ReadAhead};
 use crate::storage::{Size, overlay};
 
 /// Every cold read of a segment reads its late records too. With more of them than this, it is *crowded*.
@@ -122,7 +122,7 @@ impl Leaf {
         cache: &mut Cache,
     ) -> Result<Records, Unread> {
         // Only the first page has a directory, so any one part of the others is all of them.
-        let parts = parts_at(self.layers[1..].iter(), Point::End, Share::default(), pages, cache)?;
+        let parts = parts_at(self.layers[1..].iter(), Point::End, ReadAhead::default(), pages, cache)?;
         let stack = parts.iter().map(|(_, part)| &part.records).chain(self.patch());
         Ok(overlay(stack.map(|page| (&**page, None)), with_deletions))
     }
@@ -133,7 +133,7 @@ impl Leaf {
         &self,
         fences: &Fences,
         point: Point<'_>,
-        ahead: Share,
+        ahead: ReadAhead<'_>,
         pages: &mut Pages,
         cache: &mut Cache,
     ) -> Result<PagePart, Unread> {
@@ -165,7 +165,7 @@ impl Leaf {
             layer.covers(Point::At(key)) && pages.filter(layer.page.id()).is_none_or(|keys| keys.passes(key))
         };
         let layers: SmallVec<[_; 2]> = self.layers.iter().filter(may_hold).collect();
-        let parts = parts_at(layers.into_iter(), Point::At(key), Share::default(), pages, cache)?;
+        let parts = parts_at(layers.into_iter(), Point::At(key), ReadAhead::default(), pages, cache)?;
         let mut stack = parts.iter().map(|(_, part)| &part.records).chain(self.patch());
         let newest = stack.rfind(|records| records.get(key).is_some());
         Ok(newest
@@ -185,7 +185,7 @@ impl Leaf {
                     pages.locate_hang(page)?;
                 }
                 // The caller goes on to the following leaves.
-                match pages.request_part(page, point, Share::ALL) {
+                match pages.request_part(page, point, ReadAhead::ALL) {
                     Ok(part) => narrow(&mut alike, &part.fences),
                     Err(Unread::Damaged(_)) => {
                         pages.damaged_part(page, point).iter().for_each(|part| narrow(&mut alike, part))
@@ -215,7 +215,7 @@ impl Leaf {
 fn parts_at<'a>(
     layers: impl Iterator<Item = &'a Layer<Page>>,
     point: Point<'_>,
-    ahead: Share,
+    ahead: ReadAhead<'_>,
     pages: &mut Pages,
     cache: &mut Cache,
 ) -> Result<LayerParts<'a>, Unread> {
