@@ -18,6 +18,7 @@ mod hearsay;
 mod incarnations;
 mod index_pace;
 mod late_commands;
+mod late_loads;
 mod layouts;
 mod memory;
 mod mending;

@@ -206,6 +206,8 @@ impl Leaf {
     }
 
     pub fn write(&mut self, change: Record<'_>) {
+        // A bulk load cuts an empty part out of a segment. That has no patch to tell by, but all that it takes is late.
+        self.is_crowded |= self.is_segment && self.records == 0 && change.value.is_some();
         match &mut self.image {
             Some(image) => {
                 Arc::make_mut(image).apply(change);

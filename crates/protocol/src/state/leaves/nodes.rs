@@ -23,6 +23,9 @@ const NEWS_PER_POLL: usize = 256;
 /// The most that a scan has read of a segment before it comes to it.
 const SCAN_AHEAD_BYTES: usize = 256 << 10;
 
+/// No segment is sealed with more than half of this. So a larger one is crowded, even if a restart has forgotten its late records.
+const GIANT_SEGMENT_BYTES: usize = 4 << 20;
+
 /// A node's level and low key. A low key never changes.
 pub type NodeKey = (Level, Key);
 
@@ -408,7 +411,7 @@ impl Nodes {
         let (sealed, changed_at) = (slot.node.ext.sealed, slot.node.changed_at);
         self.index.track(&mut slot.node, |node| node.leaf_mut().tidy_segment(sealed, changed_at, pages))?;
         self.index.mark_unsaved(slot);
-        slot.node.save_leaf(pages);
+        self.index.track(&mut slot.node, |node| node.save_leaf(pages));
         slot.node.leaf_mut().uncache();
         Ok(())
     }
@@ -470,7 +473,8 @@ impl Nodes {
             Some(slot) if !slot.node.is_unsaved => {}
             Some(slot) => {
                 slot.node.is_unsaved = false;
-                visit(key, Some(&mut slot.node));
+                // Saving a segment may show that it is crowded.
+                self.index.track(&mut slot.node, |node| visit(key, Some(node)));
             }
             None => visit(key, None),
         }
@@ -555,14 +559,18 @@ impl Indexes {
         }
         let size = node.leaf().map(Leaf::size).unwrap_or_default();
         let overfull = match &node.body {
-            Body::Leaf(_) => self.leaf_limits.exceeded_by(size.records, size.bytes) && !node.is_segment(),
+            Body::Leaf(leaf) => {
+                self.leaf_limits.exceeded_by(size.records, size.bytes)
+                    && (!node.is_segment() || leaf.is_sealed_in_vain())
+            }
             Body::Interior(children) => children.len() > self.fanout,
         };
         let sparse = match &node.body {
             Body::Leaf(_) => size.records == 0,
             Body::Interior(_) => node.distinct_children() <= (self.fanout / SPARSE_DIVISOR).max(1),
         } && !node.fences().low.is_empty();
-        let crowded = node.leaf().is_some_and(Leaf::is_crowded);
+        let crowded = node.is_segment()
+            && (size.bytes > GIANT_SEGMENT_BYTES || node.leaf().is_some_and(Leaf::is_crowded));
         let needs = Needs { overfull, sparse, crowded, has_duties: node.duties.any() };
         let further_leaves = node.further_leaves(size, self.leaf_limits);
         Entry { size, further_leaves, metadata_bytes: node.metadata_bytes(), needs }

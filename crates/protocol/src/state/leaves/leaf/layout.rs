@@ -97,7 +97,9 @@ impl Leaf {
         let EncodedSegment { page, as_of, merged_at, size } = segment;
         let first = Layer { page: pages.save_encoded(page), clip: None, as_of };
         let changes = (!late.is_empty()).then_some(late);
-        Leaf { changes, merged_at, is_segment: true, ..Leaf::stacked([first].into(), size) }
+        let mut leaf = Leaf { changes, merged_at, is_segment: true, ..Leaf::stacked([first].into(), size) };
+        leaf.note_crowding();
+        leaf
     }
 }
 

@@ -52,6 +52,12 @@ impl Leaf {
         self.is_crowded
     }
 
+    /// Says whether this segment is crowded and only in memory. It can then be split as any leaf is, with nothing to read or to
+    /// write again.
+    pub fn is_sealed_in_vain(&self) -> bool {
+        self.is_crowded && self.layers.is_empty()
+    }
+
     /// Says whether this segment has its own first page, and no longer the pages that it was made from.
     pub fn is_laid_out(&self) -> bool {
         self.layers.first().is_some_and(|first| first.clip.is_none())
@@ -91,6 +97,7 @@ impl Leaf {
         self.layers.push(Layer { page: pages.save_segment(image.clone()), clip: None, as_of: changed_at });
         let late = segment::late(image, sealed);
         (self.changes, self.is_upper) = ((!late.is_empty()).then(|| Arc::new(late)), false);
+        self.note_crowding();
     }
 
     /// Leaves a segment with its first page and a patch of all its late records.
