@@ -323,3 +323,25 @@ fn a_segment_is_repaired_from_replicas_that_have_each_lost_another_leaf_of_it() 
     }
     Ok(())
 }
+
+/// Bug 401: tombstones were weighed by their own size. Format 7 has only ordinary leaves.
+#[test]
+fn records_that_are_deleted_one_by_one_give_their_room_back() -> Result {
+    for format in [Format::NEWEST, Format::V7] {
+        let mut stage = Stage::filled(format)?;
+        let (machine, large) = (stage.follower(), 2 * RECORDS..2 * RECORDS + 1000);
+        let others = stage.world.page_bytes(machine);
+        stage.write(
+            large.clone().map(|number| Write::Put { key: key(number), value: vec![7; 4000].into() }),
+        )?;
+        stage.world.run_for(10 * SECOND)?;
+        stage.world.hold(Chore::Sealing, 3600 * SECOND);
+        stage.delete(large.filter(|number| number % 4 != 0))?;
+        stage.world.run_for(20 * SECOND)?;
+        let bytes = stage.world.page_bytes(machine) - others;
+        assert!(bytes < 1_500_000, "a megabyte of records takes {bytes} bytes in {format:?}");
+        stage.world.hold(Chore::Sealing, Duration::ZERO);
+        stage.finish(RECORDS + 250)?;
+    }
+    Ok(())
+}

@@ -169,7 +169,12 @@ fn tidy(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> Result<(), Unread
         let (node, fetched) =
             nodes.fetch(point, &mut env.storage.pages, &mut env.storage.cache).expect("the leaf is here");
         let changed_at = fetched.map(|_| node.changed_at)?;
-        nodes.rearrange(point, |leaf| drop(leaf.save(changed_at, &mut env.storage.pages)));
+        nodes.rearrange(point, |leaf| {
+            if leaf.is_hollow() {
+                leaf.flatten();
+            }
+            leaf.save(changed_at, &mut env.storage.pages);
+        });
     }
     env.storage.log.room.note_rewrite(env.storage.pages.unstored_bytes() - unstored_bytes);
     Ok(())

@@ -25,6 +25,8 @@ use crate::storage::{PageId, Size, Stack};
 
 /// A leaf with more pages than this is read, so that those above the first can be written again as one.
 const MAX_LAYERS: usize = 4;
+/// A disk frees only whole sectors, so no leaf is written again for less than this of deleted records.
+const HOLLOW_BYTES: usize = 4 << 10;
 /// A busy edge takes in several leaves' worth while its split is being committed.
 const EDGE_ROOM: usize = 256 << 10;
 
@@ -47,8 +49,9 @@ pub struct Leaf {
     merged_at: Index,
     /// Read since the cache last looked.
     used: bool,
-    /// Whether its node is a [segment], and whether that has too many late records.
+    /// Whether its node is a [segment].
     is_segment: bool,
+    /// Whether too much lies above its first page: late records in a segment, and tombstones in any other leaf.
     is_crowded: bool,
     /// How many bytes of the image the cache has counted.
     cached: u32,
@@ -387,8 +390,18 @@ impl Leaf {
         Ok(SoundPart { deltas, merged_at: self.merged_at })
     }
 
-    /// Whether reading the leaf and writing it again would save reads or free a shared page.
+    /// Whether reading the leaf and writing it again would save reads or free room.
     pub fn is_untidy(&self) -> bool {
+        self.has_untidy_pages() || self.is_hollow()
+    }
+
+    /// Whether it is no segment, and its pages hold many records that have been deleted. Only the compactor writes it again
+    /// for that, since a full disk has room for only a few such leaves at a time.
+    pub fn is_hollow(&self) -> bool {
+        self.is_crowded && !self.is_segment
+    }
+
+    fn has_untidy_pages(&self) -> bool {
         self.has_most_pages() || self.is_clipped() || (self.is_segment && self.layers.len() > 2)
     }
 
@@ -405,10 +418,10 @@ impl Leaf {
 
     /// Gives up the pages that make it untidy, if it has been read. The next save makes up for them.
     pub fn tidy(&mut self) {
-        if self.is_untidy() {
+        if self.has_untidy_pages() {
             self.reopen_upper();
         }
-        if self.is_untidy() {
+        if self.has_untidy_pages() {
             self.flatten();
         }
     }
@@ -417,6 +430,7 @@ impl Leaf {
     pub fn flatten(&mut self) {
         if self.image.is_some() {
             self.layers = Layers::new();
+            self.is_crowded &= self.is_segment;
             (self.changes, self.is_upper) = (None, false);
         }
     }
@@ -437,6 +451,11 @@ impl Leaf {
             self.changes.take_if(|_| !self.is_upper)
         };
         if let Some(records) = unsaved.filter(|records| !records.is_empty()) {
+            if !self.is_segment && records.has_deletions() {
+                let tombstones = records.iter().filter(|record| record.value.is_none()).count();
+                let Size { records: left, bytes } = self.size();
+                self.is_crowded |= tombstones > left / 4 && tombstones * bytes / left.max(1) >= HOLLOW_BYTES;
+            }
             let is_all_upper = self.layers.len() == 1 && self.image.is_some() && !self.is_clipped();
             (self.changes, self.is_upper) = (is_all_upper.then(|| records.clone()), is_all_upper);
             let (filter, page) = (self.is_segment.then(|| KeyFilter::of(&records)), pages.save(records));

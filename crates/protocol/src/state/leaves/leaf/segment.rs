@@ -45,7 +45,7 @@ impl Leaf {
     }
 
     pub(crate) fn set_segment(&mut self, is_segment: bool) {
-        (self.is_segment, self.is_crowded) = (is_segment, self.is_crowded && is_segment);
+        (self.is_segment, self.is_crowded) = (is_segment, self.is_crowded && is_segment == self.is_segment);
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -83,8 +83,9 @@ impl Leaf {
         self.is_crowded |= self.is_laid_out() && self.patch().is_some_and(|late| self.is_crowded_by(late));
     }
 
+    /// The number of late records counts as well as their size, since a tombstone or a short value may hide a long one.
     pub(super) fn is_crowded_by(&self, late: &Records) -> bool {
-        late.bytes() > LATE_BYTES.min(self.size().bytes / 4)
+        late.bytes() > LATE_BYTES.min(self.size().bytes / 4) || late.len() > self.size().records / 4
     }
 
     /// Gives a segment its pages, if it has none and is in memory. No record that it was sealed with is newer than `sealed`.
