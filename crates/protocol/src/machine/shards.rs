@@ -60,6 +60,16 @@ impl Machine {
         self.shards.wanted = shards.or(has_just_joined.then(|| roster.usual_shards(*me))).unwrap_or(1);
     }
 
+    /// Returns the memory that the machine's nodes need whether they are cached or not.
+    pub fn metadata_bytes(&self) -> usize {
+        self.env.storage.cache.own_metadata_bytes()
+    }
+
+    /// Takes the sum of [`Machine::metadata_bytes`] over the node's other shards.
+    pub fn handle_metadata_elsewhere(&mut self, bytes: usize) {
+        self.env.storage.cache.handle_metadata_elsewhere(bytes);
+    }
+
     /// Returns the memory that the machine's cached leaves take.
     pub fn cache_bytes(&self) -> usize {
         self.env.storage.cache.bytes()

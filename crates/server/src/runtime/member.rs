@@ -349,6 +349,8 @@ impl Member {
             self.node.memory.read(self.shard, self.machine.cache_bytes(), &mut self.memory_readings)
         {
             self.machine.handle_memory(bytes);
+            let elsewhere = self.node.memory.exchange_metadata(self.shard, self.machine.metadata_bytes());
+            self.machine.handle_metadata_elsewhere(elsewhere);
         }
         self.machine.handle_latency(self.readings.take_slowest());
         if self.machine.poll_messages(self.time(now), &mut self.effects) {

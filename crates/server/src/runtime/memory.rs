@@ -12,6 +12,7 @@ pub struct Memory {
     take_reading: fn() -> Option<usize>,
     shards: AtomicUsize,
     cached: [AtomicUsize; MAX_SHARDS],
+    metadata: [AtomicUsize; MAX_SHARDS],
     /// Each shard's part of the other memory, by the last reading, and how many readings there have been.
     uncached: AtomicUsize,
     readings: AtomicUsize,
@@ -19,12 +20,18 @@ pub struct Memory {
 
 impl Memory {
     pub fn new(cache_bytes: usize, take_reading: fn() -> Option<usize>) -> Memory {
-        let (cached, uncached, readings) = Default::default();
-        Memory { cache_bytes, take_reading, shards: 1.into(), cached, uncached, readings }
+        let (cached, metadata, uncached, readings) = Default::default();
+        Memory { cache_bytes, take_reading, shards: 1.into(), cached, metadata, uncached, readings }
     }
 
     pub fn add_shard(&self) {
         self.shards.fetch_add(1, Relaxed);
+    }
+
+    /// Takes the `bytes` of a shard's metadata, and returns those of all the others.
+    pub fn exchange_metadata(&self, shard: usize, bytes: usize) -> usize {
+        self.metadata[shard].store(bytes, Relaxed);
+        self.metadata.iter().map(|bytes| bytes.load(Relaxed)).sum::<usize>() - bytes
     }
 
     /// Takes what a shard has `cached`, and returns what it answers for if there has been a reading since the one that it has `seen`.

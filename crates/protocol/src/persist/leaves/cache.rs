@@ -48,6 +48,8 @@ pub struct Cache {
     is_squeezed: bool,
     admitted_since_trim: usize,
     metadata_bytes: usize,
+    /// That of the node's other shards together, if the driver tells it.
+    metadata_bytes_elsewhere: Option<usize>,
 }
 
 impl Cache {
@@ -62,6 +64,7 @@ impl Cache {
             is_squeezed: false,
             admitted_since_trim: 0,
             metadata_bytes: 0,
+            metadata_bytes_elsewhere: None,
         }
     }
 
@@ -112,7 +115,7 @@ impl Cache {
         if self.is_squeezed() {
             0
         } else {
-            (self.size() + self.overhead()).saturating_sub(self.metadata_bytes)
+            (self.size() + self.overhead()).saturating_sub(self.metadata_share())
         }
     }
 
@@ -121,9 +124,25 @@ impl Cache {
         self.metadata_bytes = bytes;
     }
 
+    /// Takes the same for the node's other shards together.
+    pub fn handle_metadata_elsewhere(&mut self, bytes: usize) {
+        self.metadata_bytes_elsewhere = Some(bytes);
+    }
+
+    pub fn own_metadata_bytes(&self) -> usize {
+        self.metadata_bytes
+    }
+
+    /// Returns the metadata that this shard answers for. The shards share one heap, so that is an equal part of the node's,
+    /// whichever of them holds the leaves.
+    fn metadata_share(&self) -> usize {
+        let own = self.metadata_bytes;
+        self.metadata_bytes_elsewhere.map_or(own, |elsewhere| (own + elsewhere) / self.shards)
+    }
+
     pub fn metadata(&self, limits: &Limits) -> MetadataUse {
         let limit = self.size() - self.size() / LEAST_SHARE + limits.metadata_bytes;
-        MetadataUse { bytes: self.metadata_bytes as u64, limit_bytes: limit as u64 }
+        MetadataUse { bytes: self.metadata_share() as u64, limit_bytes: limit as u64 }
     }
 
     pub fn admit(&mut self, group: GroupId, low: Key, bytes: usize) {
@@ -224,6 +243,19 @@ mod tests {
             let limits = cache.divide(shards, node);
             assert_eq!(cache.metadata(&limits).limit_bytes * shards as u64, whole);
             assert_eq!(cache.buffer_of(32 * MIB), buffer_mib * MIB);
+        }
+    }
+
+    /// Bug 403: the first shard has every leaf when others are added.
+    #[test]
+    fn a_shard_is_at_its_limit_on_leaves_only_when_its_node_is() {
+        let (mut cache, node) = (Cache::new(64 * MIB), Limits::default());
+        let limit = cache.metadata(&node).limit_bytes as usize;
+        cache.handle_metadata(limit / 4);
+        let limits = cache.divide(8, node);
+        for (elsewhere, is_at_limit) in [(0, false), (limit / 2, false), (limit, true)] {
+            cache.handle_metadata_elsewhere(elsewhere);
+            assert_eq!(cache.metadata(&limits).is_at_limit(), is_at_limit);
         }
     }
 
