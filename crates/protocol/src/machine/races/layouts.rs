@@ -9,6 +9,11 @@ const FEW: usize = 300;
 
 /// Loads records, while a follower reads for its layouts only once in so many milliseconds. Returns how many it has left.
 fn backlog_of_a_follower(reads_every_ms: u32, memory_in_use: usize) -> usize {
+    load(reads_every_ms, memory_in_use).0
+}
+
+/// Does the same, and also returns how many segments the leader has sealed.
+fn load(reads_every_ms: u32, memory_in_use: usize) -> (usize, usize) {
     let (mut trio, mut ms) = (Trio::new(), 0);
     let [leader, slow, _] = trio.roles();
     for id in trio.roles() {
@@ -31,8 +36,11 @@ fn backlog_of_a_follower(reads_every_ms: u32, memory_in_use: usize) -> usize {
         // A batch that was refused is sent again.
         batch += u32::from(requests.into_iter().all(|request| trio.wait(request) == Outcome::Written));
     }
-    let nodes = &trio.machine(slow).replicas.get(GROUP).unwrap().core().state.nodes;
-    nodes.iter().filter(|node| node.awaits_layout()).count()
+    let nodes = |id| trio.machine(id).replicas.get(GROUP).unwrap().core().state.nodes.iter();
+    (
+        nodes(slow).filter(|node| node.awaits_layout()).count(),
+        nodes(leader).filter(|node| node.is_segment()).count(),
+    )
 }
 
 #[test]
@@ -44,14 +52,13 @@ fn a_bulk_load_waits_for_a_follower_that_lags_in_its_layouts() {
 
 #[test]
 fn it_does_not_wait_for_one_that_lays_out_nothing() {
-    let backlog = backlog_of_a_follower(u32::MAX, 1 << 30);
-    assert!(backlog > 2 * FEW, "{backlog} segments wait");
+    let (_, sealed) = load(u32::MAX, 1 << 30);
+    assert!(sealed > 2 * FEW, "{sealed} segments were sealed");
 }
 
-/// Expected to fail (bug 266).
+/// Bug 266: no put waits for such a disk, so the follower must hold back by itself.
 #[test]
-#[should_panic(expected = "segments wait")]
-fn known_266_few_segments_wait_on_a_follower_whose_disk_is_slow() {
+fn few_segments_wait_on_a_follower_whose_disk_is_slow() {
     let backlog = backlog_of_a_follower(100, 1 << 30);
     assert!(backlog < FEW, "{backlog} segments wait");
 }

@@ -219,6 +219,9 @@ impl FollowerAdmission {
         if bytes > 0 && core.consensus.unsynced_bytes() > UNSYNCED_BYTES_A_GROUP {
             return false;
         }
+        if bytes > 0 && is_outrun(env) && core.mates.majority_can_commit(core, env) {
+            return false;
+        }
         let is_needed =
             core.consensus.last_committed().term < append.term && !core.mates.majority_can_commit(core, env);
         if !is_needed {
@@ -237,6 +240,15 @@ impl FollowerAdmission {
         !(is_behind && bytes > env.limits.entry_bytes && may_be_mistaken)
             && env.storage.log.room.claim(bytes, Purpose::Election)
     }
+}
+
+/// Whether the leaves and segments that wait to be written again are filling this machine's memory, while no leader waits for it
+/// because its disk is slow. What it misses meanwhile is copied later, and arrives tidy.
+fn is_outrun(env: &Env) -> bool {
+    let pages = &env.storage.pages;
+    env.now < pages.layouts_lag_until.max(pages.tidying_lags_until)
+        && env.storage.cache.is_squeezed()
+        && env.health.is_disk_slow()
 }
 
 /// Whether a follower has room to checkpoint what the append holds. Once its disk is down to its reserves, it keeps them
