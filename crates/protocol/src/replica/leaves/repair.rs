@@ -18,7 +18,7 @@ use crate::message::leaves::{MendMessage, Want};
 use crate::replica::Core;
 use crate::state::{Leaf, Node, NodeKey, Nodes};
 use crate::storage::PageId;
-use crate::storage::segment::{PagePart, ReadAhead};
+use crate::storage::segment::PagePart;
 use crate::{Index, MachineId, Moment, Time};
 
 /// A truncated file leaves tens of thousands of wounds. These bound what is asked for in one tick.
@@ -109,13 +109,6 @@ impl PageRepair {
             self.look(&verified, usize::MAX, core, env);
         }
         self.tidier.tick(&core.state.nodes);
-        // A peer's whole copy is the cheaper cure, so this waits until a request has failed to bring one.
-        let uncured = self.wounds.iter().filter(|(_, wound)| wound.asks > 1 && core.state.is_whole());
-        for (page, low) in uncured.map(|(key, _)| key).collect::<Vec<_>>() {
-            if !env.storage.pages.is_store_busy() {
-                rescue_sound_leaves(*page, low, &mut core.state.nodes, env);
-            }
-        }
         self.find_wounds(core, env);
         // The groups share one file, so damage to any of them is a warning to all.
         let seen_before = std::mem::replace(&mut self.damage_seen, env.counters.pages_damaged);
@@ -273,19 +266,6 @@ fn replace_page(page: PageId, part: PagePart, as_of: Index, nodes: &mut Nodes, e
         for (keys, fences, as_of) in hurt {
             nodes.rearrange(Point::At(&fences.low), |leaf| leaf.mend(&sound, keys, &fences, as_of));
         }
-    }
-}
-
-/// Moves the first leaf of each range that the segment at `low` has in the damaged page to a page of its own, if it can be read.
-/// This replica may have the only sound copy of it.
-fn rescue_sound_leaves(page: PageId, low: &Key, nodes: &mut Nodes, env: &mut Env) {
-    let segment = nodes.covering(Level::LEAF, Point::At(low)).filter(|node| node.is_segment());
-    let Some((node, leaf)) = segment.and_then(|node| Some((node, node.leaf()?))) else { return };
-    let (pages, cache, as_of) = (&mut env.storage.pages, &mut env.storage.cache, node.changed_at);
-    let read =
-        |keys: Fences| leaf.read_part(&keys, Point::At(&keys.low), ReadAhead::default(), pages, cache).ok();
-    for part in leaf.keys_in(page, node.fences()).filter_map(read).collect::<Vec<_>>() {
-        replace_page(page, part, as_of, nodes, env);
     }
 }
 
