@@ -18,6 +18,9 @@ use crate::storage::{LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, STORE_RESERVE_BYTES};
 /// While its room is limited, the log is checkpointed each time that it has taken this much.
 const CHECKPOINT_BYTES: u64 = LOG_RESERVE_BYTES / 8;
 
+/// A full disk rewrites so much between two checkpoints. Twice as much fits into the smallest ballast.
+const REWRITE_BYTES: u64 = STORE_RESERVE_BYTES / 2;
+
 /// Why some entries are to be logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -48,6 +51,8 @@ pub struct LogRoom {
     store_bytes: u64,
     /// The room that the batches and the rewritten leaves since the last checkpoint take.
     spent_bytes: u64,
+    /// How much of that was rewritten while the disk was full.
+    rewritten_bytes: u64,
 }
 
 impl LogRoom {
@@ -79,23 +84,26 @@ impl LogRoom {
         self.store_bytes().is_none_or(|room| self.claimed_bytes + bytes as u64 + STORE_RESERVE_BYTES <= room)
     }
 
-    /// Whether a checkpoint should be taken now, to give the log its room back.
+    /// Whether a checkpoint should be taken now, to give the log its room back or to free the old pages of rewritten leaves.
     pub fn wants_checkpoint(&self) -> bool {
-        self.bytes.is_some() && self.spent_bytes >= if self.is_low() { 1 } else { CHECKPOINT_BYTES }
+        self.rewritten_bytes >= REWRITE_BYTES
+            || (self.bytes.is_some() && self.spent_bytes >= if self.is_low() { 1 } else { CHECKPOINT_BYTES })
     }
 
     /// Whether a leaf may be written again although nothing has changed it. Its old pages are freed only by the next
-    /// checkpoint, so a disk that is down to its reserves rewrites a few leaves at a time.
+    /// checkpoint, so a full disk rewrites a few leaves at a time. It cannot wait to hear that it is down to its reserves,
+    /// since at full pace those are gone before the news has come.
     pub fn may_rewrite(&self) -> bool {
         self.store_takes(0) && !self.wants_checkpoint()
     }
 
-    pub fn note_rewrite(&mut self, page_bytes: usize) {
+    pub fn note_rewrite(&mut self, page_bytes: usize, is_disk_full: bool) {
+        self.rewritten_bytes += if is_disk_full { page_bytes as u64 } else { 0 };
         self.spent_bytes += page_bytes as u64;
     }
 
     pub fn handle_checkpoint_taken(&mut self) {
-        self.spent_bytes = 0;
+        (self.spent_bytes, self.rewritten_bytes) = (0, 0);
     }
 
     /// Sets room aside in the open batch for entries of this size, or returns false if they may not be logged.
@@ -124,4 +132,21 @@ impl LogRoom {
 /// Returns the most room that a batch of this size takes.
 fn cost(batch_bytes: usize) -> u64 {
     batch_bytes as u64 + LOG_SECTOR_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 396: a disk with a few megabytes left rewrote leaves at full pace, and outran the report that it had none.
+    #[test]
+    fn a_full_disk_paces_its_rewrites_before_it_is_down_to_its_reserves() {
+        let mut room = LogRoom::default();
+        room.note_rewrite(100 << 20, false);
+        assert!(room.may_rewrite());
+        room.note_rewrite(1 << 20, true);
+        assert!(!room.may_rewrite() && room.wants_checkpoint());
+        room.handle_checkpoint_taken();
+        assert!(room.may_rewrite());
+    }
 }

@@ -118,7 +118,7 @@ impl LeafCompactor {
         };
         for (low, layout) in self.layouts.iter().filter_map(stored).collect::<Vec<_>>() {
             let (version, pending) = self.layouts.remove(&low).expect("it was just seen");
-            env.storage.log.room.note_rewrite(layout.size.bytes);
+            env.storage.log.room.note_rewrite(layout.size.bytes, env.health.disk_full);
             if nodes.get(&(Level::LEAF, low.clone())).is_some_and(|node| node.header.version == version) {
                 nodes.rearrange(Point::At(&low), |leaf| leaf.finish_layout(pending, layout, pages));
             }
@@ -130,12 +130,12 @@ impl LeafCompactor {
     }
 }
 
-/// A disk that is down to its reserves lays out one segment at a time, since that frees no page before it is stored.
+/// A full disk lays out one segment at a time, since that frees no page before it is stored.
 fn has_room(env: &Env) -> bool {
     let (pages, room) = (&env.storage.pages, &env.storage.log.room);
     !pages.is_store_busy()
         && room.may_rewrite()
-        && (room.store_bytes().is_none() || !pages.has_unstored_segment())
+        && ((!env.health.disk_full && room.store_bytes().is_none()) || !pages.has_unstored_segment())
 }
 
 fn begin_layout(low: &Key, nodes: &mut Nodes, env: &mut Env) -> Result<(Version, PendingLayout), Unread> {
@@ -176,7 +176,10 @@ fn tidy(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> Result<(), Unread
             leaf.save(changed_at, &mut env.storage.pages);
         });
     }
-    env.storage.log.room.note_rewrite(env.storage.pages.unstored_bytes() - unstored_bytes);
+    env.storage
+        .log
+        .room
+        .note_rewrite(env.storage.pages.unstored_bytes() - unstored_bytes, env.health.disk_full);
     Ok(())
 }
 
