@@ -275,7 +275,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [130](bug-130-old-members-take-over-the-roster.md) | Old members can take over the roster's group | fixed |
 | [152](bug-71-memory-grows-with-leaves.md) | A survey keeps every range of every other group | open |
 | [202](crowded-box.md) | Hundreds of nodes on one computer refused requests while the cluster changed | fixed |
-| [266](after-a-bulk-load.md#memory) | A bulk load can take a node with a slow disk past its memory bound | open |
 | [302](bug-302-proof-before-its-sync.md) | Power cuts during a promotion could stop a group | fixed |
 | [315](bug-315-truthful-vouch-loses-a-write.md) | A truthful `vouch` lost the last write | fixed |
 | [316](bug-316-remains-skips-later-groups.md) | `remains --save` skipped the later groups | fixed |
@@ -332,6 +331,14 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [392](bug-392-flipped-bit-between-machines.md) | Without TLS, a flipped bit was stored | fixed |
 | [431](bug-431-loopback-is-taken-for-a-trial.md) | On loopback, any cluster served a caller that named none | fixed |
 | [395](bug-395-index-sweep-stalls-requests.md) | Retention of a sealed index failed other depots' requests | fixed |
+| [266](bug-266-slow-disk-in-a-bulk-load.md) | A bulk load could take a node with a slow disk past its memory bound | fixed |
+| [396](bug-396-retention-wedges-full-disks.md) | A shorter retention wedged full disks that held segments | fixed |
+| [397](bug-397-import-spends-a-full-followers-reserve.md) | An import used up a full follower's reserve | fixed |
+| [399](bug-399-short-scans-pass-the-memory-bound.md) | Short scans of sealed records passed the memory bound | fixed |
+| [400](bug-400-import-makes-giant-segments.md) | An import between sealed records made giant segments | fixed |
+| [401](bug-401-deleted-records-keep-their-room.md) | Records that were deleted one by one kept their room | fixed |
+| [402](bug-402-scattered-damage-stops-a-segment.md) | Damage in three different leaves stopped a whole segment | fixed |
+| [403](bug-403-more-shards-refuse-puts.md) | Raising `--shards` made a healthy cluster refuse puts | fixed |
 | [398](bug-398-index-build-passes-the-memory-bound.md) | The index's build took nodes to twice their memory bound | fixed |
 | [381](bug-381-proxy-swallows-later-writes.md) | A stolen proxy got puts confirmed and not stored | fixed |
 | [388](bug-388-acts-without-an-audit-entry.md) | Some acts left no entry in the audit trail | fixed, and `hold` from format 9 on |
