@@ -113,6 +113,7 @@ that the work began from.
 | [promises-with-segments](promises-with-segments.md) | The check of segments, lagging watermarks, sorted imports and continued backups |
 | [promises-with-shards](promises-with-shards.md) | The check of shards, scouts, the audit trail and the asyncio client |
 | [the-last-check](the-last-check.md) | The last check of the promises, and bugs 302 to 304 |
+| [contradictions](contradictions.md) | Where two documents differed, and which promises the code does not keep |
 | [combined-seeds](combined-seeds.md) | Seeds that combine the index, the feed and retention with faults |
 | [keys-that-read-as-scans](keys-that-read-as-scans.md) | Why retention cannot tell some binary keys from scans |
 | [promises-in-format-8](promises-in-format-8.md) | The check of quorums, forks, receipts, the upgrade and conditional writes |
