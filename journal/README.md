@@ -280,7 +280,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [315](bug-315-truthful-vouch-loses-a-write.md) | A truthful `vouch` lost the last write | fixed |
 | [316](bug-316-remains-skips-later-groups.md) | `remains --save` skipped the later groups | fixed |
 | [317](bug-317-later-leaf-is-dropped.md) | A returning disk dropped a later copy of a leaf | fixed |
-| [318](bug-318-last-write-is-overwritten.md) | The last copy of a write was overwritten with no report | fixed |
+| [318](bug-318-last-write-is-overwritten.md) | The last copy of a write was overwritten with no report | fixed, unless the group retires first |
 | [319](bug-319-recovery-gives-up-a-whole-segment.md) | A recovery gave up a whole segment | fixed |
 | [320](bug-320-witness-with-a-new-disk.md) | A witness with a new disk never got its receipt again | fixed |
 | [321](bug-321-survivor-crashes-as-a-fork-begins.md) | A survivor could not restart during a fork | fixed |
@@ -290,10 +290,10 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [325](bug-325-remains-go-unreported.md) | Remains went unreported at a reused address, or on an earlier release | fixed |
 | [326, 327](bug-326-absent-leaver-goes-last.md) | A dead member was removed too late | fixed |
 | [328](bug-328-leader-that-is-not-answered.md) | A leader that nobody answered kept a majority from serving | fixed |
-| [329](bug-329-replaced-machine-is-too-old-to-compare.md) | A replaced machine needed an operator after 512 elections | fixed |
+| [329](bug-329-replaced-machine-is-too-old-to-compare.md) | A replaced machine needed an operator after 512 elections | fixed, unless it was drained |
 | [330](bug-330-fork-reports-wrongly.md) | `fork` reported without looking | fixed |
 | [436](bug-436-older-history-serves.md) | Of two histories, the older could serve | fixed |
-| [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
+| [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed, but for format 7 and full disks |
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stored a claim that had failed | fixed in format 9 |
 | [413](bug-413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
 | [303](the-last-check.md#bug-303) | A write with a short timeout can end as unknown while disks hang | open |
@@ -304,7 +304,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [353](bug-353-index-swept-before-its-records.md) | The index lost entries whose records were still there | fixed |
 | [354](bug-354-leaves-taken-back-unindexed.md) | Leaves that a giver took back were never indexed | fixed |
 | [355](bug-355-entries-become-records.md) | Entries of the index became records | fixed |
-| [356](bug-356-blocked-index-hides-records.md) | A record that blocked the index was hidden or dropped | fixed |
+| [356](bug-356-blocked-index-hides-records.md) | A record that blocked the index was hidden or dropped | fixed, but for one race |
 | [357](bug-357-lost-entries-forgotten.md) | A drain forgot that entries had been given up | fixed from format 9 on |
 | [358](bug-358-where-vouches-too-far.md) | A partial answer vouched for a time that the index had not reached | fixed |
 | [359](bug-359-scan-with-a-wild-time.md) | A scan that was dated in nanoseconds was left out | fixed |
@@ -367,5 +367,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [415](bug-415-clients-trust-a-retired-authority.md) | Running clients went on trusting a retired authority | fixed |
 | [416](bug-416-python-where-outlasts-its-timeout.md) | While a range was down, Python's `where` waited anew for each page | fixed |
 | [448](bug-448-python-waits-for-ever-for-a-retry.md) | Python's blocking client could wait for ever for a retry | fixed |
+| [449](bug-449-seed-ends-in-a-fork.md) | A seed ends in a fork that its judge does not allow | open |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |

@@ -20,8 +20,13 @@ We did not keep the whole replica out of its group, as for another history. Most
 ## Cost
 
 If a member dies while it has entries that the others lack, and one of those is vouched for or trusted, then its return asks for `remains` although nothing was lost. The group serves with all three members meanwhile. About one seed in twenty had such a stash.
-A machine that still runs an earlier release neither leaps nor stashes. A log of a group that retires before the member returns is still compared only as far as it knew itself committed.
+A machine that still runs an earlier release neither leaps nor stashes.
 
 ## Tests
 
 The four scripts `stash-last-write-*`. The first was the known issue, and failed before the fix.
+
+## What is left
+
+A log of a group that retires before the member returns is still compared only as far as it knew itself committed.
+The script `known-318-*` shows that nothing is then left to save. It passes without its drain.

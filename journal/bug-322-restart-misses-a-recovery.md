@@ -11,3 +11,4 @@ The wait still ends if every laggard has been drained, or if another computer ha
 A rollback together with the return of all those machines can therefore still hide a recovery.
 
 The test is `a_laggard_that_is_drained_does_not_excuse_the_others`.
+The two tests `known_322_*` show that the wait ends in the cases that are left. No test goes on to read the old value.

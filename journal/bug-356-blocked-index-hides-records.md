@@ -14,3 +14,4 @@ But until the index is turned off, a scan or a range delete can end at that othe
 **What else we considered.** At first we only let deletes through in the blocked group. The test still failed, since the group to its left had turned the index on, and ended the range delete there.
 
 **Test.** `a_record_that_blocks_the_index_outlives_a_move_and_a_recovery` and `a_range_delete_removes_the_record_that_blocks_the_index` in `crates/sim/tests/sim/whole_index.rs`.
+The test `known_356_*` shows the race that is left. Its range delete succeeds if the put comes before the other group's scan, or if the index is turned off first.

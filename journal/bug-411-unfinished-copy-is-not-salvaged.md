@@ -8,3 +8,4 @@ A recovery still ranks survivors by their logs, so another survivor's older leaf
 A copy is still given up when its source falls silent if the cluster is in format 7, which has no rows for it, or if the disk is full.
 
 The test is `rule11-unfinished-copy-is-salvaged`.
+The two scripts `known-411-*` show what is left. One passes in format 8, and the other with a disk that has room.

@@ -10,3 +10,4 @@ At first a survivor that had restarted left out its last import too, however lon
 The cost is that sync in an idle group, and that the conditional writes and add-only puts of the last moments before a loss may have to be brought back with `remains`. A merge of that stash would also store the claim that failed.
 
 The tests are `rule11-failed-claim-is-not-salvaged`, which failed before, and `rule11-confirmed-claim-is-salvaged`.
+The script `known-412-*` shows the bug in format 8.

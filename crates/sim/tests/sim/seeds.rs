@@ -23,6 +23,13 @@ fn every_seed_that_ever_failed_passes() {
     assert_all_pass(failed_seeds());
 }
 
+/// Expected to fail (bug 449). Any change to the protocol may move the seed away from its incident.
+#[test]
+#[should_panic(expected = "its advice, [Fork")]
+fn known_449_a_seed_in_which_status_advises_a_fork_passes() {
+    seed::run(99102634, Detail::Nothing).verdict.unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 /// Most of them failed before seeds drew sizes, when each had another workload and other faults than it has now.
 #[test]
 fn every_seed_that_ever_failed_passes_with_its_basic_plan() {

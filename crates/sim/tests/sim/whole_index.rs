@@ -59,6 +59,19 @@ impl Stage {
         Ok(self.call(Op::Get { key: Bytes::copy_from_slice(key) })? != Outcome::Value(None))
     }
 
+    /// Deletes every key from `first` on.
+    fn clear_from(&mut self, first: &'static [u8]) -> Result {
+        let mut cursor = Some(Bytes::from(first));
+        while let Some(from) = cursor {
+            let write = Write::Clear { from, to: None };
+            let Outcome::Cleared { cursor: rest } = self.call(Op::Write { id: None, write })? else {
+                panic!()
+            };
+            cursor = rest;
+        }
+        Ok(())
+    }
+
     /// Puts a scan at depot 7 that is two hours old.
     fn scan(&mut self, parcel: &str) -> Result<Bytes> {
         let time = World::time_of_day(self.world.now()).earlier_by(2 * HOUR);
@@ -260,18 +273,46 @@ fn a_record_that_blocks_the_index_outlives_a_move_and_a_recovery() -> Result {
 fn a_range_delete_removes_the_record_that_blocks_the_index() -> Result {
     for setup in formats() {
         let mut stage = blocked(setup)?;
-        let mut cursor = Some(Bytes::from("z"));
-        while let Some(from) = cursor {
-            let write = Write::Clear { from, to: None };
-            let Outcome::Cleared { cursor: rest } = stage.call(Op::Write { id: None, write })? else {
-                panic!()
-            };
-            cursor = rest;
-        }
+        stage.clear_from(b"z")?;
         assert!(!stage.holds(USERS_KEY)?);
         stage.demand_whole_answer()?;
     }
     Ok(())
+}
+
+/// Expected to fail (bug 356). `MIDDLE` takes the put after a group to its left has found the index's range empty.
+#[test]
+#[should_panic(expected = "the range delete left the record")]
+fn known_356_a_range_delete_removes_a_record_that_was_put_as_the_index_began() {
+    assert!(!late_put_outlives_a_range_delete().unwrap(), "the range delete left the record");
+}
+
+fn late_put_outlives_a_range_delete() -> Result<bool> {
+    let mut stage = Stage::new(Setup::default())?;
+    // These keys split the index's range, so that each of the two groups has a part.
+    let keys: Vec<_> = (0..8).map(|number| Bytes::from([USERS_KEY, &[number]].concat())).collect();
+    let late = &keys[7];
+    keys.iter().try_for_each(|key| stage.put(key))?;
+    stage.move_leaves(late, 0, MIDDLE)?;
+    let left = GroupId(13);
+    stage.move_leaves(INDEX_START, 0, left)?;
+    stage.clear_from(USERS_KEY)?;
+    // Only the two leaders stay in touch. They are not neighbours in the overlay, so the roster does not pass between them.
+    let link = [MIDDLE, left].map(|group| stage.world.leader_of(group).expect("it serves"));
+    let (inside, mut outside) = (stage.members(MIDDLE), stage.world.machines());
+    outside.retain(|machine| !inside.contains(machine));
+    for one in inside {
+        let others = outside.iter().filter(|&&other| [one, other] != link).copied().map(Party::Machine);
+        stage.world.inject(Fault::Cut(vec![Party::Machine(one)], others.collect()))?;
+    }
+    stage.set(Setting::ParcelIndex(true))?;
+    let write = Write::Put { key: late.clone(), value: "scanned".into() };
+    let client = stage.world.add_client(ClientKind::Smart(vec![link[0]]));
+    stage.world.call(client, Op::Write { id: None, write }, SECOND)?.result.expect("the put is taken");
+    stage.world.inject(Fault::Reconnect)?;
+    stage.world.run_for(3 * SECOND)?;
+    stage.clear_from(b"z")?;
+    stage.holds(late)
 }
 
 /// Returns a cluster in which an operator has given up a leaf of the index, while it was on its way to `LAST`.

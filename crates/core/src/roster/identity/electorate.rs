@@ -432,6 +432,31 @@ mod tests {
         }
     }
 
+    /// Four of seven complete a `change` of the list. The other three and one image are a read quorum of the old list, so
+    /// nothing may be recorded without them.
+    fn demand_no_write_quorum_after(change: fn(&mut Electors)) {
+        let mut roster = cluster(7);
+        let electorate = roster.ext.electorate.as_mut().unwrap();
+        change(electorate.next.insert(electorate.electors.clone()));
+        assert!(complete(&mut roster, &[1, 2, 3, 4, 17], true));
+        let may_write = roster.electorate().unwrap().has_write_quorum(|_, id| ![5, 6, 7].contains(&id.0.0));
+        assert!(!may_write, "one rollback could hide a recovery");
+    }
+
+    /// Expected to fail (bug 322).
+    #[test]
+    #[should_panic(expected = "one rollback could hide a recovery")]
+    fn known_322_a_recovery_waits_for_laggards_that_were_all_drained() {
+        demand_no_write_quorum_after(|next| next.retain(|machine, _| machine.0 <= 4));
+    }
+
+    /// Expected to fail (bug 322).
+    #[test]
+    #[should_panic(expected = "one rollback could hide a recovery")]
+    fn known_322_a_recovery_waits_for_laggards_although_the_address_of_one_was_taken() {
+        demand_no_write_quorum_after(|next| next.extend([(MachineId(7), ElectorId(Start(17)))]));
+    }
+
     #[test]
     fn laggards_hold_up_write_quorums_until_one_has_caught_up_and_never_a_restart() {
         let mut roster = cluster(5);
