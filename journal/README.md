@@ -198,6 +198,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [39](bug-39-resumed-backup-deletes-sound-parts.md) | A resumed backup deleted sound parts on a passing read error | fixed |
 | [40](bug-40-local-up-deletes-other-directories.md) | A failed `local up` deleted directories that it never made | fixed |
 | [41](bug-41-merge-keeps-reverted-values.md) | `restore --merge` kept values older than the backup's, in silence | partly fixed |
+| [450](bug-450-merge-overwrites-a-later-write.md) | After an attempt at bug 41, `restore --merge` replaced a newer value with an older one | fixed |
 | [42](bug-42-python-close-hides-a-write.md) | Closing a Python client turned a stored put into `ValueError` | fixed |
 | [43](bug-43-plain-grpc-changes-cluster.md) | A gRPC caller that names no cluster passes into another | fixed |
 | [44](bug-44-small-false-reports.md) | Small false reports | fixed |

@@ -30,23 +30,24 @@ An independent reader read the change and found no fault, but ran no cases of it
 ## Reopened
 
 A review of the journal held that a warning is no fix: the older values stayed, and a script saw exit code 0. A merge now exits with 1 if it keeps another value in a range that a recovery put at risk.
-`backup_claims::a_merge_replaces_what_a_recovery_set_back_and_fails_if_it_keeps_another_value` shows that, and fails with `ddb46317`. The audit's check of a merge of remains now expects that code along with that message.
+`backup_claims::a_merge_fails_if_it_keeps_a_value_that_a_recovery_may_have_set_back` shows that, and fails with `ddb46317`. The audit's check of a merge of remains now expects that code along with that message.
 
-## Replacing the older value
+The older value still stays, as the case `41` of the known issues shows. A recovery gives the salvaged records new revisions, and a backup holds none, so nothing says which value is newer. Overwriting would destroy a write that was made
+after the backup and that the survivor had. A fix needs the recovery to keep the survivor's last revision for each range, and a merge that may overwrite, which it promises not to.
 
-A recovery gives the salvaged records new revisions, so nothing said which value was newer. In format 9 the roster now lists, for each piece that was adopted, its keys, the survivor's newest revision among them, and the last revision that the adoption gave.
-A backup has a cursor of the change feed. If that is past the survivor's revision, and the record still has a revision of the adoption, a merge replaces it with a conditional put. The test above shows that, and that an earlier backup and a later write are both respected.
+## A failed attempt
 
-**What is left.** The list has 16 KiB, and keeps the pieces that were written last. That is some 300 pieces of up to 128 KiB. Nor does it serve a fork, whose cluster is another, or a run that was killed before it had made its note. In those cases the merge keeps the value and exits with 1, as the case `41` of the known issues shows. Its control failed before the fix.
+We built that. The roster listed, for each piece that a recovery adopted, its keys, the survivor's newest revision among them, and the last revision that the adoption gave.
+If the backup's cursor of the change feed was past the survivor's revision, and the record still had a revision of the adoption, a merge replaced it with a conditional put.
+The list had 16 KiB, enough for some 300 pieces of up to 128 KiB, so it served neither a large recovery nor a fork.
 
-We worked through three designs without such a bound.
+We took the later cursor for proof that the backup had all the survivor's writes, and that was wrong. Revisions of two histories cannot be compared, and a merge replaced a newer acknowledged value with an older one ([bug 450](bug-450-merge-overwrites-a-later-write.md)).
+That is worse than this bug, so the attempt was undone. Another must show that the backup's history contains the survivor's.
+
+We had also worked through three designs without the bound on the list.
 
 | Design | Why not |
 |---|---|
 | Salvaged records keep their revisions | A reader that has seen the lost write would find a key's revision going back |
 | All get one revision | The parcel index and the feed expect a group's revisions to rise with its log |
 | They get multiples of a power of two, which writes skip | A fill's rows, and the revision that a write is told, rely on consecutive numbers |
-
-Keeping the two numbers with each leaf, through splits, merges and sealing, would end the bound. It was not tried.
-
-**Cost.** After a recovery the roster, and each amendment of it, is up to 16 KiB larger. A merge no longer promises to overwrite nothing.

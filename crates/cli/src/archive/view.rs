@@ -4,9 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use rightlink_protocol::client::feed::Cursor;
-use rightlink_protocol::{ClusterId, TimeOfDay};
-use rightlink_tree::{Fences, High, Key, Revision};
+use rightlink_protocol::TimeOfDay;
+use rightlink_tree::{Fences, High, Key};
 
 use super::chain::{Chain, Link, Point};
 use super::layers::{self, Layer, Section};
@@ -143,8 +142,6 @@ pub struct Stack {
     origin: Origin,
     keys: Fences,
     claim: Claim,
-    /// Where the change feed goes on after the last of those links.
-    cursor: Option<Cursor>,
     pub layers: Vec<Layer>,
     removals: Removals,
 }
@@ -160,8 +157,7 @@ impl Stack {
         layers.insert(0, layer(&chain.base));
         let (claim, removals) =
             (Claim::of(links.last().unwrap_or(&chain.base)), Removals::new(&chain.base, links));
-        let cursor = Cursor::decode(&links.last().unwrap_or(&chain.base).cursor).ok();
-        Ok(Stack { origin, keys, claim, cursor, layers, removals })
+        Ok(Stack { origin, keys, claim, layers, removals })
     }
 
     /// Divides the keys that the base covers into ranges that each fit in memory.
@@ -271,11 +267,6 @@ impl View {
     /// Reads one of those ranges.
     pub fn read(&self, range: &Fences) -> Result<Part> {
         self.0.iter().find(|stack| stack.keys.encloses(range)).expect("a range lies in one share").read(range)
-    }
-
-    /// Returns the revision before which it has every write of `key`, if it is a backup of this cluster.
-    pub fn complete_to(&self, cluster: ClusterId, key: &[u8]) -> Option<Revision> {
-        self.0.iter().find(|stack| stack.keys.contains(key))?.cursor.as_ref()?.since(cluster, key)
     }
 
     /// It has none if no share has any of its keys.

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::admin::recovery::overhead;
 use crate::admin::{AdminReply, Position};
-use crate::roster::{Finding, Ranges, Recovery, Salvaged, Salvages};
+use crate::roster::{Finding, Ranges, Recovery};
 
 /// A new interior node goes into the log in one command, with those that one more page of children completes. With the
 /// longest keys this is still over 100 children.
@@ -42,7 +42,6 @@ type Extents = BTreeMap<Key, Fact>;
 #[derive(Default)]
 struct Tally {
     records: u64,
-    salvages: Salvages,
     unreadable: RangeSet,
     /// The keys for which no leaf was found. They are gaps until the roster knows of them.
     unfound: RangeSet,
@@ -75,7 +74,6 @@ impl Rebuild<'_> {
                 return Err(obstacle);
             }
         }
-        self.note_salvages(&tally).await?;
         self.fill_with_nothing(tally.unfound.iter().collect(), &below).await?;
         self.link.tell(Progress::Salvaged { records: tally.records }).await;
         self.note_unreadable(&tally).await?;
@@ -155,7 +153,7 @@ impl Rebuild<'_> {
             let size = overhead(&fences) + records.bytes();
             // The nodes of one adoption are neighbours.
             if bytes > 0 && (stays_a_gap || bytes + size > self.piece_bytes) {
-                self.adopt_leaves(std::mem::take(&mut nodes), tally).await?;
+                self.adopt(std::mem::take(&mut nodes)).await?;
                 bytes = 0;
             }
             if stays_a_gap {
@@ -166,7 +164,7 @@ impl Rebuild<'_> {
             nodes.push(NewNode { header, contents: Contents::Records(records) });
         };
         // Even if a source has failed, so that the next run need not read these leaves again.
-        let adopted = if nodes.is_empty() { Ok(()) } else { self.adopt_leaves(nodes, tally).await };
+        let adopted = if nodes.is_empty() { Ok(()) } else { self.adopt(nodes).await };
         end.and(adopted)
     }
 
@@ -240,7 +238,7 @@ impl Rebuild<'_> {
         }
         let last = parent(children);
         let is_root = last.header.is_root;
-        self.adopt(vec![last]).await.map(|_| is_root)
+        self.adopt(vec![last]).await.map(|()| is_root)
     }
 
     /// The facts of some neighbouring nodes at the beginning of `keys`, on the level of the `extents`.
@@ -267,33 +265,9 @@ impl Rebuild<'_> {
         Header { level, fences, version, right, is_root: false }
     }
 
-    /// Has neighbouring leaves adopted, and notes their age for a later merge from a backup.
-    async fn adopt_leaves(&self, leaves: Vec<NewNode>, tally: &mut Tally) -> Attempt<()> {
-        let keys = Fences {
-            low: leaves[0].header.fences.low.clone(),
-            high: leaves[leaves.len() - 1].header.fences.high.clone(),
-        };
-        let newest = leaves.iter().filter_map(|leaf| match &leaf.contents {
-            Contents::Records(records) => Some(records.newest_revision()),
-            Contents::Children(_) => None,
-        });
-        let newest = newest.max().unwrap_or_default();
-        if let AdminReply::Recovery(RecoveryReply::Adopted(adopted_by)) = self.adopt(leaves).await? {
-            tally.salvages.extend([Salvaged { keys, newest, adopted_by }]);
-        }
-        Ok(())
-    }
-
-    async fn note_salvages(&self, tally: &Tally) -> Attempt<()> {
-        if tally.salvages == Salvages::default() {
-            return Ok(());
-        }
-        self.note(Finding::Salvaged(tally.salvages.clone())).await
-    }
-
-    async fn adopt(&self, nodes: Vec<NewNode>) -> Attempt<AdminReply> {
+    async fn adopt(&self, nodes: Vec<NewNode>) -> Attempt<()> {
         let adopt = GroupRequest::Adopt(Adoption { recovery: self.recovery.number, nodes });
-        self.link.call(Call::to_group(self.machines, self.successor, adopt)).await
+        self.link.call(Call::to_group(self.machines, self.successor, adopt)).await.map(drop)
     }
 
     async fn note(&self, finding: Finding) -> Attempt<()> {
@@ -309,7 +283,6 @@ impl Rebuild<'_> {
         let unfound_part =
             |keys: Fences| tally.unfound.iter().filter_map(move |unfound| unfound.intersect(&keys));
         self.fill_with_nothing(tally.unreadable.iter().flat_map(unfound_part).collect(), extents).await?;
-        self.note_salvages(tally).await?;
         if tally.has_gaps { self.note_unreadable(tally).await } else { Ok(()) }
     }
 

@@ -9,8 +9,6 @@ use rightlink_wire::{ChangePage, Changes, Epoch, Receipt, Scan, Seen};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ClusterId;
-
 /// Users store cursors, so a later format is added beside this one.
 const MAGIC: &[u8] = b"rlcursor1";
 const NEVER: Revision = Revision(u64::MAX);
@@ -120,12 +118,6 @@ impl Cursor {
         let unseen = pieces.zip(highs).filter(|((_, piece), _)| piece.since == Revision::NONE);
         page.replaced.extend(unseen.map(|((low, _), high)| Fences { low: low.clone(), high }));
         page.replaced.sort_by(|left, right| left.low.cmp(&right.low));
-    }
-
-    /// Returns the revision before which its reader has every change of `key`, if it is a cursor of this cluster.
-    pub fn since(&self, cluster: ClusterId, key: &[u8]) -> Option<Revision> {
-        (self.epoch?.cluster == cluster.0 && self.range.contains(key))
-            .then(|| self.piece_at(&key.into()).since)
     }
 
     pub(super) fn epoch(&self) -> Option<Epoch> {
