@@ -296,6 +296,11 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [436](bug-436-older-history-serves.md) | Of two histories, the older could serve | fixed |
 | [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed, but for format 7 and full disks |
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stored a claim that had failed | fixed in format 9 |
+| [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
+| [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | open |
+| [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
+| [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
+| [454](bug-454-old-node-stands-aside-alone.md) | An older history serves on if the later disk runs the last release | open |
 | [413](bug-413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
 | [303](the-last-check.md#bug-303) | A write with a short timeout can end as unknown while disks hang | open |
 | [302](the-last-check.md#bug-302) | Power cuts during a promotion can stop a group | open |

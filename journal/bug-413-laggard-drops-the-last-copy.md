@@ -8,7 +8,7 @@ If a recovery has rebuilt any of them, the stash stays and is reported. A laggin
 
 To hold the member back until every group has a leader would have let one dead group stop the repair of others. The roll call of retired groups would have had each returning machine call all others, so only a drained machine, which can make no search, uses that.
 
-Our first stashes did not know of the parcel index, and the combined seeds caught `remains` saving its entries as records. A stash or an unfinished copy now yields no key of the index's range if the index has ever been on. Empty leaves are not stashed.
+Our first stashes did not know of the parcel index, and the combined seeds caught `remains` saving its entries as records. Leaving out the index's range if it had ever been on caused [bug 453](bug-453-stash-drops-records-of-the-former-index.md), so a stash now knows its own build. Empty leaves are not stashed.
 
 The cost is a search for each run of such leaves. A lagging machine that was drained does not erase itself while any group is down. The recovery itself reads no stash, so the records return by `remains` and `restore --merge`.
 

@@ -39,9 +39,10 @@ impl ScriptKey {
         [&self.bytes()[..4], &u64::from(self.parcel).to_be_bytes(), parcel.as_bytes()].concat().into()
     }
 
-    /// Padded, so that the bytes sort as the numbers do.
+    /// Padded, so that the bytes sort as the numbers do. Depot 255 lies in the parcel index's range.
     pub fn bytes(self) -> Bytes {
-        format!("{:02}/{:05}", self.depot, self.parcel).into()
+        let prefix: &[u8] = if self.depot == 255 { &[0xff; 8] } else { &[] };
+        [prefix, format!("{:02}/{:05}", self.depot, self.parcel).as_bytes()].concat().into()
     }
 }
 

@@ -109,13 +109,6 @@ pub enum Command<'a> {
     Conditional(LoggedWrite<'a>),
 }
 
-impl Command<'_> {
-    /// Whether this is a write that [is conditional](LoggedWrite::is_conditional).
-    pub fn is_conditional(&self) -> bool {
-        matches!(self, Command::Logged(write) if write.is_conditional)
-    }
-}
-
 /// Decodes the commands of one entry.
 pub fn commands(mut encoded: &[u8]) -> impl Iterator<Item = Command<'_>> {
     std::iter::from_fn(move || {

@@ -36,8 +36,6 @@ pub fn committed(
                 bytes += encoded.len();
                 untrimmed_bytes += encoded.len();
             }
-            // A restart must not take the entries before it for committed.
-            Payload::Membership(_) if core.is_unconfirmed(index) => {}
             // Raft has applied it already.
             Payload::Membership(_) => {
                 core.consensus.keep_membership(&mut env.storage.log);
@@ -75,13 +73,7 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
         let waiting = waiters.iter().flat_map(|waiters| waiters.as_slice().iter().take(VISITS));
         waiting.flatten().for_each(|query| query.prefetch());
         ops::prefetch(&commands, &mut core.state);
-        if core.is_unconfirmed(index) {
-            commands.retain(|command| !command.is_conditional());
-        }
         for command in commands.drain(..) {
-            if command.is_conditional() {
-                core.last_conditional = Some(position);
-            }
             let id = if let Command::Logged(write) = &command { Some(write.attempt.id) } else { None };
             let last_revision = core.state.ledger.last_revision();
             let coming = leader.as_mut().and_then(|leader| leader.tail.before(&command, last_revision));

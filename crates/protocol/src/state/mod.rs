@@ -42,7 +42,7 @@ pub struct GroupState {
     /// What this replica alone has copied of a newer state.
     pub staged: Staged,
     /// The runs of leaves whose handoffs have just ended. The replica takes them, and may stash them.
-    pub departed_runs: Vec<Vec<Node>>,
+    pub departed_runs: Vec<(Vec<Node>, IndexBuild)>,
 }
 
 /// All that a group replicates besides its nodes. A checkpoint saves it whole.

@@ -13,8 +13,8 @@ use crate::roster::Settings;
 use crate::state::{GroupState, Node, Nodes};
 use crate::{Index, Limits};
 
-/// Returns the nodes as they would be after the `unapplied` entries, which follow the one at `applied`. Only the leaves
-/// within `keys`, and those that the entries name, are among them.
+/// Returns the state as it would be after the `unapplied` entries, which follow the one at `applied`. Only the leaves
+/// within `keys`, and those that the entries name, are among its nodes.
 pub fn leaves_after(
     keys: Option<&Fences>,
     applied: Index,
@@ -22,7 +22,7 @@ pub fn leaves_after(
     state: &GroupState,
     settings: &Settings,
     limits: &Limits,
-) -> Nodes {
+) -> GroupState {
     let mut commands = Vec::new();
     for (at, entry) in (applied.next().0..).map(Index).zip(unapplied) {
         let Payload::Commands(encoded) = &entry.payload else { continue };
@@ -39,7 +39,7 @@ pub fn leaves_after(
     for (at, command) in commands {
         apply(command, at, &mut copy, limits);
     }
-    copy.nodes
+    copy
 }
 
 /// Returns the nodes that decide what `command` does to other leaves, to the write ids, or to the handoffs.

@@ -256,7 +256,8 @@ pub fn read_older_copy(
     let applied = consensus.applied().index;
     let unapplied: Vec<_> = consensus.unapplied_entries_of(history).collect();
     let nodes =
-        preview::leaves_after(Some(&keys), applied, &unapplied, state, &env.roster.settings, &env.limits);
+        preview::leaves_after(Some(&keys), applied, &unapplied, state, &env.roster.settings, &env.limits)
+            .nodes;
     match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
         Some(low) if *low <= keys.low => {
             let reply = read_sound_part(&keys, &nodes, &mut env.storage.pages)?;

@@ -39,23 +39,24 @@ pub(super) fn is_giving_from_range(state: &GroupState) -> bool {
     state.ledger.handoffs.outgoing().iter().any(|outgoing| reaches_in(&Run::of(&outgoing.forwarding)))
 }
 
-/// Has [`keys_of_records`] leave out the index's range if the index has ever been on. That is for a halted replica whose
-/// leaves are from another moment than its ledger.
+/// Has [`keys_of_records`] leave out the index's range if the index has been switched since the ledger's moment. That is for a
+/// halted replica that has leaves from a later one.
 pub fn suspect_entries(ledger: &mut GroupMeta, roster: &Roster) {
     let switches = &mut ledger.ext.indexed.build.switches;
-    *switches |= u32::from(*switches > 0 || roster.parcel_index().switches > 0);
+    *switches |= u32::from(roster.parcel_index().switches > *switches);
+}
+
+/// Returns the build that governs `keys`, which lie in one of the group's leaves.
+pub fn build_of(keys: &Fences, ledger: &GroupMeta) -> IndexBuild {
+    let has_keys =
+        |open: &&Outgoing| open.forwarding.level == Level::LEAF && open.forwarding.fences.overlaps(keys);
+    let left_in = ledger.handoffs.outgoing().iter().find(has_keys).and_then(|open| open.ext.index_build);
+    left_in.unwrap_or(ledger.ext.indexed.build)
 }
 
 /// Returns those of `keys`, which lie in one of the group's leaves, that are for records. A salvage takes only these.
 pub fn keys_of_records(keys: &Fences, ledger: &GroupMeta) -> Option<Fences> {
-    let has_keys =
-        |open: &&Outgoing| open.forwarding.level == Level::LEAF && open.forwarding.fences.overlaps(keys);
-    let left_in = ledger.handoffs.outgoing().iter().find(has_keys).and_then(|open| open.ext.index_build);
-    if left_in.unwrap_or(ledger.ext.indexed.build).is_on() {
-        keys.without(&entry::range()).next()
-    } else {
-        Some(keys.clone())
-    }
+    if build_of(keys, ledger).is_on() { keys.without(&entry::range()).next() } else { Some(keys.clone()) }
 }
 
 /// Whether the group may begin to give or take this run. In format 8, keys of the index's range change their meaning if they pass

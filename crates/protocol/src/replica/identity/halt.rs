@@ -7,9 +7,7 @@
 use rightlink_tree::{Fences, Level, RangeSet};
 use rightlink_wire::Outcome;
 
-use crate::base::raft::{Entry, Payload};
 use crate::env::Env;
-use crate::ops;
 use crate::ops::identity::recover;
 use crate::recovery::Listing;
 use crate::replica::snapshot::Intake;
@@ -148,7 +146,7 @@ impl Replica {
     ///
     /// The whole log is applied first. A follower hears late of what is committed, so the last writes that were
     /// acknowledged may be in no other place. The clients of the rest were told that their outcome is unknown, unless a
-    /// retry found that its condition failed. So a recovery is given no such conditional write, and those are stashed.
+    /// retry found that its condition failed. This disk cannot tell that, so such a write is stored too (bug 412).
     pub fn read_remains(&mut self, keys: Fences, env: &mut Env) -> Option<Outcome> {
         if !self.is_halted {
             self.halt(env);
@@ -168,18 +166,7 @@ impl Replica {
     /// Returns false if some entry waits for the disk.
     fn apply_whole_log(&mut self, env: &mut Env) -> bool {
         assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
-        let (committed, last) = (self.core.consensus.committed(), self.core.consensus.last());
-        let has_condition = |entry: Entry| matches!(entry.payload, Payload::Commands(encoded) if ops::commands(&encoded).any(|it| it.is_conditional()));
-        if env.roster.is_salvaging(self.core.state.group())
-            && self.core.consensus.entries_after(committed).any(has_condition)
-        {
-            // No checkpoint may call these entries committed before they have been applied.
-            if !self.core.consensus.is_synced() {
-                return false;
-            }
-            self.core.stash_log_from(committed.next(), env);
-            self.core.unconfirmed_from = Some(committed.next());
-        }
+        let last = self.core.consensus.last();
         self.core.consensus.learn_committed(last);
         apply::committed(usize::MAX, &mut self.core, None, &self.snapshots, env);
         let is_applied = self.core.consensus.applied().index >= last.index;

@@ -9,6 +9,8 @@
 //! - The leaves that left the group while the replica [lagged](super::lag) are stashed until their keys are seen to be served. An
 //!   operator hears of them only if a recovery has rebuilt those keys meanwhile.
 
+use std::collections::BTreeMap;
+
 use rightlink_tree::{Fences, GroupId, Level, Version};
 
 use crate::base::identity::history::History;
@@ -18,7 +20,7 @@ use crate::env::Env;
 use crate::ops::identity::preview;
 use crate::ops::index;
 use crate::replica::{Core, Replica};
-use crate::roster::{RecoveryNumber, STASH_NUMBERS, is_stash};
+use crate::roster::{IndexBuild, RecoveryNumber, STASH_NUMBERS, is_stash};
 use crate::state::{GroupMeta, Leaf, Node};
 use crate::{Index, Term};
 
@@ -87,11 +89,20 @@ impl Stasher {
     }
 }
 
+/// Sorts leaves by their build of the index. Those that are leaving may have an earlier one than their `ledger`.
+fn by_build(leaves: impl IntoIterator<Item = Node>, ledger: &GroupMeta) -> BTreeMap<IndexBuild, Vec<Node>> {
+    let mut sorted = BTreeMap::<_, Vec<_>>::new();
+    for leaf in leaves {
+        sorted.entry(index::build_of(leaf.fences(), ledger)).or_default().push(leaf);
+    }
+    sorted
+}
+
 impl Core {
-    fn stash(&mut self, mut leaves: Vec<Node>, needs_operator: bool, env: &Env) {
+    /// `build` must be of the same moment as the leaves. It says whether their keys in the index's range are entries or records.
+    fn stash(&mut self, mut leaves: Vec<Node>, build: IndexBuild, needs_operator: bool) {
         let mut ledger = GroupMeta::default();
-        ledger.ext.indexed.build = self.state.ledger.ext.indexed.build;
-        index::suspect_entries(&mut ledger, &env.roster);
+        ledger.ext.indexed.build = build;
         leaves.retain(|leaf| {
             leaf.leaf().and_then(Leaf::exact_records) != Some(0)
                 && index::keys_of_records(leaf.fences(), &ledger).is_some()
@@ -125,11 +136,11 @@ impl Core {
     }
 
     /// Stashes the leaves that the entries from `first` on would change, as they would be at the end of the log.
-    pub(super) fn stash_log_from(&mut self, first: Index, env: &Env) {
+    fn stash_log_from(&mut self, first: Index, env: &Env) {
         let (applied, last) = (self.consensus.applied().index, self.consensus.last());
         if first <= last.index && self.stasher.stashed_log.replace(last) != Some(last) {
             let entries: Vec<_> = self.consensus.entries_after(applied).collect();
-            let nodes = preview::leaves_after(
+            let after = preview::leaves_after(
                 None,
                 applied,
                 &entries,
@@ -138,8 +149,10 @@ impl Core {
                 &env.limits,
             );
             let changed =
-                nodes.overlapping(Level::LEAF, &Fences::all()).filter(|leaf| leaf.changed_at >= first);
-            self.stash(changed.cloned().collect(), true, env);
+                after.nodes.overlapping(Level::LEAF, &Fences::all()).filter(|leaf| leaf.changed_at >= first);
+            for (build, leaves) in by_build(changed.cloned(), &after.ledger) {
+                self.stash(leaves, build, true);
+            }
         }
     }
 
@@ -164,14 +177,17 @@ impl Core {
         let shared = self.consensus.unapplied_entries_of(history).count() as u64;
         let first = Index(self.consensus.applied().index.next().0 + shared);
         self.give_up_log_from(first, self.consensus.term(), env);
-        self.stash(self.state.staged.departed_leaves(&self.state.nodes), false, env);
+        let departed = self.state.staged.departed_leaves(&self.state.nodes);
+        for (build, leaves) in by_build(departed, &self.state.ledger) {
+            self.stash(leaves, build, false);
+        }
     }
 
     /// Stashes the runs whose handoffs have just ended, if the replica has heard late of that.
     pub(crate) fn stash_departed_runs(&mut self, env: &Env) {
-        for run in std::mem::take(&mut self.state.departed_runs) {
+        for (run, build) in std::mem::take(&mut self.state.departed_runs) {
             if self.lag.may_lag(env.now) && !self.consensus.leads() {
-                self.stash(run, false, env);
+                self.stash(run, build, false);
             }
         }
     }
@@ -192,7 +208,9 @@ impl Replica {
         if !self.is_halted && core.state.is_whole() {
             core.give_up_log_from(core.consensus.committed().next(), core.consensus.term(), env);
             if self.stashed_overlooked.replace(env.roster.recoveries()) != Some(env.roster.recoveries()) {
-                core.stash(core.overlooked_leaves(env).cloned().collect(), true, env);
+                for (build, leaves) in by_build(core.overlooked_leaves(env).cloned(), &core.state.ledger) {
+                    core.stash(leaves, build, true);
+                }
             }
         }
         core.stasher.new.is_empty() && core.stasher.is_durable()

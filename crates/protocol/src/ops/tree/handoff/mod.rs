@@ -132,11 +132,12 @@ pub fn drop_arrived(receiver: GroupId, number: HandoffNumber, state: &mut GroupS
 
 /// Closes some open handoffs, and drops the nodes that were kept for them.
 pub(crate) fn drop_nodes(state: &mut GroupState, moment: Moment, arrived: impl Fn(&Outgoing) -> bool) {
-    for Outgoing { forwarding, .. } in state.ledger.handoffs.confirm(arrived) {
+    for Outgoing { forwarding, ext, .. } in state.ledger.handoffs.confirm(arrived) {
         state.nodes.note(moment);
         let dropped = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
         assert!(dropped.iter().all(|node| node.leaving), "a handoff's clean-up met a live node");
-        state.departed_runs.extend((forwarding.level == Level::LEAF).then_some(dropped));
+        let build = ext.index_build.unwrap_or(state.ledger.ext.indexed.build);
+        state.departed_runs.extend((forwarding.level == Level::LEAF).then_some((dropped, build)));
     }
 }
 

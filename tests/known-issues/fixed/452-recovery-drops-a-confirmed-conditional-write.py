@@ -1,0 +1,42 @@
+"""A conditional put is confirmed, and is on the disk of the one machine that survives. The recovery must keep it.
+
+In the control the put has no condition.
+"""
+
+# passes
+# passes: control
+
+import json
+import shutil
+import sys
+import time
+
+from partitions import Site
+from verdict import give_up, judge
+
+KEY = "17/2027-01-01T08:00:00Z/1Z9"
+
+with Site() as site:
+    site.found(3)
+    site.until(lambda: site.cli("put", KEY, "old").returncode == 0, "the first put failed")
+    time.sleep(3)
+    leader = site.node_at(json.loads(site.cli("locate", KEY, "--json").stdout)["leader"])
+    survivor, third = set(range(3)) - {leader}
+    # With one machine down, the survivor is part of every majority.
+    site.stop(third)
+    time.sleep(1)
+    revision = json.loads(site.cli("get", KEY, "--json").stdout)["revision"]
+    if site.cli("put", KEY, "new", *([] if "control" in sys.argv else ["--if-revision", revision])).returncode:
+        give_up("the put was not confirmed")
+    site.kill(leader)
+    for node in leader, third:
+        shutil.rmtree(site.data(node))
+    site.start(leader, third)
+
+    def recovered():
+        if command := site.advice():
+            site.cli(*command)
+        return site.cli("get", KEY).stdout.strip()
+
+    salvaged = site.until(recovered, "there was no recovery", seconds=60)
+    judge(salvaged != "new", f"the recovery left {salvaged!r}")
