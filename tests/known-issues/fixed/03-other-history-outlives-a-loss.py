@@ -24,8 +24,10 @@ with Site("abcd", watermarks=True) as site:
 
     site.all = ",".join(site.address[m] for m in "abcd")
     site.found("abcd")
+    # An image has both disks as of one instant. Each node goes on once its data is copied.
+    site.pause(*"abd")
     for machine in "abd":
-        site.copy(machine, f"image-{machine}"), site.copy(f"computer-{machine}/second-disk", f"watermark-{machine}")
+        site.copy(f"computer-{machine}/second-disk", f"watermark-{machine}"), site.copy(machine, f"image-{machine}")
     # The second write tells the log of c that the first is committed.
     site.put(KEY, "last copy"), time.sleep(1), site.put(KEY + "2", "later")
     time.sleep(1)

@@ -109,6 +109,6 @@ async fn a_roster_of_format_8_is_not_sent_to_a_machine_of_the_last_release() {
     let refusal = rightlink_client::admin(&address, found, Duration::from_secs(60), None).await.unwrap_err();
     assert!(refusal.reason().contains("runs an earlier release"), "{refusal}");
     let mut only_the_greeting = Vec::new();
-    Hello::new(None).encode_frame(&mut only_the_greeting);
+    Hello { has_checksums: true, ..Hello::new(None) }.encode_frame(&mut only_the_greeting);
     assert_eq!(machine.join().unwrap(), only_the_greeting);
 }
