@@ -127,7 +127,6 @@ impl Role {
                         .is_none_or(|depots| depots.cover(&keys.low, keys.high.key().map(|high| &high[..]))),
                     "may not use a range that leaves its depots",
                 ),
-                Ok(AdminRequest::RaiseRevisions { key, .. }) => self.permits(&Op::Get { key: key.into() }),
                 _ => Err("may not operate the cluster"),
             },
             (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),

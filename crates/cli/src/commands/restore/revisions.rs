@@ -2,7 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
-use rightlink_client::Client;
+use rightlink_client::{Client, Error};
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::{TimeOfDay, past_lost_history};
 use rightlink_tree::{Fences, Revision};
@@ -26,7 +26,12 @@ pub fn to_pass(backup: &Backup) -> Revision {
 pub async fn raise(keys: &Fences, past: Revision, client: &Client, crew: &Crew<'_>) -> Result {
     let mut next = Some(keys.low.clone());
     while let Some(key) = next.filter(|key| keys.contains(key)) {
-        next = crew.insist(async || client.raise_revisions(&key, past).await).await?.key().cloned();
+        let attempt = async || match client.raise_revisions(&key, past).await {
+            // A proxy passes on no such request.
+            Err(Error::Invalid { .. }) => Ok(None),
+            end => end.map(|end| end.key().cloned()),
+        };
+        next = crew.insist(attempt).await?;
     }
     Ok(())
 }
