@@ -7,6 +7,7 @@ const MONTHS: [&str; 27] = [
     "jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec", "mär", "mai", "okt",
     "dez", "mrt", "mei", "fév", "avr", "jui", "aoû", "déc", "ene", "abr", "ago", "dic",
 ];
+const WEEKDAYS: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
 const TRUTH_VALUES: [&str; 10] =
     ["true", "false", "wahr", "falsch", "waar", "onwaar", "vrai", "faux", "verdadero", "falso"];
 /// A whole number with more digits may be saved with an exponent.
@@ -25,7 +26,9 @@ pub fn may_change(text: &str) -> bool {
     }
     let mut words =
         text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty()).map(str::to_lowercase);
-    words.all(|word| MARKS.contains(&&*word) || MONTHS.iter().any(|month| word.starts_with(month)))
+    words.all(|word| {
+        MARKS.contains(&&*word) || MONTHS.iter().chain(&WEEKDAYS).any(|name| word.starts_with(name))
+    })
 }
 
 /// Whether this is how a spreadsheet writes a long number whose last digits it has dropped, such as 3.40434E+17.

@@ -69,11 +69,8 @@ pub async fn run(
     let mut feed = target.client().await?.changes(&from, to.as_deref(), cursor.as_deref(), until)?;
     // A cursor that cannot be saved should be found out before anything is printed.
     save(&feed.cursor(), &path).map_err(|error| file_error(Exit::BadInput, error))?;
-    if cursor.is_some() {
-        whole_lines::remove_unfinished().map_err(|error| {
-            Exit::BadInput.because(format!("cannot check the output's last line: {error}"))
-        })?;
-    }
+    let _output = whole_lines::join_file(cursor.is_some())
+        .map_err(|error| Exit::BadInput.because(format!("cannot check the output's last line: {error}")))?;
     let (mut saver, mut is_complete) = (Saver::new(&path), true);
     while let Some(update) = feed.next_update().await? {
         match update {

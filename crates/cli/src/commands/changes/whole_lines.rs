@@ -15,22 +15,31 @@ const LONGEST_LINE: usize = 1 << 20;
 const PIECE_BYTES: usize = 16 << 10;
 const BEGINNINGS: [&[u8]; 4] = [b"put\t", b"replace\t", br#"{"depot":"#, br#"{"replace":"#];
 
-/// Removes the unfinished line, if any, that an earlier run left in the file to which this one appends.
-pub fn remove_unfinished() -> io::Result<()> {
-    let (output, stat) = (io::stdout(), fstat(io::stdout())?);
-    let is_file = FileType::from_raw_mode(stat.st_mode) == FileType::RegularFile;
+/// Prepares the file, if any, to which this run appends. Until the result is dropped, no other run shortens that file.
+pub fn join_file(has_run_before: bool) -> io::Result<Option<File>> {
+    let output = io::stdout();
+    let is_file = FileType::from_raw_mode(fstat(&output)?.st_mode) == FileType::RegularFile;
     if !is_file || !fcntl_getfl(&output)?.contains(OFlags::APPEND) {
-        return Ok(());
+        return Ok(None);
     }
     // A service manager may have opened a file that this user cannot read.
-    let Ok(mut file) = File::open("/proc/self/fd/1") else { return Ok(()) };
-    let (start, mut tail) = ((stat.st_size as u64).saturating_sub(LONGEST_LINE as u64), Vec::new());
+    let Ok(file) = File::open("/proc/self/fd/1") else { return Ok(None) };
+    // Another run's write that is under way would look unfinished.
+    if has_run_before && file.try_lock().is_ok() {
+        remove_unfinished(&file)?;
+    }
+    Ok(file.lock_shared().is_ok().then_some(file))
+}
+
+/// Removes the unfinished line, if any, that an earlier run left at the end of the output.
+fn remove_unfinished(mut file: &File) -> io::Result<()> {
+    let (start, mut tail) = (file.metadata()?.len().saturating_sub(LONGEST_LINE as u64), Vec::new());
     file.seek(SeekFrom::Start(start))?;
     file.read_to_end(&mut tail)?;
     let last = tail.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
     let is_ours = BEGINNINGS.iter().any(|ours| last.starts_with(ours) || ours.starts_with(last));
     if is_ours && !last.is_empty() {
-        ftruncate(&output, start + (tail.len() - last.len()) as u64)?;
+        ftruncate(io::stdout(), start + (tail.len() - last.len()) as u64)?;
     }
     Ok(())
 }

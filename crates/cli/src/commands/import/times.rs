@@ -19,7 +19,7 @@ pub struct Times {
     time_zone: Option<TimeZone>,
     /// How times are written, as for strptime, such as '%d/%m/%Y %H:%M:%S'
     #[arg(long, value_name = "FORMAT", conflicts_with = "time_unit", value_parser = parse_format)]
-    time_format: Option<String>,
+    time_format: Option<TimeFormat>,
 }
 
 /// Reads an offset or a name from the time zone database. It takes no POSIX rule, by which UTC+1 is an hour behind UTC.
@@ -35,13 +35,40 @@ fn parse_zone(zone: &str) -> Result<TimeZone, &'static str> {
 }
 
 /// Refuses a format that reads a field twice, as `%H:%m` does the month. The parser would keep the later reading.
-fn parse_format(format: &str) -> Result<String, String> {
-    let spelt_out = format.replace("%%", "").replace("%F", "%Y-%m-%d").replace("%T", "%H:%M:%S");
-    match ["%Y", "%m", "%d", "%H", "%M", "%S"].into_iter().find(|field| spelt_out.matches(field).count() > 1)
-    {
-        Some(field) => Err(format!("it reads {field} twice. The month is %m, and the minute is %M")),
-        None => Ok(format.into()),
+fn parse_format(format: &str) -> Result<TimeFormat, String> {
+    let without_percents = format.replace("%%", " ");
+    let mut parts = without_percents.split('%');
+    let (mut literals, mut fields) = (parts.next().unwrap_or_default().to_owned(), String::new());
+    for part in parts {
+        let mut rest = part.trim_start_matches(|c: char| !c.is_ascii_alphabetic()).chars();
+        fields += match rest.next() {
+            Some('F' | 'D') => "Ymd",
+            Some('T' | 'r') => "HMS",
+            Some('R') => "HM",
+            Some('Y' | 'y') => "Y",
+            Some('m' | 'b' | 'B' | 'h') => "m",
+            Some('d' | 'e') => "d",
+            Some('H' | 'I' | 'k' | 'l') => "H",
+            Some('M') => "M",
+            Some('S') => "S",
+            _ => "",
+        };
+        literals.extend([" ", rest.as_str()]);
     }
+    if let Some(field) = fields.chars().find(|&field| fields.matches(field).count() > 1) {
+        return Err(format!("it reads %{field} twice. The month is %m, and the minute is %M"));
+    }
+    let mut words = literals.split(|c: char| !c.is_alphanumeric() && !"+-:".contains(c));
+    let is_utc = words
+        .any(|word| ["Z", "UTC", "GMT", "+00", "+0000", "+00:00"].contains(&word.trim_start_matches('0')));
+    Ok(TimeFormat { text: format.into(), is_utc })
+}
+
+#[derive(Clone)]
+struct TimeFormat {
+    text: String,
+    /// One of its literal words names UTC.
+    is_utc: bool,
 }
 
 impl Times {
@@ -74,9 +101,9 @@ impl Times {
             let time = Pieces::parse(text)?;
             return Ok((time.date().to_datetime(time.time().unwrap_or(Time::midnight())), None));
         };
-        let time = strtime::parse(format, text)?;
+        let time = strtime::parse(&format.text, text)?;
         let named = time.iana_time_zone().map(TimeZone::get).transpose()?;
-        let literal = ["Z", "UTC", "GMT"].iter().any(|end| format.ends_with(end)).then_some(TimeZone::UTC);
+        let literal = format.is_utc.then_some(TimeZone::UTC);
         Ok((time.to_datetime()?, time.offset().map(TimeZone::fixed).or(named).or(literal)))
     }
 
