@@ -126,6 +126,12 @@ that the work began from.
 | [layers-and-ci](layers-and-ci.md) | Layers, a crate for clients, stages side by side, and the size of each family of mechanisms |
 | [planted-bugs](planted-bugs.md), [replaced-tests](replaced-tests.md) | Whether the tests can fail |
 
+| Formats and backups | |
+|---|---|
+| [format-9](format-9.md) | One new format for all the fixes that need one |
+| [overlapping-backups](overlapping-backups.md) | Letting any commands on one backup overlap |
+| [why-a-record-went](why-a-record-went.md) | How a backup tells a delete from an expiry |
+
 ## Patches
 
 These are experiments, and designs that lost. Each was made for an earlier commit, and its entry has the figures.
@@ -376,3 +382,71 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [449](bug-449-seed-ends-in-a-fork.md) | A seed ends in a fork that its judge does not allow | open |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |
+| [331](bug-331-overlapping-prunes.md) | Overlapping prunes destroyed a backup | fixed |
+| [332](bug-332-finished-backup-overwritten.md) | A second run overwrote a finished backup | fixed |
+| [333](bug-333-delete-drops-expired-records.md) | One delete dropped expired records from a backup | fixed |
+| [334](bug-334-shares-of-two-divisions.md) | Shares of different divisions passed for a backup | fixed |
+| [335](bug-335-restore-shares-and-a-prune.md) | The shares of a restore missed records after a prune | fixed |
+| [336](bug-336-follower-and-a-remounted-disk.md) | A follower wrote into a bare mount point | fixed |
+| [337](bug-337-backup-drops-a-given-up-leaf.md) | A backup dropped the records of a leaf that was given up | fixed |
+| [338](bug-338-increment-vouches-for-lost-files.md) | An increment vouched for a backup that lacked a file | fixed |
+| [339](bug-339-advice-to-discard-a-backup.md) | `backup` advised discarding the only copy | fixed |
+| [340](bug-340-restore-at-without-an-end.md) | `restore --at` took later writes from a backup of format 7 | fixed |
+| [341](bug-341-corrected-scan-expires.md) | A scan that was corrected and then expired is restored with its old value | open |
+| [342](bug-342-share-restores-into-wrong-cluster.md) | A share of a restore wrote into a cluster with other records | fixed |
+| [343](bug-343-partial-backup-skips-live-ranges.md) | `--partial` left out live ranges | fixed |
+| [344](bug-344-restore-of-a-growing-backup.md) | An interrupted restore of a growing backup was refused | fixed |
+| [345](bug-345-follower-ends-at-a-fault.md) | `--follow` ended at any fault of its bucket | fixed |
+| [346](bug-346-sound-backup-called-damaged.md) | A sound backup was called damaged beside a prune | fixed |
+| [347](bug-347-partial-share-reported-whole.md) | A partial share was reported as a whole backup | fixed |
+| [348](bug-348-backup-over-a-slow-link.md) | A backup failed on a steady link of 20 Mbit/s | fixed |
+| [349](bug-349-mistyped-bucket-setting.md) | `backup` panicked at a mistyped setting of S3 | fixed |
+| [350](bug-350-interrupted-first-feed.md) | After an interrupted first read, the feed missed deletes | fixed |
+| [351](bug-351-cursor-passes-undelivered-lines.md) | `changes` saved its cursor before its lines were safe | fixed |
+| [363](bug-363-edited-export-loses-values.md) | An export with one more column was imported with its values emptied | fixed |
+| [364](bug-364-records-taken-for-a-title.md) | `import` skipped records as a title | fixed |
+| [365](bug-365-utc-plus-one.md) | `--time-zone UTC+1` stored every record two hours late | fixed |
+| [366](bug-366-named-zone-is-ignored.md) | `import` ignored the zone that a time names | fixed |
+| [367](bug-367-records-dated-in-1970.md) | `import` dated day numbers, and milliseconds under `micros`, in 1970 | fixed |
+| [368](bug-368-python-selection.md) | Python's `Selection` was empty at its second use, and read `"17"` as two depots | fixed |
+| [369](bug-369-import-merges-records.md) | `import` merged rounded parcel ids, and a leap second with the one before it | fixed |
+| [370](bug-370-date-as-a-bound.md) | A date as a bound took every later depot | fixed |
+| [377](bug-377-failed-import-denies-its-changes.md) | A failed `import` said that nothing was changed | fixed |
+| [378](bug-378-invented-receipt-refuses-others.md) | One invented receipt got other callers refused | fixed |
+| [379](bug-379-add-only-role-deletes.md) | An add-only role could send a delete | fixed |
+| [380](bug-380-empty-variable-cancels-the-file.md) | An empty variable cancelled `tls` or `cluster-id` in the settings file | fixed |
+| [382](bug-382-two-commands-on-one-authority.md) | Two `cert` commands at once could destroy the authority's key | fixed |
+| [383](bug-383-small-requests-stall-a-machine.md) | One scanner's fills or feed requests stalled whole machines | fixed |
+| [384](bug-384-count-freezes-the-gateway.md) | A reader's counts froze the gateway | fixed |
+| [385](bug-385-requests-pass-the-memory-bound.md) | Cursors, lists of depots and replies to `where` passed the memory bound | fixed |
+| [386](bug-386-connection-outlives-its-intermediate.md) | Connections outlived an expired intermediate | fixed |
+| [387](bug-387-exported-text-becomes-formulas.md) | `scan --csv` turned users' text into formulas | fixed |
+| [393](bug-393-endless-retention.md) | One roster entry crashed every machine, at every start | fixed |
+| [394](bug-394-index-build-fills-memory.md) | Building the parcel index made every group refuse puts | fixed |
+| [404](bug-404-empty-leaver-is-ready.md) | `/readyz` said 200 of an empty voter that was being drained | fixed |
+| [405](bug-405-statefulset-update-stops-two.md) | An update of the StatefulSet stopped a second machine | fixed |
+| [406](bug-406-adding-machines-pages.md) | Adding machines paged for refused keys | fixed |
+| [407](bug-407-drains-at-once-pass-the-guard.md) | Drains that began together passed the guard on zones | fixed |
+| [408](bug-408-finalize-overlooks-callers.md) | `finalize` overlooks callers that it shuts out | fixed |
+| [409](bug-409-advice-that-does-not-help.md) | Three messages gave advice that did not help | fixed |
+| [410](bug-410-misspelt-variable-is-ignored.md) | A misspelt variable was ignored | fixed |
+| [414](bug-414-standing-aside-fails-livez.md) | A machine that stood aside failed `/livez` | fixed |
+| [417](bug-417-records-left-in-tmpdir.md) | A killed prune or restore left records in `TMPDIR` | fixed |
+| [418](bug-418-finalize-beside-the-last-release.md) | `finalize` split a cluster that still had machines of `ddb46317` | fixed |
+| [419](bug-419-import-ignores-edits-beside-hex.md) | `import` ignored edits beside `key_hex` and `value_hex` | fixed |
+| [420](bug-420-import-drops-nulls.md) | `--extra-fields keep` dropped fields that were null | fixed |
+| [421](bug-421-long-pipe-is-imported-unvalidated.md) | A long pipe was imported before its bad line was met | fixed |
+| [424](bug-424-feed-tears-a-line.md) | An interrupted `changes` left half a line | fixed |
+| [425](bug-425-spreadsheet-changes-an-export.md) | An export that a spreadsheet had only opened and saved came back changed | fixed |
+| [426](bug-426-import-misreads-joined-files.md) | `import` misread joined files, padded headers and rounded numbers in JSON | fixed |
+| [427](bug-427-two-feeds-share-a-cursor.md) | Two runs of `changes` could share a cursor | fixed |
+| [428](bug-428-fork-beside-an-earlier-release.md) | `fork` stopped halfway at a survivor of the earlier release | fixed |
+| [444](bug-444-time-format-misreads.md) | `--time-format` misread a literal Z, and a month in place of the minute | fixed |
+| [455](bug-455-proxy-raises-revisions.md) | Any proxy could take a group's revisions to their ceiling | fixed |
+| [456](bug-456-restoring-computers-clock.md) | A fast clock on the computer that restores can later lower revisions | open |
+| [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | open |
+| [458](bug-458-old-survivor-gives-entries-as-records.md) | A survivor of the earlier release gives index entries as records | open |
+| [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeys a range delete late | open |
+| [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
+| [461](bug-461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |
+| [462](bug-462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | open |
