@@ -308,8 +308,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
 | [454](bug-454-old-node-stands-aside-alone.md) | An older history serves on if the later disk runs the last release | open |
 | [413](bug-413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
-| [303](the-last-check.md#bug-303) | A write with a short timeout can end as unknown while disks hang | open |
-| [302](the-last-check.md#bug-302) | Power cuts during a promotion can stop a group | open |
 | [303](bug-303-last-attempt-is-unanswered.md) | A write with a short timeout ended as unknown while disks hung | fixed |
 | [304](the-last-check.md#bug-304) | A segment that was read during its layout could be counted wrongly | fixed |
 | [352](bug-352-cut-off-group-expires.md) | A group that was cut off removed records by a lifted retention | fixed |

@@ -4,7 +4,7 @@ feed shows nothing. It obeys the entry at its next look, and drops the scans tha
 In the control there is no range delete.
 """
 
-# fails always
+# fails sometimes
 # passes: control
 
 import re

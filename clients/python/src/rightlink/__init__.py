@@ -3,7 +3,7 @@
     from datetime import datetime, timezone
     from rightlink import Client, Key
 
-    with Client("10.0.0.1:7400,10.0.0.2:7400") as client:
+    with Client("ID@10.0.0.1:7400,10.0.0.2:7400") as client:
         client.put(Key(17, datetime.now(timezone.utc), "1Z9"), b"belt 4")
         for key, value in client.scan(Key(17), Key(18), reverse=True, limit=20):
             print(key.time, key.parcel, value)
