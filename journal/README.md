@@ -295,7 +295,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [323](bug-323-answers-without-receipts.md) | `where`, counts, exports and the gRPC feed hid a rollback | fixed |
 | [324](bug-324-removed-watermark.md) | A removed watermark went unnoticed | fixed |
 | [325](bug-325-remains-go-unreported.md) | Remains went unreported at a reused address, or on an earlier release | fixed |
-| [326, 327](bug-326-absent-leaver-goes-last.md) | A dead member was removed too late | fixed |
+| [326, 327](bug-326-absent-leaver-goes-last.md) | A dead member was removed too late | 326 fixed, 327 open |
+| [451](bug-451-repair-passes-through-two-voters.md) | A repair passed through two voters, and one more kill stopped the group | fixed |
 | [328](bug-328-leader-that-is-not-answered.md) | A leader that nobody answered kept a majority from serving | fixed |
 | [329](bug-329-replaced-machine-is-too-old-to-compare.md) | A replaced machine needed an operator after 512 elections | fixed, unless it was drained |
 | [330](bug-330-fork-reports-wrongly.md) | `fork` reported without looking | fixed |

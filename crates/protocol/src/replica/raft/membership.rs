@@ -1,8 +1,8 @@
 //! Bringing a group's membership into line with the roster, one machine at a time.
 //!
-//! A newcomer joins as a learner, and votes only once it is proven and has caught up. No sound member leaves
-//! until everyone who should be a voter is one, so a group never has fewer copies than it had. One that is silent or unproven goes
-//! first, once its successor is ready. As a fourth voter it would only make the majority harder to reach.
+//! A newcomer joins as a learner, and votes only once it is proven and has caught up. Nobody leaves until
+//! everyone who should be a voter is one, so a group never has fewer copies than it had. That holds for a silent member too,
+//! since it may return when its vote is needed. Of several leavers, one that is silent or unproven goes first.
 //!
 //! A last entry that changes nobody closes the move, and only then is the roster told. That entry brings to a
 //! majority's disks the news that the removal is committed, or after a power cut they would await the word of a
@@ -74,10 +74,7 @@ fn next_step(listed: &[MachineId], core: &Core, env: &Env) -> Option<Membership>
     } else if let Some(&newcomer) = listed.iter().find(|&&member| !next.includes(member)) {
         next.learners.push(newcomer);
     } else if let Some(ready) = next.learners.iter().position(|&learner| is_ready(learner)) {
-        match absent_leaver.filter(|_| next.voters.len() >= REPLICAS) {
-            Some(leaver) => _ = next.voters.remove(leaver),
-            None => next.voters.push(next.learners.remove(ready)),
-        }
+        next.voters.push(next.learners.remove(ready));
     } else if next.learners.is_empty() && next.voters.len() == listed.len() {
         let reseating = env.roster.groups.get(&core.state.group())?.reseating.as_ref();
         reseating.filter(|_| newly_settled(core, env).is_none())?;
