@@ -8,3 +8,7 @@
 **Fix.** There is none yet. Nobody has checked that the fork brings every key back in this seed.
 
 **Test.** `known_449_*` in `crates/sim/tests/sim/seeds.rs` runs the seed, and is expected to fail. A change to the protocol can make it pass without fixing anything, and the incident must then be told as a script.
+
+## A second seed
+
+Seed 99101369 fails as it did in [the last check](the-last-check.md): every slow run of `status` finds some group electing. It passed for a while, and was put among the seeds that must pass, but nothing had been fixed: other changes had only moved its timing. It is now expected to fail.

@@ -30,6 +30,13 @@ fn known_449_a_seed_in_which_status_advises_a_fork_passes() {
     seed::run(99102634, Detail::Nothing).verdict.unwrap_or_else(|violation| panic!("{violation}"));
 }
 
+/// Expected to fail too, and as easily moved.
+#[test]
+#[should_panic(expected = "They are electing a leader")]
+fn known_449_a_seed_in_which_status_always_finds_an_election_passes() {
+    seed::run(99101369, Detail::Nothing).verdict.unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 /// Most of them failed before seeds drew sizes, when each had another workload and other faults than it has now.
 #[test]
 fn every_seed_that_ever_failed_passes_with_its_basic_plan() {
