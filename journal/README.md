@@ -449,3 +449,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
 | [461](bug-461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |
 | [462](bug-462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | open |
+| [463](bug-463-retiring-group-gives-receipts.md) | A drain could make `where` report a false rollback | fixed |

@@ -40,7 +40,7 @@ fn known_449_a_seed_in_which_status_always_finds_an_election_passes() {
 /// Most of them failed before seeds drew sizes, when each had another workload and other faults than it has now.
 #[test]
 fn every_seed_that_ever_failed_passes_with_its_basic_plan() {
-    let seeds: Vec<_> = failed_seeds().collect();
+    let seeds: Vec<_> = failed_seeds().chain([99101369]).collect();
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     std::thread::scope(|scope| {
         for share in seeds.chunks(seeds.len().div_ceil(threads)) {

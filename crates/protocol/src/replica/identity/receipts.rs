@@ -20,11 +20,12 @@ use crate::replica::Core;
 use crate::roster::RecoveryNumber;
 
 impl Core {
-    /// Returns the receipt for an answer that is made from the present state.
+    /// Returns the receipt for an answer that is made from the present state. A group that is sealed to retire gives none,
+    /// since its log may grow past the end that the roster has noted.
     #[inline]
     pub(crate) fn receipt(&self, env: &Env) -> Option<Receipt> {
         let group = self.state.group();
-        env.has_receipts()
+        (env.has_receipts() && !self.state.ledger.handoffs.is_sealed())
             .then(|| self.consensus.applied_prefix().receipt(group, self.recovery_to_tell(env).into()))
     }
 
