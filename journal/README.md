@@ -301,8 +301,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [329](bug-329-replaced-machine-is-too-old-to-compare.md) | A replaced machine needed an operator after 512 elections | fixed, unless it was drained |
 | [330](bug-330-fork-reports-wrongly.md) | `fork` reported without looking | fixed |
 | [436](bug-436-older-history-serves.md) | Of two histories, the older could serve | fixed |
-| [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed, but for format 7 and full disks |
-| [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stored a claim that had failed | fixed in format 9 |
 | [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | open |
 | [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
@@ -444,7 +442,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [455](bug-455-proxy-raises-revisions.md) | Any proxy could take a group's revisions to their ceiling | fixed |
 | [456](bug-456-restoring-computers-clock.md) | A fast clock on the computer that restores can later lower revisions | open |
 | [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | open |
-| [458](bug-458-old-survivor-gives-entries-as-records.md) | A survivor of the earlier release gives index entries as records | open |
+| [458](bug-458-old-survivor-gives-entries-as-records.md) | A survivor of the earlier release gives index entries as records | fixed |
+| [466](bug-466-older-copy-goes-by-an-earlier-build.md) | An older copy mistook index entries and records for each other | fixed |
 | [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeys a range delete late | open |
 | [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
 | [461](bug-461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |

@@ -38,9 +38,9 @@ class Site(Nodes):
     def log(self, i):
         return open(self.data(i) + ".log", errors="replace").read()
 
-    def start(self, *nodes, join=(), flags=(), env={}):
+    def start(self, *nodes, join=(), flags=(), env={}, program=BIN):
         for i in nodes:
-            command = [BIN, "node", "--dir", self.data(i), "--listen", self.address(i), *flags]
+            command = [program, "node", "--dir", self.data(i), "--listen", self.address(i), *flags]
             if "--cache-mb" not in flags:
                 command += ["--cache-mb", "32"]
             if join:

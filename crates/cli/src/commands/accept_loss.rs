@@ -8,6 +8,7 @@ use rightlink_census::Fleet;
 use rightlink_census::diagnosis::past_losses;
 use rightlink_census::fleet::for_each;
 use rightlink_client::ScanKey;
+use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{
     Action, Doubtful, Failure, LostGroup, Options, Plan, Procedure, Progress, RunId, Waivers,
 };
@@ -47,6 +48,23 @@ pub fn options(seeds: Vec<Address>, waivers: Waivers) -> Options {
     }
 }
 
+/// Fails if one of these machines runs an earlier release. One that does not answer is left for the caller to report.
+pub async fn require_this_release(
+    act: &str,
+    machines: &[Address],
+    fleet: &Fleet,
+) -> std::result::Result<(), String> {
+    let check = async |address: &Address| {
+        let mut connection = fleet.connect_to_probe(address);
+        _ = connection.call(AdminRequest::Roster).await;
+        connection.is_to_earlier_release().then(|| address.clone())
+    };
+    let old: Vec<_> = for_each(machines, check).await.into_iter().flatten().collect();
+    old.is_empty().then_some(()).ok_or_else(|| {
+        format!("{act} needs this release on every survivor. Restart these with it: {}", list(&old))
+    })
+}
+
 /// Carries out the actions of a [`Procedure`].
 pub struct Driver {
     procedure: Procedure,
@@ -73,7 +91,7 @@ impl Driver {
     /// Runs the procedure until it has progress, which is reported and returned, or until it ends.
     pub async fn next(&mut self, fleet: &Fleet) -> Result<Option<Progress>> {
         let (procedure, began, has_plan) = (&mut self.procedure, self.began, self.has_plan);
-        loop {
+        let failure = loop {
             match procedure.poll(Time::ZERO + began.elapsed()) {
                 Action::Ask(requests) => {
                     let ask = |(address, request): (Address, _)| async move {
@@ -88,21 +106,28 @@ impl Driver {
                     procedure.handle_replies(for_each(requests, ask).await);
                 }
                 Action::Wait(span) => tokio::time::sleep(span).await,
+                Action::Tell(Progress::Reading { machines, has_begun }) => {
+                    if let Err(reason) = require_this_release("a salvage", &machines, fleet).await {
+                        break if has_begun { Failure::Unfinished(reason) } else { Failure::Refused(reason) };
+                    }
+                }
                 Action::Tell(progress) => {
                     self.has_plan |= matches!(progress, Progress::Planned(_) | Progress::ForkPlanned(_));
                     tell(&progress);
                     return Ok(Some(progress));
                 }
                 Action::Finish(Ok(())) => return Ok(None),
-                Action::Finish(Err(Failure::Refused(reason))) => {
-                    return Err(Exit::Refused
-                        .because(format!("{reason}.\nNothing was changed. See `rightlink status`.")));
-                }
-                Action::Finish(Err(Failure::Unfinished(reason))) => {
-                    return Err(Exit::Unknown.because(format!("{reason}.\n{}", self.if_unfinished)));
-                }
+                Action::Finish(Err(failure)) => break failure,
             }
-        }
+        };
+        Err(match failure {
+            Failure::Refused(reason) => {
+                Exit::Refused.because(format!("{reason}.\nNothing was changed. See `rightlink status`."))
+            }
+            Failure::Unfinished(reason) => {
+                Exit::Unknown.because(format!("{reason}.\n{}", self.if_unfinished))
+            }
+        })
     }
 }
 
@@ -156,6 +181,7 @@ fn tell(progress: &Progress) {
         }
         // `fork` acts on these itself.
         Progress::ForkPlanned(_) | Progress::Entered(_) | Progress::Forked { .. } => {}
+        Progress::Reading { .. } => {}
         Progress::Salvaged { records } => note(format!("Salvaged {}.", count(*records, "record"))),
     }
 }

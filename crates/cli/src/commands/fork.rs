@@ -1,7 +1,5 @@
 //! `rightlink fork`: makes a new cluster of survivors that are too few for a recovery.
 
-use rightlink_census::Fleet;
-use rightlink_census::fleet::for_each;
 use rightlink_client::{Binding, ClusterId};
 use rightlink_protocol::admin::AdminReply;
 use rightlink_protocol::recovery::{ForkPlan, ForkRequest, Procedure, Progress, RecoveryReply, Waivers};
@@ -42,7 +40,10 @@ pub async fn run(target: &Target, Args { mut machines, without, unreadable, cons
                 machines.into_iter().zip(replies).filter_map(|(to, reply)| reply.ok().map(|_| to)).collect();
         }
     }
-    require_this_release(&fleet, &machines).await?;
+    // The new cluster has the newest format, so a machine of an earlier release would stop the fork halfway.
+    accept_loss::require_this_release("a fork", &machines, &fleet)
+        .await
+        .map_err(|reason| Exit::Refused.because(format!("{reason}. Nothing was changed.")))?;
     let options = accept_loss::options(machines, Waivers { stopped: Vec::new(), without, unreadable });
     let mut driver = Driver::new(Procedure::fork(target.cluster_id()?, ClusterId(rand::random()), options));
     while let Some(progress) = driver.next(&fleet).await? {
@@ -72,23 +73,6 @@ pub async fn run(target: &Target, Args { mut machines, without, unreadable, cons
         }
     }
     Ok(())
-}
-
-/// The new cluster has the newest format, so a machine of an earlier release would stop the fork halfway.
-async fn require_this_release(fleet: &Fleet, machines: &[Address]) -> Result {
-    let check = async |address: &Address| {
-        let mut connection = fleet.connect_to_probe(address);
-        // The procedure reports a machine that does not answer.
-        _ = connection.call(ForkRequest::Inspect.into()).await;
-        connection.is_to_earlier_release().then(|| address.clone())
-    };
-    let old: Vec<_> = for_each(machines, check).await.into_iter().flatten().collect();
-    old.is_empty().then_some(()).ok_or_else(|| {
-        Exit::Refused.because(format!(
-            "a fork needs this release on every survivor. Restart these with it: {}. Nothing was changed.",
-            list(&old)
-        ))
-    })
 }
 
 /// Returns the newest of the clusters that these machines are in, if only an interrupted fork has parted them.

@@ -50,6 +50,12 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     // A name may lead to another machine the next time, which would then drop a replica that was not saved. So everything
     // goes over one connection, and the command ends if that is lost.
     let first = ask_status(&fleet, &machine).await?;
+    // An earlier release would give entries of the parcel index as records.
+    if save.is_some() && first.1.is_to_earlier_release() {
+        return Err(Exit::Refused
+            .because(format!("{machine} runs an earlier release. Restart it with this one."))
+            .and("Nothing was changed."));
+    }
     let name = identify(&machine, first.0.machine, &census)?;
     let mut shards = with_further_shards(first, &fleet, &census).await?;
     let others: Vec<_> = groups

@@ -17,6 +17,7 @@ use crate::message::Message;
 use crate::message::heartbeat::ReplicaHeartbeat;
 use crate::message::identity::Seniority;
 use crate::message::query::LeaderStatus;
+use crate::ops::identity::recover;
 use crate::persist::LogRecord;
 use crate::replica::{Replica, TIME_TO_COMPARE};
 use crate::roster::{Roster, Stage, is_roster_group};
@@ -305,6 +306,16 @@ impl Replicas {
     /// The replicas that operators are told of. Most stashes go within moments, and need nobody.
     pub fn shown(&self, env: &Env) -> impl Iterator<Item = &Replica> {
         self.iter().filter(|replica| !replica.is_stash() || replica.is_unsalvaged(env))
+    }
+
+    /// Brings the replica of a lost group up to date from the stashes, before a recovery reads it.
+    pub fn prepare_salvage(&mut self, group: GroupId, env: &mut Env) {
+        if env.roster.is_salvaging(group) && self.get_mut(group).is_some_and(|own| own.begin_salvage(env)) {
+            let later = self.iter().flat_map(|stash| stash.leaves_later_than(&self.by_group[&group]));
+            let later = Vec::from_iter(later.cloned());
+            let nodes = &mut self.get_mut(group).expect("it was just seen").state_mut().nodes;
+            later.iter().for_each(|leaf| recover::lay_over(leaf, nodes));
+        }
     }
 
     /// Destroys a replica.

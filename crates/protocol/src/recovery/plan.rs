@@ -419,9 +419,14 @@ impl View {
         (self, plan)
     }
 
+    /// Returns the replicas of a group that may hold something.
+    pub fn holders(&self, group: GroupId) -> impl Iterator<Item = (MachineId, &ReplicaStatus)> {
+        self.replicas(group).filter(|(_, replica)| replica.may_hold_nodes())
+    }
+
     pub fn describe(&self, id: GroupId) -> LostGroup {
-        let holders = self.replicas(id).filter(|(_, replica)| replica.may_hold_nodes());
-        let survivors = holders
+        let survivors = self
+            .holders(id)
             .map(|(machine, replica)| (self.name(machine), replica.records, replica.has_unapplied))
             .collect();
         LostGroup { id, survivors }

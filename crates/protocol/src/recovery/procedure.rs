@@ -68,6 +68,9 @@ pub enum Progress {
     Forgetful { machine: Address, grace: Duration },
     /// The groups were given up by a recovery that has ended. These keys may have lost writes in the last few.
     AlreadyOver(Vec<Ranges>),
+    /// The run is about to rely on what these machines give it, and the caller must end it if one runs an earlier release. Those
+    /// give entries of the parcel index as records, and drop an unfinished copy. Nothing has been changed unless it `has_begun`.
+    Reading { machines: Vec<Address>, has_begun: bool },
     /// The run is about to carry this out. Nothing has been changed yet.
     Planned(Plan),
     /// The lost groups are retired for good, and this group is to take their keys.

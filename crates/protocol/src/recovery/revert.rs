@@ -48,6 +48,8 @@ pub async fn run(
     laggards: Vec<Address>,
     consent: Consent,
 ) -> Attempt<()> {
+    let machines = laggards.iter().map(|shard| node_address(shard).into()).collect();
+    link.tell(Progress::Reading { machines, has_begun: false }).await;
     let history = latest_history(&link, group, &holders).await?;
     let mut run = Run { link, group, holders, laggards, history, consent, reread_until: None, kept: 0 };
     let (mut cursor, mut obstacle) = (Some(keys.low.clone()), None);

@@ -24,6 +24,8 @@ const SUPERSEDED: &str = "another run of the recovery has taken over from this o
 pub async fn run(link: Link, named: BTreeSet<GroupId>, options: Options) -> Result<(), Failure> {
     let planned = plan::make(&link, named, &options).await;
     let Some((view, plan)) = planned.map_err(Failure::Refused)? else { return Ok(()) };
+    let survivors = plan.lost.iter().flat_map(|group| view.holders(group.id)).map(|(machine, _)| machine);
+    link.tell(Progress::Reading { machines: view.names(survivors), has_begun: false }).await;
     link.tell(Progress::Planned(plan.clone())).await;
     Run::new(link, view, options).carry_out(&plan).await.map_err(Failure::Unfinished)
 }
@@ -56,9 +58,11 @@ impl Run {
         let groups = self.fence(&recovery, &roster).await?;
 
         let (mut sources, endings) = self.survivors(&recovery, &roster).await?;
-        self.note_salvage(&recovery, &sources, endings).await?;
         let stranded = groups.iter().filter(|(_, fenced)| fenced.stranded > 0);
-        sources.extend(stranded.map(|(&group, _)| Source::Giver(group)));
+        sources.extend(stranded.clone().map(|(&group, _)| Source::Giver(group)));
+        let givers = stranded.flat_map(|(&group, _)| roster.members_of(group)).copied();
+        self.link.tell(Progress::Reading { machines: self.view.names(givers), has_begun: true }).await;
+        self.note_salvage(&recovery, &sources, endings).await?;
         let rebuild = Rebuild {
             link: &self.link,
             machines: &self.machines,
@@ -176,6 +180,8 @@ impl Run {
         let is_lost = |group| recovery.lost.contains(&group);
         let mut view = View::of(roster.clone(), &self.link).await;
         view.answering.retain(|_, status| status.replicas.iter().any(|replica| is_lost(replica.group)));
+        let holders = recovery.lost.iter().flat_map(|&group| view.holders(group)).map(|(machine, _)| machine);
+        self.link.tell(Progress::Reading { machines: view.names(holders), has_begun: true }).await;
         let machines: BTreeSet<_> = self.machines.iter().cloned().chain(view.addresses()).collect();
         let machines = Vec::from_iter(machines);
         self.link.ask_each(&machines, keep(roster)).await?;

@@ -127,6 +127,7 @@ impl Machine {
     }
 
     fn read_remains(&mut self, group: GroupId, keys: Fences, seen: Position) -> Result<Sequel, Outcome> {
+        self.replicas.prepare_salvage(group, &mut self.env);
         let is_lost = self.env.roster.salvaged_up_to(group).is_some();
         let replica =
             self.replicas.get_mut(group).filter(|replica| is_lost || replica.is_unsalvaged(&self.env));

@@ -1,10 +1,11 @@
 //! Rule 11: a recovery's roster may be late in reaching a group, or a disk.
 
-use rightlink_wire::{Op, Outcome};
+use rightlink_tree::Fences;
+use rightlink_wire::{INDEX_START, Op, Outcome, Write};
 
-use super::trio::{GROUP, Trio};
-use crate::admin::AdminRequest;
-use crate::recovery::{Fence, GroupRequest, RecoveryRequest};
+use super::trio::{FIRST_TIME_OF_DAY, GROUP, Trio};
+use crate::admin::{AdminReply, AdminRequest, Setting};
+use crate::recovery::{Fence, GroupRequest, RecoveryReply, RecoveryRequest};
 use crate::roster::{RecoveryNumber, SpentGroups};
 
 /// A group that had resumed its handoffs would refuse the second fence, as that of a run which is over.
@@ -38,4 +39,31 @@ fn a_machine_says_that_it_keeps_a_recoverys_roster_only_once_that_is_synced() {
     trio.disk(keeper).is_stalled = false;
     trio.run_ms(1);
     assert!(trio.ask(keeper, &keep).is_ok());
+}
+
+/// A follower applies only what its disk has synced, so each switch of the index is in the rest of its log.
+#[test]
+fn an_older_copy_tells_entries_from_records_by_the_end_of_its_log() {
+    let mut trio = Trio::new();
+    let [leader, laggard, _] = trio.roles();
+    let scan = [&7u32.to_be_bytes()[..], &FIRST_TIME_OF_DAY.0.to_be_bytes(), b"P"].concat();
+    for (is_on, key, records) in [(true, scan, 0), (false, vec![0xff; 9], 1)] {
+        trio.disk(laggard).is_stalled = true;
+        trio.run_ms(3000);
+        trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(is_on))).unwrap();
+        trio.run_ms(1000);
+        let write = Write::Put { key: key.into(), value: "scanned".into() };
+        assert_eq!(trio.call(leader, Op::Write { id: None, write }), Outcome::Written);
+        trio.run_ms(1000);
+        let reply = trio.ask(leader, &AdminRequest::Recover(RecoveryRequest::History(GROUP)));
+        let Ok(AdminReply::Recovery(RecoveryReply::History(history))) = reply else { panic!("{reply:?}") };
+        let read = RecoveryRequest::OlderCopy(GROUP, Fences::new(INDEX_START, None), history);
+        let reply = trio.ask(laggard, &AdminRequest::Recover(read));
+        let Ok(AdminReply::Recovery(RecoveryReply::SoundPart { part, .. })) = reply else {
+            panic!("{reply:?}")
+        };
+        assert_eq!(part.changes().len(), records, "{part:?}");
+        trio.disk(laggard).is_stalled = false;
+        trio.run_ms(1000);
+    }
 }

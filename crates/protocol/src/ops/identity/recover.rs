@@ -120,6 +120,18 @@ fn build(header: rightlink_tree::Header, contents: Contents, at: Index, ledger: 
     }
 }
 
+/// Puts a later `leaf` in the place of what a halted replica has of its keys.
+pub fn lay_over(leaf: &Node, nodes: &mut Nodes) {
+    for bound in leaf.fences().bounds() {
+        let cut = nodes.covering(Level::LEAF, Point::At(bound)).filter(|old| old.fences().low != *bound);
+        if let Some((old, at)) = cut.map(|old| (old.key(), old.changed_at)) {
+            split::half_split(&old, std::slice::from_ref(bound), at, nodes);
+        }
+    }
+    nodes.remove_overlapping(Level::LEAF, leaf.fences());
+    nodes.insert(leaf.clone().map_leaf(Leaf::detached));
+}
+
 /// Whether `request` is to revert leaves that have been repaired or reverted since the operator saw them.
 pub fn is_needless_revert(request: &GroupRequest, nodes: &Nodes, pages: &Pages) -> bool {
     let GroupRequest::Revert(Reversion { keys, .. }) = request else { return false };
@@ -255,14 +267,13 @@ pub fn read_older_copy(
     }
     let applied = consensus.applied().index;
     let unapplied: Vec<_> = consensus.unapplied_entries_of(history).collect();
-    let nodes =
-        preview::leaves_after(Some(&keys), applied, &unapplied, state, &env.roster.settings, &env.limits)
-            .nodes;
+    let GroupState { nodes, ledger, .. } =
+        preview::leaves_after(Some(&keys), applied, &unapplied, state, &env.roster.settings, &env.limits);
     match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
         Some(low) if *low <= keys.low => {
             let reply = read_sound_part(&keys, &nodes, &mut env.storage.pages)?;
             // The index may have been turned off since this replica fell behind.
-            return Ok(without_index_entries(reply, &state.ledger));
+            return Ok(without_index_entries(reply, &ledger));
         }
         Some(low) => keys.high = High::Key(low.clone()),
         None => {}

@@ -163,6 +163,11 @@ impl Replica {
         recover::list(&Listing::Leaves(keys), true, &mut self.core.state, env).ok()
     }
 
+    /// Applies the whole log, and returns whether that is done and the present run of a recovery has yet to read it.
+    pub fn begin_salvage(&mut self, env: &mut Env) -> bool {
+        self.is_halted && self.apply_whole_log(env) && self.compared.latest_run < env.roster.recoveries()
+    }
+
     /// Returns false if some entry waits for the disk.
     fn apply_whole_log(&mut self, env: &mut Env) -> bool {
         assert!(self.is_halted, "only a history that has ended may take its whole log for committed");

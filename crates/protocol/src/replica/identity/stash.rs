@@ -7,7 +7,7 @@
 //!   may have [leapt](crate::Term::after_leap) past it on an operator's word, or a recovery may have left it out. Only an operator
 //!   can have these dropped.
 //! - The leaves that left the group while the replica [lagged](super::lag) are stashed until their keys are seen to be served. An
-//!   operator hears of them only if a recovery has rebuilt those keys meanwhile.
+//!   operator hears of them only if a recovery has rebuilt those keys meanwhile. So is an unfinished copy in format 7.
 
 use std::collections::BTreeMap;
 
@@ -183,6 +183,11 @@ impl Core {
         }
     }
 
+    /// Stashes what a copy has fetched in format 7, which can neither store nor resume a copy, and has no index.
+    pub(crate) fn stash_unfinished_copy(&mut self) {
+        self.stash(self.state.staged.fetched_leaves().cloned().collect(), IndexBuild::default(), false);
+    }
+
     /// Stashes the runs whose handoffs have just ended, if the replica has heard late of that.
     pub(crate) fn stash_departed_runs(&mut self, env: &Env) {
         for (run, build) in std::mem::take(&mut self.state.departed_runs) {
@@ -196,6 +201,20 @@ impl Core {
 impl Replica {
     pub fn is_stash(&self) -> bool {
         is_stash(self.core.state.group())
+    }
+
+    /// Returns those of this stash's leaves that were committed, and of which `survivor` has only earlier states. A key's version
+    /// rises whenever it changes group, so the indices of two leaves of one version are of one log.
+    pub fn leaves_later_than<'a>(&'a self, survivor: &'a Replica) -> impl Iterator<Item = &'a Node> {
+        let (own, theirs) = (&self.core.state, &survivor.core.state);
+        let age = |leaf: &Node| (leaf.header.version, leaf.changed_at);
+        let is_later = move |leaf: &&Node| {
+            let latest = theirs.nodes.overlapping(Level::LEAF, leaf.fences()).map(age).max();
+            latest.is_some_and(|latest| latest < age(leaf))
+                && index::build_of(leaf.fences(), &theirs.ledger) == own.ledger.ext.indexed.build
+        };
+        let leaves = own.nodes.overlapping(Level::LEAF, &Fences::all());
+        leaves.take_while(|_| self.is_stash() && !self.core.is_kept()).filter(is_later)
     }
 
     pub fn take_stashes(&mut self) -> Vec<Stash> {

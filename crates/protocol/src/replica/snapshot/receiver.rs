@@ -2,8 +2,6 @@
 
 use std::ops::ControlFlow;
 
-use rightlink_tree::{Level, Point};
-
 use super::SnapshotHeader;
 use super::incoming::{End, Incoming};
 use crate::base::planted::planted;
@@ -12,12 +10,12 @@ use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::message::heartbeat::RejoinPhase;
 use crate::message::leaves::{Part, SnapshotMessage};
+use crate::ops::identity::recover;
 use crate::ops::index;
-use crate::ops::tree::split;
 use crate::persist::LogRecord;
 use crate::replica::Core;
 use crate::replica::identity::witnesses::receipt_of_restored;
-use crate::state::{GroupState, Leaf, Phase, Progress, Sessions, Staged, everything};
+use crate::state::{GroupState, Phase, Progress, Sessions, Staged, everything};
 use crate::storage::STORE_RESERVE_BYTES;
 use crate::{Format, MachineId, Moment, Time};
 
@@ -135,15 +133,7 @@ impl Intake {
         }
         for leaf in staged.fetched_leaves() {
             index::suspect_entries(ledger, &env.roster);
-            for bound in leaf.fences().bounds() {
-                let cut =
-                    nodes.covering(Level::LEAF, Point::At(bound)).filter(|old| old.fences().low != *bound);
-                if let Some((old, at)) = cut.map(|old| (old.key(), old.changed_at)) {
-                    split::half_split(&old, std::slice::from_ref(bound), at, nodes);
-                }
-            }
-            nodes.remove_overlapping(Level::LEAF, leaf.fences());
-            nodes.insert(leaf.clone().map_leaf(Leaf::detached));
+            recover::lay_over(leaf, nodes);
         }
     }
 
@@ -155,12 +145,15 @@ impl Intake {
             !stream.receiver.has_timed_out(env.now) && stream.descends() != (leader == Some(stream.source))
         });
         fetch.is_resting = false;
-        // A disk that stays full needs the room that the copy takes.
-        let staged = &core.state.staged;
-        let is_worth_keeping = !staged.is_volatile()
-            && staged.progress().is_some_and(Progress::has_begun)
-            && fetch.has_room(env);
-        if fetch.streams.len() < had && !is_worth_keeping {
+        if fetch.streams.len() == had {
+            return;
+        }
+        // A disk that stays full needs the room that the copy takes. But without a leader, it may be the last copy.
+        let needs_room = !fetch.has_room(env) && leader.is_some_and(|id| core.mates.live(id, env).is_some());
+        if core.state.staged.is_volatile() {
+            core.stash_unfinished_copy();
+            self.abandon(core);
+        } else if needs_room || !core.state.staged.progress().is_some_and(Progress::has_begun) {
             self.abandon(core);
         }
     }
