@@ -308,17 +308,18 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
         if let Some(group) = completion.group.filter(|_| self.pace.times_groups) {
             self.tally.record_group(group, sent, now - sent, completion.result.is_err());
         }
-        let mut failed = false;
+        // The driver times a request from when it was sent, and a thread that is behind reads answers before it runs timers.
+        let (mut failed, is_in_time) = (false, now - request.due < self.pace.timeout);
         match completion.result.as_ref().map(|outcome| request.check.judge(self.workload, outcome)) {
-            Ok(Ok(Progress::Done)) => {}
-            Ok(Ok(Progress::Continue(op))) if now - request.due < self.pace.timeout => {
+            Ok(Ok(Progress::Done)) if is_in_time => {}
+            Ok(Ok(Progress::Continue(op))) if is_in_time => {
                 self.count_hops(&completion);
                 return self.driver.submit(self.pace.start + now, client, completion.ticket, op);
             }
-            Ok(Ok(Progress::Continue(_))) => {
+            Ok(Ok(_)) => {
                 failed = true;
                 self.tally.count_failure(Cause::NoAnswer);
-                keep_example(&mut self.tally.error_examples, "a scan ran out of time between two pages");
+                keep_example(&mut self.tally.error_examples, "an answer came after the timeout");
             }
             Ok(Err(wrong)) => self.tally.record_wrong(&wrong),
             Err(failure) if failure.is_expired() && request.check.may_have_expired(self.workload) => {}

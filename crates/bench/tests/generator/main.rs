@@ -154,6 +154,16 @@ fn a_stall_delays_every_request_that_falls_due_in_it() {
 }
 
 #[test]
+fn an_answer_that_comes_after_its_timeout_is_a_failure_and_its_write_is_still_read_back() {
+    let (store, timeout_ms) = (Store::with(Bug::Freeze(Duration::from_millis(1200))), 1000);
+    let run = "--rate 10000 --clients 10 --depots 1 --duration 500ms --threads 1 --mix 100/0/0 --read-back 0";
+    let report = store.bench_within(Duration::from_millis(timeout_ms), &format!("{run} --timeline"));
+    assert!(report.errors_by_cause.contains_key(&Cause::NoAnswer), "{report}");
+    assert!(report.timeline.iter().all(|tick| tick.slowest_ms <= timeout_ms as f64), "{report}");
+    assert_eq!((report.read_back.unwrap().written, report.wrong_answers), (store.snapshot().len() as u64, 0));
+}
+
+#[test]
 fn shards_add_up_to_one_run() {
     let (whole, sharded, dir) = (Store::default(), Store::default(), tempfile::tempdir().unwrap());
     whole.bench("--seed 3 --preload 70000 --duration 0s");

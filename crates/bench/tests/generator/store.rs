@@ -53,8 +53,12 @@ impl Store {
     }
 
     pub fn bench(&self, words: &str) -> Report {
+        self.bench_within(TIMEOUT, words)
+    }
+
+    pub fn bench_within(&self, timeout: Duration, words: &str) -> Report {
         let connect = |_| Ok(Connection { store: self.clone(), served: 0, answers: Vec::new() });
-        run_with(connect, TIMEOUT, &Args::from_words(words).unwrap()).unwrap()
+        run_with(connect, timeout, &Args::from_words(words).unwrap()).unwrap()
     }
 
     pub fn snapshot(&self) -> BTreeMap<Bytes, Bytes> {
