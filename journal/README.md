@@ -449,3 +449,5 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [461](bug-461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |
 | [462](bug-462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | open |
 | [463](bug-463-retiring-group-gives-receipts.md) | A drain could make `where` report a false rollback | fixed |
+| [464](bug-464-check-miscounts-records.md) | `check` miscounted records that were sealed while it read | fixed |
+| [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |

@@ -17,11 +17,13 @@ mod overview;
 mod parents;
 mod report;
 mod summary;
+mod tally;
 
 pub use evidence::{Copies, Evidence, Page, Replica};
 pub use overview::{Doubt, Overview};
 pub use report::{Finding, Flaw, Report};
 pub use summary::{Summariser, summarise};
+pub use tally::Tally;
 
 use rightlink_core::admin::{ContentsReport, NodeReport};
 use rightlink_tree::{Fences, Key, Level};
@@ -94,6 +96,10 @@ fn note_damage(replica: &Replica, slice: &Fences, report: &mut Report) {
 /// A node counts in the slice where it begins.
 fn measure(level: Level, nodes: &[&NodeReport], slice: &Fences, report: &mut Report) {
     report.count(level, Default::default());
+    report.overhangs = [Some(&slice.low), slice.high.key()].map(|bound| {
+        let (bound, mut fences) = (bound?, nodes.iter().map(|node| &node.fact.fences));
+        fences.find(|fences| fences.low != *bound && fences.contains(bound)).map(|fences| fences.high.clone())
+    });
     for node in nodes.iter().filter(|node| slice.contains(&node.fact.fences.low)) {
         report.count(level, summary::counts_of(node));
         report.unposted_splits += u64::from(node.unposted);

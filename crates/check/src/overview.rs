@@ -12,7 +12,8 @@ use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, RangeSet, RunMap};
 
 use crate::evidence::{numbered, tiles};
 use crate::summary::links_to;
-use crate::{Copies, Report, reach_of};
+use crate::tally::{Part, Reading};
+use crate::{Copies, Report, Tally};
 
 pub struct Overview {
     levels: Vec<LevelView>,
@@ -93,31 +94,19 @@ impl Overview {
         }
     }
 
-    /// Returns the report on the keys that have passed, and the doubts. Together they tile every level.
-    pub fn finish(mut self) -> (Report, Vec<Doubt>) {
+    /// Returns the tally of the keys that have passed, and the doubts. Together they tile every level.
+    pub fn finish(mut self) -> (Tally, Vec<Doubt>) {
         self.levels.iter_mut().for_each(LevelView::sort);
-        let homes: Vec<_> = self.levels.iter().map(LevelView::homes).collect();
-        let mut doubts = Vec::new();
-        for (level, view) in numbered(&self.levels) {
-            self.report.count(level, Default::default());
-            let (first, mut suspected) = (doubts.len(), view.suspected());
-            if level.above().index() == homes.len() {
-                suspected.insert(&Fences::all());
-            }
-            for (keys, stretches) in view.parts() {
-                if let [only] = stretches
-                    && suspected.overlapping(&keys).next().is_none()
-                {
-                    self.report.count(level, only.counts);
-                } else {
-                    let (near, reach) = (homes.iter().skip(level.index()).take(2), reach_of(&keys));
-                    let groups = near.flat_map(|homes| homes.groups_over(&reach)).collect();
-                    doubts.push(Doubt { level, keys, groups, copies: Vec::new() });
-                }
-            }
+        let is_top = |level: Level| level.above().index() == self.levels.len();
+        let levels = numbered(&self.levels).map(|(level, view)| view.sift(is_top(level))).collect();
+        let (tally, mut doubts) = (Tally { common: self.report, levels }, Vec::new());
+        for ((level, view), parts) in numbered(&self.levels).zip(&tally.levels) {
+            let (first, awaited) =
+                (doubts.len(), parts.iter().filter(|it| matches!(it.reading, Reading::Awaited)));
+            doubts.extend(awaited.map(|part| tally.doubt(level, &part.keys)));
             view.furnish(&mut doubts[first..]);
         }
-        (self.report, doubts)
+        (tally, doubts)
     }
 }
 
@@ -126,10 +115,19 @@ impl LevelView {
         self.stretches.sort_by(|a, b| a.facts.run.fences.low.cmp(&b.facts.run.fences.low));
     }
 
-    fn homes(&self) -> Homes {
-        let groups =
-            |stretches: &[Stretch]| stretches.iter().map(|stretch| stretch.facts.run.group).collect();
-        Homes(self.parts().into_iter().map(|(keys, stretches)| (keys, groups(stretches))).collect())
+    /// Passes the parts that nothing puts in doubt. The top level is always read.
+    fn sift(&self, is_top: bool) -> Vec<Part> {
+        let suspected = self.suspected();
+        let sift = |(keys, stretches): (Fences, &[Stretch])| {
+            let reading = match stretches {
+                [only] if !is_top && suspected.overlapping(&keys).next().is_none() => {
+                    Reading::Passed(only.counts)
+                }
+                _ => Reading::Awaited,
+            };
+            Part { keys, groups: stretches.iter().map(|stretch| stretch.facts.run.group).collect(), reading }
+        };
+        self.parts().into_iter().map(sift).collect()
     }
 
     /// Returns the keys at which replicas, links, parents or copies do not fit.
@@ -186,18 +184,12 @@ impl LevelView {
     }
 }
 
-/// The parts of one level, each with the groups that have nodes there.
-struct Homes(Vec<(Fences, Vec<GroupId>)>);
-
-impl Homes {
-    fn groups_over(&self, keys: &Fences) -> BTreeSet<GroupId> {
-        let parts = &self.0[overlapping(&self.0, keys, |(keys, _)| keys)];
-        parts.iter().flat_map(|(_, groups)| groups).copied().collect()
-    }
-}
-
 /// Returns the places of the items that overlap `keys`. The items must be disjoint and in key order.
-fn overlapping<T>(items: &[T], keys: &Fences, fences: impl Fn(&T) -> &Fences) -> std::ops::Range<usize> {
+pub(crate) fn overlapping<T>(
+    items: &[T],
+    keys: &Fences,
+    fences: impl Fn(&T) -> &Fences,
+) -> std::ops::Range<usize> {
     let start = items.partition_point(|item| !fences(item).high.is_above(&keys.low));
     start..start + items[start..].partition_point(|item| keys.high.is_above(&fences(item).low))
 }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use rightlink_core::MachineId;
 use rightlink_core::admin::NodeCounts;
-use rightlink_tree::{Fact, Fences, GroupId, Level};
+use rightlink_tree::{Fact, Fences, GroupId, High, Level};
 
 /// One fault can spoil a million nodes. Beyond this many findings of a grade, they are only counted.
 const MAX_LISTED: usize = 100;
@@ -41,6 +41,8 @@ pub struct Report {
     pub most_copies: u64,
     /// A machine has one copy of each level, which is named by the level of its children.
     pub(crate) stale: BTreeSet<(MachineId, Option<Level>)>,
+    /// In the report on a slice, where the nodes end that lie across its low and its high bound.
+    pub(crate) overhangs: [Option<High>; 2],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

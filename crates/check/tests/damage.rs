@@ -93,6 +93,11 @@ fn read(evidence: &Evidence, level: Level, keys: &Fences, is_asked: impl Fn(Grou
 
 /// Checks as the tool does: from summaries, and then from the nodes that those leave in doubt. Returns the doubts too.
 fn verify_from_summaries(evidence: &Evidence, top: Level) -> (Report, Vec<Doubt>) {
+    verify_changing(evidence, evidence, top)
+}
+
+/// Does the same for a tree that has become `later` by the time that the doubts are read.
+fn verify_changing(evidence: &Evidence, later: &Evidence, top: Level) -> (Report, Vec<Doubt>) {
     let mut overview = Overview::new(top);
     for (group, level) in
         (1..=GROUPS).flat_map(|group| (0..=top.0).map(move |level| (GroupId(group), Level(level))))
@@ -112,12 +117,16 @@ fn verify_from_summaries(evidence: &Evidence, top: Level) -> (Report, Vec<Doubt>
     for Copies { machine, copies } in &evidence.copies {
         copies.iter().for_each(|copy| overview.add_copy(*machine, Level::LEAF, copy, &runs));
     }
-    let (mut report, doubts) = overview.finish();
-    for Doubt { level, keys, groups, copies } in &doubts {
-        let read = read(evidence, *level, keys, |group| groups.contains(&group));
-        report.add(verify_slice(&Evidence { copies: copies.clone(), ..read }, *level, keys));
+    let (mut tally, doubts) = overview.finish();
+    let mut unread = doubts.clone();
+    while !unread.is_empty() {
+        for doubt @ Doubt { level, keys, groups, copies } in &unread {
+            let read = read(later, *level, keys, |group| groups.contains(&group));
+            tally.settle(doubt, verify_slice(&Evidence { copies: copies.clone(), ..read }, *level, keys));
+        }
+        unread = tally.misfits();
     }
-    (report, doubts)
+    (tally.finish(), doubts)
 }
 
 #[track_caller]
@@ -439,5 +448,42 @@ fn damage_inside_a_long_run_is_found_from_its_summaries_and_little_is_read_again
                 assert!(at > LEAVES as usize || doubts.len() <= 5, "{how}: {doubts:#?}");
             }
         }
+    }
+}
+
+/// Makes one node of these leaves, as sealing does.
+fn seal(nodes: &mut Vec<NodeReport>, leaves: std::ops::Range<usize>) {
+    let (first, records) = (leaves.start, 2 * leaves.len() as u64);
+    let last = nodes.drain(first + 1..leaves.end).next_back().unwrap();
+    let segment = &mut nodes[first];
+    (segment.fact.fences.high, segment.right) = (last.fact.fences.high, last.right);
+    segment.ext.further_leaves = leaves.len() as u64 - 1;
+    let ContentsReport::Leaf { records: held, .. } = &mut segment.contents else { panic!("no leaf") };
+    *held = records;
+}
+
+#[test]
+fn records_count_once_although_they_are_sealed_across_the_bounds_of_a_doubt() {
+    const LEAVES: usize = 3000;
+    let sound = one_long_run(LEAVES as u32);
+    let stretches = summarise(GroupId(1), &sound[..LEAVES]).stretches;
+    let start_of =
+        |stretch: usize| stretches[..stretch].iter().map(|it| it.counts.nodes as usize).sum::<usize>();
+    let mut before = sound.clone();
+    before[start_of(3)].unposted = true;
+    let across = |stretch| start_of(stretch) - 2..start_of(stretch) + 3;
+    let histories = [
+        vec![across(3)],
+        vec![across(4)],
+        // Each neighbour that is read again shows the next segment.
+        vec![across(6), across(5), across(4)],
+        vec![across(6), across(2).start..across(5).end],
+    ];
+    for segments in histories {
+        let mut later = sound.clone();
+        segments.iter().for_each(|leaves| seal(&mut later, leaves.clone()));
+        let (report, _) = verify_changing(&spread(&before), &spread(&later), Level(2));
+        assert!(report.is_converged(), "{report:#?}");
+        assert_eq!((report.leaves(), report.records), (LEAVES as u64, 2 * LEAVES as u64), "{segments:?}");
     }
 }

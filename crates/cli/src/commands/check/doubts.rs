@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rand::seq::IteratorRandom;
 use rightlink_census::fleet::for_each;
-use rightlink_check::{Doubt, Evidence, Flaw, Replica, Report, reach_of, verify_slice};
+use rightlink_check::{Doubt, Evidence, Flaw, Replica, Report, Tally, reach_of, verify_slice};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_tree::{Fences, GroupId, Level};
 
@@ -18,21 +18,33 @@ const DOUBTS_AT_ONCE: usize = 32;
 /// Nodes that have been missing in this many readings are looked for at every group's leader.
 const READINGS_OF_LIKELY_GROUPS: usize = 3;
 
-/// Adds the findings to `report`, and the groups whose leaders could not be read to `unreachable`.
-///
+/// Adds the findings to `tally`, and the groups whose leaders could not be read to `unreachable`.
+pub async fn resolve(
+    reader: &Reader<'_>,
+    mut doubts: Vec<Doubt>,
+    settle: Duration,
+    tally: &mut Tally,
+    unreachable: &mut BTreeSet<GroupId>,
+) {
+    while !doubts.is_empty() {
+        read_until_settled(reader, doubts, settle, tally, unreachable).await;
+        doubts = if unreachable.is_empty() { tally.misfits() } else { Vec::new() };
+    }
+}
+
 /// A violation is final. Anything else may be a move or a repair under way, so those keys are read again. It fails the
 /// check only if every reading for `settle` has had it, however long one reading takes.
-pub async fn resolve(
+async fn read_until_settled(
     reader: &Reader<'_>,
     doubts: Vec<Doubt>,
     settle: Duration,
-    report: &mut Report,
+    tally: &mut Tally,
     unreachable: &mut BTreeSet<GroupId>,
 ) {
-    let mut first_ended = None::<Instant>;
+    let (mut first_ended, mut has_violation) = (None::<Instant>, false);
     let mut doubts: Vec<_> = doubts.into_iter().map(|doubt| (doubt, 0)).collect();
     loop {
-        let has_failed = !unreachable.is_empty() || !report.violations.is_empty();
+        let has_failed = !unreachable.is_empty() || has_violation;
         let is_last = has_failed || first_ended.map_or(Duration::ZERO, |at| at.elapsed()) >= settle;
         let judged = stream::iter(std::mem::take(&mut doubts)).map(|(mut doubt, misses)| async move {
             let most_misses = if is_last { 1 } else { READINGS_OF_LIKELY_GROUPS };
@@ -47,7 +59,8 @@ pub async fn resolve(
         while let Some(((found, unled), doubt, misses)) = judged.next().await {
             let is_settled = found.is_whole() && found.damaged.is_empty() && unled.is_empty();
             if is_last || is_settled || !found.violations.is_empty() {
-                report.add(found);
+                has_violation |= !found.violations.is_empty();
+                tally.settle(&doubt, found);
                 unreachable.extend(unled);
             } else {
                 let lacks_nodes = found.unsettled.iter().any(|it| matches!(it.flaw, Flaw::Gap | Flaw::Root));

@@ -14,8 +14,6 @@ use std::time::{Duration, Instant};
 
 use rightlink_census::{Census, Fleet, Group};
 use rightlink_check::Overview;
-use rightlink_protocol::Format;
-use rightlink_protocol::admin::{AdminRequest, Chore};
 
 use self::reader::{PAUSE, Reader};
 use self::summaries::Walk;
@@ -28,9 +26,6 @@ use crate::target::Target;
 
 /// Under load there are always posts and relays on their way, so they are waited for only briefly.
 const CONVERGENCE: Duration = Duration::from_secs(1);
-/// Sealing is held by lease, so that a check that is killed does not hold it for ever.
-const LEASE: Duration = Duration::from_secs(10);
-const RENEWAL: Duration = Duration::from_secs(3);
 /// A tree with fewer nodes than this is checked in a moment.
 const NODES_WORTH_A_BAR: u64 = 100_000;
 
@@ -69,27 +64,7 @@ pub fn run(target: &Target, args: Args) -> Result {
 
 async fn check(fleet: &Fleet, began: Instant, settle: Duration) -> Result<Verdict> {
     let reader = Reader::when_ready(fleet, began + settle).await?;
-    hold_sealing(fleet, &reader).await;
-    let renew = async {
-        loop {
-            tokio::time::sleep(RENEWAL).await;
-            hold_sealing(fleet, &reader).await;
-        }
-    };
-    tokio::select! {
-        verdict = read_and_judge(&reader, settle) => Ok(verdict),
-        never = renew => never,
-    }
-}
-
-/// A segment that was sealed across the bound of a doubt would have its records counted twice, or not at all. A machine
-/// that misses the hold can spoil nothing but that count, so failures are passed over.
-async fn hold_sealing(fleet: &Fleet, reader: &Reader<'_>) {
-    let census = &reader.roll().census;
-    if census.roster.format() >= Format::V8 {
-        let machines: Vec<_> = census.up().map(|status| census.shard_address(status.machine)).collect();
-        fleet.probe_all(&machines, &AdminRequest::Hold(Chore::Sealing, LEASE)).await;
-    }
+    Ok(read_and_judge(&reader, settle).await)
 }
 
 async fn read_and_judge(reader: &Reader<'_>, settle: Duration) -> Verdict {
@@ -99,8 +74,9 @@ async fn read_and_judge(reader: &Reader<'_>, settle: Duration) -> Verdict {
         Walk { reader, overview: RefCell::new(Overview::new(top)), progress: progress.as_ref(), settle };
     let mut unreachable = walk.read_all(top).await;
     let copies = copies::compare(reader, top, &walk.overview).await;
-    let (mut report, doubts) = walk.overview.into_inner().finish();
-    doubts::resolve(reader, doubts, settle, &mut report, &mut unreachable).await;
+    let (mut tally, doubts) = walk.overview.into_inner().finish();
+    doubts::resolve(reader, doubts, settle, &mut tally, &mut unreachable).await;
+    let mut report = tally.finish();
     report.most_copies = copies.holders;
 
     let ([unread, behind], roll) = (reader.omissions(), reader.roll());
