@@ -441,13 +441,13 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [444](bug-444-time-format-misreads.md) | `--time-format` misread a literal Z, and a month in place of the minute | fixed |
 | [455](bug-455-proxy-raises-revisions.md) | Any proxy could take a group's revisions to their ceiling | fixed |
 | [456](bug-456-restoring-computers-clock.md) | A fast clock on the computer that restores can later lower revisions | open |
-| [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | open |
 | [458](bug-458-old-survivor-gives-entries-as-records.md) | A survivor of the earlier release gives index entries as records | fixed |
 | [466](bug-466-older-copy-goes-by-an-earlier-build.md) | An older copy mistook index entries and records for each other | fixed |
+| [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
 | [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeys a range delete late | open |
 | [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
 | [461](bug-461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |
-| [462](bug-462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | open |
+| [462](bug-462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | fixed |
 | [463](bug-463-retiring-group-gives-receipts.md) | A drain could make `where` report a false rollback | fixed |
 | [464](bug-464-check-miscounts-records.md) | `check` miscounted records that were sealed while it read | fixed |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |

@@ -16,6 +16,8 @@ use crate::time_unit;
 pub const CSV_HEADER: &str = "depot,time,parcel,value,key_hex,value_hex";
 /// It tells bytes that are empty from a cell that is, and keeps other programs from taking the digits for a number.
 pub const CSV_HEX_PREFIX: &str = r"\x";
+/// It takes the place of [`CSV_HEX_PREFIX`] where the row has the same bytes as text, so an empty cell there has been emptied.
+pub const CSV_REPEATED_HEX_PREFIX: &str = r"\X";
 
 /// Appends a line of JSON. With `hex`, both `key_hex` and `value_hex` are always given.
 pub fn write_json(out: &mut String, key: &[u8], value: &[u8], revision: Option<Revision>, hex: bool) {
@@ -101,7 +103,7 @@ pub fn write_csv(out: &mut String, key: &[u8], value: &[u8], hex: bool) {
     for (bytes, as_text) in [(key, parcel), (value, text)] {
         out.push(',');
         if as_text.is_none_or(may_change) {
-            *out += CSV_HEX_PREFIX;
+            *out += if as_text.is_some() { CSV_REPEATED_HEX_PREFIX } else { CSV_HEX_PREFIX };
             push_hex(out, bytes);
         }
     }

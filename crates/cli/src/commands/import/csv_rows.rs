@@ -9,7 +9,7 @@ use super::csv_syntax::{BadQuote, Cell, cells, stays_open};
 use super::fields::{Field, Reading, Role};
 use super::parse::{Parsed, in_parallel};
 use super::text::{MAX_RECORD_TEXT, Text};
-use crate::record::CSV_HEX_PREFIX;
+use crate::record::{CSV_HEX_PREFIX, CSV_REPEATED_HEX_PREFIX};
 use crate::spreadsheet::is_rounded_number;
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
@@ -49,7 +49,11 @@ fn sign_of_a_record(line: &str, separator: char) -> Option<usize> {
     };
     let texts = || row.iter().map(|text| text.trim());
     let is_wide = texts().filter(|text| !text.is_empty()).count() >= 3;
-    texts().position(|text| (is_wide && text.parse::<u32>().is_ok()) || text.starts_with(CSV_HEX_PREFIX))
+    texts().position(|text| (is_wide && text.parse::<u32>().is_ok()) || hex_digits(text).is_some())
+}
+
+fn hex_digits(text: &str) -> Option<&str> {
+    text.strip_prefix(CSV_HEX_PREFIX).or_else(|| text.strip_prefix(CSV_REPEATED_HEX_PREFIX))
 }
 
 fn stray_quote(problem: &str) -> String {
@@ -176,8 +180,9 @@ impl Layout {
             .map(|((name, role), cell)| {
                 let is_trimmed = is_hex(role) || (!cell.is_quoted && (pads_values || *role == Role::Parcel));
                 let text = if is_trimmed { cell.text.trim() } else { &cell.text };
-                let text = text.strip_prefix(CSV_HEX_PREFIX).filter(|_| is_hex(role)).unwrap_or(text);
-                Field { name, role: *role, text: text.into(), json: None }
+                let repeats_text = is_hex(role) && text.starts_with(CSV_REPEATED_HEX_PREFIX);
+                let text = hex_digits(text).filter(|_| is_hex(role)).unwrap_or(text);
+                Field { name, role: *role, text: text.into(), json: None, repeats_text }
             })
             .collect();
         if let Some(Field { text, .. }) =

@@ -75,6 +75,8 @@ pub struct Field<'a> {
     pub text: Cow<'a, str>,
     /// The field as it was written, if that was in JSON.
     pub json: Option<&'a str>,
+    /// It is hexadecimal, and the export gave the same bytes as text too.
+    pub repeats_text: bool,
 }
 
 impl Field<'_> {
@@ -100,9 +102,13 @@ impl Reading {
             }
             _ => key_hex.is_some_and(|key| self.contradicts(field, key)),
         };
-        match fields.iter().filter(is_edited).find(|field| !field.is_blank()) {
+        let had_text = |field: &Field| {
+            let hex = if field.role == Role::Value { Role::ValueHex } else { Role::KeyHex };
+            fields.iter().any(|other| other.role == hex && other.repeats_text)
+        };
+        match fields.iter().filter(is_edited).find(|field| !field.is_blank() || had_text(field)) {
             Some(Field { name, .. }) => Err(format!(
-                "`{name}` disagrees with the hexadecimal form beside it. Remove the one that is not meant. If a \
+                "`{name}` disagrees with the hexadecimal form beside it. If the change is meant, remove that form. If a \
                  spreadsheet changed it, open the original file with that column as text"
             )),
             None => Ok((key, value)),

@@ -1,10 +1,9 @@
-"""While the roster's group is down, a few expired lines stop an import into a range that serves.
+"""While the roster's group is down, a few expired lines must not stop an import into a range that serves.
 
-A leader without a lease answers their puts as busy, so `import` retries them for a minute and then leaves out most of the
-sound lines. In the control the same machines are down, and no line has expired.
+In the control the same machines are down, and no line has expired.
 """
 
-# fails always
+# passes
 # passes: control
 
 import sys

@@ -1,10 +1,10 @@
-"""An export is changed and imported. A value that was emptied beside its hexadecimal form stays as it was. A date with a weekday
-has no such form, so what a spreadsheet makes of it is stored. Both imports exit with 0.
+"""An export is changed and imported. A value is emptied beside its hexadecimal form, and a spreadsheet rewrites a date with a
+weekday. Each import must store what was meant, or be refused.
 
 The control empties a plain value, and has a date without a weekday.
 """
 
-# fails always
+# passes
 # passes: control
 
 import sys
