@@ -85,10 +85,10 @@ class Running(RunnerTest):
                 self.assert_exit(code)
 
     def test_a_bug_that_sometimes_shows_need_not(self):
-        for body, words in (SHOWS, "1 showed"), (HOLDS, "missed: 05"), (GIVES_UP, "UNTESTED: 05"):
+        for body, code, words in (SHOWS, 0, "1 showed"), (HOLDS, 0, "missed: 05"), (GIVES_UP, 1, "FAILED: 05"):
             with self.subTest(body):
                 self.write_case("fails sometimes", body)
-                self.assert_exit(0, says=words)
+                self.assert_exit(code, says=words)
 
     def test_a_crash_is_not_taken_for_the_bug(self):
         for declaration in "fails always", "fails sometimes":
@@ -101,6 +101,13 @@ class Running(RunnerTest):
         flag = str(self.directory / "flag")
         self.write_case("fails always", f"if os.path.exists({flag!r}): {SHOWS}\nopen({flag!r}, 'w')\n{GIVES_UP}")
         self.assertIn("!!!", self.assert_exit(0, says="not set up"))
+
+    def test_a_case_that_crashed_or_hung_is_not_run_again(self):
+        for number, fault in enumerate(["1 / 0", "time.sleep(600)"]):
+            with self.subTest(fault):
+                flag = str(self.directory / f"flag{number}")
+                self.write_case("fails always", f"if os.path.exists({flag!r}): {SHOWS}\nopen({flag!r}, 'w')\n{fault}")
+                self.assert_exit(1, "--time-limit", "3", says="the script crashed")
 
     def test_a_case_that_hangs_is_stopped(self):
         self.write_case("fails always", f"time.sleep(600); {SHOWS}")

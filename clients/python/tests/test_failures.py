@@ -123,12 +123,8 @@ def test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place(cluster
 def test_a_write_is_unknown_only_if_it_may_have_been_sent(cluster: Cluster) -> None:
     key, value = Key(1, 1, "P"), b"its answer is lost"
     taps = Taps(cluster.addresses, bait=value)
-    # A first write chooses a machine and fetches a stamp, so that the short timeout covers only the lost answer.
-    client = Client(taps.addresses, timeout=PATIENCE_S)
-    insist(client, {Key(1, 0, "P"): b""})
-    client._timeout = 8
     with pytest.raises(OutcomeUnknown):
-        client.put(key, value)
+        Client(taps.addresses, timeout=8).put(key, value)
     until("it shows that the write was made", lambda: cluster.client().get(key) == value)
 
     for node in range(3):

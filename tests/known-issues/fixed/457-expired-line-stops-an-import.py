@@ -25,5 +25,6 @@ with Site() as site:
         give_up("the roster's group serves, or the depot's does not")
     began = time.monotonic()
     done = site.cli("import", input="".join(f"1,{NOW + n - 10**10 * (n in EXPIRED)},p,v\n" for n in range(LINES)))
-    took, stored, sound = time.monotonic() - began, int(site.cli("count").stdout), LINES - len(EXPIRED)
+    took, sound = time.monotonic() - began, LINES - len(EXPIRED)
+    stored = int(site.cli("count", "--from", f"1/{NOW}").stdout)
 judge(stored != sound, f"`import` stored {stored} of {sound} sound lines, and exited with {done.returncode} after {took:.0f} s")

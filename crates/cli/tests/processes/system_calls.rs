@@ -65,6 +65,49 @@ fn tree(dir: &Path) -> Vec<PathBuf> {
     inside.chain([dir.to_owned()]).collect()
 }
 
+async fn traced_node(shards: usize, address: &str, dir: &Path, trace_path: &Path) -> KilledOnDrop {
+    // With -D the node itself is the child, and the tracer ends when it does.
+    let mut strace = Command::new("strace");
+    strace.args(["-D", "-f", "-y", "-s", "0", "-e", TRACED, "-o"]).arg(trace_path);
+    strace
+        .args([BINARY, "node", "--shards", &shards.to_string(), "--listen", address, "--dir"])
+        .arg(dir)
+        .stdout(Stdio::null())
+        .stderr(Stdio::null());
+    let node = KilledOnDrop(strace.spawn().unwrap());
+    eventually("the node listens", async || TcpStream::connect(address).ok()).await;
+    node
+}
+
+#[tokio::test]
+async fn every_shard_syncs_its_log_before_it_acknowledges_a_put() {
+    const SHARDS: usize = 3;
+    let (root, ports) = (tempfile::tempdir().unwrap(), lease_ports(1).unwrap());
+    let root = root.path().canonicalize().unwrap();
+    let (dir, trace_path, address) =
+        (root.join("node"), root.join("trace"), format!("127.0.0.1:{}", ports.base()));
+    let _node = traced_node(SHARDS, &address, &dir, &trace_path).await;
+    let command = |words: &str| rightlink(&format!("{words} --cluster {address} --timeout 60s"));
+    command("init --leaf-records 4").succeeds();
+
+    let (mut used, mut count) = (BTreeSet::new(), 0);
+    eventually("leaves have spread, and every shard has taken a put", async || {
+        count += 1;
+        let before = Trace::read(&trace_path).0.len();
+        let value = format!("scan-number-{count}.");
+        command(&format!("put {}/{count}/parcel {value}", count % PUTS)).succeeds();
+        let trace = Trace::read(&trace_path);
+        let mut logs = tree(&dir).into_iter().filter(|path| path.ends_with("log"));
+        let has_value = |log: &PathBuf| String::from_utf8_lossy(&fs::read(log).unwrap()).contains(&value);
+        let log = logs.find(has_value).expect("the put was logged");
+        let written = trace.find("write", &log).into_iter().find(|&at| at >= before).unwrap();
+        assert!(trace.syncs_between(&log, written, usize::MAX), "{} was not synced", log.display());
+        used.insert(log);
+        (used.len() == SHARDS).then_some(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_node_syncs_its_files_and_their_names_and_keeps_them_private() {
     // `.ci/run` installs it. A developer's machine may lack it.
@@ -75,16 +118,7 @@ async fn a_node_syncs_its_files_and_their_names_and_keeps_them_private() {
     let root = root.path().canonicalize().unwrap();
     let (parent, trace_path) = (root.join("parent"), root.join("trace"));
     let (dir, address) = (parent.join("node"), format!("127.0.0.1:{}", ports.base()));
-    // With -D the node itself is the child, and the tracer ends when it does.
-    let mut strace = Command::new("strace");
-    strace.args(["-D", "-f", "-y", "-s", "0", "-e", TRACED, "-o"]).arg(&trace_path);
-    strace
-        .args([BINARY, "node", "--shards", "1", "--listen", &address, "--dir"])
-        .arg(&dir)
-        .stdout(Stdio::null())
-        .stderr(Stdio::null());
-    let _node = KilledOnDrop(strace.spawn().unwrap());
-    eventually("the node listens", async || TcpStream::connect(&address).ok()).await;
+    let _node = traced_node(1, &address, &dir, &trace_path).await;
 
     let command = |words: &str| rightlink(&format!("{words} --cluster {address} --timeout 60s"));
     command("init").succeeds();
