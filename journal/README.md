@@ -124,7 +124,7 @@ that the work began from.
 | [tidying-the-protocol](tidying-the-protocol.md) | Moving code, with the traces as a check |
 | [the-manual](the-manual.md) | Halving the manual, and where each fact went |
 | [layers-and-ci](layers-and-ci.md) | Layers, a crate for clients, stages side by side, and the size of each family of mechanisms |
-| [planted-bugs](planted-bugs.md), [replaced-tests](replaced-tests.md) | Whether the tests can fail |
+| [planted-bugs](planted-bugs.md), [replaced-tests](replaced-tests.md), [stricter-process-tests](stricter-process-tests.md) | Whether the tests can fail |
 
 | Formats and backups | |
 |---|---|

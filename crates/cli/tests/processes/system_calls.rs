@@ -10,9 +10,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+use rightlink_client::{Client, Options};
 use rightlink_local::lease_ports;
+use rightlink_tree::GroupId;
 
-use crate::support::{BINARY, Cluster, eventually, rightlink};
+use crate::support::{BINARY, Cluster, PATIENCE, eventually, key, move_edge, rightlink};
 
 const PUTS: usize = 20;
 const TRACED: &str = "trace=/^(mkdir|mkdirat|openat|rename|renameat|renameat2|unlink|unlinkat|rmdir|pwrite64|write|fsync|fdatasync)$";
@@ -88,14 +90,18 @@ async fn every_shard_syncs_its_log_before_it_acknowledges_a_put() {
         (root.join("node"), root.join("trace"), format!("127.0.0.1:{}", ports.base()));
     let _node = traced_node(SHARDS, &address, &dir, &trace_path).await;
     let command = |words: &str| rightlink(&format!("{words} --cluster {address} --timeout 60s"));
-    command("init --leaf-records 4").succeeds();
+    let named = command("init").succeeds().lines().last().unwrap().to_owned();
+    command("hold balance 1h").succeeds();
+    let client =
+        Client::connect(&[named], Options { timeout: PATIENCE, ..Options::default() }).await.unwrap();
 
-    let (mut used, mut count) = (BTreeSet::new(), 0);
-    eventually("leaves have spread, and every shard has taken a put", async || {
-        count += 1;
-        let before = Trace::read(&trace_path).0.len();
-        let value = format!("scan-number-{count}.");
-        command(&format!("put {}/{count}/parcel {value}", count % PUTS)).succeeds();
+    let mut used = BTreeSet::new();
+    let status: serde_json::Value = serde_json::from_str(&command("status --json").succeeds()).unwrap();
+    for group in status["group_details"].as_array().unwrap() {
+        let group = group["group"].as_u64().unwrap() as u32;
+        move_edge(&client, 1, GroupId(group)).await;
+        let (before, value) = (Trace::read(&trace_path).0.len(), format!("a scan for group {group}"));
+        client.put(key(1), value.clone()).await.unwrap();
         let trace = Trace::read(&trace_path);
         let mut logs = tree(&dir).into_iter().filter(|path| path.ends_with("log"));
         let has_value = |log: &PathBuf| String::from_utf8_lossy(&fs::read(log).unwrap()).contains(&value);
@@ -103,9 +109,8 @@ async fn every_shard_syncs_its_log_before_it_acknowledges_a_put() {
         let written = trace.find("write", &log).into_iter().find(|&at| at >= before).unwrap();
         assert!(trace.syncs_between(&log, written, usize::MAX), "{} was not synced", log.display());
         used.insert(log);
-        (used.len() == SHARDS).then_some(())
-    })
-    .await;
+    }
+    assert_eq!(used.len(), SHARDS);
 }
 
 #[tokio::test]

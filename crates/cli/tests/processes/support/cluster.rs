@@ -230,7 +230,7 @@ impl Cluster {
     }
 }
 
-async fn move_edge(client: &Client, depot: u32, to: GroupId) {
+pub async fn move_edge(client: &Client, depot: u32, to: GroupId) {
     eventually("the edge moved", async || {
         let key = super::key(depot);
         let route = client.locate(key.clone()).await.unwrap().route;
