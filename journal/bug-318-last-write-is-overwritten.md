@@ -26,7 +26,13 @@ A machine that still runs an earlier release neither leaps nor stashes.
 
 The four scripts `stash-last-write-*`. The first was the known issue, and failed before the fix.
 
-## What is left
+## A group that retires first
 
-A log of a group that retires before the member returns is still compared only as far as it knew itself committed.
-The script `known-318-*` shows that nothing is then left to save. It passes without its drain.
+That left one case. If a drain retired the group before the member returned, no leader was there to show the leap. The replica was compared with the roster's ending only as far as it knew itself committed, and was dropped.
+
+A group that has leapt now notes its last term in its ending. A replica whose last entries are from before that leap is dropped only if the ending has its whole log, and is otherwise kept for `remains`.
+The term is written as one more entry of the ending's history, at an index that no log reaches. Earlier releases store and pass over it, so the fix works before `upgrade finalize`, unless the group's last leader runs one of them.
+
+We did not demand the whole log of every replica. A leader that is merely killed often has an entry that nobody else took, and its return must need no operator.
+
+`rule9-last-write-of-a-group-that-retires` was the known issue, and saved nothing before the fix. `rule9-last-entry-of-a-killed-leader-goes-with-its-group` shows that a plain kill still needs nobody.

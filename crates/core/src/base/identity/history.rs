@@ -15,15 +15,17 @@ use rightlink_wire::Receipt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Index;
 use crate::base::codec;
 use crate::base::raft::Entry;
+use crate::{Index, Term};
 
 /// How many terms are remembered from before the entries that every member has. A former member that has missed more
 /// cannot be compared.
 const TERMS_KEPT: usize = 512;
 /// How many terms an [`Ending`] keeps when it is shortened. Every roster carries those of the groups that were removed last.
 const TERMS_IN_SHORT_ENDING: usize = 32;
+/// An [`Ending`] notes a leap as a last term that begins here. No log is that long, so earlier releases pass over it.
+const LEAP_INDEX: Index = Index(u64::MAX);
 
 /// Names the entries of a log up to an index. The default is the empty prefix, with which every log begins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +144,22 @@ impl Ending {
         }
         terms.0.drain(..terms.0.len().saturating_sub(TERMS_KEPT));
         Ending { last, terms }
+    }
+
+    /// Notes the `term` of the log's last entry, if the group has ever [leapt](Term::after_leap).
+    pub fn in_term(mut self, term: Term) -> Ending {
+        if term.has_leapt_since(Term::default()) {
+            self.terms.0.push_back(Prefix { index: LEAP_INDEX, hash: term.0 });
+        }
+        self
+    }
+
+    /// Whether the log is known to have ended after a leap since `term`.
+    pub fn has_leapt_since(&self, term: Term) -> bool {
+        self.terms
+            .0
+            .back()
+            .is_some_and(|last| last.index == LEAP_INDEX && Term(last.hash).has_leapt_since(term))
     }
 
     /// Forgets the oldest terms, so that at most `extra` are left beyond those of a short ending. Returns how many are.

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
+use crate::Term;
 use crate::base::identity::history::{Ending, Prefix};
 use crate::roster::{GROUPS_LED_BY_EACH, Roster};
 
@@ -88,6 +89,11 @@ impl Roster {
         let mut endings = self.endings.of(group).peekable();
         endings.peek().is_some_and(|oldest| oldest.is_first)
             && endings.all(|noted| noted.ending.covers(committed))
+    }
+
+    /// Whether a group retired after a [leap](Term::after_leap) since `term`.
+    pub fn has_retired_after_leap(&self, group: GroupId, term: Term) -> bool {
+        self.endings.of(group).any(|noted| noted.ending.has_leapt_since(term))
     }
 
     /// Whether a group handed over its records from a log that lacked these entries. That is never said of a lost group,

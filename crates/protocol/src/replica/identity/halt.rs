@@ -7,6 +7,7 @@
 use rightlink_tree::{Fences, Level, RangeSet};
 use rightlink_wire::Outcome;
 
+use crate::base::identity::history::Prefix;
 use crate::env::Env;
 use crate::ops::identity::recover;
 use crate::recovery::Listing;
@@ -36,12 +37,26 @@ impl Compared {
     }
 }
 
+impl Core {
+    /// Returns the entries that the ending of a removed group must have. Raft proves that the rest of a log was either taken over
+    /// or never committed, but not across a leap.
+    fn possibly_committed(&self, env: &Env) -> Prefix {
+        let Core { consensus, state, .. } = self;
+        match consensus.term_at(consensus.committed().next()) {
+            Some(term) if env.roster.has_retired_after_leap(state.group(), term) => {
+                consensus.ending().whole()
+            }
+            _ => consensus.committed_prefix(),
+        }
+    }
+}
+
 impl Replica {
     /// Makes the replica step down, and from now on neither send nor hear anything.
     pub fn halt(&mut self, env: &mut Env) {
         self.is_halted = true;
         self.intake.halt(&mut self.core);
-        self.committed_at_halt.get_or_insert_with(|| self.core.consensus.committed_prefix());
+        self.committed_at_halt.get_or_insert_with(|| self.core.possibly_committed(env));
         // This disk may stand in for one that was not mounted. The mark must no longer prove that one for this group.
         env.storage.log.touch(self.core.state.group());
         self.core.consensus.follow(self.core.consensus.term(), None);

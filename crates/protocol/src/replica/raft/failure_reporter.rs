@@ -76,7 +76,8 @@ impl FailureReporter {
             membership::newly_settled(core, env).filter(|_| core.mates.have_kept_membership(core, env));
         news.extend(settled.map(|edition| Change::Settled { group, edition }));
         let is_sealed = core.state.ledger.handoffs.is_sealed();
-        news.extend(is_sealed.then(|| Change::Retired(group, core.consensus.ending())));
+        let ending = || core.consensus.ending().in_term(core.consensus.last().term);
+        news.extend(is_sealed.then(|| Change::Retired(group, ending())));
         news
     }
 }
