@@ -14,12 +14,13 @@
 //! That is sound only while few enough voters have forgotten. A disk without a watermark that fits counts as one that has.
 //! Such a voter no longer knows what it acknowledged, so a watermark excuses it no more than it excuses a silent one.
 //!
-//! While a voter is silent, [`super::trust`] may let the replica go on with the reports that it has.
+//! While a voter is silent, [`super::trust`] or [`super::proven_half`] may let the replica go on with the reports that it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_tree::GroupId;
 
+use super::proven_half;
 use super::trust::Trust;
 use crate::admin::ProofStatus;
 use crate::base::identity::incarnation::IncarnationDigest;
@@ -259,6 +260,8 @@ struct Witnesses {
     tolerated: usize,
     /// A majority of the voters are proven, and no log has a later membership. So none has been committed.
     is_latest: bool,
+    /// A move has left an even number of voters, and the [proven half](super::proven_half) can speak for all.
+    has_proven_half: bool,
 }
 
 impl Witnesses {
@@ -306,6 +309,12 @@ impl Inquiry {
         let is_proven = |voter: &&MachineId| self.reports.get(voter).is_some_and(|report| report.proven);
         let is_latest = coming.clone().next().is_none()
             && 2 * newest.voters.iter().filter(is_proven).count() > newest.voters.len();
+        let has_proven_half = proven_half::meets_every_majority(
+            newest,
+            coming.clone(),
+            (env.roster.edition >= newest.roster_edition).then(|| holders(core.state.group(), env)),
+            |voter| is_proven(&&voter),
+        );
         let memberships = coming.chain([newest]).map(|membership| &membership.voters);
         let mut voters: BTreeSet<_> = memberships.clone().flatten().copied().collect();
         let nominees = voters.iter().copied().filter(|voter| !newest.voters.contains(voter)).collect();
@@ -313,7 +322,14 @@ impl Inquiry {
             voters.extend(env.roster.members_of(core.state.group()));
         }
         let tolerated = tolerated_losses(memberships.map(Vec::len)).unwrap_or(voters.len() / 2);
-        Witnesses { is_voter: voters.remove(&env.me), voters, nominees, tolerated, is_latest }
+        Witnesses {
+            is_voter: voters.remove(&env.me),
+            voters,
+            nominees,
+            tolerated,
+            is_latest,
+            has_proven_half,
+        }
     }
 
     /// The sound voters that had applied what this log lacks. One with another history may look new enough without it.
@@ -332,6 +348,9 @@ impl Inquiry {
     /// Why the reports do not suffice yet.
     fn obstacle(&self, core: &Core, env: &Env) -> Option<ProofStatus> {
         let witnesses = self.witnesses(core, env);
+        if witnesses.is_voter && witnesses.has_proven_half {
+            return None;
+        }
         let (silent, forgetful) = (self.silent(&witnesses, core, env), self.may_have_forgotten());
         let Witnesses { voters, is_voter, tolerated, .. } = witnesses;
         let heard = || voters.iter().filter_map(|voter| self.reports.get(voter));
@@ -622,6 +641,7 @@ mod tests {
             is_voter: true,
             tolerated: 2,
             is_latest: false,
+            has_proven_half: false,
         };
         let promotion =
             Membership { voters: vec![LEADER, FOLLOWER, MachineId(3), nominee], ..Membership::default() };
