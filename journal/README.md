@@ -287,7 +287,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [315](bug-315-truthful-vouch-loses-a-write.md) | A truthful `vouch` lost the last write | fixed |
 | [316](bug-316-remains-skips-later-groups.md) | `remains --save` skipped the later groups | fixed |
 | [317](bug-317-later-leaf-is-dropped.md) | A returning disk dropped a later copy of a leaf | fixed |
-| [318](bug-318-last-write-is-overwritten.md) | The last copy of a write was overwritten with no report | fixed, unless the group retires first |
+| [318](bug-318-last-write-is-overwritten.md) | The last copy of a write was overwritten with no report | fixed |
 | [319](bug-319-recovery-gives-up-a-whole-segment.md) | A recovery gave up a whole segment | fixed |
 | [320](bug-320-witness-with-a-new-disk.md) | A witness with a new disk never got its receipt again | fixed |
 | [321](bug-321-survivor-crashes-as-a-fork-begins.md) | A survivor could not restart during a fork | fixed |
@@ -295,7 +295,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [323](bug-323-answers-without-receipts.md) | `where`, counts, exports and the gRPC feed hid a rollback | fixed |
 | [324](bug-324-removed-watermark.md) | A removed watermark went unnoticed | fixed |
 | [325](bug-325-remains-go-unreported.md) | Remains went unreported at a reused address, or on an earlier release | fixed |
-| [326, 327](bug-326-absent-leaver-goes-last.md) | A dead member was removed too late | 326 fixed, 327 open |
+| [326, 327](bug-326-absent-leaver-goes-last.md) | A dead member was removed too late | fixed |
 | [451](bug-451-repair-passes-through-two-voters.md) | A repair passed through two voters, and one more kill stopped the group | fixed |
 | [328](bug-328-leader-that-is-not-answered.md) | A leader that nobody answered kept a majority from serving | fixed |
 | [329](bug-329-replaced-machine-is-too-old-to-compare.md) | A replaced machine needed an operator after 512 elections | fixed, unless it was drained |
@@ -305,7 +305,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | open |
 | [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
 | [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
-| [454](bug-454-old-node-stands-aside-alone.md) | An older history serves on if the later disk runs the last release | open |
+| [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |
 | [413](bug-413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
 | [303](bug-303-last-attempt-is-unanswered.md) | A write with a short timeout ended as unknown while disks hung | fixed |
 | [304](the-last-check.md#bug-304) | A segment that was read during its layout could be counted wrongly | fixed |

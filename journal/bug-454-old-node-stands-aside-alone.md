@@ -1,5 +1,10 @@
-# Bug 454: an older history serves on if the later disk runs the last release
+# Bug 454: an older history served on if the later disk ran the last release
 
-An independent test of the fix of [bug 436](bug-436-older-history-serves.md) found it on real processes, in 4 runs of 4. Three machines were restored from images, two of them with this program, and a setting was changed. The third then returned on its later disk with `ddb46317`. The other two went on serving the older history. They stop if the third runs this program.
+An independent test of the fix of [bug 436](bug-436-older-history-serves.md) found it on real processes, in 4 runs of 4. Three machines were restored from images, two of them with this program, and a setting was changed. The third then returned on its later disk with `ddb46317`. The other two went on serving the older history.
 
-The likely cause is that the old program stands aside in silence when it learns of the other history, so the others never compare. We have not tried a fix, and the bug is open.
+A machine that sees another history sends its own, with its uptime, and waits for the answer. `ddb46317` answers only if it has run longer than the sender. Otherwise it stands aside in silence, so the sender never heard that the two were rivals.
+
+This program has no use for the uptime, and now always sends zero, so the old program always answers. A machine that is told to stand aside also says the same in return, since the old program would otherwise go on alone (`machine/identity/rivals.rs`). No format changed.
+Two machines that both run `ddb46317` still settle the matter as that release does.
+
+The test is the case `03-roster-of-another-history` with `old`. A side served in both runs before the fix, and in neither after it.

@@ -1,15 +1,21 @@
 """All three machines are restored from images that include their watermarks, and run on. Then one returns to the disk
 that it had before, whose roster has more editions. The others must not adopt it, and must serve nothing until they
-have been restarted without it.
+have been restarted without it. With `old`, only those two have been upgraded from the last release (bug 454).
 """
 
 # passes
+# passes: old
 
 import json
+import os
+import sys
 import time
 
 from computers import Site
+from rawclient import BIN
 from verdict import judge
+
+C_PROGRAM: str = os.environ["PREVIOUS_PROGRAM"] if "old" in sys.argv else BIN
 
 with Site(watermarks=True) as site:
 
@@ -23,6 +29,7 @@ with Site(watermarks=True) as site:
     def set_delay(minutes):
         site.until(lambda: site.cli("set", "repair-after", f"{minutes}m").returncode == 0, "the setting was refused")
 
+    site.program = C_PROGRAM
     site.found()
     site.kill(*"abc")
     for machine in "abc":
@@ -31,6 +38,7 @@ with Site(watermarks=True) as site:
         set_delay(minutes)
     time.sleep(1), site.kill(*"abc"), save("c", "later")
     for machine in "abc":
+        site.program = C_PROGRAM if machine == "c" else BIN
         restore(machine, f"image-{machine}"), site.start(machine)
     set_delay(7), site.until_well()
     site.kill("c")

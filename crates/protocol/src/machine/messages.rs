@@ -69,7 +69,7 @@ impl Machine {
                     self.env.identity.twins.evict(Eviction::Twin { witness: from }, LogSeq::default())
                 }
                 Message::Descent(descent) => self.handle_descent(from, from_start, &descent),
-                Message::StandAside => self.handle_stand_aside(from, to_start),
+                Message::StandAside => self.handle_stand_aside(from, from_start, to_start),
                 // The clock readings in it mean nothing to any other pair of processes.
                 Message::MachineHeartbeat(_) if !is_present_start || to_start != Some(self.env.start) => {}
                 Message::Heartbeat(_) | Message::Replica(..) if !is_present_start => must_challenge = true,

@@ -214,7 +214,7 @@ impl Machine {
             gossiper: Gossiper::default(),
             planner: None,
             upkeep: RosterSync::new(&env),
-            rivals: Rivals::new(now),
+            rivals: Rivals::default(),
             leaving: Leaving::default(),
             inspections: Inspections::default(),
             summaries: Summaries::default(),

@@ -87,6 +87,7 @@ pub struct Seniority {
 pub struct Descent {
     pub(crate) edition: u64,
     pub(crate) lineage: Lineage,
+    /// It is always zero. An earlier release stands aside in silence for a rival that has run longer, and answers any other.
     pub(crate) uptime: Duration,
     pub(crate) ancestry: Ancestry,
 }

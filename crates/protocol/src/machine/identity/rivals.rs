@@ -34,18 +34,12 @@ pub const RIVAL_HISTORIES: &str = "Most machines were restored from images and s
 const COMPARE_EVERY: Duration = Duration::from_millis(50);
 
 /// A machine's state in these meetings.
+#[derive(Default)]
 pub struct Rivals {
-    started_at: Time,
     may_compare_at: Time,
     pub stands_aside: bool,
     /// It stands aside because two histories have met, and so must all others.
     stops_others: bool,
-}
-
-impl Rivals {
-    pub fn new(now: Time) -> Rivals {
-        Rivals { started_at: now, may_compare_at: now, stands_aside: false, stops_others: false }
-    }
 }
 
 /// The answer to any request. It makes a client try another machine.
@@ -92,7 +86,7 @@ impl Machine {
         for message in messages {
             match message {
                 Message::Descent(descent) => self.handle_descent(from, from_start, &descent),
-                Message::StandAside => self.handle_stand_aside(from, to_start),
+                Message::StandAside => self.handle_stand_aside(from, from_start, to_start),
                 Message::Gossip(gossip) => gossip.keep_address(from, &mut self.env),
                 // A roster may come in pieces. The envelope that they make up is judged in its turn.
                 Message::Roster(_) | Message::Piece(_) | Message::Pull(_) => {
@@ -124,7 +118,7 @@ impl Machine {
             Message::Descent(Box::new(Descent {
                 edition: roster.edition,
                 lineage: roster.lineage().clone(),
-                uptime: now - self.rivals.started_at,
+                uptime: Duration::ZERO,
                 ancestry: roster.ancestry().clone(),
             }))
         })
@@ -140,12 +134,13 @@ impl Machine {
             }
             return;
         }
-        env.peers.send_to_start(from, start, Message::StandAside);
-        self.stand_aside_for(from);
+        self.stand_aside_with(from, start);
     }
 
-    /// A machine that a recovery overlooked stops nobody, since an operator has chosen that recovery's history.
-    fn stand_aside_for(&mut self, rival: MachineId) {
+    /// Has the rival stand aside, and does so too. A machine that a recovery overlooked stops nobody, since an operator has
+    /// chosen that recovery's history.
+    fn stand_aside_with(&mut self, rival: MachineId, start: Start) {
+        self.env.peers.send_to_start(rival, start, Message::StandAside);
         if !self.env.roster.has_overlooked_machine(rival) {
             (self.rivals.stands_aside, self.rivals.stops_others) = (true, true);
         }
@@ -159,9 +154,9 @@ impl Machine {
     }
 
     /// An order that was meant for an earlier start is void, since the operator may have chosen this history since.
-    pub(crate) fn handle_stand_aside(&mut self, from: MachineId, to_start: Option<Start>) {
+    pub(crate) fn handle_stand_aside(&mut self, from: MachineId, start: Start, to_start: Option<Start>) {
         if to_start == Some(self.env.start) {
-            self.stand_aside_for(from);
+            self.stand_aside_with(from, start);
         }
     }
 }
