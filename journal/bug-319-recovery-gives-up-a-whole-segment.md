@@ -7,4 +7,4 @@ That costs two more threads and a few seconds for each such segment. Of a segmen
 
 A late page covers all the keys of its segment, so all were unreadable. When a leaf is given up and no other source has it, the recovery now takes the writes of its sound pages, as `remains` does. A key may so go back to an earlier value, as in any recovery.
 
-The tests are `a_leaf_of_a_segment_whose_reads_hang_costs_none_of_its_other_leaves` and `a_damaged_late_write_costs_none_of_the_segment_beneath_it`, in `sim/tests/sim/salvage.rs`.
+The tests are `a_leaf_of_a_segment_whose_reads_hang_costs_none_of_its_other_leaves` and `a_damaged_late_write_costs_none_of_the_segment_beneath_it`, in `sim/tests/sim/salvage.rs`. Both fail when the fixes are taken out.

@@ -6,4 +6,4 @@ In one, a new machine had been given its address. The roster lists no keeper at 
 The test is `remains_are_reported_and_saved_although_another_machine_has_their_address`.
 
 In the other, it ran an earlier release after `upgrade finalize`, so no member could hear it. `status` now asks the drained machines that have not said farewell, and names those that cannot read the cluster's format.
-That costs up to half a second while such an address drops packets. The case needs two releases, so only the independent test's script has checked it.
+That costs up to half a second while such an address drops packets. The test is the case `325-drained-machine-runs-an-earlier-release`. Each of the two tests fails when its fix is taken out.

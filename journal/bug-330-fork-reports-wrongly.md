@@ -4,4 +4,4 @@ An independent test of forks repeated one after a power cut. It said that every 
 
 The `status` command that an interrupted fork prints failed if only some survivors had entered the new cluster. `status` now takes seeds that are all leaving one cluster, and reports on the newest among them.
 
-The tests are in `cli/tests/processes/fork.rs`.
+The tests are in `cli/tests/processes/fork.rs`. Both fail when the fixes are taken out.

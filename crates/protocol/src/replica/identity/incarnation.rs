@@ -13,7 +13,7 @@
 //!    message, and the two exchange and merge their maps. So a process that was replaced can work only with
 //!    replicas that do not know it, and learns of it from the first that does.
 //! 3. The claim is a step of [`super::rejoin`], whose witnesses report only once they cannot forget it. So
-//!    every other voter has recorded a claim before the claimant counts.
+//!    every other voter, or the [proven half](super::proven_half), has recorded a claim before the claimant counts.
 //!
 //! A claim's number is one more than the highest that every voter has recorded, and two claims of one number fence each
 //! other. So a process that hangs just before its claim, is replaced, and is then vouched for cannot outrank its replacement.
