@@ -10,6 +10,12 @@ from rawclient import BIN, Conn, failure
 BEYOND_CACHE_MB = 256
 
 
+def peak_mb_of(process: subprocess.Popen[bytes]) -> int:
+    """Returns the most memory that a running process has held."""
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) >> 10
+
+
 class MeasuredSite(Site):
     def __init__(self, cache_mb, library, machines="abc"):
         """`library` is the name of a C file in this directory."""
@@ -44,5 +50,4 @@ class MeasuredSite(Site):
         """The most memory that the process has held. A process that has ended makes the case crash."""
         if (code := self.running[disk].poll()) is not None:
             raise RuntimeError(f"{disk} has ended with {code}:\n{self.log(disk)[-1500:]}")
-        status = Path(f"/proc/{self.running[disk].pid}/status").read_text()
-        return int(status.partition("VmHWM:")[2].split()[0]) >> 10
+        return peak_mb_of(self.running[disk])

@@ -29,7 +29,8 @@ impl Command<'_> {
             | Command::TakeOver { .. }
             | Command::Adopt(_)
             | Command::Revert(_) => Growth::Records,
-            Command::Write { value: None, .. } => Growth::Tombstones,
+            // Sealing deletes the rows of hundreds of leaves.
+            Command::Write { value: None, .. } | Command::SealSegment(_) => Growth::Tombstones,
             Command::PutIfAbsent { value: None, .. }
             | Command::Index(
                 IndexCommand::Switch(_)
@@ -45,7 +46,6 @@ impl Command<'_> {
             | Command::Split(_)
             | Command::Cut(_)
             | Command::Merge(_)
-            | Command::SealSegment(_)
             | Command::Post(_)
             | Command::Relink(_)
             | Command::Told(..)

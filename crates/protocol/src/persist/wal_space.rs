@@ -97,6 +97,11 @@ impl LogRoom {
         self.store_takes(0) && !self.wants_checkpoint()
     }
 
+    /// Whether the store has room for a rewritten page of so many bytes, and for the checkpoint that frees the old ones.
+    pub fn fits_page(&self, bytes: usize) -> bool {
+        self.store_bytes().is_none_or(|room| bytes as u64 + STORE_RESERVE_BYTES / 4 <= room)
+    }
+
     pub fn note_rewrite(&mut self, page_bytes: usize, is_disk_full: bool) {
         self.rewritten_bytes += if is_disk_full { page_bytes as u64 } else { 0 };
         self.spent_bytes += page_bytes as u64;

@@ -253,3 +253,20 @@ fn a_shorter_retention_frees_full_disks_that_hold_segments() -> Result {
     assert!(after.iter().all(|&after| after < before / 2), "{after:?} are left of {before}");
     Ok(())
 }
+
+/// A segment's page may be larger than all that the disk has left, and the store would then wait for good.
+#[test]
+fn a_full_follower_lays_out_no_segment_for_which_it_has_no_room() -> Result {
+    let limits =
+        Limits { unsealed_nodes: 0, cold_after: 2 * SECOND, segment_bytes: 3 << 20, ..Limits::default() };
+    let mut cluster = Cluster::with(Setup { machines: 3, limits, ..Setup::default() })?;
+    cluster.world.hold(Chore::Sealing, 1000 * SECOND);
+    cluster.put_all(100..300)?;
+    cluster.world.run_for(12 * SECOND)?;
+    cluster.exhaust(&[cluster.members[1]])?;
+    let sealed = cluster.world.coverage().reached[&Moment::SegmentSealed];
+    cluster.world.hold(Chore::Sealing, Duration::ZERO);
+    cluster.world.run_for(5 * SECOND)?;
+    assert!(cluster.world.coverage().reached[&Moment::SegmentSealed] > sealed);
+    cluster.assert_deleting_frees_room()
+}

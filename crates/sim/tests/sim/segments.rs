@@ -345,3 +345,38 @@ fn records_that_are_deleted_one_by_one_give_their_room_back() -> Result {
     }
     Ok(())
 }
+
+/// Bug 467: the segment grew without end, and each checkpoint had all of its late records in memory.
+#[test]
+fn a_crowded_segment_is_split_beside_a_full_follower() -> Result {
+    let mut stage = Stage::filled(Format::NEWEST)?;
+    stage.world.inject(Fault::Disk(stage.follower(), DiskHealth::Exhausted))?;
+    stage.world.run_for(SECOND)?;
+    for first in [1001, 1003, 1005, 1007] {
+        stage.put((first..1800).step_by(8))?;
+        stage.world.run_for(SECOND / 4)?;
+    }
+    assert!(stage.count(Moment::SegmentUnsealed) > 0);
+    stage.finish(RECORDS + 400)
+}
+
+/// Bug 468: unsealed leaves used up the memory, and every put was then refused.
+#[test]
+fn puts_go_on_beside_a_full_follower_for_longer_than_their_leaves_would_fit_in_memory() -> Result {
+    let unsealed_bytes = Stage::filled(Format::V7)?.metadata_bytes();
+    for health in [DiskHealth::NearlyFull, DiskHealth::Exhausted] {
+        let mut stage = Stage::filled_within(Format::NEWEST, 2 * unsealed_bytes as usize)?;
+        // These unseal the last segment.
+        for first in [2 * RECORDS, 2 * RECORDS + 500] {
+            stage.put(first..first + 500)?;
+            stage.world.run_for(SECOND / 2)?;
+        }
+        stage.world.inject(Fault::Disk(stage.follower(), health))?;
+        for first in (2 * RECORDS + 1000..5 * RECORDS).step_by(500) {
+            stage.world.run_for(SECOND)?;
+            stage.put(first..first + 500)?;
+        }
+        stage.finish(4 * RECORDS)?;
+    }
+    Ok(())
+}

@@ -40,6 +40,8 @@ pub struct LeafCompactor {
     reading: Vec<(Key, usize, Unread)>,
     /// The segments whose pages the disk is making, by their low keys and with their versions.
     layouts: BTreeMap<Key, (Version, PendingLayout)>,
+    /// The segments for whose pages the disk has no room, by their low keys and with their sizes.
+    too_large: BTreeMap<Key, usize>,
     /// Some untidy leaves may be missing from the queue, as after a start or once it has been full.
     has_missed_some: bool,
     /// How far the look for those has come, if it is under way.
@@ -52,6 +54,7 @@ impl Default for LeafCompactor {
             untidy: VecDeque::new(),
             reading: Vec::new(),
             layouts: BTreeMap::new(),
+            too_large: BTreeMap::new(),
             has_missed_some: true,
             looking_from: None,
         }
@@ -65,8 +68,13 @@ impl LeafCompactor {
         self.untidy.extend(leaves.into_iter().take(room).map(|(_, low)| low));
     }
 
-    /// Goes on with the look for leaves that are missing from the queue, if that has room for them.
-    pub fn tick(&mut self, nodes: &Nodes) {
+    /// Queues the segments that fit by now, and goes on with the look for leaves that are missing from the queue.
+    pub fn tick(&mut self, nodes: &Nodes, env: &Env) {
+        self.too_large.retain(|low, bytes| {
+            let fits = env.storage.log.room.fits_page(*bytes);
+            self.untidy.extend(fits.then(|| low.clone()));
+            !fits
+        });
         if self.looking_from.is_none() && std::mem::take(&mut self.has_missed_some) {
             self.looking_from = Some(Key::first());
         }
@@ -95,6 +103,10 @@ impl LeafCompactor {
             }
             let weight = if new_segment.is_some() { TIDIES_A_SEGMENT } else { 1 };
             work += weight;
+            if let Some(bytes) = new_segment.and_then(|leaf| size_that_does_not_fit(leaf, env)) {
+                self.too_large.insert(low, bytes);
+                continue;
+            }
             let begun = match new_segment.is_some_and(|leaf| leaf.image().is_none()) {
                 true => {
                     begin_layout(&low, nodes, env).map(|layout| _ = self.layouts.insert(low.clone(), layout))
@@ -136,6 +148,15 @@ fn has_room(env: &Env) -> bool {
     !pages.is_store_busy()
         && room.may_rewrite()
         && ((!env.health.disk_full && room.store_bytes().is_none()) || !pages.has_unstored_segment())
+}
+
+/// Returns the size of a segment that has been read, if the store has no room for its page. Every later checkpoint would wait
+/// behind that. The size that the segment records is no guide, since the parts of a cut are all taken to be equal.
+fn size_that_does_not_fit(segment: &Leaf, env: &mut Env) -> Option<usize> {
+    let (room, pages) = (&env.storage.log.room, &mut env.storage.pages);
+    room.store_bytes()?;
+    pages.request_in_background(segment.pages()).ok()?;
+    Some(segment.most_bytes(pages)).filter(|&bytes| !room.fits_page(bytes))
 }
 
 fn begin_layout(low: &Key, nodes: &mut Nodes, env: &mut Env) -> Result<(Version, PendingLayout), Unread> {

@@ -108,7 +108,7 @@ impl PageRepair {
         {
             self.look(&verified, usize::MAX, core, env);
         }
-        self.tidier.tick(&core.state.nodes);
+        self.tidier.tick(&core.state.nodes, env);
         self.find_wounds(core, env);
         // The groups share one file, so damage to any of them is a warning to all.
         let seen_before = std::mem::replace(&mut self.damage_seen, env.counters.pages_damaged);

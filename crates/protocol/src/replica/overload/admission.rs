@@ -243,12 +243,12 @@ impl FollowerAdmission {
 }
 
 /// Whether the leaves and segments that wait to be written again are filling this machine's memory, while no leader waits for it
-/// because its disk is slow. What it misses meanwhile is copied later, and arrives tidy.
+/// because its disk is slow or full. What it misses meanwhile is copied later, and arrives tidy.
 fn is_outrun(env: &Env) -> bool {
     let pages = &env.storage.pages;
     env.now < pages.layouts_lag_until.max(pages.tidying_lags_until)
         && env.storage.cache.is_squeezed()
-        && env.health.is_disk_slow()
+        && (env.health.is_disk_slow() || env.health.disk_full)
 }
 
 /// Whether a follower has room to checkpoint what the append holds. Once its disk is down to its reserves, it keeps them

@@ -34,6 +34,18 @@ pub struct EncodedSegment {
 }
 
 impl Leaf {
+    /// Returns an upper bound on the size of its records. Its pages must be at hand, and stay so.
+    pub(crate) fn most_bytes(&self, pages: &Pages) -> usize {
+        let of_layer = |layer: &Layer<Page>| match (pages.share(layer.page.id()), &layer.clip) {
+            (page, Some(clip)) => page.within(clip).map(|record| record.packed_len()).sum(),
+            (page, None) => page.bytes(),
+        };
+        match &self.image {
+            Some(image) => image.bytes(),
+            None => self.layers.iter().map(of_layer).chain(self.patch().map(|patch| patch.bytes())).sum(),
+        }
+    }
+
     /// Begins to lay out a segment whose changes are all in pages, once those have been read.
     pub(crate) fn begin_layout(
         &self,
