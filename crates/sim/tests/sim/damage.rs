@@ -796,3 +796,25 @@ fn entries_that_only_a_deposed_leader_logged_do_not_undo_a_sound_write() -> Resu
     );
     Ok(())
 }
+
+/// The copy stops at a leaf that nobody can read. The pages that it has fetched by then are damaged at their source afterwards.
+#[test]
+fn a_leaf_is_reverted_to_what_a_laggards_unfinished_copy_has() -> Result {
+    let mut stage = Stage::new()?;
+    stage.fill("a", 40, 1)?;
+    let behind = stage.follower_of(FIRST_GROUP);
+    let others: Vec<_> = stage.world.machines().into_iter().filter(|&id| id != behind).collect();
+    stage.world.inject(Fault::Crash(behind, Crash::Kill))?;
+    stage.fill("z", 4, 1)?;
+    stage.damage(&others, 1.0)?;
+    stage.delete(&Fences::new(b"", Some(b"z")))?;
+    stage.fill("a", 40, 20_000)?;
+    stage.restart_all()?;
+    stage.damage(&others, 1.0)?;
+    stage.restart_all()?;
+
+    assert_eq!(stage.world.revert_leaves(FIRST_GROUP, Fences::all(), &[behind])?, Ok(()));
+    assert_eq!(stage.value_of(key("a", 1))?.map(|value| value.len()), Some(20_000));
+    stage.world.settle()?;
+    stage.world.demand_all_is_well()
+}

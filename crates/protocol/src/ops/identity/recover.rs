@@ -253,7 +253,7 @@ fn stalled() -> Outcome {
 /// [rest of its log](preview). For keys of which it has no leaf, the part has no delta.
 ///
 /// Entries that the group's `history` has replaced are left out. They were never committed, and their indices would make
-/// the copy seem newer than pages with writes that it lacks.
+/// the copy seem newer than pages with writes that it lacks. A leaf that an unfinished copy has fetched takes the place of older ones.
 pub fn read_older_copy(
     keys: &Fences,
     history: &History,
@@ -267,8 +267,14 @@ pub fn read_older_copy(
     }
     let applied = consensus.applied().index;
     let unapplied: Vec<_> = consensus.unapplied_entries_of(history).collect();
-    let GroupState { nodes, ledger, .. } =
+    let GroupState { mut nodes, mut ledger, .. } =
         preview::leaves_after(Some(&keys), applied, &unapplied, state, &env.roster.settings, &env.limits);
+    for fetched in state.staged.fetched_leaves().filter(|leaf| leaf.fences().overlaps(&keys)) {
+        if nodes.overlapping(Level::LEAF, fetched.fences()).all(|own| own.changed_at < fetched.changed_at) {
+            index::suspect_entries(&mut ledger, &env.roster);
+            lay_over(fetched, &mut nodes);
+        }
+    }
     match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
         Some(low) if *low <= keys.low => {
             let reply = read_sound_part(&keys, &nodes, &mut env.storage.pages)?;
