@@ -328,7 +328,7 @@ impl View {
     }
 
     /// The voters of the named groups whose disks are away: those that do not answer, and, until the group is retired,
-    /// those that know that they have lost data.
+    /// those that know that they have lost data. A retired group lists no voters, so the survivors that an earlier run found count too.
     fn holders_away(&self, named: &BTreeSet<GroupId>) -> BTreeSet<MachineId> {
         let is_away = |group: GroupId, voter: MachineId| {
             let has_its_disk =
@@ -337,7 +337,14 @@ impl View {
                 || (self.roster.groups.contains_key(&group) && !has_its_disk())
         };
         let away = |&group| self.voters(group).iter().copied().filter(move |&voter| is_away(group, voter));
-        named.iter().flat_map(away).filter(|voter| self.roster.machines.contains_key(voter)).collect()
+        let survivors = self.roster.recovery().map(|recovery| recovery.survivors.away(|_| None));
+        let silent = survivors.into_iter().flatten().filter(|machine| !self.answering.contains_key(machine));
+        named
+            .iter()
+            .flat_map(away)
+            .chain(silent)
+            .filter(|voter| self.roster.machines.contains_key(voter))
+            .collect()
     }
 
     /// Fails if a survivor that an earlier run found is silent or holds less, unless the operator does without it.

@@ -33,10 +33,19 @@ struct Command {
 
 impl Command {
     fn new(groups: Vec<GroupId>, through: &[MachineId], waivers: Waivers, world: &World) -> Command {
+        Command::with_grace(Duration::ZERO, groups, through, waivers, world)
+    }
+
+    fn with_grace(
+        grace: Duration,
+        groups: Vec<GroupId>,
+        through: &[MachineId],
+        waivers: Waivers,
+        world: &World,
+    ) -> Command {
         let seeds = through.iter().map(|machine| world.roster().machines[machine].address.clone()).collect();
         let id = RunId(world.now().as_micros());
-        let options =
-            Options { id, seeds, waivers, grace: Duration::ZERO, piece_bytes: Limits::default().piece_bytes };
+        let options = Options { id, seeds, waivers, grace, piece_bytes: Limits::default().piece_bytes };
         let procedure = Procedure::accept_loss(groups, options);
         Command { procedure, hidden: Vec::new(), told: Vec::new() }
     }
@@ -463,5 +472,45 @@ fn a_leaf_of_a_segment_whose_reads_hang_costs_none_of_its_other_leaves() -> Resu
 #[test]
 fn a_damaged_late_write_costs_none_of_the_segment_beneath_it() -> Result {
     assert_eq!(recover_segments(Injury::DamageNewestPage, 10..11)?, (RECORDS, 0));
+    Ok(())
+}
+
+/// `status` cannot tell a survivor that is restarting from one that is gone, so its command does without that one.
+#[test]
+fn a_survivor_that_is_given_up_by_name_gets_its_time_to_return() -> Result {
+    let mut world = cluster(6)?;
+    MEMBERS[..2].iter().try_for_each(|&machine| restart_after(Injury::Wipe, machine, &mut world))?;
+    Command::advised(&mut world)?.pause_when(is_retired, &mut world)?;
+    world.run_for(2 * SECOND)?;
+    world.inject(Fault::Crash(SURVIVOR, Crash::Kill))?;
+    let (groups, through, waivers) = advised_arguments(&mut world)?;
+    assert_eq!(waivers.without.len(), 1);
+    let mut command = Command::with_grace(10 * SECOND, groups, &through, waivers, &world);
+    command.pause_when(|progress| matches!(progress, Progress::Silent { .. }), &mut world)?;
+    world.inject(Fault::Restart(SURVIVOR))?;
+    assert_eq!(command.finish(&mut world)?, Ok(()));
+    assert_eq!(found_and_absent(RECORDS, &mut world)?, (RECORDS, 0));
+    Ok(())
+}
+
+#[test]
+fn a_survivor_that_has_not_heard_the_end_of_one_fork_takes_part_in_the_next() -> Result {
+    let mut world = cluster(3)?;
+    let first = world.roster().cluster;
+    world.begin_fork(&MEMBERS, 0, Waivers::default())?;
+    assert!(world.run_until(60 * SECOND, |world| world.roster().id_to_leave() != first)?);
+    world.interrupt_recovery();
+    let is_unaware = |id: &MachineId| world.machine(*id).expect("it is up").roster().is_unfinished_fork();
+    let unaware = MEMBERS.into_iter().find(is_unaware).expect("only the leader has heard");
+    world.inject(Fault::Crash(unaware, Crash::Kill))?;
+    world.run_for(10 * SECOND)?;
+
+    let others = Vec::from_iter(MEMBERS.into_iter().filter(|&id| id != unaware));
+    world.inject(Fault::Crash(others[0], Crash::Kill))?;
+    world.begin_fork(&[others[1], unaware], 0, Waivers::default())?;
+    world.inject(Fault::Restart(unaware))?;
+    assert!(world.run_until(60 * SECOND, |world| !world.is_recovering())?);
+    assert_eq!(world.recovery_result(), Some(&Ok(())));
+    assert_eq!(found_and_absent(RECORDS, &mut world)?, (RECORDS, 0));
     Ok(())
 }

@@ -48,9 +48,15 @@ impl Roster {
         unfinished.flat_map(|origin| origin.ancestors.iter().copied()).chain(own).collect()
     }
 
+    /// Returns as much of the [line](Roster::line) as a fork away from `old` must have. If that is this very cluster, then the
+    /// fork that made it has ended, although this edition may not say so.
+    pub fn line_from(&self, old: ClusterId) -> Vec<(ClusterId, u64)> {
+        if self.cluster == old { vec![(old, self.edition)] } else { self.line() }
+    }
+
     /// Says whether this roster's [line](Roster::line) has all of the other's.
     pub fn continues(&self, other: &Roster) -> bool {
-        let (ours, theirs) = (self.line(), other.line());
+        let (ours, theirs) = (self.line(), other.line_from(self.id_to_leave()));
         // A claim has a high edition even if it was made from an old roster.
         let is_overtaken =
             other.is_claim() && ours.len() == 1 && self.epoch().edition() > other.epoch().edition();

@@ -39,9 +39,10 @@ impl Machine {
         self.leaving.may_leave == Some(self.env.roster.cluster)
     }
 
-    /// Says whether `--leave-cluster` names the cluster that a fork would leave now.
+    /// Says whether `--leave-cluster` names the cluster that a fork would leave now. The machine may not have heard that an
+    /// earlier fork has ended, so its present cluster always counts.
     pub(crate) fn obeys_fork(&self) -> bool {
-        self.leaving.may_leave == Some(self.env.roster.id_to_leave())
+        self.is_leaving() || self.leaving.may_leave == Some(self.env.roster.id_to_leave())
     }
 
     /// Returns the roster of the cluster that the machine is to enter. The driver must then stop it, save that roster as the one
@@ -89,9 +90,8 @@ impl Machine {
             return Ok(());
         }
         let has_ancestor = |(cluster, _)| claim.line().iter().any(|ancestor| ancestor.0 == cluster);
-        let follows = claim.begins_fork_of(own.id_to_leave())
-            && claim.edition > own.edition
-            && own.line().into_iter().all(has_ancestor);
+        let leaves = |old| claim.begins_fork_of(old) && own.line_from(old).into_iter().all(has_ancestor);
+        let follows = self.leaving.may_leave.is_some_and(leaves) && claim.edition > own.edition;
         if !follows || claim.address_of(self.env.me) != self.env.address.as_ref() {
             return Err(invalid("another run of `fork` has taken over from this one"));
         }

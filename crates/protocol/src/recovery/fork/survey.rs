@@ -110,10 +110,17 @@ impl Survey {
         mut others: Vec<Roster>,
     ) -> Attempt<Survey> {
         others.sort_by_key(|roster| {
-            let (line, (epoch, edition)) = (roster.line(), roster.recency());
+            let (line, (epoch, edition)) = (roster.line_from(old), roster.recency());
             (line.len(), epoch, line.last().map(|last| last.1), edition)
         });
         let base = others.pop().ok_or("none of the named machines has any data")?;
+        if base.cluster == old && base.is_unfinished_fork() {
+            return Err(format!(
+                "none of these machines knows that the fork which made cluster {old} has ended. Restart them with \
+                 --leave-cluster {}",
+                base.id_to_leave()
+            ));
+        }
         let (mut members, mut spares) = (BTreeMap::new(), Vec::new());
         let answered: BTreeSet<_> = found.keys().cloned().collect();
         for (address, Candidate { applicant, may_leave, member, edition }) in found {
