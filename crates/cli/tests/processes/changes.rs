@@ -43,6 +43,24 @@ fn the_command_prints_late_uploads_and_deletes_and_refuses_a_cursor_that_does_no
     assert_eq!(std::fs::read(&cursor).unwrap(), b"notes");
 }
 
+#[test]
+fn a_cursor_is_given_what_a_restore_writes_to_its_cluster_and_is_stale_in_a_new_one() {
+    let (cluster, new) = (Cluster::up(1, ""), Cluster::up(1, ""));
+    let changes = format!("changes --json --cursor {}", cluster.dir().join("cursor").display());
+    let backup = cluster.dir().join("backup");
+    cluster.run("put 17/2027-01-01T08:00:00Z/A saved").succeeds();
+    cluster.run(&format!("backup {}", backup.display())).succeeds();
+    cluster.run("put 17/2027-01-01T08:00:00Z/A later").succeeds();
+    assert!(cluster.run(&changes).succeeds().contains("later"));
+    cluster.run("delete 17/2027-01-01T08:00:00Z/A").succeeds();
+
+    let restore = format!("restore {}", backup.display());
+    cluster.run(&restore).succeeds();
+    assert!(cluster.run(&changes).succeeds().lines().last().unwrap().contains("saved"));
+    new.run(&restore).succeeds();
+    new.run(&changes).fails(2, "the cursor is stale");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_follower_is_given_each_write_once_although_a_machine_dies() {
     let cluster = Cluster::up(3, "");
