@@ -42,3 +42,23 @@ fn a_machine_is_called_until_its_erasure_is_certain() {
     trio.machine_mut(DRAINED).allow_farewell();
     trio.run_until(|trio| trio.machine(MEMBER).roster().untold.is_empty());
 }
+
+/// Expected to fail (bug 474). A machine that was revoked meanwhile hears as little.
+#[test]
+#[should_panic(expected = "the drained machine runs on")]
+fn known_474_a_machine_that_knows_of_its_removal_leaves_although_no_member_answers() {
+    let mut trio = Trio::new();
+    trio.add_spare(MEMBER);
+    trio.run_ms(3000);
+    trio.ask(MEMBER, &AdminRequest::Drain(DRAINED)).unwrap();
+    trio.run_until(|trio| trio.machine(DRAINED).is_removed());
+    let answer = trio.machine(MEMBER).roster().clone();
+    answer.machines.keys().for_each(|&member| trio.suspend(member));
+
+    trio.restart(DRAINED);
+    let now = trio.now(DRAINED);
+    trio.machine_mut(DRAINED).handle_seed_roster(now, answer);
+    trio.run_ms(60_000);
+    assert!(trio.machine(DRAINED).status().replicas.is_empty());
+    assert!(trio.machine(DRAINED).is_removed(), "the drained machine runs on");
+}

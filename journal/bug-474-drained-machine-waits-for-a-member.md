@@ -1,0 +1,11 @@
+# Bug 474: a drained machine runs on if no member confirms its removal
+
+Status: open.
+
+**Found by** the work on [bug 85](bug-85-restart-waits-for-a-drained-machine.md#cost), of which it is the cost.
+
+**How it shows.** A machine has its removal from a seed or from its own disk, and no member ever answers it again, as when it was revoked. It holds nothing and serves nothing, but does not exit.
+
+**Cause.** It may erase itself only once some member's disk has its removal, since a cluster that restarts may otherwise need its answer. Members that have lost power are as silent as those that have revoked it, so a timeout would bring bug 85 back. We have built no fix.
+
+**Test.** `known_474_*` in `crates/protocol/src/machine/races/farewell.rs`.
