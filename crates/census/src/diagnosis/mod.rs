@@ -29,7 +29,7 @@ pub use self::advice::{Advice, advice, stopped_groups};
 pub use self::lost_leaves::{Copies, LostLeaves};
 pub use self::notes::{notes, past_losses};
 pub use self::quorum::held_up_electorate;
-pub use self::remains::unsalvaged;
+pub use self::remains::{groups_held_by, unsalvaged};
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, distinct, list};
 use crate::{Census, Group, IndirectView, Lag, Presence};
@@ -41,7 +41,7 @@ const RUNS_NAMED: usize = 8;
 /// The gravest first. A healthy cluster has none, but only a [confirmed](Census::take_confirmed) census can show that.
 pub fn problems(census: &Census) -> Vec<String> {
     if let Some(view) = &census.indirect {
-        return seen_indirectly(view);
+        return seen_indirectly(view).into_iter().chain(remains::last_copies(census)).collect();
     }
     let groups = census.groups();
     let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.is_unavailable());

@@ -2,7 +2,7 @@
 
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::MachineStatus;
-use rightlink_protocol::roster::is_stash;
+use rightlink_protocol::roster::{is_roster_group, is_stash};
 use rightlink_tree::GroupId;
 
 use super::{addresses, stopped_groups};
@@ -12,6 +12,12 @@ use crate::{Census, Presence};
 /// The machines that keep unsalvaged replicas, in the cluster or outside it, each with the groups of those replicas.
 pub fn unsalvaged(census: &Census) -> impl Iterator<Item = (MachineId, &[GroupId])> {
     holders(census).map(|status| (status.machine, &status.unsalvaged[..]))
+}
+
+/// The groups of which a machine may have records.
+pub fn groups_held_by(status: &MachineStatus) -> impl Iterator<Item = GroupId> {
+    let held = status.replicas.iter().filter(|replica| replica.may_hold_nodes());
+    held.map(|replica| replica.group).filter(|&group| !is_roster_group(group))
 }
 
 /// Whether the machine has a replica that an open recovery has yet to read, or that an operator has yet to save.
@@ -30,9 +36,12 @@ fn holders(census: &Census) -> impl Iterator<Item = &MachineStatus> {
 
 /// The command that saves a machine's replicas of these groups, and then drops them.
 pub(super) fn command(census: &Census, machine: MachineId, groups: &[GroupId]) -> String {
+    command_at(census, &census.address(machine), groups)
+}
+
+fn command_at(census: &Census, address: &str, groups: &[GroupId]) -> String {
     format!(
-        "`rightlink remains {} --groups {} --save DIR --cluster-id {}`",
-        census.address(machine),
+        "`rightlink remains {address} --groups {} --save DIR --cluster-id {}`",
         groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
         census.roster.cluster
     )
@@ -56,6 +65,17 @@ pub(super) fn problems(census: &Census) -> impl Iterator<Item = String> {
                 command(census, status.machine, &groups)
             )
         })
+    })
+}
+
+/// One problem for each drained node that has records while no member answers.
+pub(super) fn last_copies(census: &Census) -> impl Iterator<Item = String> {
+    census.indirect.iter().flat_map(|view| &view.drained).map(|(address, groups)| {
+        format!(
+            "{address} was drained, and still has old replicas. If the members' disks are gone, those are the last copy. \
+             Save them for `restore`: {}",
+            command_at(census, address, groups)
+        )
     })
 }
 

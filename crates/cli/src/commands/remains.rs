@@ -6,9 +6,10 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use rightlink_census::Census;
+use rightlink_census::diagnosis::groups_held_by;
+use rightlink_census::{Census, Presence};
 use rightlink_client::{AdminConnection, Error, FailureKind, ScanKey};
-use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, Position};
 use rightlink_protocol::recovery::{RecoveryReply, RecoveryRequest, Remnant};
 use rightlink_tree::{Fences, GroupId, Key, RowsBuilder, Version};
 use rightlink_wire::Address;
@@ -46,7 +47,7 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     let groups: Vec<_> = groups.into_iter().map(GroupId).collect();
     let fleet = target.fleet_of(vec![machine.clone()])?;
     target.require_id(&fleet).await?;
-    let census = Census::take(&fleet).await?;
+    let mut census = Census::take(&fleet).await?;
     // A name may lead to another machine the next time, which would then drop a replica that was not saved. So everything
     // goes over one connection, and the command ends if that is lost.
     let first = ask_status(&fleet, &machine).await?;
@@ -56,12 +57,21 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
             .because(format!("{machine} runs an earlier release. Restart it with this one."))
             .and("Nothing was changed."));
     }
+    // With no member left, nothing lists a drained machine as a keeper, or declares its groups lost.
+    let is_last = census.up().next().is_none() && census.roster.has_removed_machine(first.0.machine);
+    if is_last {
+        for (shard, address) in census.roster.untold.clone() {
+            census.roster.add_keeper(shard, address);
+            census.keepers.entry(shard).or_insert(Presence::Down);
+        }
+    }
+    let keeps = |status: &MachineStatus, group: GroupId| {
+        status.unsalvaged.contains(&group) || (is_last && groups_held_by(status).any(|held| held == group))
+    };
     let name = identify(&machine, first.0.machine, &census)?;
     let mut shards = with_further_shards(first, &fleet, &census).await?;
-    let others: Vec<_> = groups
-        .iter()
-        .filter(|group| !shards.iter().any(|(status, _)| status.unsalvaged.contains(group)))
-        .collect();
+    let others: Vec<_> =
+        groups.iter().filter(|&&group| !shards.iter().any(|(status, _)| keeps(status, group))).collect();
     if !others.is_empty() {
         return Err(Exit::Refused
             .because(format!("{name} keeps no unsalvaged replica of group {}.", list(others)))
@@ -70,8 +80,9 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     let origin = Origin { cluster: census.roster.cluster, began: SystemTime::now(), retention: None };
     let (mut dropped, mut saved_in_part, mut failures) = (0, Vec::new(), Vec::new());
     for &group in &groups {
-        let keeper = shards.iter_mut().find(|(status, _)| status.unsalvaged.contains(&group));
+        let keeper = shards.iter_mut().find(|(status, _)| keeps(status, group));
         let (status, connection) = keeper.expect("some shard keeps each of the groups");
+        let mut is_empty = false;
         if let Some(dir) = &save {
             let listed = status.replicas.iter().find(|replica| replica.group == group);
             let last_logged = listed.ok_or_else(|| unexpected(&machine))?.last_logged;
@@ -79,8 +90,11 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
             let dir = dir.join(format!("group-{group}-of-{}", status.machine));
             // Whatever is wrong with one replica, the others may be sound.
             let failure = match replica.save(&dir, origin).await {
-                Ok(unreadable) if unreadable.is_empty() => None,
-                Ok(unreadable) => {
+                Ok((records, unreadable)) if unreadable.is_empty() => {
+                    is_empty = records == 0;
+                    None
+                }
+                Ok((_, unreadable)) => {
                     saved_in_part.push(group.to_string());
                     Some(left_out(&unreadable))
                 }
@@ -97,6 +111,8 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
                 dropped += 1;
                 note(format!("{name} has dropped its replica of group {group}."));
             }
+            // A drained machine drops a replica that turns out to be empty, and exits if that was its last.
+            Err(_) if is_empty && census.roster.has_removed_machine(status.machine) => {}
             Err(error) => failures.push(
                 partway(dropped, error).and(&format!("{name} may still keep its replica of group {group}.")),
             ),
@@ -149,9 +165,9 @@ struct Copied {
 }
 
 impl Replica<'_> {
-    /// Succeeds only if every sound page is in a finished backup in `dir`, which has been read back. Returns the leaves that
-    /// have damaged pages.
-    async fn save(&mut self, dir: &Path, origin: Origin) -> Result<Vec<Fences>> {
+    /// Succeeds only if every sound page is in a finished backup in `dir`, which has been read back. Returns how many records
+    /// it has, and the leaves that have damaged pages.
+    async fn save(&mut self, dir: &Path, origin: Origin) -> Result<(u64, Vec<Fences>)> {
         let archive = Archive::open(dir)?;
         archive.claim()?;
         if let Some(name) = archive.occupant()? {
@@ -164,10 +180,15 @@ impl Replica<'_> {
         parts
             .iter()
             .try_for_each(|entry| archive.part(&Listed { link: 0, entry: entry.clone() }).map(drop))?;
-        let records = count(parts.iter().map(|entry| entry.records).sum::<u64>(), "record");
-        output::line(format!("Saved {records} of group {} in {}.", self.group, dir.display()))?;
+        let records = parts.iter().map(|entry| entry.records).sum();
+        output::line(format!(
+            "Saved {} of group {} in {}.",
+            count(records, "record"),
+            self.group,
+            dir.display()
+        ))?;
         if is_responsive {
-            return Ok(unreadable);
+            return Ok((records, unreadable));
         }
         Err(left_out(&unreadable).and(
             "The disk has stopped answering, so sound pages may have been left out too. Restart the node, and save \

@@ -84,7 +84,7 @@ impl Machine {
 
     /// Drops an unsalvaged replica. If the machine crashes before that is synced, the replica is reported again.
     fn discard(&mut self, group: GroupId) -> Result<Sequel, Outcome> {
-        match self.replicas.get(group).map(|replica| replica.is_unsalvaged(&self.env)) {
+        match self.replicas.get(group).map(|replica| is_left_to_operator(replica, &self.env)) {
             Some(true) => {
                 self.replicas.drop_replica(group, &mut self.env);
                 // A member of a live group begins again with an empty replica.
@@ -130,7 +130,7 @@ impl Machine {
         self.replicas.prepare_salvage(group, &mut self.env);
         let is_lost = self.env.roster.salvaged_up_to(group).is_some();
         let replica =
-            self.replicas.get_mut(group).filter(|replica| is_lost || replica.is_unsalvaged(&self.env));
+            self.replicas.get_mut(group).filter(|replica| is_lost || is_left_to_operator(replica, &self.env));
         let replica =
             replica.ok_or_else(|| invalid(format!("this machine has no remains of group {group}")))?;
         if replica.core().consensus.last() < seen {
@@ -142,6 +142,11 @@ impl Machine {
             || Outcome::failed(FailureKind::Busy, "the machine is still reading what is left of the group");
         replica.read_remains(keys, &mut self.env).map(Sequel::Answer).ok_or_else(busy)
     }
+}
+
+/// Whether an operator may save or discard the replica. A drained machine cannot know whether any member is left to dismiss it.
+fn is_left_to_operator(replica: &Replica, env: &Env) -> bool {
+    replica.is_unsalvaged(env) || env.roster.has_removed_machine(env.me)
 }
 
 /// Returns the replica of `group`, unless the group lives on with another history. Its pages are dated by its own log, and
