@@ -445,6 +445,11 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [456](bug-456-restoring-computers-clock.md) | A fast clock on the computer that restores can later lower revisions | open |
 | [458](bug-458-old-survivor-gives-entries-as-records.md) | A survivor of the earlier release gives index entries as records | fixed |
 | [466](bug-466-older-copy-goes-by-an-earlier-build.md) | An older copy mistook index entries and records for each other | fixed |
+| [471](bug-471-no-command-reads-a-drained-machine.md) | No command read a drained machine's copy once no member was left | fixed |
+| [472](bug-472-restarting-survivor-is-given-up.md) | The advised command gave up a restarting survivor at once | fixed |
+| [473](bug-473-second-fork-is-refused.md) | A second fork refused a survivor that had not heard the first one end | fixed |
+| [474](bug-474-drained-machine-waits-for-a-member.md) | A drained machine runs on if no member confirms its removal | open |
+| [475](bug-475-revert-ignores-an-unfinished-copy.md) | `delete --unreadable` ignored a laggard's unfinished copy | fixed |
 | [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
 | [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeys a range delete late | open |
 | [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |

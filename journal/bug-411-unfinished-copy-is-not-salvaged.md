@@ -1,5 +1,7 @@
 # Bug 411: a recovery destroyed a survivor's unfinished copy
 
+Status: fixed.
+
 An independent test of the core found it on real processes. A member was catching up by a copy when the other two lost their disks. The recovery left out what it had fetched, and that was removed: `Intake::halt` abandoned the copy.
 
 A halted replica now keeps its copy. When it is read, the fetched leaves take the place of the older ones (`Intake::salvage`).

@@ -12,12 +12,15 @@ Where the code does not keep the stronger promise, both texts stay, since a weak
 | The list of open bugs | The table of known issues no longer claims to have them all. [Bug 101](bug-101-no-rolling-upgrade.md), which was in no list, is now among the limits |
 | One bad line in a long pipe (D12) | It imports nothing, since the fix of [bug 421](bug-421-long-pipe-is-imported-unvalidated.md) |
 
-Two promises were rewritten. B18 now has the customer's words. D38 protected readable records by a refusal, whereas the command goes ahead and keeps them.
+Three promises were rewritten. B18 now has the customer's words. D38 protected readable records by a refusal, whereas the command goes ahead and keeps them.
+D122 now agrees with the guide. A restore into a cursor's own cluster only adds records, by ordinary writes, so the reader's copy stays exact, as `a_cursor_is_given_what_a_restore_writes_to_its_cluster_and_is_stale_in_a_new_one` shows.
+To refuse that cursor would end every following backup and every reader at each `restore --merge`, and protect nothing.
 
 | Id | Old text | New text |
 |---|---|---|
 | B18 | Data that was confirmed as saved is never lost. | Never lose data that was confirmed as saved, or data that can't be replaced. |
 | D38 | If no replica can read a leaf, `status` names its keys and gives a `delete --unreadable`, which changes nothing and exits with 3 if any record can be read. | If no replica can read a leaf, `status` names its keys and gives a `delete --unreadable`, which changes nothing and exits with 3 if any of its leaves can be read after all. It keeps every write that is known to be its key's latest, and gives up no other record that can be read without `--doubtful drop`. |
+| D122 | A cursor from before a restore is refused as stale. | A cursor from before a restore into a new cluster is refused as stale. A restore into its own cluster reaches it as ordinary writes. |
 
 ## Not settled
 
@@ -25,7 +28,6 @@ Two promises were rewritten. B18 now has the customer's words. D38 protected rea
 |---|---|
 | D60: nothing expires early, whatever the clocks say | A record goes early if the wall clocks are ahead and the cluster's clock has run fast too (`core/src/roster/retention.rs`) |
 | D118: revisions rise, whatever the clocks say | After a restore or a recovery they pass the time of day, and the last known revision by 2^30. Wrong clocks can leave both below a lost one (`ops/records/revisions.rs`) |
-| D122: a cursor from before a restore is refused | Only another cluster's id or a recovery makes it stale, so it outlives a restore into the same cluster (`core/src/client/feed/mod.rs`) |
 | Groups remember a write's id for ten minutes | A machine that is short of room for sessions forgets it after two and a half, and the retry ends as unknown (`ops/records/write.rs`) |
 | The changelog of `ddb46317`: two members that were stopped cleanly serve, whatever became of the third | They wait after a reboot, or without a majority of all machines, as [the fault model](../docs/fault-model.md#what-is-refused) says |
 | The runbook: bringing a machine back is always safe | Machines that a [fork](fork.md) left behind can serve the old cluster |

@@ -20,7 +20,7 @@ class Expired(Invalid):
 
 
 class StaleCursor(Invalid):
-    """A feed's cursor is from before a restore, a fork or an accepted loss. Discard the copy and begin again."""
+    """A feed's cursor is of another cluster, or from before an accepted loss. Discard the copy and begin again."""
 
 
 class Denied(Refused):
