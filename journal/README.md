@@ -457,4 +457,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [462](bug-462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | fixed |
 | [463](bug-463-retiring-group-gives-receipts.md) | A drain could make `where` report a false rollback | fixed |
 | [464](bug-464-check-miscounts-records.md) | `check` miscounted records that were sealed while it read | fixed |
+| [477](bug-477-restore-from-s3-hangs.md) | A restore from S3 hung if the backup had many increments | fixed |
+| [478](bug-478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | fixed |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |

@@ -10,6 +10,7 @@ use tempfile::TempDir;
 
 use crate::backup::{SMALL_NODES, fill, scans};
 use crate::backup_links::change;
+use crate::support::bucket::MockBucket;
 use crate::support::*;
 
 const IDENTITIES: &str = r#"{"identities": [
@@ -95,4 +96,18 @@ async fn a_shared_encrypted_backup_in_a_bucket_is_continued_pruned_and_restored(
         run(&format!("restore s3://scans/site/one {flags}")).succeeds();
         assert_holds_exactly(&cluster, &expected).await;
     }
+}
+
+#[tokio::test]
+async fn a_backup_of_many_increments_is_restored_from_a_bucket() {
+    let (bucket, source, target) = (MockBucket::start(), Cluster::up(1, ""), Cluster::up(1, ""));
+    let client = source.client().await;
+    for _ in 0..140 {
+        client.put(key(1), "scanned").await.unwrap();
+        run(&mut bucket.admit("job", source.command("backup --incremental s3://scans/north")), "").succeeds();
+    }
+    let _restore =
+        Service::start(bucket.admit("job", target.command("restore s3://scans/north")).stdout(Stdio::null()));
+    let records = source.run("scan").succeeds();
+    until("all is restored", || target.run("scan").stdout == records).await;
 }

@@ -16,6 +16,7 @@ mod bad_input;
 mod balance;
 mod browsers;
 mod changes;
+mod changes_output;
 mod check_gaps;
 mod commands;
 mod conditions;

@@ -1,7 +1,7 @@
 //! A backup's files in S3, or in a store that speaks its protocol. The usual `AWS_` variables say where it is and who we are.
 
 use std::io;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -90,9 +90,11 @@ impl Bucket {
     {
         let runtime =
             RUNTIME.as_ref().map_err(|error| io::Error::other(format!("cannot start a thread: {error}")))?;
-        let answer =
-            futures::executor::block_on(runtime.spawn(request(self.client.clone(), self.path_of(name))))?;
-        answer.map_err(|error| match error {
+        // Tokio's own futures must not be awaited here: they yield to the caller's runtime, which this call blocks.
+        let (sender, answer) = mpsc::channel();
+        let request = request(self.client.clone(), self.path_of(name));
+        runtime.spawn(async move { sender.send(request.await) });
+        answer.recv().map_err(io::Error::other)?.map_err(|error| match error {
             object_store::Error::NotFound { .. } => io::Error::new(io::ErrorKind::NotFound, error),
             object_store::Error::AlreadyExists { .. } => io::Error::new(io::ErrorKind::AlreadyExists, error),
             error => io::Error::other(error),

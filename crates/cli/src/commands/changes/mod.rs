@@ -67,17 +67,20 @@ pub async fn run(
     };
     let until = if follow { Until::Dropped } else { Until::CaughtUp };
     let mut feed = target.client().await?.changes(&from, to.as_deref(), cursor.as_deref(), until)?;
+    let file = whole_lines::SharedFile::open(cursor.is_some()).map_err(|error| {
+        Exit::BadInput.because(format!("cannot append to the output's last line: {error}"))
+    })?;
     // A cursor that cannot be saved should be found out before anything is printed.
     save(&feed.cursor(), &path).map_err(|error| file_error(Exit::BadInput, error))?;
-    let _output = whole_lines::join_file(cursor.is_some())
-        .map_err(|error| Exit::BadInput.because(format!("cannot check the output's last line: {error}")))?;
     let (mut saver, mut is_complete) = (Saver::new(&path), true);
     while let Some(update) = feed.next_update().await? {
         match update {
             Update::Page(page) if page.is_empty() => {}
             Update::Page(page) => {
                 let lines = lines(&page, json, notation);
-                if whole_lines::print(lines.as_bytes(), |bytes| saver.note_printed(bytes))? == Reader::Gone {
+                if whole_lines::print(lines.as_bytes(), file.as_ref(), |bytes| saver.note_printed(bytes))?
+                    == Reader::Gone
+                {
                     return Ok(());
                 }
             }

@@ -1,9 +1,10 @@
 //! Keeps a run that is ended at any moment from leaving part of a line in front of the next run's lines.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io;
+use std::os::unix::fs::FileExt;
 
-use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, ftruncate};
+use rustix::fs::{FileType, FlockOperation, OFlags, fcntl_getfl, fcntl_lock, fstat, ftruncate};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 
 use super::saver::await_pipe;
@@ -15,38 +16,79 @@ const LONGEST_LINE: usize = 1 << 20;
 const PIECE_BYTES: usize = 16 << 10;
 const BEGINNINGS: [&[u8]; 4] = [b"put\t", b"replace\t", br#"{"depot":"#, br#"{"replace":"#];
 
-/// Prepares the file, if any, to which this run appends. Until the result is dropped, no other run shortens that file.
-pub fn join_file(has_run_before: bool) -> io::Result<Option<File>> {
-    let output = io::stdout();
-    let is_file = FileType::from_raw_mode(fstat(&output)?.st_mode) == FileType::RegularFile;
-    if !is_file || !fcntl_getfl(&output)?.contains(OFlags::APPEND) {
-        return Ok(None);
-    }
-    // A service manager may have opened a file that this user cannot read.
-    let Ok(file) = File::open("/proc/self/fd/1") else { return Ok(None) };
-    // Another run's write that is under way would look unfinished.
-    if has_run_before && file.try_lock().is_ok() {
-        remove_unfinished(&file)?;
-    }
-    Ok(file.lock_shared().is_ok().then_some(file))
+/// The output, if it is a file to which this run appends. Other runs may append to it too.
+pub struct SharedFile {
+    /// A service manager may have opened a file that this user cannot read.
+    readable: Option<File>,
 }
 
-/// Removes the unfinished line, if any, that an earlier run left at the end of the output.
-fn remove_unfinished(mut file: &File) -> io::Result<()> {
-    let (start, mut tail) = (file.metadata()?.len().saturating_sub(LONGEST_LINE as u64), Vec::new());
-    file.seek(SeekFrom::Start(start))?;
-    file.read_to_end(&mut tail)?;
-    let last = tail.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
-    let is_ours = BEGINNINGS.iter().any(|ours| last.starts_with(ours) || ours.starts_with(last));
-    if is_ours && !last.is_empty() {
-        ftruncate(io::stdout(), start + (tail.len() - last.len()) as u64)?;
+/// A file's last line, if it has no end.
+enum Unfinished {
+    /// A feed was cut short in the line that begins at this offset, and will print it again.
+    Ours(u64),
+    Foreign,
+}
+
+impl SharedFile {
+    pub fn open(has_run_before: bool) -> io::Result<Option<SharedFile>> {
+        let output = io::stdout();
+        let is_file = FileType::from_raw_mode(fstat(&output)?.st_mode) == FileType::RegularFile;
+        if !is_file || !fcntl_getfl(&output)?.contains(OFlags::APPEND) {
+            return Ok(None);
+        }
+        let file = SharedFile { readable: File::open("/proc/self/fd/1").ok() };
+        // A first run cannot know that a feed wrote that line, and not the user.
+        if !has_run_before && matches!(locked(|| file.unfinished())??, Some(Unfinished::Ours(_))) {
+            return Err(io::Error::other("it has no end. End it or remove it, and run the command again"));
+        }
+        Ok(Some(file))
     }
-    Ok(())
+
+    fn append(&self, lines: &[u8]) -> Result<Reader> {
+        let failed = |error| Exit::Unknown.because(format!("cannot check the output's last line: {error}"));
+        locked(|| {
+            match self.unfinished().map_err(failed)? {
+                Some(Unfinished::Ours(start)) => {
+                    ftruncate(io::stdout(), start).map_err(|error| failed(error.into()))?
+                }
+                Some(Unfinished::Foreign) => _ = output::write(b"\n")?,
+                None => {}
+            }
+            output::write(lines)
+        })
+        .map_err(failed)?
+    }
+
+    fn unfinished(&self) -> io::Result<Option<Unfinished>> {
+        let Some(file) = &self.readable else { return Ok(None) };
+        let length = file.metadata()?.len();
+        let tail = |most: usize| {
+            let mut tail = vec![0; length.min(most as u64) as usize];
+            let start = length - tail.len() as u64;
+            file.read_exact_at(&mut tail, start).map(|()| tail)
+        };
+        if matches!(tail(1)?[..], [] | [b'\n']) {
+            return Ok(None);
+        }
+        let tail = tail(LONGEST_LINE)?;
+        let last = tail.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+        let is_ours = BEGINNINGS.iter().any(|ours| last.starts_with(ours) || ours.starts_with(last));
+        Ok(Some(if is_ours { Unfinished::Ours(length - last.len() as u64) } else { Unfinished::Foreign }))
+    }
+}
+
+/// Keeps other runs from the output meanwhile, since a write that is under way looks unfinished.
+/// It is not the kind of lock that `flock` takes, which a user's script may hold on the same file.
+fn locked<T>(act: impl FnOnce() -> T) -> io::Result<T> {
+    fcntl_lock(io::stdout(), FlockOperation::LockExclusive)?;
+    let done = act();
+    fcntl_lock(io::stdout(), FlockOperation::Unlock)?;
+    Ok(done)
 }
 
 /// Prints the lines, and tells `printed` the size of each write. A pipe is given only whole lines that fit in it at once,
 /// since a signal would end a write that waits.
-pub fn print(mut lines: &[u8], printed: impl Fn(usize)) -> Result<Reader> {
+pub fn print(mut lines: &[u8], file: Option<&SharedFile>, printed: impl Fn(usize)) -> Result<Reader> {
     let pipe = io::stdout();
     let capacity = fcntl_setpipe_size(&pipe, LONGEST_LINE).or_else(|_| fcntl_getpipe_size(&pipe)).ok();
     while !lines.is_empty() {
@@ -57,7 +99,9 @@ pub fn print(mut lines: &[u8], printed: impl Fn(usize)) -> Result<Reader> {
         let has_reader = capacity
             .map_or(Ok(true), |capacity| await_pipe(|queued| queued == 0 || needed(queued) <= capacity))
             .map_err(|error| Exit::Unknown.because(format!("cannot watch the output's pipe: {error}")))?;
-        if !has_reader || output::write(piece)? == Reader::Gone {
+        if !has_reader
+            || file.map_or_else(|| output::write(piece), |file| file.append(piece))? == Reader::Gone
+        {
             return Ok(Reader::Gone);
         }
         printed(piece.len());

@@ -1,0 +1,16 @@
+# Bug 478: a feed joined a line to one that another feed had left unfinished
+
+Status: fixed.
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** Two feeds appended to one file, and the disk filled in the middle of a line of one. The other's next line was joined to that, and its cursor went on, so the reader never got the record.
+
+**Cause.** The fix of [bug 460](bug-460-feeds-that-share-a-file.md) let only a run that was alone remove an unfinished line, and only at its start. That undid the fix of bug 424 for shared files.
+
+**Fix.** Each write to a file takes a lock, looks at the last byte, and first removes an unfinished line of a feed, or ends any other. The shared lock is gone. A first run refuses a file whose last line looks like a feed's and has no end, since it may be the user's.
+The lock is a record lock, because `flock FILE rightlink changes >> FILE` would have waited for itself.
+
+**Cost.** Four more system calls for each 16 KiB. A feed that is stopped in the middle of a write holds up the others on its file.
+
+**Test.** `a_follower_joins_no_line_to_one_that_another_writer_left_unfinished`.
