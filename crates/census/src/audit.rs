@@ -118,7 +118,7 @@ fn time(time: TimeOfDay) -> String {
 fn what(act: &Act) -> String {
     use humantime::format_duration;
     match act {
-        Act::Erase(keys) | Act::Erased(keys) => ScanKey::show_range(keys),
+        Act::Erase(keys) | Act::Erased(keys, _) => ScanKey::show_range(keys),
         Act::Set(Setting::RepairAfter(span)) => format!("repair-after {}", format_duration(*span)),
         Act::Set(Setting::Retention(None)) => "retention off".into(),
         Act::Set(Setting::Retention(Some(retention))) => {

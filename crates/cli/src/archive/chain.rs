@@ -44,18 +44,23 @@ pub struct Link {
     pub replaced: Vec<Fences>,
     /// In key order.
     pub parts: Vec<Listed>,
-    /// This field and the next are the file's appendix.
+    /// This field and the rest are the file's appendix.
     #[serde(skip)]
     pub causes: Causes,
     #[serde(skip)]
     pub watch: Option<Watch>,
+    /// The place in the change feed at which the full copy ended, until `cursor` has passed it for all keys.
+    #[serde(skip)]
+    pub copied_to: Option<Vec<u8>>,
 }
 
 impl Link {
     /// Returns a finished full copy as link 0. One that cannot be continued has no cursor.
     fn of(Manifest { origin, parts, start }: Manifest) -> Link {
-        let (cursor, ended, watch) =
-            start.map_or((Vec::new(), origin.began, None), |start| (start.cursor, start.ended, start.watch));
+        let (cursor, ended, watch, copied_to) = start
+            .map_or((Vec::new(), origin.began, None, None), |start| {
+                (start.cursor, start.ended, start.watch, start.copied_to)
+            });
         Link {
             origin,
             number: 0,
@@ -65,11 +70,12 @@ impl Link {
             parts: parts.into_iter().flatten().map(|entry| Listed { link: 0, entry }).collect(),
             causes: Causes::default(),
             watch,
+            copied_to,
         }
     }
 
     pub(super) fn seal(&self, archive: &Archive) -> (Vec<u8>, u128) {
-        file::seal(CHAIN, &(self, &self.causes, &self.watch), archive.cipher.as_ref())
+        file::seal(CHAIN, &(self, &self.causes, &self.watch, &self.copied_to), archive.cipher.as_ref())
     }
 }
 
@@ -252,10 +258,10 @@ impl Chain {
 
     pub(super) fn try_read(&self, name: Name) -> std::result::Result<Link, Flaw> {
         let file = self.archive.read(&name.to_string())?;
-        let (link, (causes, watch)): (Link, _) = file.decode_with_appendix(CHAIN)?;
+        let (link, (causes, watch, copied_to)): (Link, _) = file.decode_with_appendix(CHAIN)?;
         let is_other_base = matches!(name, Name::Base { checksum, .. } if checksum != file.checksum);
         let is_ours = link.origin == self.base.origin && link.number == name.link() && !is_other_base;
-        is_ours.then_some(Link { causes, watch, ..link }).ok_or(Flaw::Swapped)
+        is_ours.then_some(Link { causes, watch, copied_to, ..link }).ok_or(Flaw::Swapped)
     }
 
     pub(super) fn flawed(&self, name: Name, flaw: &Flaw) -> Failure {

@@ -31,11 +31,14 @@ pub struct Start {
     pub cursor: Vec<u8>,
     /// When this manifest was written.
     pub ended: SystemTime,
-    /// The id of the division of which it is a share. This field and the next are the file's appendix.
+    /// The id of the division of which it is a share. This field and the rest are the file's appendix.
     #[serde(skip)]
     pub division: Option<u128>,
     #[serde(skip)]
     pub watch: Option<Watch>,
+    /// The place in the change feed after the backup had read everything.
+    #[serde(skip)]
+    pub copied_to: Option<Vec<u8>>,
 }
 
 impl Manifest {

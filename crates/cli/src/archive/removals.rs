@@ -4,11 +4,11 @@
 //! by itself. What earlier links have there is *spared*: it stays although the cluster lacks it, now and in later links, until a delete
 //! names its key. A record that is written again afterwards is like any other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rightlink_protocol::audit::EntryId;
-use rightlink_protocol::{Retention, Start, TimeOfDay};
+use rightlink_protocol::{Retention, TimeOfDay};
 use rightlink_tree::{Fences, Key, RangeSet};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
@@ -43,10 +43,6 @@ pub struct Watch {
     pub lapsed: Vec<Expired>,
     /// When no group can go by those any more.
     pub lapsed_by: Stamp,
-    /// The cluster's clock at the last look.
-    pub looked_at: Stamp,
-    /// For each process, the tick of the last step of a range delete that it is known to have recorded.
-    pub erased_through: BTreeMap<Start, u64>,
     /// The trail's entries that gave up leaves or set the retention.
     pub known_entries: BTreeSet<EntryId>,
     /// The keys that were to be given up, and that the feed has not replaced since.

@@ -84,6 +84,35 @@ async fn expired_records_stay_in_a_backup_until_a_user_deletes_their_range() {
 }
 
 #[tokio::test]
+async fn a_finished_range_delete_explains_no_later_removal() {
+    let (recent, old) = (scans_aged(2, 0), scans_aged(2, 5));
+    let mut site = Site::new(records_of(&[&recent, &old])).await;
+    site.cluster.run("delete --from 2 --to 3 --yes").succeeds();
+    put_all(&site.cluster.client().await, &site.saved).await;
+    site.assert_saved().await;
+    site.expire_all_but(recent.len()).await;
+    site.delete(&recent[0]).await;
+    site.assert_saved().await;
+}
+
+#[tokio::test]
+async fn a_flood_of_range_deletes_in_one_depot_hides_none_of_another_from_a_backup() {
+    let old = scans_aged(2, 5);
+    let mut site = Site::new(records_of(&[&old])).await;
+    site.expire_all_but(0).await;
+    let client = site.cluster.client().await;
+    client.clear(old[5].clone(), Some(old[9].clone())).await.unwrap();
+    site.saved.retain(|key, _| !old[5..9].contains(key));
+    // With such long bounds, 2,000 entries fill the trail.
+    let bound = |time| ScanKey::new(9, time, "P".repeat(1000)).encode();
+    for _ in 0..100 {
+        let clears = (0..25).map(|_| client.clear(bound(1), Some(bound(2))));
+        futures::future::try_join_all(clears).await.unwrap();
+    }
+    site.assert_saved().await;
+}
+
+#[tokio::test]
 async fn records_stay_in_a_backup_although_their_retention_was_set_and_lifted_between_two_increments() {
     let (recent, old) = (scans_aged(1, 0), scans_aged(2, 5));
     let mut site = Site::new(records_of(&[&recent, &old])).await;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rightlink_client::ScanKey;
 
 use crate::backup::{Job, SMALL_NODES, fill, scans};
 use crate::backup_links::now;
@@ -147,6 +148,53 @@ async fn a_writer_that_was_passed_by_another_and_by_a_prune_stores_its_changes_a
     drop(hold);
     site.add_and_await(&mut slow).await;
     drop(slow);
+    site.assert_restores().await;
+}
+
+#[tokio::test]
+async fn a_range_delete_during_a_full_copy_takes_no_later_scan_from_the_backup() {
+    let mut site = Site::new().await;
+    let holds = site.bucket.trap("first PUT .part", Fault::Hold, ALL);
+    let first = site.start("first", "backup --parallel 1");
+    holds.sprung().await;
+    drop(first);
+    site.cluster.run("delete --from 900 --to 901 --yes").succeeds();
+    let old = Records::from([(ScanKey::new(900, 1_000_000_000_000_000, "P").encode(), "later".into())]);
+    put_all(&site.cluster.client().await, &old).await;
+    site.run("backup").succeeds();
+    site.cluster.run("set retention 1h --depots 900 --yes").succeeds();
+    until("it has expired", || site.cluster.run("scan --from 900 --to 901").succeeds().is_empty()).await;
+    site.run("backup --incremental").succeeds();
+    site.cluster.run("set retention off").succeeds();
+    site.records.extend(old);
+    site.assert_restores().await;
+}
+
+#[tokio::test]
+async fn a_link_whose_writer_dies_before_it_is_noted_is_restored_and_continued() {
+    let (mut site, _) = Site::with_links().await;
+    site.add(2).await;
+    let holds = site.bucket.trap("dying PUT latest", Fault::Hold, ALL);
+    let dying = site.start("dying", "backup --incremental");
+    holds.sprung().await;
+    drop(dying);
+    assert!(site.run("backup --verify").succeeds().contains("holds 1,004 records"));
+    site.add(3).await;
+    assert!(site.run("backup --incremental").succeeds().starts_with("Added 1 record "));
+    site.assert_restores().await;
+}
+
+#[tokio::test]
+async fn a_writer_whose_own_link_is_pruned_at_once_goes_on() {
+    let (mut site, _) = Site::with_links().await;
+    site.add(3).await;
+    let holds = site.bucket.trap("follower PUT latest", Fault::Hold, ALL);
+    let mut follower = site.start("follower", "backup --follow");
+    holds.sprung().await;
+    assert!(site.run(&format!("backup --prune-before {}", now())).succeeds().starts_with("Pruned 4 links."));
+    drop(holds);
+    site.add_and_await(&mut follower).await;
+    drop(follower);
     site.assert_restores().await;
 }
 

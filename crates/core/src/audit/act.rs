@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId};
+use rightlink_tree::{Fences, GroupId, Revision};
 use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
@@ -39,9 +39,9 @@ pub enum Act {
     },
     /// Since format 9.
     Hold(Chore, Duration),
-    /// This is no request, but the effect of one: a step of a range delete has been committed for these keys. It is there for
-    /// backups, which may hold records that the cluster no longer had. It needs format 9.
-    Erased(Fences),
+    /// This is no request, but the effect of one: a step of a range delete has emptied these keys, at this revision. It is there
+    /// for backups, which may hold records that the cluster no longer had. It needs format 9.
+    Erased(Fences, Revision),
 }
 
 const ERASED: &str = "erased";
@@ -159,7 +159,7 @@ impl Act {
             Act::Announced(Announcement::RotateAuthority) => "cert-rotate",
             Act::Announced(Announcement::RetireAuthority) => "cert-retire",
             Act::Summary { name, .. } => name,
-            Act::Erased(_) => ERASED,
+            Act::Erased(..) => ERASED,
             Act::Announced(Announcement::Restored { .. }) => RESTORED,
         }
     }

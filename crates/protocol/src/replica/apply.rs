@@ -7,6 +7,7 @@ use super::leader::Leader;
 use super::snapshot::Snapshots;
 use crate::base::identity::receipt::CommitReceipt;
 use crate::base::raft::Payload;
+use crate::cluster::audit;
 use crate::env::Env;
 use crate::ops::Command;
 use crate::{Index, ops};
@@ -95,6 +96,9 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
     assert!(waiters.is_none_or(|waiters| waiters.len() == 0), "an entry has more waiters than commands");
     core.state.end_entry();
     core.stash_departed_runs(env);
+    for erasure in std::mem::take(&mut core.state.erasures) {
+        audit::note_erasure(erasure, core.state.group(), env);
+    }
     let moments = core.state.nodes.take_moments();
     if leader.is_some() {
         env.moments |= moments;

@@ -12,7 +12,8 @@ mod progress;
 mod sessions;
 mod staged;
 
-use rightlink_tree::{GroupId, Header, Level, Revision};
+use rightlink_tree::{Fences, GroupId, Header, Level, Revision};
+use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 pub use self::givers::Givers;
@@ -43,6 +44,16 @@ pub struct GroupState {
     pub staged: Staged,
     /// The runs of leaves whose handoffs have just ended. The replica takes them, and may stash them.
     pub departed_runs: Vec<(Vec<Node>, IndexBuild)>,
+    /// The replica takes these too, for the audit trail.
+    pub erasures: Vec<Erasure>,
+}
+
+/// A step of a range delete that has just been applied.
+pub struct Erasure {
+    pub keys: Fences,
+    pub revision: Revision,
+    /// That of its write's id.
+    pub stamp: Stamp,
 }
 
 /// All that a group replicates besides its nodes. A checkpoint saves it whole.
@@ -125,6 +136,7 @@ impl GroupState {
             draft: Draft::default(),
             staged: Staged::default(),
             departed_runs: Vec::new(),
+            erasures: Vec::new(),
         }
     }
 

@@ -102,8 +102,14 @@ impl FullCopy<'_> {
         // Without a cursor or a share, the backup is one that the last release can restore.
         let is_plain = cursor.is_empty() && *keys == Fences::all();
         let division = self.slot.division();
-        let start =
-            (!is_plain).then(|| Start { keys: keys.clone(), cursor, ended: origin.began, division, watch });
+        let start = (!is_plain).then(|| Start {
+            keys: keys.clone(),
+            cursor,
+            ended: origin.began,
+            division,
+            watch,
+            copied_to: None,
+        });
         match archive.write_manifest(&Manifest { origin, parts: None, start })? {
             begun if begun.origin == origin => Ok(begun),
             _ => self.begin_or_resume(),
@@ -112,11 +118,14 @@ impl FullCopy<'_> {
 
     /// Returns the present place in the change feed, and what is known of the cluster just before it.
     fn present(&self, origin: Origin) -> Result<(Vec<u8>, Option<Watch>)> {
+        let survey = block_on(async { Survey::take(&self.target.fleet()?, self.census).await });
+        Ok((self.present_cursor(origin)?, survey.ok().map(|survey| survey.watch())))
+    }
+
+    fn present_cursor(&self, origin: Origin) -> Result<Vec<u8>> {
         let (from, to) = (&self.slot.keys.low, self.slot.keys.high.key().map(|high| &high[..]));
         block_on(async {
-            let survey = Survey::take(&self.target.fleet()?, self.census).await;
-            let cursor = self.target.client().await?.present_cursor(from, to).await;
-            Ok((cursor.map_err(|error| explain(origin, error))?, survey.ok().map(|survey| survey.watch())))
+            self.target.client().await?.present_cursor(from, to).await.map_err(|error| explain(origin, error))
         })
     }
 
@@ -136,7 +145,10 @@ impl FullCopy<'_> {
             served.is_some() || gaps_within(&parts, keys).is_empty(),
             "only a partial backup leaves keys out"
         );
-        let start = manifest.start.map(|start| Start { ended: SystemTime::now(), ..start });
+        let has_cursor = manifest.start.as_ref().is_some_and(|start| !start.cursor.is_empty());
+        let can_go_on = has_cursor && gaps_within(&parts, keys).is_empty();
+        let copied_to = can_go_on.then(|| self.present_cursor(origin)).transpose()?;
+        let start = manifest.start.map(|start| Start { ended: SystemTime::now(), copied_to, ..start });
         let parts = archive
             .write_manifest(&Manifest { origin, parts: Some(parts), start })?
             .parts

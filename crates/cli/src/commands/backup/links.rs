@@ -9,6 +9,7 @@ use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, Feed, ScanKey, Until, Update};
 use rightlink_wire::ChangePage;
 
+use super::erasures::Window;
 use super::follow::INTERVAL;
 use super::observer::{News, Observer};
 use super::survivors;
@@ -249,16 +250,19 @@ impl<'a> Linker<'a> {
         if std::mem::take(&mut self.is_rewound) {
             self.observer.handle_rewind();
         }
-        let (causes, watch) = (self.observer.explain(&unexplained, point.ended), self.observer.watch.clone());
+        let cursor = feed.cursor();
+        let window = Window::new(&self.tip.link, &cursor).map_err(Stop::ForGood)?;
+        let causes = self.observer.explain(&unexplained, &window, point.ended);
         let link = Link {
             origin,
             number: number + 1,
             point,
-            cursor: feed.cursor(),
+            cursor,
             replaced,
             parts: Vec::new(),
             causes,
-            watch,
+            watch: self.observer.watch.clone(),
+            copied_to: self.tip.link.copied_to.clone().filter(|_| complete_to.is_none()),
         };
         pages.sort_by(|a, b| a.entries().next().cmp(&b.entries().next()));
         let records = pages.iter().flat_map(ChangePage::entries).map(|(key, value, _)| (key, value));

@@ -1,6 +1,7 @@
 //! `rightlink backup`
 
 mod copy;
+mod erasures;
 mod follow;
 mod full;
 mod links;

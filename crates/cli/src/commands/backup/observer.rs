@@ -9,11 +9,12 @@ use std::time::{Duration, Instant, SystemTime};
 use rightlink_census::audit::Trail;
 use rightlink_census::{Census, Fleet};
 use rightlink_protocol::admin::Setting;
-use rightlink_protocol::audit::{Act, AuditEntry, EntryId};
+use rightlink_protocol::audit::{Act, AuditEntry};
 use rightlink_protocol::{ClockReading, Format, Retention, TimeOfDay};
-use rightlink_tree::{Fences, GroupId, RangeSet};
+use rightlink_tree::{Fences, GroupId, RangeSet, Revision};
 use rightlink_wire::Stamp;
 
+use super::erasures::Window;
 use crate::archive::Origin;
 use crate::archive::chain::Link;
 use crate::archive::removals::{Causes, Expired, Watch, range_set};
@@ -25,8 +26,6 @@ use crate::target::Target;
 const LAG_OF_A_SETTING: Duration = Duration::from_secs(60);
 /// From format 9 on, every machine needs a lease for that. So it ends this long after the roster has changed.
 const LAG_UNDER_A_LEASE: Duration = Retention::LEASE.saturating_add(Duration::from_secs(1));
-/// A range delete that comes to light later than this is passed over, since what it would remove may have been written after it.
-const LATEST_ERASURE: Duration = Duration::from_secs(60);
 
 /// What the cluster's machines say at one time.
 pub struct Survey {
@@ -38,7 +37,7 @@ pub struct Survey {
     expired: Option<Expired>,
     /// The oldest first.
     entries: Vec<AuditEntry>,
-    erased: Vec<(EntryId, Fences)>,
+    erased: Vec<(Fences, Revision)>,
 }
 
 impl Survey {
@@ -80,8 +79,6 @@ impl Survey {
             recoveries: self.recoveries,
             retention: self.retention(),
             retention_changes: self.retention_changes,
-            looked_at: self.now.elapsed,
-            erased_through: self.erased.iter().map(|(id, _)| (id.origin, id.tick)).collect(),
             known_entries: self.entries.iter().filter(is_watched).map(|entry| entry.id).collect(),
             ..Watch::default()
         }
@@ -103,11 +100,9 @@ impl Survey {
             current.or(set.cloned()).unwrap_or(Retention { span, depots, anchor: self.now })
         });
         let known = settings().chain(before(since).filter(|entry| given_up(entry).is_some()));
-        let idle = self.now.time_of_day.since_1970().saturating_sub(since.since_1970());
         Watch {
             recoveries: self.recoveries,
             retention,
-            looked_at: Stamp(self.now.elapsed.0.saturating_sub(idle.as_millis() as u64)),
             known_entries: known.map(|entry| entry.id).collect(),
             ..Watch::default()
         }
@@ -118,8 +113,8 @@ impl Survey {
     }
 }
 
-fn erasure(entry: AuditEntry) -> Option<(EntryId, Fences)> {
-    if let Act::Erased(keys) = entry.act { Some((entry.id, keys)) } else { None }
+fn erasure(entry: AuditEntry) -> Option<(Fences, Revision)> {
+    if let Act::Erased(keys, revision) = entry.act { Some((keys, revision)) } else { None }
 }
 
 /// Returns the keys whose leaves this entry gave up.
@@ -168,6 +163,8 @@ pub struct Observer {
     /// The roster's edition at the last look.
     edition: Option<u64>,
     expired: Option<Expired>,
+    /// The steps of range deletes that the last look found.
+    erased: Vec<(Fences, Revision)>,
     /// See [`Watch::lapsed_by`]. This is by our own clock, and is known after a look.
     lapsed_by: Option<Instant>,
     /// What the next link has to tell of.
@@ -182,6 +179,7 @@ impl Observer {
             since: time_of_day(link.point.complete_to),
             edition: None,
             expired: None,
+            erased: Vec::new(),
             lapsed_by: None,
             untold: Causes::default(),
         }
@@ -218,19 +216,9 @@ impl Observer {
                 has_losses = true;
             }
         }
-        let is_recent = |id: EntryId, looked_at| later(id.stamp(), LATEST_ERASURE) >= looked_at;
-        for (id, keys) in survey.erased.iter().filter(|(id, _)| is_recent(*id, watch.looked_at)) {
-            let known = watch.erased_through.entry(id.origin).or_default();
-            self.untold.erased.extend((id.tick > *known).then(|| keys.clone()));
-            *known = id.tick.max(*known);
-        }
-        watch.looked_at = watch.looked_at.max(survey.now.elapsed);
-        watch
-            .erased_through
-            .retain(|&origin, &mut tick| is_recent(EntryId { tick, origin }, watch.looked_at));
         let left = Duration::from_millis(watch.lapsed_by.0.saturating_sub(survey.now.elapsed.0));
         self.lapsed_by = Some(Instant::now() + left);
-        (self.edition, self.expired) = (Some(survey.edition), survey.expired);
+        (self.edition, self.expired, self.erased) = (Some(survey.edition), survey.expired, survey.erased);
         if has_losses { News::OfLosses } else { News::None }
     }
 
@@ -246,13 +234,14 @@ impl Observer {
 
     /// Returns why records have left these ranges, which the feed has replaced as a whole, for a link that ends now. If there are
     /// any, a look must have found no news since their pages were read.
-    pub fn explain(&mut self, replaced: &RangeSet, now: SystemTime) -> Causes {
+    pub fn explain(&mut self, replaced: &RangeSet, window: &Window, now: SystemTime) -> Causes {
         let Some(watch) = &mut self.watch else { return Causes::default() };
         let (mut causes, mut giving_up) = (std::mem::take(&mut self.untold), range_set(&watch.giving_up));
         for range in replaced.iter() {
             causes.spared.extend(giving_up.overlapping(&range).filter_map(|keys| keys.intersect(&range)));
             giving_up.remove(&range);
         }
+        causes.erased.extend(self.erased.iter().flat_map(|(keys, revision)| window.keys_at(keys, *revision)));
         let possible = watch.lapsed.iter().chain(&self.expired);
         if replaced.iter().next().is_some() || !causes.erased.is_empty() {
             causes.expired.extend(possible.clone().cloned());

@@ -4,19 +4,18 @@
 //! ended, the backup copies again whatever it has left. Those records can then be deleted like any other.
 
 use rightlink_client::Client;
-use rightlink_protocol::client::feed::Cursor;
 use rightlink_tree::{Fences, High};
 
+use super::erasures::decode;
 use crate::archive::removals::Expired;
 use crate::bulk::first_key;
 use crate::commands::set::retention::await_logs;
-use crate::failure::{Exit, Result};
+use crate::failure::Result;
 use crate::target::Target;
 
 /// Returns `cursor`, set back wherever the cluster still has records that these retentions covered. No group may go by them any more.
 pub async fn rewind(cursor: &[u8], lapsed: &[Expired], client: &Client, target: &Target) -> Result<Vec<u8>> {
-    let mut cursor =
-        Cursor::decode(cursor).map_err(|damaged| Exit::BadInput.because(format!("{damaged}.")))?;
+    let mut cursor = decode(cursor)?;
     await_logs(target).await?;
     for Expired { retention, horizon } in lapsed {
         let mut rest = cursor.range().clone();

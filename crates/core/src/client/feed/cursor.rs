@@ -81,6 +81,23 @@ impl Cursor {
         self.pieces.values().map(|piece| piece.since).max().unwrap_or_default()
     }
 
+    /// Returns the pieces of these keys that the reader has read, each with the least revision that it has yet to see there.
+    pub fn places(&self, keys: &Fences) -> impl Iterator<Item = (Fences, Revision)> {
+        self.divide(keys).into_iter().filter(|&(_, since)| since > Revision::OF_FORMAT_7)
+    }
+
+    fn divide(&self, keys: &Fences) -> Vec<(Fences, Revision)> {
+        let Some(keys) = keys.intersect(&self.range) else { return Vec::new() };
+        let first = self.piece_at(&keys.low);
+        let pieces = [(&keys.low, &first)].into_iter().chain(self.pieces_inside(&keys));
+        let highs =
+            self.pieces_inside(&keys).map(|(low, _)| High::Key(low.clone())).chain([keys.high.clone()]);
+        pieces
+            .zip(highs)
+            .map(|((low, piece), high)| (Fences { low: low.clone(), high }, piece.since))
+            .collect()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let fields = (&self.range, self.epoch, &self.pieces);
         let mut bytes = postcard::to_extend(&fields, MAGIC.to_vec()).expect("it is keys and numbers");
@@ -110,13 +127,8 @@ impl Cursor {
     /// Adds to what `page` replaces those of its keys of which this cursor has seen nothing. A group reports no delete among
     /// them, but a reader that goes on from a stored cursor may have applied more than that says.
     pub fn replace_unseen(&self, asked: &Fences, page: &mut ChangePage) {
-        let covered = page.covered(asked);
-        let first = self.piece_at(&covered.low);
-        let pieces = [(&covered.low, &first)].into_iter().chain(self.pieces_inside(&covered));
-        let highs =
-            self.pieces_inside(&covered).map(|(low, _)| High::Key(low.clone())).chain([covered.high.clone()]);
-        let unseen = pieces.zip(highs).filter(|((_, piece), _)| piece.since == Revision::NONE);
-        page.replaced.extend(unseen.map(|((low, _), high)| Fences { low: low.clone(), high }));
+        let pieces = self.divide(&page.covered(asked)).into_iter();
+        page.replaced.extend(pieces.filter(|&(_, since)| since == Revision::NONE).map(|(keys, _)| keys));
         page.replaced.sort_by(|left, right| left.low.cmp(&right.low));
     }
 

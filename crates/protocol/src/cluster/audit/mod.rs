@@ -15,35 +15,35 @@ mod gate;
 mod spread;
 mod trail;
 
-use rightlink_tree::Fences;
-use rightlink_wire::{Author, Op, Outcome, Write};
+use rightlink_tree::{GroupId, first_bytes};
+use rightlink_wire::Author;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::gate::{Gate, Reach};
 pub use self::spread::Spread;
 pub use self::trail::AuditTrail;
 use crate::audit::{Act, AuditEntry, EntryId, RequestKey};
 use crate::env::Env;
-use crate::message::query::Ask;
 use crate::persist::LogRecord;
 use crate::persist::Purpose;
+use crate::state::Erasure;
 use crate::storage::LogSeq;
-use crate::{Format, MachineId, codec};
+use crate::{MachineId, Start, TimeOfDay, codec};
 
 fn new_entry(act: Act, author: Author, request: Option<RequestKey>, env: &mut Env) -> AuditEntry {
     let id = EntryId { tick: env.audit.next_tick(env.clock.read(env.now)), origin: env.start };
     AuditEntry { id, time: env.time_of_day, author, request, act }
 }
 
-/// Records which keys a committed write has [erased](Act::Erased), if it is a step of a range delete.
-#[inline]
-pub fn note_effect(ask: &Ask, outcome: &Outcome, env: &mut Env) {
-    if let Outcome::Cleared { cursor } = outcome
-        && let Ask::Op(Op::Write { write: Write::Clear { from, to }, .. }) = ask
-        && env.format() >= Format::V9
-    {
-        let keys = Fences::new(from, cursor.as_deref().or(to.as_deref()));
-        store(&new_entry(Act::Erased(keys), Author::default(), None, env), env);
-    }
+/// Records a step of a range delete that a replica of `group` has applied. Every replica makes the same entry, so it is known
+/// wherever the step's effect can be read, and outlives any of them.
+pub fn note_erasure(Erasure { keys, revision, stamp }: Erasure, group: GroupId, env: &mut Env) {
+    let origin = Start(xxh3_64(&codec::encode(&(group, revision))));
+    let id = EntryId { tick: stamp.0 * EntryId::TICKS_PER_MS, origin };
+    // The log names no caller. With the depot in its place, a flood in one depot folds no entries of another.
+    let author = Author::new(&u32::from_be_bytes(first_bytes(&keys.low)).to_string(), None).through("");
+    let (time, act) = (TimeOfDay(revision.0 / 1000), Act::Erased(keys, revision));
+    store(&AuditEntry { id, time, author, request: None, act }, env);
 }
 
 /// Adds an entry to the trail and to the log. Returns the batch by which it is on disk, or `None` if the log has no room.

@@ -6,8 +6,8 @@ use rightlink_wire::Outcome;
 use super::logged;
 use crate::ops::Applied;
 use crate::ops::tree::split;
-use crate::state::{Attempt, Body, Duties, Ending, GroupState, Leaf, Node, Nodes, Verdict};
-use crate::{Index, Limits};
+use crate::state::{Attempt, Body, Duties, Ending, Erasure, GroupState, Leaf, Node, Nodes, Verdict};
+use crate::{Format, Index, Limits};
 
 pub fn apply(
     attempt: &Attempt,
@@ -26,21 +26,25 @@ pub fn apply(
         here.high = here.high.min(last.fences().high.clone());
     }
     let cursor = here.high.key().filter(|_| here.high < fences.high).cloned();
-    step(attempt, &fences.low, cursor, state, |nodes, revision| empty(&here, revision, at, nodes))
+    step(attempt, &here, cursor, state, |nodes, revision| empty(&here, revision, at, nodes))
 }
 
-/// Takes one step of a range delete that begins at `low`, unless it is a repeat.
+/// Takes one step of a range delete that empties `keys`, unless it is a repeat.
 pub fn step(
     attempt: &Attempt,
-    low: &Key,
+    keys: &Fences,
     cursor: Option<Key>,
     state: &mut GroupState,
     remove: impl FnOnce(&mut Nodes, Revision),
 ) -> Applied {
-    let ending = Ending::Cleared(cursor);
+    let (low, ending) = (&keys.low, Ending::Cleared(cursor));
     let verdict = state.ledger.sessions.admit(attempt, low, &ending);
     if verdict == Verdict::New {
-        remove(&mut state.nodes, state.ledger.next_revision());
+        let revision = state.ledger.next_revision();
+        remove(&mut state.nodes, revision);
+        if state.ledger.format() >= Format::V9 {
+            state.erasures.push(Erasure { keys: keys.clone(), revision, stamp: attempt.id.stamp });
+        }
     }
     logged::answer(attempt, low, verdict, ending, state)
 }

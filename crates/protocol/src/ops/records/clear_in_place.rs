@@ -46,7 +46,7 @@ impl ClearInPlace {
             return Applied::Done(Outcome::failed(FailureKind::Busy, reason));
         }
         let cursor = fences.high.key().filter(|_| !is_last).cloned();
-        clear::step(attempt, &fences.low, cursor, state, |nodes, revision| {
+        clear::step(attempt, fences, cursor, state, |nodes, revision| {
             for key in keys {
                 let delete = |leaf: &mut Node| write::change_leaf(Record::new(key, None), revision, leaf);
                 nodes.edit(Level::LEAF, Point::At(key), at, delete);
@@ -74,6 +74,10 @@ impl ClearInPlace {
             }
             bytes += key.len() + 1;
             keys.push(key.into());
+        }
+        // A backup may hold records here that have expired, so even a step that finds none must show in the feed.
+        if keys.is_empty() {
+            keys.push(range.low);
         }
         Some(ClearInPlace { is_last: fences.high == range.high, fences, keys })
     }

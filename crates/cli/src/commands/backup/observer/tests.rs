@@ -1,3 +1,5 @@
+use rightlink_protocol::audit::EntryId;
+use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::{ClusterId, Start};
 use rightlink_wire::Author;
 
@@ -41,18 +43,17 @@ fn observer(retention: Option<Duration>) -> Observer {
         since: clocks(20 * DAY).time_of_day,
         edition: None,
         expired: None,
+        erased: Vec::new(),
         lapsed_by: None,
         untold: Causes::default(),
     }
 }
 
-fn causes(observer: &mut Observer, survey: Survey) -> Causes {
-    observer.absorb(survey);
-    observer.explain(&range_set([&Fences::all()]), SystemTime::UNIX_EPOCH)
-}
-
 fn horizons(mut observer: Observer, entries: Vec<AuditEntry>) -> Vec<TimeOfDay> {
-    causes(&mut observer, survey(21 * DAY, entries)).expired.iter().map(|expired| expired.horizon).collect()
+    observer.absorb(survey(21 * DAY, entries));
+    let window = Window { after: Vec::new(), until: Cursor::new(&[], None) };
+    let causes = observer.explain(&range_set([&Fences::all()]), &window, SystemTime::UNIX_EPOCH);
+    causes.expired.iter().map(|expired| expired.horizon).collect()
 }
 
 #[test]
@@ -70,21 +71,4 @@ fn the_end_of_a_retention_does_not_depend_on_the_wall_clock_of_the_machine_that_
     let lifted = AuditEntry { time: clocks(12 * DAY).time_of_day, ..setting(15 * DAY, None) };
     let entries = vec![lifted, setting(13 * DAY, Some(retention(1, 13 * DAY)))];
     assert_eq!(horizons(observer(None), entries), [clocks(14 * DAY + 60).time_of_day]);
-}
-
-#[test]
-fn each_committed_step_of_a_range_delete_is_obeyed_once_and_no_request_is() {
-    let keys = |low: u8| Fences::new(&[low], Some(&[low + 1]));
-    let (mut observer, now) = (observer(None), 21 * DAY);
-    let mut look = |second, steps: &[(EntryId, u8)]| {
-        let request = AuditEntry { act: Act::Erase(Fences::all()), ..setting(second, None) };
-        let erased = steps.iter().map(|&(id, low)| (id, keys(low))).collect();
-        causes(&mut observer, Survey { erased, ..survey(second, vec![request]) }).erased
-    };
-    let [long_hidden, briefly_hidden, seen] = [1, 2, 3].map(|n| (id(now + n, n), n as u8));
-    assert_eq!(look(now, &[]), []);
-    assert_eq!(look(now + 4, &[seen]), [keys(3)]);
-    assert_eq!(look(now + 9, &[briefly_hidden, seen]), [keys(2)]);
-    assert_eq!(look(now + DAY, &[briefly_hidden, seen]), []);
-    assert_eq!(look(now + 2 * DAY, &[long_hidden, briefly_hidden, seen]), []);
 }

@@ -4,9 +4,9 @@ feed shows nothing. It obeys the entry at its next look, and drops the scans tha
 In the control there is no range delete.
 """
 
-# fails sometimes
-# passes: control
+# passes
 
+import json
 import re
 import subprocess
 import sys
@@ -28,8 +28,11 @@ with Site() as site:
         found = re.search(r"holds ([\d,]+) record", site.cli("backup", place, "--verify").stdout)
         return found and int(found[1].replace(",", ""))
 
+    def leaves():
+        return json.loads(must("check", "--json"))["leaves"]
+
     site.found(3)
-    # Among small leaves, a range delete cuts none, and the feed tells only of the keys that it has removed.
+    # Among small leaves, a range delete cuts none.
     must("import", input="".join(f"{depot},2099-01-01T00:00:00Z,p,v\n" for depot in range(10, 10 + OTHERS)))
     for depot in range(10, 10 + OTHERS):
         must("delete", "--from", depot, "--to", f"{depot}/2020-01-01T00:00:00Z", "--yes")
@@ -37,9 +40,9 @@ with Site() as site:
     try:
         time.sleep(13)
         if "control" not in sys.argv:
-            must("changes", "--cursor", f"{site.dir}/cursor")
+            before = leaves()
             must("delete", "--from", "500/2000-01-01T00:00:00Z", "--to", "500/2002-01-01T00:00:00Z", "--yes")
-            if must("changes", "--cursor", f"{site.dir}/cursor"):
+            if leaves() > before:
                 give_up("the range delete has cut a leaf")
         time.sleep(6)
         must("import", input="".join(f"500,2001-01-01T00:00:00Z,p{n},v\n" for n in range(SCANS)))
