@@ -23,6 +23,8 @@ extension! {
     pub struct IndexBuildExt for IndexBuild {
         /// How often it has been built again because entries may have been missing. Needs format 9.
         1 => rebuilds: u32,
+        /// See [`IndexBuild::reservation`]. Needs format 9.
+        2 => pub is_reserved: bool,
     }
 }
 
@@ -30,6 +32,17 @@ impl IndexBuild {
     #[inline]
     pub fn is_on(self) -> bool {
         self.switches % 2 == 1
+    }
+
+    /// Returns the state through which a group passes on its way to this build, unless that leaves the index's range to the users.
+    /// The index is still off in it, so their records there can be read and deleted. But no more are put.
+    pub fn reservation(self) -> Option<IndexBuild> {
+        let ext = IndexBuildExt { rebuilds: 0, is_reserved: true };
+        (self.is_on() || self.ext.is_reserved).then_some(IndexBuild {
+            switches: self.switches & !1,
+            ext,
+            ..self
+        })
     }
 }
 

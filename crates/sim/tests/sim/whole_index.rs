@@ -280,14 +280,9 @@ fn a_range_delete_removes_the_record_that_blocks_the_index() -> Result {
     Ok(())
 }
 
-/// Expected to fail (bug 356). `MIDDLE` takes the put after a group to its left has found the index's range empty.
+/// `MIDDLE` takes the put after a group to its left has begun to look whether the index's range is empty.
 #[test]
-#[should_panic(expected = "the range delete left the record")]
-fn known_356_a_range_delete_removes_a_record_that_was_put_as_the_index_began() {
-    assert!(!late_put_outlives_a_range_delete().unwrap(), "the range delete left the record");
-}
-
-fn late_put_outlives_a_range_delete() -> Result<bool> {
+fn a_range_delete_removes_a_record_that_was_put_as_the_index_began() -> Result {
     let mut stage = Stage::new(Setup::default())?;
     // These keys split the index's range, so that each of the two groups has a part.
     let keys: Vec<_> = (0..8).map(|number| Bytes::from([USERS_KEY, &[number]].concat())).collect();
@@ -312,7 +307,9 @@ fn late_put_outlives_a_range_delete() -> Result<bool> {
     stage.world.inject(Fault::Reconnect)?;
     stage.world.run_for(3 * SECOND)?;
     stage.clear_from(b"z")?;
-    stage.holds(late)
+    assert!(!stage.holds(late)?, "the range delete left the record");
+    stage.world.run_for(3 * SECOND)?;
+    stage.demand_whole_answer()
 }
 
 /// Returns a cluster in which an operator has given up a leaf of the index, while it was on its way to `LAST`.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level, Revision};
-use rightlink_wire::{Changes, FailureKind, INDEX_START, Op, Outcome, Scan, Write};
+use rightlink_wire::{Changes, FailureKind, INDEX_START, Op, Outcome, Page, Scan, Write};
 
 use super::outbox::Outbox;
 use super::progress::Progress;
@@ -53,6 +53,8 @@ pub struct Indexer {
     vacancy: (IndexBuild, VacancyCheck),
     switching: Option<Probe>,
     is_blocked: bool,
+    /// Whether the range is reserved, and no put from before that is still under way.
+    is_closed: bool,
     petition_at: Time,
 }
 
@@ -113,7 +115,8 @@ impl Indexer {
         let may_put = || write.value().is_some() || matches!(write, Write::Fill(_));
         state.ledger.ext.indexed.build.is_on()
             || self.is_switching(proposals)
-            || (env.roster.parcel_index().is_on() && may_put())
+            || ((env.roster.parcel_index().is_on() || state.ledger.ext.indexed.build.ext.is_reserved)
+                && may_put())
     }
 
     fn is_switching(&self, proposals: &Proposals) -> bool {
@@ -129,6 +132,7 @@ impl Indexer {
         env: &mut Env,
     ) {
         let wanted = env.roster.parcel_index();
+        let wanted = transfer::due_reservation(wanted, &state.ledger).unwrap_or(wanted);
         if state.ledger.format() < env.format()
             || self.is_switching(proposals)
             || transfer::is_giving_from_range(state)
@@ -143,19 +147,18 @@ impl Indexer {
         }
         if wanted.is_on() && !self.build.is_on() {
             let is_in_range = |query: &Query| matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if hide::is_for_range(write));
+            let is_writing = waiting.any(is_in_range) || proposals.pending().any(is_in_range);
+            self.is_closed |= self.build.ext.is_reserved && !is_writing;
             if self.vacancy.0 != wanted {
                 self.vacancy = (wanted, VacancyCheck::default());
             }
-            let firsts = [first_key_in_range(state, env), self.vacancy.1.poll(state.group(), env)];
+            let firsts =
+                [first_key_in_range(state, env), self.vacancy.1.poll(state.group(), self.build, env)];
             // A machine of the release ddb46317 gives a recovery its entries too.
             let may_be_entry = state.ledger.format() == Format::V8 && env.roster.may_have_salvaged_index();
             let mut keys = firsts.iter().flatten().flatten();
             self.is_blocked = keys.any(|key| !may_be_entry || entry::record_of(key).is_none());
-            if self.is_blocked
-                || firsts.contains(&None)
-                || waiting.any(is_in_range)
-                || proposals.pending().any(is_in_range)
-            {
+            if self.is_blocked || firsts.contains(&None) || is_writing {
                 return;
             }
         }
@@ -248,14 +251,26 @@ impl Indexer {
         Outcome::Admin(codec::encode(&backlog).into())
     }
 
-    /// Reads a page of entries for a lookup.
+    /// Reads a page of entries for a lookup. For a reservation it reads users' records instead, once no more can come.
     pub fn read(
+        &self,
         build: IndexBuild,
         scan: &Scan,
         state: &mut GroupState,
         env: &mut Env,
     ) -> Result<Outcome, Miss> {
-        if build != state.ledger.ext.indexed.build {
+        let own = state.ledger.ext.indexed.build;
+        if build.ext.is_reserved {
+            return if own > build && own.is_on() {
+                // This group has found the whole range vacant.
+                Ok(Outcome::Page(Page::default()))
+            } else if own >= build && own == self.build && self.is_closed {
+                Reader::of(state, env).scan(scan, false)
+            } else {
+                Ok(Outcome::failed(FailureKind::Busy, "the index's range is not reserved yet"))
+            };
+        }
+        if build != own {
             return Ok(Outcome::failed(FailureKind::Busy, "the index is being turned on or off"));
         }
         if state.ledger.ext.needs_another_build() {

@@ -26,7 +26,8 @@ impl Handed {
     /// Returns what this handoff must say, unless its group has never heard of an index.
     pub fn of(handoff: &Outgoing, ledger: &GroupMeta) -> Option<Handed> {
         let build = handoff.ext.index_build.unwrap_or(ledger.ext.indexed.build);
-        (build.switches > 0).then_some(Handed { build, since: ledger.ext.indexed.leaving_since })
+        (build.switches > 0 || build.ext.is_reserved)
+            .then_some(Handed { build, since: ledger.ext.indexed.leaving_since })
     }
 }
 
@@ -94,6 +95,11 @@ pub fn take_over(
     } else if brings_keys && !build.is_on() && state.ledger.ext.indexed.build.is_on() {
         make_way_for_records(build, at, state);
     }
+    // These leaves may have been found vacant already, so they must take no put here either.
+    if let Some(reservation) = due_reservation(build, &state.ledger).filter(|_| is_in_range) {
+        state.ledger.handoffs.keep_index_build(state.ledger.ext.indexed.build);
+        switch(reservation, at, state);
+    }
     settle_in(&mut state.nodes);
     let ext = &mut state.ledger.ext;
     if is_in_range && build.is_on() && build.switches != ext.indexed.build.switches {
@@ -110,6 +116,11 @@ pub fn take_over(
     {
         ext.indexed.owe(run.fences.clone(), since);
     }
+}
+
+/// Returns the reservation for `build`, if the group has yet to make it.
+pub(super) fn due_reservation(build: IndexBuild, ledger: &GroupMeta) -> Option<IndexBuild> {
+    build.reservation().filter(|&it| ledger.format() >= Format::V9 && it > ledger.ext.indexed.build)
 }
 
 /// Turns the index off in this group, which is about to have users' records in its range.

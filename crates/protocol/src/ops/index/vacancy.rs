@@ -1,5 +1,8 @@
 //! Before a group turns the index on, its leader scans the index's range for users' records, in whichever group they are. A
 //! group that hides its own part of the range also ends every scan and range delete there, and so would hide those.
+//!
+//! From format 9 on, a group answers that scan only when it has logged its [reservation](IndexBuild::reservation). So a part
+//! that was found vacant stays so.
 
 use std::time::Duration;
 
@@ -9,7 +12,9 @@ use rightlink_wire::{INDEX_START, Op, Outcome, Scan};
 
 use crate::Time;
 use crate::env::Env;
+use crate::message::index::IndexAsk;
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
+use crate::roster::IndexBuild;
 
 const SCAN_EVERY: Duration = Duration::from_millis(250);
 
@@ -25,12 +30,16 @@ pub struct VacancyCheck {
 
 impl VacancyCheck {
     /// Scans the range again and again. Once a scan has ended, it returns the first key that the latest found.
-    pub fn poll(&mut self, group: GroupId, env: &mut Env) -> Option<Option<Key>> {
+    pub fn poll(&mut self, group: GroupId, own: IndexBuild, env: &mut Env) -> Option<Option<Key>> {
         if self.in_flight.is_none() && (self.cursor.is_some() || env.now >= self.next_scan_at) {
             let from = self.cursor.take().unwrap_or(Bytes::from_static(INDEX_START));
             let scan = Scan { from, to: None, reverse: false, max_rows: 1, max_bytes: 0 };
             let id = InternalQueryId(env.rng.u64(..));
-            env.errands.push(InternalQuery { group, id, ask: Ask::Op(Op::Scan(scan)) });
+            let ask = match own.ext.is_reserved {
+                true => Ask::Index(IndexAsk::Read(own, scan).into()),
+                false => Ask::Op(Op::Scan(scan)),
+            };
+            env.errands.push(InternalQuery { group, id, ask });
             (self.in_flight, self.next_scan_at) = (Some(id), env.now + SCAN_EVERY);
         }
         self.found.clone()
