@@ -313,7 +313,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [353](bug-353-index-swept-before-its-records.md) | The index lost entries whose records were still there | fixed |
 | [354](bug-354-leaves-taken-back-unindexed.md) | Leaves that a giver took back were never indexed | fixed |
 | [355](bug-355-entries-become-records.md) | Entries of the index became records | fixed |
-| [356](bug-356-blocked-index-hides-records.md) | A record that blocked the index was hidden or dropped | fixed, but for one race |
+| [356](bug-356-blocked-index-hides-records.md) | A record that blocked the index was hidden or dropped | fixed |
 | [357](bug-357-lost-entries-forgotten.md) | A drain forgot that entries had been given up | fixed from format 9 on |
 | [358](bug-358-where-vouches-too-far.md) | A partial answer vouched for a time that the index had not reached | fixed |
 | [359](bug-359-scan-with-a-wild-time.md) | A scan that was dated in nanoseconds was left out | fixed |
@@ -451,7 +451,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [474](bug-474-drained-machine-waits-for-a-member.md) | A drained machine runs on if no member confirms its removal | open |
 | [475](bug-475-revert-ignores-an-unfinished-copy.md) | `delete --unreadable` ignored a laggard's unfinished copy | fixed |
 | [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
-| [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeys a range delete late | open |
+| [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | fixed |
 | [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
 | [461](bug-461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |
 | [462](bug-462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | fixed |

@@ -7,11 +7,12 @@
 **Fix.** Before it turns the index on, a leader scans the whole range, and waits for handoffs and salvages that are in its log. Until then deletes are served, and only puts are refused.
 In format 9, a group that is handed users' records all the same drops its entries and turns the index off. A recovery no longer takes such a record for an entry, and `set parcel-index off` no longer exits with 2 in this state.
 
+That left a race: a group that had not heard of the switch could take a put after another group's scan. So in format 9 each group first logs a *reservation*, a state in which the index is off and the range takes no puts.
+It answers the scan only after that, once no earlier put is under way. A handoff carries the reservation along. Format 8 has no such entry, so the race remains until `upgrade finalize`.
+
 **Cost.** The index does not begin while a part of its range is down. In format 8, the leaves of a blocked index do not move, which holds up a drain until the index is turned off.
-One race is left. A group that has not heard of the switch may take such a put after another group's scan. The record is kept, `get` finds it and `where` says that the index is blocked.
-But until the index is turned off, a scan or a range delete can end at that other group's part of the range.
 
 **What else we considered.** At first we only let deletes through in the blocked group. The test still failed, since the group to its left had turned the index on, and ended the range delete there.
 
 **Test.** `a_record_that_blocks_the_index_outlives_a_move_and_a_recovery` and `a_range_delete_removes_the_record_that_blocks_the_index` in `crates/sim/tests/sim/whole_index.rs`.
-The test `known_356_*` shows the race that is left. Its range delete succeeds if the put comes before the other group's scan, or if the index is turned off first.
+`a_range_delete_removes_a_record_that_was_put_as_the_index_began` has the race.
