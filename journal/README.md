@@ -458,5 +458,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [463](bug-463-retiring-group-gives-receipts.md) | A drain could make `where` report a false rollback | fixed |
 | [464](bug-464-check-miscounts-records.md) | `check` miscounted records that were sealed while it read | fixed |
 | [477](bug-477-restore-from-s3-hangs.md) | A restore from S3 hung if the backup had many increments | fixed |
+| [486](bug-486-more-times-as-bounds.md) | `delete --to now` emptied every later depot | fixed |
+| [487](bug-487-wild-time-has-no-depot.md) | `count --by depot` left out a scan with a wild time | fixed |
+| [488](bug-488-import-misreads-more-times.md) | `import` misread more literal zones and dates | fixed |
 | [478](bug-478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | fixed |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |

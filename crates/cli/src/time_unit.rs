@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use jiff::civil::DateTime;
 use rightlink_client::{KeyError, ScanKey};
+use rightlink_wire::PRESENT_SECONDS;
 
 use crate::failure::{Exit, Result};
 
-/// The years in which a scan is plausible, and the same in seconds since 1970.
+/// The years in which a scan is plausible.
 const PRESENT_YEARS: Range<i16> = 2000..2100;
-const PRESENT_SECONDS: Range<u128> = 946_684_800..4_102_444_800;
 /// The same years in days since the end of 1899, as spreadsheets count them.
 const PRESENT_DAY_NUMBERS: Range<u64> = 36_526..73_051;
 
@@ -54,6 +54,14 @@ impl TimeUnit {
             return Err(format!(
                 "`{text}` is a present-day time only as a spreadsheet's day number. Save that column as dates, or give \
                  --time-unit us if it does count microseconds"
+            ));
+        }
+        if self.time_unit.is_none()
+            && text.len() == 6
+            && is_date(&format!("{text}000000"), ["%y%m%d", "%d%m%y", "%m%d%y"])
+        {
+            return Err(format!(
+                "`{text}` may be a date. Give a --time-format such as %y%m%d, or --time-unit us if it does count microseconds"
             ));
         }
         self.micros(text)
@@ -113,20 +121,21 @@ fn scale(whole: &str, fraction: &str, unit: Unit) -> Option<u64> {
     u64::try_from(numerator / denominator).ok().filter(|_| numerator.is_multiple_of(denominator))
 }
 
-/// Says how else than as microseconds these digits are a present-day time, and what to do about it. No number has two
-/// such readings.
+/// Whether the digits are a present-day date in one of these formats, and then a time of day.
+fn is_date(digits: &str, formats: [&str; 3]) -> bool {
+    let read = |format| DateTime::strptime(format!("{format}%H%M%S"), digits).ok();
+    formats.into_iter().filter_map(read).any(|date| PRESENT_YEARS.contains(&date.year()))
+}
+
+/// Says how else than as microseconds these digits are a present-day time, and what to do about it.
 fn other_reading(digits: &str) -> Option<&'static str> {
     let number: u64 = digits.parse().ok()?;
     let counts = |unit: Unit| PRESENT_SECONDS.contains(&(u128::from(number) / unit.per_second()));
-    let is_date = || {
-        let date = DateTime::strptime("%Y%m%d%H%M%S", format!("{digits:0<14.14}"));
-        date.is_ok_and(|date| PRESENT_YEARS.contains(&date.year()))
-    };
     match digits.len() {
         _ if counts(Unit::S) => Some("in seconds. Give --time-unit s"),
         _ if counts(Unit::Ms) => Some("in milliseconds. Give --time-unit ms"),
         _ if counts(Unit::Ns) => Some("in nanoseconds. Give --time-unit ns"),
-        8 | 12 | 14 | 17 if is_date() => Some(
+        8 | 12 | 14 | 17 if is_date(&format!("{digits:0<14.14}"), ["%Y%m%d", "%d%m%Y", "%m%d%Y"]) => Some(
             "as a date with no separators. Write it in RFC 3339, or give `import` a --time-format such as %Y%m%d%H%M%S",
         ),
         _ => None,

@@ -14,7 +14,7 @@ use std::fmt::Write;
 use bytes::Bytes;
 use jiff::civil::Date;
 use rightlink_tree::Fences;
-use rightlink_wire::scan_fields;
+use rightlink_wire::{PRESENT_SECONDS, scan_fields};
 
 use crate::scan_key::{DEPOT_BYTES, PREFIX_BYTES, is_number, parse_depot, to_timestamp};
 use crate::{KeyError, ScanKey};
@@ -105,15 +105,23 @@ impl ScanKey {
 
 /// Whether a bound reads as a date, a time or a list of depots. Taken literally, it would lie far from the keys that were meant.
 fn is_misleading(bound: &str) -> bool {
-    let first_word = bound.trim_ascii_start().split([' ', 'T', 't']).next().unwrap_or_default();
-    let is_date = |format: &str| {
-        Date::strptime(format, first_word).is_ok_and(|date| (2000..2100).contains(&date.year()))
+    let is_date = |text: &str| {
+        let word = text.split([' ', 'T', 't']).next().unwrap_or_default();
+        let formats = ["%Y-%m-%d", "%Y%m%d", "%d%m%Y", "%m%d%Y", "%Y/%m/%d", "%d/%m/%Y", "%m/%d/%Y"];
+        let fits =
+            |format| Date::strptime(format, word).is_ok_and(|date| (2000..2100).contains(&date.year()));
+        word.len() >= 8 && formats.into_iter().any(fits)
     };
-    let is_list = bound.trim_ascii_start().starts_with(|c: char| c.is_ascii_digit())
-        && bound.chars().all(|c| c.is_ascii_digit() || c.is_ascii_whitespace() || "-,.:;".contains(c));
+    let text = bound.trim_ascii_start().trim_start_matches('+');
+    let is_list = text.starts_with(|c: char| c.is_ascii_digit())
+        && text.chars().all(|c| c.is_ascii_digit() || c.is_ascii_whitespace() || "-,.:;".contains(c));
     (is_list && !is_number(bound))
-        || (first_word.len() >= 8
-            && ["%Y-%m-%d", "%Y%m%d", "%Y/%m/%d", "%d/%m/%Y", "%m/%d/%Y"].into_iter().any(is_date))
+        || is_date(text)
+        || text
+            .split_once([' ', ',', ':', ';'])
+            .is_some_and(|(depot, time)| is_number(depot) && is_date(time))
+        || text.parse().is_ok_and(|seconds| PRESENT_SECONDS.contains(&seconds))
+        || ["now", "today", "yesterday", "tomorrow"].iter().any(|word| bound.eq_ignore_ascii_case(word))
 }
 
 /// Writes `\xNN` for each byte that could not be shown, or could not stand between a shell's single quotes.
@@ -196,6 +204,17 @@ mod tests {
         for bad in ["17/2027-02-30", "17/1969-12-31", "17/2027-01-02T08:00", "17/2027-01-02/1Z9"] {
             assert!(ScanKey::parse_bound(bad).is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn a_time_in_any_common_form_is_no_bound() {
+        let times =
+            ["now", "Yesterday", "1798848000", "02012027", "17 2027-01-02T00:00:00Z", "17,2027-01-02T00:00Z"];
+        for text in times.into_iter().chain(["+18"]) {
+            assert_eq!(ScanKey::parse_bound(text), Err(KeyError::Bound(text.into())));
+            assert_eq!(ScanKey::parse_bound(&ScanKey::show(text.as_bytes())).unwrap(), text);
+        }
+        assert_eq!(ScanKey::parse_bound("1798848000/").unwrap(), ScanKey::bound(1_798_848_000, None));
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub use error::WireError;
 pub use fill::Fill;
 pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};
 pub use hello::{Hello, NAMES_NO_CLUSTER, PeerHello};
-pub use parcels::{ENTRIES_UNREAD, Gap, INDEX_START, Where, Whereabouts, scan_fields};
+pub use parcels::{ENTRIES_UNREAD, Gap, INDEX_START, PRESENT_SECONDS, Where, Whereabouts, scan_fields};
 pub use receipt::{Receipt, Seen};
 pub use request::{Address, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
 pub use response::{EXPIRED, Failure, FailureKind, Outcome, Page, Response, Route};

@@ -46,6 +46,9 @@ pub struct Gap {
     pub is_blocked: bool,
 }
 
+/// The years 2000 to 2099, in which a scan is plausible, in seconds since 1970.
+pub const PRESENT_SECONDS: std::ops::Range<u128> = 946_684_800..4_102_444_800;
+
 /// Returns the depot, the time and the parcel of a key that has a parcel, and a time before the year 10000.
 pub fn scan_fields(key: &[u8]) -> Option<(u32, u64, &[u8])> {
     let ((depot, micros), parcel) = (depot_and_time(key), key.get(12..)?);

@@ -86,10 +86,12 @@ impl Grouping {
 
     fn bucket_at(self, (depot, micros): (u32, u64)) -> Bucket {
         match self {
-            Grouping::Depot | Grouping::Hour if micros < END_OF_SCAN_TIMES => Bucket {
-                depot: Some(depot),
-                hour: (self == Grouping::Hour).then_some(micros - micros % HOUR_MICROS),
-            },
+            Grouping::Depot if end_of_times(depot).is_none_or(|end| micros < end) => {
+                Bucket { depot: Some(depot), hour: None }
+            }
+            Grouping::Hour if micros < END_OF_SCAN_TIMES => {
+                Bucket { depot: Some(depot), hour: Some(micros - micros % HOUR_MICROS) }
+            }
             _ => Bucket::default(),
         }
     }

@@ -106,3 +106,14 @@ async fn any_selection_is_counted_and_exported_as_a_filter_over_all_records_woul
         }
     }
 }
+
+#[test]
+fn a_scan_with_a_wild_time_counts_for_its_depot() {
+    let cluster = Cluster::up(1, "");
+    for key in
+        ["17/5/sound", "17/9000000000000000000/wild", "19/9000000000000000000/wild", "a-long-key-of-text"]
+    {
+        cluster.run(&format!("put {key} v")).succeeds();
+    }
+    assert_eq!(cluster.run("count --by depot").succeeds(), "-\t1\n17\t2\n19\t1\n");
+}

@@ -378,3 +378,35 @@ fn a_format_that_reads_a_field_twice_is_refused() {
     let refusal = command.try_get_matches_from(["--time-format", "%F %H:%m"]).unwrap_err();
     assert!(refusal.to_string().contains("reads %m twice"), "{refusal}");
 }
+
+#[test]
+fn a_literal_zone_is_utc_only_if_it_has_no_other_offset() {
+    for (time, format, zone) in [
+        ("2027-01-02 09:00:00 GMT +01:00", "%F_%T_GMT_+01:00", "+01:00"),
+        ("2027-01-02 03:00:00 UTC\u{2212}05:00", "%F_%T_UTC\u{2212}05:00", "-05:00"),
+        ("2027-01-02T08:00:00Z", "%FT%H:%M:00Z", "Europe/Berlin"),
+        ("2027-01-02 08:00:00 utc", "%F_%T_utc", "+01:00"),
+        ("2027-01-02 09:00:00", "%Y-%m-%d_%T", "+01:00"),
+        ("2027-01-02 08:00:00Z", "%Y-%m-%d_%TZ", "+01:00"),
+    ] {
+        let flags = format!("--time-format {format} --time-zone {zone}");
+        assert_eq!(value_of(format!("17,{time},1Z9,v"), &flags).as_deref(), Ok("v"), "{time}");
+    }
+}
+
+#[test]
+fn digits_that_may_be_a_date_or_have_lost_a_zero_are_refused() {
+    for time in ["02012027", "01312027", "020120270800", "270102", "310127"] {
+        assert!(read(format!("17,{time},p,v").as_bytes(), "")[0].is_err(), "{time}");
+        assert!(read(format!("17,{time},p,v").as_bytes(), "--time-unit us")[0].is_ok(), "{time}");
+    }
+    for (time, format, is_read) in [
+        ("20127", "%d%m%y", false),
+        ("20270102 11500", "%Y%m%d_%H%M%S", false),
+        ("20270102 011500.5", "%Y%m%d_%H%M%S%.3f", true),
+        ("2.1.2027 8:05", "%d.%m.%Y_%H:%M", true),
+    ] {
+        let flags = format!("--time-format {format} --time-zone UTC");
+        assert_eq!(read(format!("17,{time},p,v").as_bytes(), &flags)[0].is_ok(), is_read, "{time}");
+    }
+}

@@ -58,10 +58,16 @@ fn parse_format(format: &str) -> Result<TimeFormat, String> {
     if let Some(field) = fields.chars().find(|&field| fields.matches(field).count() > 1) {
         return Err(format!("it reads %{field} twice. The month is %m, and the minute is %M"));
     }
-    let mut words = literals.split(|c: char| !c.is_alphanumeric() && !"+-:".contains(c));
-    let is_utc = words
-        .any(|word| ["Z", "UTC", "GMT", "+00", "+0000", "+00:00"].contains(&word.trim_start_matches('0')));
-    Ok(TimeFormat { text: format.into(), is_utc })
+    Ok(TimeFormat { text: format.into(), is_utc: names_utc(&literals) })
+}
+
+/// Whether the text has a word or an offset that stands for UTC, and no other offset.
+fn names_utc(text: &str) -> bool {
+    let is_utc = |word: &str| ["Z", "UTC", "GMT"].iter().any(|name| word.eq_ignore_ascii_case(name));
+    let is_offset =
+        |signed: &str| signed.trim_start_matches([' ', '0', ':']).starts_with(|c: char| c.is_ascii_digit());
+    (text.split(|c: char| !c.is_alphabetic()).any(is_utc) || text.contains("+00"))
+        && !text.split(['+', '-', '\u{2212}']).skip(1).any(is_offset)
 }
 
 #[derive(Clone)]
@@ -71,10 +77,31 @@ struct TimeFormat {
     is_utc: bool,
 }
 
+impl TimeFormat {
+    /// Whether fields with no separator between them are too short, so that the parser would divide them wrongly.
+    fn lacks_digits(&self, text: &str) -> bool {
+        let lengths = |text: &str| -> Vec<usize> {
+            text.split(|c: char| !c.is_ascii_digit()).map(str::len).filter(|&length| length > 0).collect()
+        };
+        // A fraction of a second may have any length.
+        let is_fraction =
+            |part: &&str| part.trim_start_matches(|c: char| !c.is_ascii_alphabetic()).starts_with(['f', 'N']);
+        let format = self.text.split('%').take_while(|part| !is_fraction(part)).collect::<Vec<_>>().join("%");
+        let in_full =
+            strtime::parse(&self.text, text).and_then(|time| time.to_string(format)).unwrap_or_default();
+        lengths(&in_full).into_iter().zip(lengths(text)).any(|(full, given)| full > 2 && given < full)
+    }
+}
+
 impl Times {
     /// Reads a time, and returns microseconds since 1970.
     pub fn micros(&self, text: &str) -> Result<u64, String> {
         let (local, zone) = match (&self.time_format, self.unit.imported_micros(text)) {
+            (Some(format), _) if format.lacks_digits(text) => {
+                return Err(format!(
+                    "`{text}` has too few digits for --time-format. Save that column as text, with its leading zeros"
+                ));
+            }
             (Some(_), _) => self
                 .local_time(text)
                 .map_err(|error| format!("`{text}` does not fit --time-format: {error}"))?,
