@@ -146,3 +146,15 @@ async fn a_drain_is_refused_if_a_machine_that_it_counted_on_has_begun_to_leave()
     assert!(refusal.reason().contains("another drain"), "{refusal}");
     drain(&cluster, [4]).succeeds();
 }
+
+/// Both commands usually pass their own checks, and the roster then refuses the later request.
+#[test]
+fn a_drain_that_loses_a_race_with_another_exits_as_refused() {
+    let cluster = Cluster::up(4, "");
+    let mut codes = std::thread::scope(|scope| {
+        let cluster = &cluster;
+        [2, 3].map(|node| scope.spawn(move || drain(cluster, [node]).code)).map(|run| run.join().unwrap())
+    });
+    codes.sort_unstable();
+    assert_eq!(codes, [Some(0), Some(3)]);
+}

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use rightlink_census::{Census, Fleet};
+use rightlink_client::Error;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::{Format, MachineId};
 use rightlink_wire::Address;
@@ -110,8 +111,13 @@ fn identify(census: &Census, address: &str) -> Result<MachineId> {
 }
 
 async fn ask(fleet: &Fleet, requests: impl Iterator<Item = AdminRequest>) -> Result {
+    // The arguments were checked already, so the roster rejects a request only if the cluster has changed since.
+    let as_refusal = |error| match error {
+        Error::Invalid { reason } => Error::Refused { reason, kind: None },
+        other => other,
+    };
     for (done, request) in requests.enumerate() {
-        fleet.ask_any(request).await.map_err(|error| partway(done, error))?;
+        fleet.ask_any(request).await.map_err(|error| partway(done, as_refusal(error)))?;
     }
     Ok(())
 }
