@@ -36,3 +36,7 @@ The term is written as one more entry of the ending's history, at an index that 
 We did not demand the whole log of every replica. A leader that is merely killed often has an entry that nobody else took, and its return must need no operator.
 
 `rule9-last-write-of-a-group-that-retires` was the known issue, and saved nothing before the fix. `rule9-last-entry-of-a-killed-leader-goes-with-its-group` shows that a plain kill still needs nobody.
+
+## The simulator took a stash for an unproven replica
+
+Seed 396 failed because a machine that had rebooted "has not proven its disk". All its replicas were proven. It had a stash too, which no mark lists, and `World::has_recovered` demanded that as well. It now passes over stashes.

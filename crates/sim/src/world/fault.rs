@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rightlink_protocol::roster::is_stash;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{MachineId, Moment, Moments, Start, Time};
 
@@ -215,6 +216,7 @@ impl World {
         let listed =
             self.roster().groups.iter().filter(|(_, entry)| entry.holders().any(|holder| holder == id));
         let held = machine.status().replicas.into_iter().map(|replica| replica.group);
+        let held = held.filter(|&group| !is_stash(group));
         self.has_mark(id)
             && self.is_enrolled(id)
             && !host.disk.image.has_damaged_pages()
