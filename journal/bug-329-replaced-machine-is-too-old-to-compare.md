@@ -5,5 +5,5 @@ An independent test of replication let a dead machine be replaced, held 512 elec
 A group already forgot no term while a member was silent. It now forgets none while any machine is missing, or a former member that is in touch needs them. That costs about twelve bytes for each election meanwhile.
 A machine that was drained while it was dead can still be too old to compare, as in [bug 93](bug-93-old-copy-of-a-retired-group.md). Most such machines never return, so their terms would have to be kept for ever.
 
-The test is `a_replaced_member_that_returns_after_six_hundred_elections_needs_no_operator`.
-The test `known_329_*` is the same story with a drain, and is expected to fail.
+The test is `a_replaced_member_that_returns_after_six_hundred_elections_needs_no_operator`, which fails when the fix is taken out.
+The script `known-329-drained-machine-returns-after-many-elections` is the same story with a drain, and is expected to fail. It passes with 20 elections.

@@ -42,7 +42,7 @@ The test that is expected to fail has the same history as the one which demands 
 `crates/sim/tests/sim/old_copies.rs` copies a disk, holds elections, retires the group by a drain, and restores the copy.
 
 - `a_replica_of_a_retired_group_is_dropped_after_a_hundred_elections` fails without the fix, with the message above. Its control with five elections passes either way.
-- `known_93_a_replica_of_a_retired_group_is_dropped_after_six_hundred_elections` is expected to fail.
+- The script `known-93-old-copy-of-a-retired-group` has 600 elections, and is expected to fail. It passes with 20.
 - `a_replica_that_is_too_old_to_compare_is_kept_until_an_operator_saves_it` shows what the operator sees in that case.
 
 `the_older_of_many_long_endings_are_shortened_alike_by_rosters_that_are_amended`, in `roster/identity/endings.rs`, checks the bound, and that all machines come to the same roster.

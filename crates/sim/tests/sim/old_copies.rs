@@ -84,8 +84,8 @@ fn a_replica_of_a_retired_group_is_dropped_after_a_hundred_elections() -> Result
     needs_no_operator_after(100)
 }
 
-/// A dead member is replaced, and perhaps drained too. It returns after six hundred elections.
-fn replaced_member_needs_no_operator(is_drained: bool) -> Result {
+#[test]
+fn a_replaced_member_that_returns_after_six_hundred_elections_needs_no_operator() -> Result {
     let settings = Settings { repair_after: 2 * SECOND, ..Settings::default() };
     let (mut world, away) = (World::new(Setup { machines: 4, settings, ..Setup::default() }), MachineId(3));
     world.settle()?;
@@ -93,9 +93,6 @@ fn replaced_member_needs_no_operator(is_drained: bool) -> Result {
     world.inject(Fault::Crash(away, Crash::Kill))?;
     world.run_for(20 * SECOND)?;
     assert!(!world.roster().members_of(FIRST_GROUP).contains(&away));
-    if is_drained {
-        drain(&mut world, away)?;
-    }
     for _ in 0..600 {
         let leader = world.leader_of(FIRST_GROUP).expect("the group has a leader");
         world.inject(Fault::Crash(leader, Crash::Kill))?;
@@ -106,25 +103,6 @@ fn replaced_member_needs_no_operator(is_drained: bool) -> Result {
     world.inject(Fault::Restart(away))?;
     world.settle()?;
     world.demand_all_is_well()
-}
-
-#[test]
-fn a_replaced_member_that_returns_after_six_hundred_elections_needs_no_operator() -> Result {
-    replaced_member_needs_no_operator(false)
-}
-
-/// Expected to fail (bug 329). No group keeps its terms for a machine that was drained.
-#[test]
-#[should_panic(expected = "a replica is Forked")]
-fn known_329_a_drained_member_that_returns_after_six_hundred_elections_needs_no_operator() {
-    replaced_member_needs_no_operator(true).unwrap();
-}
-
-/// Expected to fail (bug 93). The group has forgotten the terms by which the replica could be compared with it.
-#[test]
-#[should_panic(expected = "a replica is AwaitingWord")]
-fn known_93_a_replica_of_a_retired_group_is_dropped_after_six_hundred_elections() {
-    needs_no_operator_after(600).unwrap();
 }
 
 #[test]
