@@ -291,7 +291,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [319](bug-319-recovery-gives-up-a-whole-segment.md) | A recovery gave up a whole segment | fixed |
 | [320](bug-320-witness-with-a-new-disk.md) | A witness with a new disk never got its receipt again | fixed |
 | [321](bug-321-survivor-crashes-as-a-fork-begins.md) | A survivor could not restart during a fork | fixed |
-| [322](bug-322-restart-misses-a-recovery.md) | A restart missed a recovery after one rollback | fixed, unless every laggard was drained or one replaced |
+| [322](bug-322-restart-misses-a-recovery.md) | A restart missed a recovery after one rollback | fixed in part |
 | [323](bug-323-answers-without-receipts.md) | `where`, counts, exports and the gRPC feed hid a rollback | fixed |
 | [324](bug-324-removed-watermark.md) | A removed watermark went unnoticed | fixed |
 | [325](bug-325-remains-go-unreported.md) | Remains went unreported at a reused address, or on an earlier release | fixed |
@@ -306,6 +306,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
 | [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
 | [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |
+| [479](bug-479-refused-drain-exits-as-bad-input.md) | A drain that lost a race with another exited as for bad input | fixed |
 | [413](bug-413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
 | [303](bug-303-last-attempt-is-unanswered.md) | A write with a short timeout ended as unknown while disks hung | fixed |
 | [304](the-last-check.md#bug-304) | A segment that was read during its layout could be counted wrongly | fixed |

@@ -7,8 +7,27 @@ It is now only struck from the laggards, and the others are still waited for. Th
 
 The four that return cannot tell this from a run in which the other three have died, so the only remedy is to refuse the recovery. That is the cost: such a cluster must bring a laggard back, or fork.
 
-The wait still ends if every laggard has been drained, or if another computer has taken the address of one. Otherwise a cluster of three could never again revoke a name after replacing a dead machine, and every recovery with a new disk in a cluster of five would be a fork.
-A rollback together with the return of all those machines can therefore still hide a recovery.
+## Three more ways to the old value
 
-The test is `a_laggard_that_is_drained_does_not_excuse_the_others`.
-The two tests `known_322_*` show that the wait ends in the cases that are left. No test goes on to read the old value.
+That first fix still ended the wait if another computer took a laggard's address. A review of it found three stories, and the simulator read the old value in the last two.
+
+| Story | Fix | Test |
+|---|---|---|
+| One of several laggards is replaced | It is struck like one that is drained, and excuses no other | `quorum-new-computer-excuses-no-laggards-of-a-lost-group`, `a_laggard_that_is_drained_or_replaced_does_not_excuse_the_others` |
+| All laggards are replaced, and their group is given up | A computer asks to replace an elector only once every group of its node has shown a leader. A drain has always waited for the groups too | `quorum-new-computers-excuse-no-lost-group` |
+| In a cluster of more than 16, members of the lost group ask the image as their collector. It finds a quorum of its old list, and that verdict overtakes the newer roster | A verdict counts only if the collector's roster has the asker's list of electors | `quorum-collector-with-an-earlier-list-confirms-nothing`, `a_quorum_of_an_earlier_list_of_electors_passes_no_restart_check` |
+
+The three scripts and the last test failed before these fixes. The third story needed lost messages: without them, the roster won the race in 20 timings of 20.
+
+We thought of keeping replaced laggards in the roster until they are drained. A cluster of five that had replaced two dead computers in turn could then confirm no revocation, although all its groups were sound.
+We also thought of enrolling a computer once its replicas are proven, but the first shard cannot see those of the others.
+
+The cost is that a computer without its watermark no longer counts toward the recovery of its own group. A cluster of five that loses two whole computers of a group must fork, even if new ones take their addresses, as it always had to while those addresses were silent.
+
+## What is left
+
+The wait ends once every laggard has been drained or replaced. Otherwise a cluster of three could never again revoke a name after replacing a dead machine.
+Those laggards and one image still pass their restart check, since to them it is a power cut in which the other machines have died. `known-322-drained-laggard-and-an-image-miss-a-revocation` shows that, and is expected to fail.
+They serve no group, because each of theirs went on with a member that they cannot reach (`quorum-drained-laggard-and-an-image-serve-nothing`).
+
+In format 8, removing a machine that was a laggard already still excuses the others, since the effects of its log entries are frozen. With three laggards or more, two of the others can be members of a lost group.

@@ -198,6 +198,7 @@ impl Machine {
             }
             Message::LeaderStatus(group, outlook) => {
                 self.replicas.roll_call.hear(group, outlook);
+                self.upkeep.electorate.roll_call.hear(group, outlook);
                 env.leader_cache.hear(group, from, outlook, env.now, &env.roster)
             }
             Message::Demand(demand) => match (&mut self.planner, env.roster.home()) {

@@ -15,6 +15,7 @@
 //! In a list of odd length, a bare majority is one short of a write quorum. The other electors are then *laggards*: with one
 //! machine that was rolled back, they could gather a read quorum of the old list without hearing of the new one. So there is no
 //! write quorum until one of them has caught up. Restarts do not wait for that, since they can have missed nothing.
+//! One that is drained or replaced is no longer waited for, since its groups have gone on without it. But it excuses no other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -128,7 +129,7 @@ impl Shortfall {
 
 impl Epoch {
     /// Returns the edition with which the epoch began.
-    pub(super) fn edition(self) -> u64 {
+    pub fn edition(self) -> u64 {
         self.edition
     }
 
@@ -223,7 +224,7 @@ impl Electorate {
         laggards.retain(|&machine, &mut id| !has_synced(machine, id));
         let is_replaced = |(machine, id)| next.get(machine).is_some_and(|new| new != id);
         let is_due = has_waited || laggards.iter().any(is_replaced);
-        laggards.retain(|machine, _| next.contains_key(machine));
+        laggards.retain(|machine, id| next.get(machine) == Some(id));
         (is_due && has_quorum(Quorum::Read, &self.electors)).then_some(laggards)
     }
 
@@ -346,12 +347,12 @@ impl Roster {
                     if !laggards.is_empty() && !electorate.laggards.contains(&laggards) {
                         electorate.laggards.push(laggards);
                     }
-                    // One that is drained may run again with its old list, so it excuses no other.
+                    // One that has left may run again with its old list, so it excuses no other.
                     for laggards in electorate.laggards.iter_mut().filter(|_| format >= Format::V9) {
-                        laggards.retain(|machine, _| next.contains_key(machine));
+                        laggards.retain(|machine, id| next.get(machine) == Some(id));
                     }
-                    // The wait ends if none is left, or a cluster of three could never replace a dead machine. It also ends
-                    // if another computer has taken the address of one.
+                    // The wait ends if none is left, or a cluster of three could never replace a dead machine. In format 8
+                    // it ends as soon as one has left.
                     let stays = |(machine, id): (&MachineId, &ElectorId)| next.get(machine) == Some(id);
                     electorate.laggards.retain(|some| !some.is_empty() && some.iter().all(stays));
                     electorate.electors = next;
@@ -414,8 +415,9 @@ mod tests {
 
     /// With one machine that was rolled back, the three would be a read quorum of the old list (bug 322).
     #[test]
-    fn a_laggard_that_is_drained_does_not_excuse_the_others() {
-        for was_laggard_before in [false, true] {
+    fn a_laggard_that_is_drained_or_replaced_does_not_excuse_the_others() {
+        let new = Some((MachineId(7), ElectorId(Start(17))));
+        for (was_laggard_before, replacement) in [(false, None), (true, None), (false, new), (true, new)] {
             let mut roster = cluster(7);
             if was_laggard_before {
                 apply(&mut roster, [replace(1, 1, 11), ElectorateChange::Begin]);
@@ -424,37 +426,14 @@ mod tests {
                 roster.finish_change_of_electorate();
             }
             let electorate = roster.ext.electorate.as_mut().unwrap();
-            electorate.next.insert(electorate.electors.clone()).remove(&MachineId(7));
-            assert!(complete(&mut roster, &[1, 11, 2, 3, 4, 8], true));
+            let next = electorate.next.insert(electorate.electors.clone());
+            next.remove(&MachineId(7));
+            next.extend(replacement);
+            assert!(complete(&mut roster, &[1, 11, 2, 3, 4, 8, 17], true));
             let may_write =
-                |away: &[u32]| roster.electorate().unwrap().has_write_quorum(|id, _| !away.contains(&id.0));
+                |away: &[u64]| roster.electorate().unwrap().has_write_quorum(|_, id| !away.contains(&id.0.0));
             assert_eq!([may_write(&[5, 6, 7]), may_write(&[6, 7])], [false, true]);
         }
-    }
-
-    /// Four of seven complete a `change` of the list. The other three and one image are a read quorum of the old list, so
-    /// nothing may be recorded without them.
-    fn demand_no_write_quorum_after(change: fn(&mut Electors)) {
-        let mut roster = cluster(7);
-        let electorate = roster.ext.electorate.as_mut().unwrap();
-        change(electorate.next.insert(electorate.electors.clone()));
-        assert!(complete(&mut roster, &[1, 2, 3, 4, 17], true));
-        let may_write = roster.electorate().unwrap().has_write_quorum(|_, id| ![5, 6, 7].contains(&id.0.0));
-        assert!(!may_write, "one rollback could hide a recovery");
-    }
-
-    /// Expected to fail (bug 322).
-    #[test]
-    #[should_panic(expected = "one rollback could hide a recovery")]
-    fn known_322_a_recovery_waits_for_laggards_that_were_all_drained() {
-        demand_no_write_quorum_after(|next| next.retain(|machine, _| machine.0 <= 4));
-    }
-
-    /// Expected to fail (bug 322).
-    #[test]
-    #[should_panic(expected = "one rollback could hide a recovery")]
-    fn known_322_a_recovery_waits_for_laggards_although_the_address_of_one_was_taken() {
-        demand_no_write_quorum_after(|next| next.extend([(MachineId(7), ElectorId(Start(17)))]));
     }
 
     #[test]
@@ -507,17 +486,21 @@ mod tests {
     }
 
     #[test]
-    fn only_an_elector_that_is_removed_and_gone_stands_in_for_one_that_has_synced() {
+    fn a_change_needs_a_majority_of_the_old_list_and_leaves_the_silent_that_stay_as_laggards() {
         let mut roster = cluster(5);
         apply(&mut roster, [replace(1, 1, 11), ElectorateChange::Begin]);
-        let may_complete = |synced: &[u64], has_waited| {
+        let laggards = |synced: &[u64], has_waited| {
             let mut roster = roster.clone();
-            complete(&mut roster, synced, has_waited) && roster.electorate().unwrap().laggards().count() == 0
+            complete(&mut roster, synced, has_waited).then(|| {
+                Vec::from_iter(roster.electorate().unwrap().laggards().map(|(machine, _)| machine.0))
+            })
         };
-        assert!(may_complete(&[2, 3, 4, 5], false) && may_complete(&[2, 3, 4], true));
-        assert!(may_complete(&[11, 2, 3, 4], false) && !complete(&mut roster.clone(), &[11, 2, 3], true));
-        assert!(!complete(&mut roster.clone(), &[1, 11, 2, 3], false));
-        assert!(!may_complete(&[1, 11, 2, 3], true));
+        assert_eq!(laggards(&[2, 3, 4, 5], false), Some(vec![]));
+        assert_eq!(laggards(&[2, 3, 4], true), Some(vec![5]));
+        assert_eq!(laggards(&[11, 2, 3, 4], false), Some(vec![5]));
+        assert_eq!(laggards(&[11, 2, 3], true), None);
+        assert_eq!(laggards(&[1, 11, 2, 3], false), None);
+        assert_eq!(laggards(&[1, 11, 2, 3], true), Some(vec![4, 5]));
     }
 
     #[test]

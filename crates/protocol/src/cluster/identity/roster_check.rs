@@ -170,6 +170,10 @@ impl RosterCheck {
             return env.identity.alarms.handle_verdict(&verdict, env.now);
         }
         check.collectors.heard_at.insert(from, env.now);
+        // That collector has polled an earlier list of electors. It is asked again, and fetches this roster meanwhile.
+        if verdict.edition < env.roster.epoch().edition() {
+            return;
+        }
         if verdict.shortfall.is_some() {
             check.shortfall = verdict.shortfall;
         } else {

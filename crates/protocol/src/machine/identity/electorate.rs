@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use rightlink_wire::{FailureKind, Outcome};
 
+use super::roll_call::RollCall;
 use crate::admin::AdminReply;
 use crate::env::Env;
 use crate::machine::Machine;
 use crate::machine::operator::{Sequel, invalid};
 use crate::machine::replicas::Replicas;
 use crate::persist::LogRecord;
-use crate::roster::{Change, ElectorateChange, Epoch, Quorum};
+use crate::roster::{Change, ElectorateChange, Epoch, GroupEntry, Quorum};
 use crate::storage::WatermarkPlace;
 use crate::{Moment, Time};
 
@@ -22,6 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct ElectorateUpkeep {
     /// The epoch that this machine last saw as the leader, and when it first did.
     leading_in: (Epoch, Time),
+    pub roll_call: RollCall,
 }
 
 impl ElectorateUpkeep {
@@ -30,7 +32,20 @@ impl ElectorateUpkeep {
         resign_if_pledge_is_void(env);
         let leads = replicas.current_state(env.roster.home(), env).is_ok();
         let step = leads.then(|| self.next_step(env)).flatten();
-        enrolment(env).into_iter().chain(step).for_each(|change| env.hand_in(Change::Electorate(change)));
+        let enrolment = enrolment(env);
+        let replaces = matches!(enrolment, Some(ElectorateChange::Enrol { replaces: Some(_), .. }));
+        let may_enrol = self.are_own_groups_led(replaces, env) || !replaces;
+        let changes = enrolment.filter(|_| may_enrol).into_iter().chain(step);
+        changes.for_each(|change| env.hand_in(Change::Electorate(change)));
+    }
+
+    /// Whether every group of this node has gone on without the computer that this one `replaces`. Until then that must remain
+    /// an elector. It could otherwise miss the recovery that gives its group up, and serve it again beside one rollback.
+    fn are_own_groups_led(&mut self, replaces: bool, env: &mut Env) -> bool {
+        let (me, roster) = (env.me, env.roster.clone());
+        let is_own =
+            |entry: &GroupEntry| entry.holders().any(|holder| roster.first_shard_of(holder) == Some(me));
+        self.roll_call.tick(replaces, is_own, env)
     }
 
     fn next_step(&mut self, env: &mut Env) -> Option<ElectorateChange> {

@@ -4,6 +4,8 @@
 //! since, and then this replica is the last copy. The machine does not know which group that is by now, so it asks them all.
 //! If one has no leader, the replica waits for it, or for the recovery that will say [which keys it found no leaf
 //! for](crate::roster::Roster::unfound).
+//!
+//! A new computer asks the groups of its node in the same way, before it is [enrolled](super::electorate).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,7 +17,7 @@ use crate::cluster::gossip::Gossiper;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::query::LeaderStatus;
-use crate::roster::{Stage, is_roster_group};
+use crate::roster::{GroupEntry, Stage, is_roster_group};
 
 /// The pause before the groups that have named no leader are asked again.
 const REPEAT: Duration = Duration::from_secs(1);
@@ -34,9 +36,9 @@ struct Round {
 }
 
 impl RollCall {
-    /// Asks around for as long as it `is_wanted`. Returns whether every group has lately shown a leader, and no keys wait
-    /// for a recovery.
-    pub fn tick(&mut self, is_wanted: bool, env: &mut Env) -> bool {
+    /// Asks around for as long as it `is_wanted`. Returns whether every group that `matters` has lately shown a leader, and no
+    /// keys wait for a recovery.
+    pub fn tick(&mut self, is_wanted: bool, matters: impl Fn(&GroupEntry) -> bool, env: &mut Env) -> bool {
         if !is_wanted || env.roster.recovery().is_some() {
             self.round = None;
             return false;
@@ -44,10 +46,9 @@ impl RollCall {
         self.round.take_if(|round| env.now >= round.ends_at);
         let begin = || Round { ends_at: env.now + ROUND, ask_at: env.now, led: BTreeSet::new() };
         let (round, roster) = (self.round.get_or_insert_with(begin), env.roster.clone());
-        let owners = roster
-            .groups
-            .iter()
-            .filter(|&(&group, entry)| !is_roster_group(group) && entry.stage != Stage::Unborn);
+        let owners = roster.groups.iter().filter(|&(&group, entry)| {
+            !is_roster_group(group) && entry.stage != Stage::Unborn && matters(entry)
+        });
         let silent: Vec<_> = owners.filter(|(group, _)| !round.led.contains(group)).collect();
         if env.now >= round.ask_at {
             round.ask_at = env.now + REPEAT;

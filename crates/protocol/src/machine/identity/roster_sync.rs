@@ -32,7 +32,7 @@ pub struct RosterSync {
     content_with: u64,
     unborn_since: BTreeMap<GroupId, Time>,
     herald: Herald,
-    electorate: ElectorateUpkeep,
+    pub electorate: ElectorateUpkeep,
     surplus: Surplus,
     pub departure: Departure,
     wants_confirmation: bool,

@@ -6,6 +6,7 @@
 mod admissions;
 mod at_most_once;
 mod callers;
+mod collectors;
 mod copies;
 mod costly_requests;
 mod disk;
