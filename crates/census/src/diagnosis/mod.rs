@@ -193,7 +193,7 @@ fn rival_histories(census: &Census) -> Option<String> {
 }
 
 fn forked_replicas(census: &Census) -> impl Iterator<Item = String> {
-    census.up().filter_map(|status| {
+    remains::answering(census).filter_map(|status| {
         // One that has lost data is about to be rebuilt.
         let is_kept = |replica: &&ReplicaStatus| replica.proof == ProofStatus::Forked && !replica.is_forgetful;
         let groups: Vec<_> = status.replicas.iter().filter(is_kept).map(|replica| replica.group).collect();

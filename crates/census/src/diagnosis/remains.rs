@@ -29,9 +29,13 @@ pub(super) fn are_on(machine: MachineId, census: &Census) -> bool {
     })
 }
 
+/// Returns every machine that answers, in the cluster or outside it.
+pub(super) fn answering(census: &Census) -> impl Iterator<Item = &MachineStatus> {
+    census.up().chain(census.keepers.values().filter_map(Presence::status))
+}
+
 fn holders(census: &Census) -> impl Iterator<Item = &MachineStatus> {
-    let keepers = census.keepers.values().filter_map(Presence::status);
-    census.up().chain(keepers).filter(|status| !status.unsalvaged.is_empty())
+    answering(census).filter(|status| !status.unsalvaged.is_empty())
 }
 
 /// The command that saves a machine's replicas of these groups, and then drops them.
@@ -105,8 +109,8 @@ pub(super) fn note(census: &Census) -> Option<String> {
 
 /// Names the machines that keep a store which a start could not use.
 fn with_set_aside(census: &Census) -> Option<String> {
-    let all = census.up().chain(census.keepers.values().filter_map(Presence::status));
-    let machines = all.filter(|status| status.file_trouble.has_set_aside).map(|status| status.machine);
+    let machines =
+        answering(census).filter(|status| status.file_trouble.has_set_aside).map(|status| status.machine);
     Some(addresses(census, machines)).filter(|names| !names.is_empty())
 }
 

@@ -25,10 +25,10 @@ use crate::{MachineId, Start, Time};
 pub const RIVAL_HISTORIES: &str = "Most machines were restored from images and some were not, or a loss was \
     accepted on disks from before some machines joined. So the \
     cluster has two histories, and each may hold writes that the other lacks. Once they have met, the machines \
-    stop serving, and keep their data. Either history may be the older one, so empty no \
-    directory before you have a backup of each. Stop all machines, start those of one side, and run `rightlink backup`. Do \
-    the same for the other. Then move away the directories of the side that you give up, and start its \
-    machines with --join.";
+    stop serving, and keep their data. Either history may be the older one, so empty no directory. \
+    Stop all machines, and start those of the smaller side. Make them a cluster of their own by the `fork` that \
+    `rightlink status` then prints, and run `rightlink backup` on it. Stop them, move their directories away, and \
+    start all machines. Do what `status` says, and add the backup with `rightlink restore --merge`.";
 
 /// The least time between two requests to compare lineages.
 const COMPARE_EVERY: Duration = Duration::from_millis(50);
