@@ -86,8 +86,11 @@ def fill(i, seconds, leaving=0):
 def write(megabytes, depot=18):
     conn = Conn(P + number(where()["leader"]))
     for mb in range(megabytes):
-        replies = conn.many([put(struct.pack(">IQ", depot, mb * 128 + n) + b"p", os.urandom(8192)) for n in range(128)])
-        assert not any(map(failure, replies))
+        puts = [put(struct.pack(">IQ", depot, mb * 128 + n) + b"p", os.urandom(8192)) for n in range(128)]
+        # Every client repeats a request that found its range busy, for five seconds by default.
+        deadline = time.time() + 5
+        while failures := set(filter(None, map(failure, conn.many(puts)))):
+            assert time.time() < deadline and all(why.startswith("BUSY") for why in failures), failures
         time.sleep(0.05)
 
 

@@ -270,3 +270,41 @@ fn a_full_follower_lays_out_no_segment_for_which_it_has_no_room() -> Result {
     assert!(cluster.world.coverage().reached[&Moment::SegmentSealed] > sealed);
     cluster.assert_deleting_frees_room()
 }
+
+/// Returns a cluster whose full follower holds 400 records, and has missed 100, for which it has no room.
+fn with_a_follower_that_has_missed_more_than_fits() -> Result<Cluster> {
+    let mut cluster = Cluster::new(3)?;
+    cluster.put_all(100..400)?;
+    cluster.world.run_for(12 * SECOND)?;
+    cluster.exhaust(&[cluster.members[1]])?;
+    cluster.put_all(400..500)?;
+    Ok(cluster)
+}
+
+/// Bug 62: it kept the deleted records for good.
+#[test]
+fn a_full_follower_makes_room_for_what_it_has_missed_once_its_own_records_are_deleted() -> Result {
+    let mut cluster = with_a_follower_that_has_missed_more_than_fits()?;
+    cluster.clear(0..350)?;
+    cluster.world.run_for(15 * SECOND)?;
+    let held = cluster.records_on(cluster.members[1]);
+    assert!((150..160).contains(&held), "it holds {held} records, and the group has 150");
+    cluster.world.inject(Fault::Crash(cluster.members[0], Crash::Kill))?;
+    assert!(cluster.serves(Op::Get { key: key(499).into() })?);
+    cluster.world.check_history()
+}
+
+#[test]
+fn a_full_follower_keeps_its_replica_while_another_member_is_down_or_little_was_deleted() -> Result {
+    for (deleted, is_other_down) in [(350, true), (110, false)] {
+        let mut cluster = with_a_follower_that_has_missed_more_than_fits()?;
+        assert!(cluster.writes(Write::Clear { from: key(0).into(), to: Some(key(deleted).into()) })?);
+        if is_other_down {
+            cluster.world.inject(Fault::Crash(cluster.members[2], Crash::Kill))?;
+        }
+        cluster.world.run_for(30 * SECOND)?;
+        assert!(!cluster.world.coverage().reached.contains_key(&Moment::ReplicaDropped));
+        assert!(cluster.serves(Op::Get { key: key(499).into() })?);
+    }
+    Ok(())
+}
