@@ -20,7 +20,7 @@ use std::ops::{Add, Mul};
 
 use rightlink_tree::GroupId;
 
-use super::{Reports, Totals};
+use super::{OVERLOAD_FACTOR, Reports, Totals};
 use crate::MachineId;
 use crate::cluster::load::Fullness;
 use crate::message::load::{Demand, Load, SpotDemand};
@@ -171,8 +171,10 @@ pub struct Layout<'a> {
     /// The factor for the cost of a group, and for the least gain of a step. It falls from one as the load comes to need every
     /// machine, since even work then counts for more than anything else.
     pub grain: f64,
-    /// The weight of the terms for safety and for the disks. They wait while the cluster is overloaded.
+    /// The weight of the terms for safety. They wait while the cluster is overloaded.
     care: f64,
+    /// The weight of the terms for the disks. They wait too, unless some disk is short of room.
+    care_for_disks: f64,
 }
 
 impl<'a> Layout<'a> {
@@ -258,6 +260,13 @@ impl<'a> Layout<'a> {
             refund: REFUND * f64::from(share_of_peak).powi(2),
             grain,
             care: if now.is_overloaded { 0.0 } else { grain },
+            care_for_disks: match now.is_overloaded {
+                false => grain,
+                true if reports.demands.iter().any(|demand| demand.is_short_of_room) => {
+                    OVERLOAD_FACTOR * grain
+                }
+                true => 0.0,
+            },
             groups,
             unit,
             changes: 0,
@@ -273,7 +282,19 @@ impl<'a> Layout<'a> {
     /// Adds `share` to a group. The rise that it returns leaves out the group's constants, which are in [`Layout::overhead`].
     pub fn add(&mut self, group: usize, share: Share) -> f64 {
         self.changes += 1;
-        let Layout { groups, machines, nodes, hosts, pairs, whole, free_share, grain, care, .. } = self;
+        let Layout {
+            groups,
+            machines,
+            nodes,
+            hosts,
+            pairs,
+            whole,
+            free_share,
+            grain,
+            care,
+            care_for_disks,
+            ..
+        } = self;
         let (group, mut rise) = (&mut groups[group], 0.0);
         for &member in &group.members {
             let machine = &mut machines[member];
@@ -298,7 +319,8 @@ impl<'a> Layout<'a> {
             harm += UNSOUND_COST_PER_EDGE * share.edges + UNSOUND_COST_PER_RATE * share.edge_rate;
         }
         if group.is_filled {
-            harm += FILLED_COST * grow_square(&mut { group.share.edge_rate }, share.edge_rate);
+            rise +=
+                *care_for_disks * FILLED_COST * grow_square(&mut { group.share.edge_rate }, share.edge_rate);
         }
         group.share = group.share + share;
         rise + *care * harm
@@ -332,7 +354,7 @@ impl<'a> Layout<'a> {
     pub fn overhead_rise(&self, before: Overhead, after: Overhead) -> f64 {
         let added = after.groups - before.groups;
         GROUP_COST * self.grain * added.max(self.refund * added)
-            + FILLED_COST * self.care * (after.filled - before.filled)
+            + FILLED_COST * self.care_for_disks * (after.filled - before.filled)
     }
 }
 

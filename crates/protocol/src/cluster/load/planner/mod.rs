@@ -36,6 +36,8 @@ const CONVINCING: f64 = 8.0;
 /// The planner rests for one more window for each so much effort, so that it takes only a small part of its machine's time.
 const EFFORT_PER_WINDOW: u32 = 250_000;
 
+/// In an overloaded cluster, a step must gain so many times as much as usual.
+const OVERLOAD_FACTOR: f64 = 10.0;
 /// A leader is taken to be asked for at most so many times what it serves.
 const MOST_HIDDEN_DEMAND: f32 = 2.0;
 /// From this factor on, one plan is enough to relieve it.

@@ -10,14 +10,14 @@ use std::collections::BTreeMap;
 use rightlink_tree::GroupId;
 
 use super::layout::{Layout, Share};
-use super::{CONVINCING, Reports, Totals};
+use super::{CONVINCING, OVERLOAD_FACTOR, Reports, Totals};
 use crate::message::load::{Order, SpotDemand};
 
 /// A step must gain this much, and this share of what the giver's leader costs besides.
 const LEAST_GAIN: f64 = 0.25;
 const LEAST_RELATIVE_GAIN: f64 = 0.004;
 /// Moves deepen an overload before they relieve it, so a step must then gain this much. No joining of groups does.
-const LEAST_GAIN_IN_OVERLOAD: f64 = 2.5;
+const LEAST_GAIN_IN_OVERLOAD: f64 = OVERLOAD_FACTOR * LEAST_GAIN;
 /// Once a plan has a convincing step, others need only this part of that. So it does not end on the verge of the next plan.
 const FOLLOW_THROUGH: f64 = 0.5;
 /// Each spot must gain this much, and this share of its rate times the giver's work besides.
@@ -268,5 +268,49 @@ impl<'a> Search<'a> {
             self.layout.add(receiver, all * part);
             Order::Leaves { rate: diffuse * part as f32, to: self.layout.groups[receiver].id }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rightlink_tree::High;
+
+    use super::*;
+    use crate::Limits;
+    use crate::cluster::load::tests::{load, roster};
+    use crate::message::load::{Demand, Load};
+    use crate::roster::{FIRST_GROUP, is_roster_group};
+
+    /// Bug 482.
+    #[test]
+    fn an_overloaded_cluster_moves_an_edge_off_a_filled_machine_only_if_that_is_short_of_room() {
+        let (roster, limits) = (roster(12), Limits::default());
+        let filled = roster.members_of(FIRST_GROUP)[0];
+        let load_of = |group: GroupId, rate| {
+            let members = roster.members_of(group);
+            let bytes = if members.contains(&filled) { 2e9 } else { 1e9 };
+            Load { leader: members[0], fullest: bytes, has_edges: rate > 0.0, ..load(group.0, rate, bytes) }
+        };
+        for is_short_of_room in [false, true] {
+            let demand = Demand {
+                load: load_of(FIRST_GROUP, 10_000.0),
+                spots: vec![SpotDemand { high: High::End, rate: 10_000.0, is_edge: true, may_move: true }],
+                unchanged_for: Duration::from_secs(3600),
+                is_giving: false,
+                has_backlog: false,
+                is_strained: true,
+                lacks_member: false,
+                is_short_of_room,
+            };
+            let others =
+                roster.groups.keys().filter(|&&group| group != FIRST_GROUP && !is_roster_group(group));
+            let (demands, idle) = (vec![&demand], others.map(|&group| load_of(group, 0.0)).collect());
+            let peak = Totals::of(&demands);
+            let orders = plan(&Reports { roster: &roster, limits: &limits, demands, idle, peak }).orders;
+            let relieves = |order: &Order| matches!(*order, Order::Spot { to, .. } if !roster.members_of(to).contains(&filled));
+            assert_eq!(orders.values().flatten().any(relieves), is_short_of_room, "{orders:?}");
+        }
     }
 }
