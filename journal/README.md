@@ -349,6 +349,9 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [397](bug-397-import-spends-a-full-followers-reserve.md) | An import used up a full follower's reserve | fixed |
 | [467](bug-467-full-follower-stops-relief.md) | One full disk took the other machines past their memory bound | fixed |
 | [468](bug-468-full-follower-stops-sealing.md) | One full disk of three had every put refused | fixed |
+| [480](bug-480-index-build-stands-still.md) | The index's build stood still on nodes with a small cache | fixed |
+| [481](bug-481-large-values-pass-the-bound.md) | A flood of large values passes the memory bound | partly fixed |
+| [482](bug-482-overload-keeps-edges-on-filling-disks.md) | An overloaded cluster left edges on a disk that was short of room | fixed |
 | [399](bug-399-short-scans-pass-the-memory-bound.md) | Short scans of sealed records passed the memory bound | fixed |
 | [400](bug-400-import-makes-giant-segments.md) | An import between sealed records made giant segments | fixed |
 | [401](bug-401-deleted-records-keep-their-room.md) | Records that were deleted one by one kept their room | fixed |

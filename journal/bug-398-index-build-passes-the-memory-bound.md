@@ -4,7 +4,7 @@
 
 **Cause.** Entries were taken however far the checkpoints and the tidying of cold leaves had fallen behind. We did not find out which of the two held the memory.
 
-**Fix.** That of [bug 394](bug-394-index-build-fills-memory.md): entries wait while any member has such a backlog, or its cache is squeezed.
+**Fix.** That of [bug 394](bug-394-index-build-fills-memory.md): entries wait while any member has such a backlog, or its cache has [given up all that it can](bug-480-index-build-stands-still.md).
 
-**Test.** `races/index_pace.rs` tests the pause, and no test in CI measures the memory. We ran the stress test again once, on a real disk of a crowded computer. After 330 s of the build the peaks were 153 to 178 MiB.
+**Test.** `the_build_waits_for_a_follower_that_has_no_memory_to_spare` gives a follower a reading of its memory. No test in CI measures a real build. We ran the stress test again once, on a real disk of a crowded computer. After 330 s of the build the peaks were 153 to 178 MiB.
 A whole build, a retention after it, and 100 million records were not run.

@@ -30,8 +30,10 @@ use tikv_jemallocator::Jemalloc;
 /// More than a node's memory grows between two looks.
 const PROBE_BYTES: usize = 16 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// Once memory is no longer touched ahead, the process's size is read so many times for each look. A bulk load can take all that
-/// is left between two looks.
+/// How much a flood of large values can add between two looks.
+const FLOOD_BYTES: usize = 96 << 20;
+/// With less than that left to touch ahead, the process's size is read so many times for each look. A bulk load can take all that
+/// is left between two looks, so a process that is seen to grow is measured at once.
 const GLANCES_A_LOOK: u32 = 10;
 /// The process returns its gaps when it has grown this far beyond what was touched ahead, which is half of the way to its bound.
 /// That breaks up huge pages, so an ordinary load should not come to it.
@@ -72,14 +74,22 @@ pub fn keep_warm(up_to_bytes: usize) {
     warm_next();
     // A node works without this thread, only less evenly.
     let _ = thread::Builder::new().name("memory".into()).spawn(move || {
-        let mut gauge = Gauge::default();
+        let (mut gauge, mut glimpsed) = (Gauge::default(), 0);
         loop {
             if gauge.peak + PROBE_BYTES <= up_to_bytes {
                 warm_next();
+            }
+            if gauge.peak + FLOOD_BYTES <= up_to_bytes {
                 thread::sleep(LOOK_EVERY);
             } else {
                 for _ in 0..GLANCES_A_LOOK {
-                    purge_beyond(up_to_bytes.saturating_add(PURGE_BEYOND_BYTES));
+                    let resident = resident_bytes().unwrap_or(0);
+                    if resident > up_to_bytes.saturating_add(PURGE_BEYOND_BYTES) {
+                        purge();
+                    }
+                    if resident >= std::mem::replace(&mut glimpsed, resident) + HUGE_PAGE {
+                        gauge.measure();
+                    }
                     thread::sleep(LOOK_EVERY / GLANCES_A_LOOK);
                 }
             }
@@ -104,12 +114,10 @@ fn resident_bytes() -> Option<usize> {
     Some(pages * page_size())
 }
 
-/// Returns all of the heap's free pages to the system, if the process holds more than `most_bytes`.
-fn purge_beyond(most_bytes: usize) {
-    if resident_bytes().is_some_and(|resident| resident > most_bytes) {
-        // SAFETY: this command neither reads nor writes a value.
-        unsafe { mallctl(c"arena.0.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
-    }
+/// Returns all of the heap's free pages to the system.
+fn purge() {
+    // SAFETY: this command neither reads nor writes a value.
+    unsafe { mallctl(c"arena.0.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }
 
 /// The pages of the heap that hold a block.
@@ -144,7 +152,8 @@ impl Gauge {
             let most = active / 3 + 4 * PROBE_BYTES;
             (self.peak, self.unusable) = (resident, resident.saturating_sub(active).min(most));
         }
-        active + self.unusable
+        // Gaps that have been filled or returned since were of some use after all.
+        active + self.unusable.min(resident.saturating_sub(active))
     }
 }
 
@@ -179,6 +188,7 @@ mod tests {
         assert_eq!(read(1100, 1000), 1100);
         assert_eq!(read(1100, 900), 1000);
         assert_eq!(read(1120, 900), 1120);
+        assert_eq!(read(1120, 1000), 1120, "no more is in use than the process holds");
         assert!(read(3000, 900) < 1300, "a passing peak does not cost the cache for good");
     }
 

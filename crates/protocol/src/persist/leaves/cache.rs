@@ -45,7 +45,8 @@ pub struct Cache {
     node_size: usize,
     shards: usize,
     limit: usize,
-    is_squeezed: bool,
+    /// How much more the other uses of memory could take if the cache gave up all that it can.
+    spare_bytes: usize,
     admitted_since_trim: usize,
     metadata_bytes: usize,
     /// That of the node's other shards together, if the driver tells it.
@@ -61,7 +62,7 @@ impl Cache {
             node_size: size,
             shards: 1,
             limit: size,
-            is_squeezed: false,
+            spare_bytes: usize::MAX,
             admitted_since_trim: 0,
             metadata_bytes: 0,
             metadata_bytes_elsewhere: None,
@@ -102,12 +103,17 @@ impl Cache {
     pub fn handle_memory(&mut self, in_use: usize) {
         let (others, least) = (in_use.saturating_sub(self.bytes), self.size() / LEAST_SHARE);
         self.limit = self.size().saturating_sub(others.saturating_sub(self.overhead())).max(least);
-        self.is_squeezed = others + least + RESERVE_BYTES / self.shards >= self.size() + self.overhead();
+        self.spare_bytes = (self.size() + self.overhead()).saturating_sub(others + least);
     }
 
     /// Whether other uses of memory are within `RESERVE_BYTES` of all that the cache can leave them.
     pub fn is_squeezed(&self) -> bool {
-        self.is_squeezed
+        self.spare_bytes <= RESERVE_BYTES / self.shards
+    }
+
+    /// Whether other uses of memory have taken all that the cache can leave them.
+    pub fn is_exhausted(&self) -> bool {
+        self.spare_bytes == 0
     }
 
     /// The memory that writes may fill while they wait for the disk, if the cache gives way to them.

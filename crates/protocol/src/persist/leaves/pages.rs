@@ -19,6 +19,8 @@ use crate::storage::{DiskRequest, PageId, Stack, StoreWrite};
 
 /// A page that was read for somebody who has not come back for it is dropped after this long.
 const UNCLAIMED: Duration = Duration::from_secs(1);
+/// A machine that has no memory to spare keeps only this much of such pages. That is a few segments.
+const LEAST_UNCLAIMED_BYTES: usize = 8 << 20;
 /// The disk counts as failing its reads once failures outnumber successes by this many. One bad sector causes fewer.
 const FAILING_READS: u32 = 8;
 /// A failed read may have had a passing cause. So some of the damaged pages are read again at this interval.
@@ -575,6 +577,21 @@ impl Pages {
         }
     }
 
+    /// Drops all but the newest of the pages that are at hand. A second of reading can leave a hundred megabytes of them.
+    pub fn shed_unclaimed(&mut self) {
+        // Whoever is waiting for the others may not have had a turn yet.
+        let unclaimed = self.arrived.iter().filter(|(_, (_, at))| *at < self.ticked_at);
+        let mut by_age = Vec::from_iter(unclaimed.map(|(&id, (page, at))| (*at, id, page.memory())));
+        by_age.sort_unstable();
+        let mut kept_bytes = 0;
+        for (_, id, bytes) in by_age.into_iter().rev() {
+            if kept_bytes >= LEAST_UNCLAIMED_BYTES {
+                self.arrived.remove(&id);
+            }
+            kept_bytes += bytes;
+        }
+    }
+
     /// While the disk fails its reads or one hangs, writes a canary from time to time, and reads it back once it is stored.
     pub fn test_failing_disk(&mut self, now: Time) {
         let has_hung_read =
@@ -694,6 +711,19 @@ mod tests {
     fn leaves_that_were_read_ahead_in_vain_take_bounded_memory() {
         let held = leaves_held(200, Point::At(&[0]), ReadAhead::ALL);
         assert!(held < 1300, "{held} leaves are held");
+    }
+
+    /// Bug 481.
+    #[test]
+    fn shedding_keeps_the_newest_pages_and_all_that_have_just_arrived() {
+        let (mut pages, mut page) = (Pages::default(), Records::default());
+        page.push(Record::new(b"key", Some(&[0; 64 << 10])));
+        let at = |millis| Time::ZERO + Duration::from_millis(millis);
+        (1..=900).for_each(|id| _ = pages.handle_read(at(id), PageId(id), Some(page.clone())));
+        pages.tick(at(600));
+        pages.shed_unclaimed();
+        assert_eq!(pages.request((550..=900).map(PageId)), Ok(()));
+        assert!((1..450).all(|id| pages.request([PageId(id)].into_iter()).is_err()));
     }
 
     #[test]

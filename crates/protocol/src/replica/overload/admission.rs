@@ -213,8 +213,10 @@ impl FollowerAdmission {
     /// committed. So the follower takes what that needs, unless the other members can commit it without this one.
     pub fn takes(&mut self, append: &RaftMessage, core: &Core, env: &mut Env) -> bool {
         // A mere burst is no reason to drop anything: one group's bursts could come just before each of another's
-        // appends, and starve it.
-        let (bytes, is_behind) = (append.command_bytes(), Checkpoints::is_lasting_backlog(env));
+        // appends, and starve it. But a burst waits in memory, so there must be some to spare.
+        let bytes = append.command_bytes();
+        let is_behind = Checkpoints::is_lasting_backlog(env)
+            || (Checkpoints::is_backlog(env) && env.storage.cache.is_exhausted());
         // This holds for a new leader too. Only the group's own entries count, and they need nothing but the disk to go.
         if bytes > 0 && core.consensus.unsynced_bytes() > UNSYNCED_BYTES_A_GROUP {
             return false;

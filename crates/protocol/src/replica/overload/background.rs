@@ -9,12 +9,12 @@ use crate::env::Env;
 use crate::replica::Core;
 
 /// Whether this machine is short of memory, or has a backlog that would make it so. The backlog of a faulty disk does not
-/// count, since no pause would end it.
+/// count, since no pause would end it. Nor does a cache that is only squeezed, as a small one can be at rest.
 pub fn needs_pause(env: &Env) -> bool {
     let cache = &env.storage.cache;
     let has_backlog = env.now < env.storage.pages.tidying_lags_until || Checkpoints::is_backlog(env);
     cache.metadata(&env.limits).is_near_limit()
-        || cache.is_squeezed()
+        || cache.is_exhausted()
         || (has_backlog && env.health.condition(env.now) < Condition::Faulty)
 }
 

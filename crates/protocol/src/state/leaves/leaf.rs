@@ -11,7 +11,7 @@ mod segment;
 
 use std::sync::Arc;
 
-use rightlink_tree::{Fences, Point, Record, Records};
+use rightlink_tree::{Fences, Key, Point, Record, Records};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -27,6 +27,8 @@ use crate::storage::{PageId, Size, Stack};
 const MAX_LAYERS: usize = 4;
 /// A disk frees only whole sectors, so no leaf is written again for less than this of deleted records.
 const HOLLOW_BYTES: usize = 4 << 10;
+/// No leaf stays whole once it has taken in this much.
+const SPLITTING_BYTES: usize = 96 << 10;
 /// A busy edge takes in several leaves' worth while its split is being committed.
 const EDGE_ROOM: usize = 256 << 10;
 
@@ -63,7 +65,7 @@ type Layers = SmallVec<[Layer<Page>; 1]>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Layer<P> {
     page: P,
-    /// Set if only a part of the page belongs to this leaf.
+    /// Set if only a part of the page belongs to this leaf, or soon will.
     clip: Option<Box<Fences>>,
     /// The entry that had last changed the leaf when the page was made.
     as_of: Index,
@@ -458,9 +460,17 @@ impl Leaf {
             }
             let is_all_upper = self.layers.len() == 1 && self.image.is_some() && !self.is_clipped();
             (self.changes, self.is_upper) = (is_all_upper.then(|| records.clone()), is_all_upper);
+            // The parts of a leaf on disk inherit every page that may have keys of theirs. A busy edge would gather all that it
+            // has ever written, and pass them on at each split.
+            let will_be_shared =
+                !self.is_segment && self.image.is_none() && records.bytes() > SPLITTING_BYTES;
+            let clip = will_be_shared.then(|| {
+                let (first, last) = (records.at(0), records.at(records.len() - 1));
+                Box::new(Fences::new(first.key, Some(&Key::after(last.key))))
+            });
             let (filter, page) = (self.is_segment.then(|| KeyFilter::of(&records)), pages.save(records));
             filter.into_iter().for_each(|filter| pages.set_filter(page.id(), filter));
-            self.layers.push(Layer { page, clip: None, as_of: changed_at });
+            self.layers.push(Layer { page, clip, as_of: changed_at });
         }
         let layers = self.layers.iter().map(|layer| layer.map_page(Page::id));
         let late_keys = self.pages().last().filter(|_| self.is_segment).and_then(|page| pages.filter(page));
@@ -492,6 +502,21 @@ impl Leaf {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 481.
+    #[test]
+    fn an_edge_that_is_not_cached_keeps_no_pages_of_the_leaves_that_it_has_left_behind() {
+        let (mut edge, mut pages) = (Leaf::empty(), Pages::default());
+        for first in (0..80).step_by(4) {
+            (first..first + 4).for_each(|key| edge.write(Record::new(&[key], Some(&[0; 64 << 10]))));
+            edge.save(Index::FOUNDING, &mut pages);
+            edge.uncache();
+            let mut left = edge.part(&Fences::new(&[first], Some(&[first + 3])), 2);
+            assert_eq!(left.fetch(&mut pages).unwrap().len(), 3);
+            edge = edge.part(&Fences::new(&[first + 3], None), 2);
+        }
+        assert_eq!((edge.pages().count(), edge.fetch(&mut pages).unwrap().len()), (2, 1));
+    }
 
     #[test]
     fn the_cache_counts_what_a_leaf_has_grown_by_since_it_was_admitted() {
