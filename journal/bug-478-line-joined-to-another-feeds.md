@@ -9,8 +9,9 @@ Status: fixed.
 **Cause.** The fix of [bug 460](bug-460-feeds-that-share-a-file.md) let only a run that was alone remove an unfinished line, and only at its start. That undid the fix of bug 424 for shared files.
 
 **Fix.** Each write to a file takes a lock, looks at the last byte, and first removes an unfinished line of a feed, or ends any other. The shared lock is gone. A first run refuses a file whose last line looks like a feed's and has no end, since it may be the user's.
+That also holds for runs that inherit one descriptor, as in `while ...; done > FILE`, which the same test found that the fix of bug 424 had left out.
 The lock is a record lock, because `flock FILE rightlink changes >> FILE` would have waited for itself.
 
 **Cost.** Four more system calls for each 16 KiB. A feed that is stopped in the middle of a write holds up the others on its file.
 
-**Test.** `a_follower_joins_no_line_to_one_that_another_writer_left_unfinished`.
+**Tests.** Those of `changes_output.rs`.

@@ -3,19 +3,24 @@
 import asyncio
 import socket
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
+import pytest
 from cluster import PATIENCE_S, Cluster
 
-from rightlink import AsyncClient, Client
+from rightlink import AsyncClient, Client, Key, Selection
 
 VALUE = b"deliver to dock 4"
 
 
+def change_value(data: bytes) -> bytes:
+    return data.replace(VALUE, b"deliver to dock 5")
+
+
 @contextmanager
-def faulty_switch(address: str) -> Iterator[str]:
-    """Passes connections on, and damages the value the first time that it passes."""
+def faulty_switch(address: str, damage: Callable[[bytes], bytes] = change_value) -> Iterator[str]:
+    """Passes connections on, and damages the first packet that has the value."""
     host, port = address.split(":")
     has_struck = threading.Event()
 
@@ -24,7 +29,7 @@ def faulty_switch(address: str) -> Iterator[str]:
             while data := source.recv(65536):
                 if VALUE in data and not has_struck.is_set():
                     has_struck.set()
-                    data = data.replace(VALUE, b"deliver to dock 5")
+                    data = damage(data)
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_RDWR)
 
@@ -60,3 +65,23 @@ def test_a_damaged_request_or_response_is_sent_again(shared: Cluster) -> None:
     for read in get, scan:
         with faulty_switch(shared.addresses[0]) as address:
             assert asyncio.run(read(address)) == VALUE
+
+
+# Before the checksum's tag come a message's length, and before that the header of its frame.
+@pytest.mark.parametrize(("offset", "bit"), [(0, 0x08), (-11, 0x40)], ids=["the tag", "the frame's type"])
+def test_damage_around_a_response_leaves_nothing_out(shared: Cluster, offset: int, bit: int) -> None:
+    def damage(data: bytes) -> bytes:
+        damaged = bytearray(change_value(data))
+        damaged[data.rindex(b"\xfd\x7f", 0, data.index(VALUE)) + offset] ^= bit
+        return bytes(damaged)
+
+    records = [(Key(depot, 1, "P"), VALUE) for depot in (7001, 7003, 7005)]
+    shared.client().put_many(dict(records))
+    reads = [
+        (lambda client: client.get(records[0][0]), VALUE),
+        (lambda client: list(client.scan(Key(7001, 0, "P"), Key(7006, 0, "P"))), records),
+        (lambda client: list(client.export(Selection(depots=[7001, 7003, 7005]))), records),
+    ]
+    for read, expected in reads:
+        with faulty_switch(shared.addresses[0], damage) as address, Client(address, timeout=PATIENCE_S) as client:
+            assert read(client) == expected

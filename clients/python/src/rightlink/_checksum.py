@@ -2,38 +2,57 @@
 
 from __future__ import annotations
 
-from typing import Any
+from typing import Any, NamedTuple
 from zlib import crc32
 
+from google.protobuf.message import DecodeError
 from grpc import StatusCode
 
 from ._setbacks import CallFailed
 from .store_pb2 import Failure
 
+# By this header of its answers, a machine says that it sends checksums.
+HEADER = "rightlink-checksums"
 TAG = b"\xfd\x7f"
 FIELD_BYTES = len(TAG) + 4
-# Stands for a damaged response. With asyncio, gRPC would turn an exception into `None`, which also ends a stream.
-DAMAGED = object()
 
 
-def field_for(data: bytes) -> bytes:
-    return TAG + crc32(data).to_bytes(4, "little")
+class Unchecked(NamedTuple):
+    """A response as it has arrived. With asyncio, gRPC would turn an error in decoding into `None`, which also ends a stream."""
+
+    kind: Any
+    data: bytes
+
+
+def field_for(checksum: int) -> bytes:
+    return TAG + checksum.to_bytes(4, "little")
 
 
 def encode(message: Any) -> bytes:
     data: bytes = message.SerializeToString()
-    return field_for(data) + data
+    return field_for(crc32(data)) + data
 
 
-def decode(kind: Any, data: bytes) -> Any:
-    if not data.startswith(TAG):
-        return kind.FromString(data)
-    if not data.startswith(field_for(rest := data[FIELD_BYTES:])):
-        return DAMAGED
-    return kind.FromString(rest)
+def damage() -> CallFailed:
+    return CallFailed(Failure(code=StatusCode.UNAVAILABLE.value[0], message="the network has damaged an answer."))
 
 
-def sound(response: Any) -> Any:
-    if response is DAMAGED:
-        raise CallFailed(Failure(code=StatusCode.UNAVAILABLE.value[0], message="the network has damaged an answer."))
-    return response
+class Decoder:
+    """Decodes the responses of one call. Each checksum covers the earlier responses too, so none of those can go missing."""
+
+    def __init__(self, *, needs_checksums: bool) -> None:
+        self._needs_checksums, self._checksum = needs_checksums, 0
+
+    def decode(self, response: Unchecked | None) -> Any:
+        if response is None:
+            raise damage()
+        kind, data = response
+        if self._needs_checksums or data.startswith(TAG):
+            field, data = data[:FIELD_BYTES], data[FIELD_BYTES:]
+            self._checksum = crc32(data, self._checksum)
+            if field != field_for(self._checksum):
+                raise damage()
+        try:
+            return kind.FromString(data)
+        except DecodeError:
+            raise damage() from None

@@ -63,7 +63,7 @@ class Channel:
         def method(kind: Any, name: str) -> Any:
             request, response = getattr(pb, f"{name}Request"), getattr(pb, f"{name}Response")
             encode = request.SerializeToString if credentials else _checksum.encode
-            return kind(f"/rightlink.store.v1.Store/{name}", encode, partial(_checksum.decode, response))
+            return kind(f"/rightlink.store.v1.Store/{name}", encode, partial(_checksum.Unchecked, response))
 
         self.methods = {name: method(self.grpc.unary_unary, name) for name in ["Batch", "GetStamp", "Where"]}
         self.methods |= {name: method(self.grpc.unary_stream, name) for name in ["Scan", "Changes", "Count", "Export"]}
@@ -75,8 +75,9 @@ class Channel:
 class Responses(Generic[T]):
     """A machine's stream, without its opening."""
 
-    def __init__(self, machine: Machine, stream: Stream[T]) -> None:
+    def __init__(self, machine: Machine, stream: Stream[_checksum.Unchecked]) -> None:
         self.machine, self._stream, self._has_begun = machine, stream, False
+        self._decoder = _checksum.Decoder(needs_checksums=machine.sends_checksums)
 
     async def read(self, timeout: float | None = None) -> T | None:
         """Does as `Stream.read`, but applies the timeout only until the stream has begun.
@@ -84,7 +85,8 @@ class Responses(Generic[T]):
         From then on the machine limits each page, and pings show that it is alive. A slow link may take any time.
         """
         while True:
-            response: T | None = _checksum.sound(await self._stream.read(None if self._has_begun else timeout))
+            unchecked = await self._stream.read(None if self._has_begun else timeout)
+            response: T | None = None if unchecked is None else self._decoder.decode(unchecked)
             self._has_begun = True
             if self.machine.trusts_too_much():
                 raise CallFailed(pb.Failure(message=f"{self.machine.address} was dialled under a retired authority."))
@@ -97,7 +99,7 @@ class Machine:
         self.address, self._files, self._io = address, files, io
         self.credentials = credentials = files.current()
         self.owner_of_ids = owner_of_ids(credentials[-1]) if credentials else b""
-        self.is_trusted = self._is_closed = False
+        self.is_trusted = self.sends_checksums = self._is_closed = False
         self.answered_at = 0.0
         self._channels = [Channel(address, credentials, io)]
         # Only gRPC's own threads or the event loop take it, so no signal's handler can leave it held.
@@ -123,7 +125,7 @@ class Machine:
     async def call(self, method: Method, request: Any, patience: float) -> Any:
         answer = await self._io.call(self.address, partial(method, request, patience))
         self.answered_at = time.monotonic()
-        return _checksum.sound(answer)
+        return _checksum.Decoder(needs_checksums=self.sends_checksums).decode(answer)
 
     def stream(self, method: Method, request: Any, patience: float) -> Responses[Any]:
         return Responses(self, self._io.stream(self.address, partial(method, request, patience)))
@@ -132,6 +134,7 @@ class Machine:
         """Returns whether the machine is serving, and its cluster, unless it is in none."""
         begin = partial(self._begin, "Check")
         health, headers = await self._io.call_with_headers(self.address, begin, HealthCheckRequest(), patience)
+        self.sends_checksums = _checksum.HEADER in headers and not self.credentials
         return health.status == HealthCheckResponse.SERVING, headers.get(HEADER)
 
     async def close(self) -> None:

@@ -88,11 +88,15 @@ class Scan(Rows[pb.ScanRequest]):
 
         async def begin(machine: Machine, patience: float) -> tuple[pb.ScanResponse, Pages]:
             deadline, rest.receipts = time.monotonic() + patience, receipts.to_present(keys)
+            was_empty = False
             while True:
                 rest.max_bytes = self._portion.begin()
                 stream = machine.stream(machine.scan, rest, deadline - time.monotonic())
-                # A machine may answer a scan of an empty range with no page at all.
-                page = await stream.read() or pb.ScanResponse()
+                # A machine may answer a scan of an empty range with no page at all. Damage can hide a page too, so we ask twice.
+                if (first := await stream.read()) is None and machine.sends_checksums and not was_empty:
+                    was_empty = True
+                    continue
+                page = first or pb.ScanResponse()
                 if not (owed := receipts.owed(page.receipt, rest.receipts)):
                     receipts.keep(page.receipt, rest.receipts, keys)
                     return page, stream

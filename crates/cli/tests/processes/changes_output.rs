@@ -29,3 +29,20 @@ async fn a_follower_joins_no_line_to_one_that_another_writer_left_unfinished() {
         assert_eq!(read(), format!("{whole}{left}put\t{key}\tlater\n"));
     }
 }
+
+#[test]
+fn runs_that_inherit_one_descriptor_remove_an_unfinished_line_too() {
+    let cluster = Cluster::up(1, "");
+    let (log, cursor) = (cluster.dir().join("log"), cluster.dir().join("cursor"));
+    let file = std::fs::File::create(&log).unwrap();
+    let changes = || {
+        let mut command = cluster.command(&format!("changes --cursor {}", cursor.display()));
+        run(command.stdout(file.try_clone().unwrap()), "").succeeds();
+        std::fs::read_to_string(&log).unwrap()
+    };
+    cluster.run("put a first").succeeds();
+    let whole = changes();
+    cluster.run("put b second").succeeds();
+    write!(&file, "put\tb\tsec").unwrap();
+    assert_eq!(changes(), format!("{whole}put\tb\tsecond\n"));
+}

@@ -1,7 +1,7 @@
 //! tonic's codec, with checksums and smaller buffers. By default each call takes two of 8 KiB, for messages that mostly have 200 bytes.
 //!
 //! Without TLS, only TCP's 16 bits check a call. So a request may begin with a field that has the CRC-32 of the rest, and its
-//! responses then do too. Whoever does not know the field skips it.
+//! responses then do too, each over all of them so far. Whoever does not know the field skips it.
 
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -23,12 +23,14 @@ const CHECKSUM_TAG: &[u8] = &[0xfd, 0x7f];
 /// The codec of one call, and also its encoder and its decoder.
 pub struct Thrifty<T, U> {
     has_checksums: Arc<AtomicBool>,
+    /// The checksum of the responses so far.
+    sent: crc32fast::Hasher,
     messages: PhantomData<(T, U)>,
 }
 
 impl<T, U> Default for Thrifty<T, U> {
     fn default() -> Self {
-        Thrifty { has_checksums: Arc::default(), messages: PhantomData }
+        Thrifty { has_checksums: Arc::default(), sent: crc32fast::Hasher::new(), messages: PhantomData }
     }
 }
 
@@ -43,7 +45,7 @@ impl<T: Message + 'static, U: Message + Default + 'static> Codec for Thrifty<T, 
     type Decoder = Self;
 
     fn encoder(&mut self) -> Self {
-        Thrifty { has_checksums: self.has_checksums.clone(), messages: PhantomData }
+        Thrifty { has_checksums: self.has_checksums.clone(), ..Thrifty::default() }
     }
 
     fn decoder(&mut self) -> Self {
@@ -60,7 +62,8 @@ impl<T: Message, U> Encoder for Thrifty<T, U> {
             return ProstEncoder::new(buffers()).encode(message, out);
         }
         let bytes = message.encode_to_vec();
-        [CHECKSUM_TAG, &crc32fast::hash(&bytes).to_le_bytes(), &bytes]
+        self.sent.update(&bytes);
+        [CHECKSUM_TAG, &self.sent.clone().finalize().to_le_bytes(), &bytes]
             .iter()
             .for_each(|part| out.put_slice(part));
         Ok(())

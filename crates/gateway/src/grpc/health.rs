@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
+use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status};
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_server::Health;
@@ -13,6 +14,8 @@ use crate::gateway::Store;
 use crate::member::Member;
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
+/// Tells a caller that a response without the checksum that it has asked for is damaged.
+const SENDS_CHECKSUMS: &str = "rightlink-checksums";
 
 /// Worked out when asked, so that nothing runs for it on a machine that nobody watches.
 async fn status(store: &Store, service: &str) -> ServingStatus {
@@ -38,7 +41,11 @@ impl Health for Store {
             ServingStatus::ServiceUnknown => {
                 Err(Status::not_found(format!("the only service is {SERVICE_NAME}")))
             }
-            status => Ok(Response::new(HealthCheckResponse { status: status.into() })),
+            status => {
+                let mut response = Response::new(HealthCheckResponse { status: status.into() });
+                response.metadata_mut().insert(SENDS_CHECKSUMS, MetadataValue::from_static("true"));
+                Ok(response)
+            }
         }
     }
 

@@ -4,7 +4,9 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use rustix::fs::{FileType, FlockOperation, OFlags, fcntl_getfl, fcntl_lock, fstat, ftruncate};
+use rustix::fs::{
+    FileType, FlockOperation, OFlags, SeekFrom, fcntl_getfl, fcntl_lock, fstat, ftruncate, seek, tell,
+};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 
 use super::saver::await_pipe;
@@ -32,8 +34,10 @@ enum Unfinished {
 impl SharedFile {
     pub fn open(has_run_before: bool) -> io::Result<Option<SharedFile>> {
         let output = io::stdout();
-        let is_file = FileType::from_raw_mode(fstat(&output)?.st_mode) == FileType::RegularFile;
-        if !is_file || !fcntl_getfl(&output)?.contains(OFlags::APPEND) {
+        let status = fstat(&output)?;
+        let appends = FileType::from_raw_mode(status.st_mode) == FileType::RegularFile
+            && (fcntl_getfl(&output)?.contains(OFlags::APPEND) || tell(&output)? >= status.st_size as u64);
+        if !appends {
             return Ok(None);
         }
         let file = SharedFile { readable: File::open("/proc/self/fd/1").ok() };
@@ -48,9 +52,10 @@ impl SharedFile {
         let failed = |error| Exit::Unknown.because(format!("cannot check the output's last line: {error}"));
         locked(|| {
             match self.unfinished().map_err(failed)? {
-                Some(Unfinished::Ours(start)) => {
-                    ftruncate(io::stdout(), start).map_err(|error| failed(error.into()))?
-                }
+                Some(Unfinished::Ours(start)) => ftruncate(io::stdout(), start)
+                    .and_then(|()| seek(io::stdout(), SeekFrom::End(0)))
+                    .map(drop)
+                    .map_err(|error| failed(error.into()))?,
                 Some(Unfinished::Foreign) => _ = output::write(b"\n")?,
                 None => {}
             }
