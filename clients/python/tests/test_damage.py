@@ -77,7 +77,7 @@ def test_damage_around_a_response_leaves_nothing_out(shared: Cluster, offset: in
 
     records = [(Key(depot, 1, "P"), VALUE) for depot in (7001, 7003, 7005)]
     shared.client().put_many(dict(records))
-    reads = [
+    reads: list[tuple[Callable[[Client], object], object]] = [
         (lambda client: client.get(records[0][0]), VALUE),
         (lambda client: list(client.scan(Key(7001, 0, "P"), Key(7006, 0, "P"))), records),
         (lambda client: list(client.export(Selection(depots=[7001, 7003, 7005]))), records),
