@@ -308,6 +308,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |
 | [483](bug-483-drained-machine-with-another-history.md) | A drained machine kept the last copy, and `status` said that all was well | fixed |
 | [484](bug-484-steps-for-two-histories.md) | The steps for two histories could not back up the later one | fixed |
+| [492](bug-492-drain-misses-its-cancellation.md) | A waiting `drain` did not notice that it was cancelled | fixed |
 | [479](bug-479-refused-drain-exits-as-bad-input.md) | A drain that lost a race with another exited as for bad input | fixed |
 | [413](bug-413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
 | [303](bug-303-last-attempt-is-unanswered.md) | A write with a short timeout ended as unknown while disks hung | fixed |

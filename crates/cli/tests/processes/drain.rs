@@ -1,5 +1,7 @@
 //! Machines leave the cluster, and the groups that it no longer needs retire.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::time::Duration;
 
 use rightlink_census::Fleet;
@@ -63,8 +65,8 @@ async fn a_dead_machine_is_drained_and_its_address_joins_again() {
     cluster.converged().await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_stuck_drain_gives_its_reason_and_survives_a_restart_of_everything() {
+/// Returns a cluster in which no group can retire, and its records.
+async fn with_moves_held() -> (Cluster, Records) {
     let cluster = Cluster::up(4, SMALL);
     let load = Load::start(&cluster, 64, 64).await;
     load.advance(3_000).await;
@@ -79,6 +81,24 @@ async fn a_stuck_drain_gives_its_reason_and_survives_a_restart_of_everything() {
     .await;
     cluster.run("hold moves 1h").succeeds();
     let records = load.finish().await;
+    (cluster, records)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiting_drain_ends_when_it_is_cancelled() {
+    let (cluster, _) = with_moves_held().await;
+    let address = cluster.local.address(1);
+    let mut watcher = cluster.command(&format!("drain {address}")).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(watcher.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains("Left to move")));
+    cluster.run(&format!("drain --cancel {address}")).succeeds();
+    let (last, code) = (said.last().unwrap(), watcher.wait().unwrap().code());
+    assert!(code == Some(1) && last.contains("was cancelled"), "{code:?}: {last}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stuck_drain_gives_its_reason_and_survives_a_restart_of_everything() {
+    let (cluster, records) = with_moves_held().await;
     let address = cluster.local.address(1);
     cluster.run(&format!("drain {address} --patience 3s")).fails(4, "has yet to hand over its keys");
 

@@ -64,6 +64,9 @@ pub async fn watch(fleet: &Fleet, leaving: &BTreeSet<MachineId>, patience: Durat
             wait::pause(100).await;
             continue;
         };
+        if let Some(names) = cancelled(&census, leaving) {
+            return Err(Exit::Negative.because(format!("the drain of {names} was cancelled.")));
+        }
         let left = Remainder::of(&census, leaving);
         if left == Remainder::default() {
             return Ok(());
@@ -86,6 +89,16 @@ pub async fn watch(fleet: &Fleet, leaving: &BTreeSet<MachineId>, patience: Durat
         // A census calls every machine twice while the roster is changing, and clients are being served meanwhile.
         wait::pause(100 + 4 * census.machines.len()).await;
     }
+}
+
+/// Names the machines that are to stay after all. Only the leader's roster is sure to show that their drain had begun.
+fn cancelled(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
+    let roster = &census.roster;
+    let is_latest =
+        census.roster_is_serving() && census.up().all(|status| status.roster_edition <= roster.edition);
+    let stays = |machine: &MachineId| roster.machines.get(machine).is_some_and(|entry| !entry.draining);
+    let names = census.addresses(leaving.iter().copied().filter(stays));
+    (is_latest && !names.is_empty()).then(|| list(names))
 }
 
 fn why_stuck(census: &Census, leaving: &BTreeSet<MachineId>) -> String {
