@@ -226,7 +226,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [60](bug-60-window-and-slow-disks.md) | The Rust client refused requests that the cluster could take | fixed |
 | [61](bug-61-stamp-from-the-future.md) | A proxy or client kept a stamp from the future, and passed no write | fixed |
 | [62](bug-62-full-disks.md) | Full disks needed an operator | partly fixed |
-| [63](bug-63-refusal-after-a-clean-stop.md) | Two sound disks refused after a clean stop | fixed, but for what the fault model refuses |
+| [63](bug-63-refusal-after-a-clean-stop.md) | Two sound disks refused after a clean stop | fixed, but for an abandoned replacement and what the fault model refuses |
 | [64](bug-64-refusal-after-a-power-loss.md) | Two sound disks refuse after one loses power while the third is down | part of the fault model |
 | [65](bug-65-memory-passes-its-bound.md) | Memory passed its bound | fixed |
 | [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | fixed |
@@ -268,7 +268,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [102](bug-102-upgrade-leaves-different-rosters.md) | An upgrade from format 6 could leave the machines with different rosters | fixed |
 | [103](bug-103-groups-that-were-never-born.md) | The simulated operator did not wait for groups that were never born | fixed |
 | [104](bug-104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |
-| [105](bug-105-handoff-needs-both-groups.md) | A range in the middle of a handoff needs both groups | part of the fault model |
+| [105](bug-105-handoff-needs-both-groups.md) | A range in the middle of a handoff needs both groups | open |
 | [120](bug-120-condition-fails-by-an-old-state.md) | A condition could fail by a state that a follower had left behind | fixed |
 | [106](bug-106-unborn-groups-outlast-elections.md) | Groups that were never born can stay for long | fixed |
 | [164](bug-164-dead-former-member-is-awaited.md) | A group stayed on two copies, waiting for a dead former member | fixed |

@@ -1,6 +1,6 @@
 # Bug 105: a range in the middle of a handoff needs both groups
 
-Status: part of [the fault model](../docs/fault-model.md#what-is-refused), and the time in which it can strike is shorter
+Status: open, though the time in which it can strike is shorter
 
 ## How it showed
 
@@ -29,3 +29,4 @@ It now reads the run first, and lets go only within 250 ms of the offer. A fixed
 ## Replaced tests
 
 The script `known-105-handoff-to-a-group-that-stops` demanded service, and was expected to fail. `rule10-moving-range-belongs-to-both-groups` is the same run, and demands a refusal that ends when the group returns.
+Rewording the promise fixed nothing, so the first script is back beside the second, and the bug is among the known issues again.
