@@ -127,6 +127,10 @@ impl Role {
                         .is_none_or(|depots| depots.cover(&keys.low, keys.high.key().map(|high| &high[..]))),
                     "may not use a range that leaves its depots",
                 ),
+                // Without a revision, it takes no counter beyond its group's own clocks.
+                Ok(AdminRequest::RaiseRevisions { key, past: rightlink_wire::Revision::NONE, .. }) => {
+                    self.permits(&Op::Get { key: key.into() })
+                }
                 _ => Err("may not operate the cluster"),
             },
             (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),

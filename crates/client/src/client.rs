@@ -286,9 +286,12 @@ impl Client {
         &self,
         key: &[u8],
         past: rightlink_tree::Revision,
+        clock: rightlink_core::TimeOfDay,
     ) -> Result<rightlink_tree::High, Error> {
-        let outcome =
-            self.call(Op::from(&AdminRequest::RaiseRevisions { key: key.into(), past })).await?.outcome;
+        let outcome = self
+            .call(Op::from(&AdminRequest::RaiseRevisions { key: key.into(), past, clock }))
+            .await?
+            .outcome;
         let Outcome::Admin(reply) = outcome else { return Err(mismatch(false)) };
         let Ok(AdminReply::Extents { extents, .. }) = rightlink_core::codec::decode(&reply) else {
             return Err(mismatch(false));

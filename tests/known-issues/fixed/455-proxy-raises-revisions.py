@@ -28,8 +28,10 @@ def put(cluster, value):
 with Cluster(PORT, 3, secure=True) as cluster:
     put(cluster, "free")
     own = key(17)
-    request = varint(RAISE_REVISIONS) + varint(len(own)) + own + varint(PAST)
-    print("The request's failure:", failure(Secure(PORT, issue(cluster, "depot-17", "proxy:17+add-only")).one(blob(10, request))))
+    proxy = issue(cluster, "depot-17", "proxy:17+add-only")
+    for past, clock in (PAST, 0), (0, PAST // 1000):
+        request = varint(RAISE_REVISIONS) + varint(len(own)) + own + varint(past) + varint(clock)
+        print("The request's failure:", failure(Secure(PORT, proxy).one(blob(10, request))))
     put(cluster, "free")
     cluster.run("backup", BACKUP)
     lost = [put(cluster, "ann") for _ in range(3)]

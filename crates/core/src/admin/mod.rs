@@ -37,7 +37,7 @@ pub use crate::base::identity::history::Ending;
 pub use crate::base::raft::Position;
 pub use crate::roster::change::Setting;
 use crate::roster::{Applicant, Epoch, RecoveryNumber, Roster};
-use crate::{ClusterId, Index, MachineId};
+use crate::{ClusterId, Index, MachineId, TimeOfDay};
 
 pub const MAX_RUN_DIGESTS: usize = 128;
 
@@ -144,6 +144,8 @@ pub enum AdminRequest {
     RaiseRevisions {
         key: Key,
         past: Revision,
+        /// The caller's time of day. It counts as one more among the group's clocks, whose median is passed too.
+        clock: TimeOfDay,
     },
 }
 

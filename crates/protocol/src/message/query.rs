@@ -11,7 +11,7 @@ use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::recovery::{GroupRequest, Listing};
 use crate::roster::{Change, Roster};
-use crate::{ClientId, MachineId, PartyId, Time};
+use crate::{ClientId, MachineId, PartyId, Time, TimeOfDay};
 
 /// A question on its way through a replica. It passes through a dozen functions and queues, so only a pointer moves.
 pub type Query = Box<Question>;
@@ -115,7 +115,7 @@ pub enum Ask {
     /// Does the group of this receipt, which a client has presented to another, still have what it names?
     CheckReceipt(Receipt),
     /// See [`AdminRequest::RaiseRevisions`](crate::admin::AdminRequest::RaiseRevisions).
-    RaiseRevisions(Key, Revision),
+    RaiseRevisions(Key, Revision, TimeOfDay),
 }
 
 /// A [`Point`] that owns its key.
@@ -222,7 +222,7 @@ impl Ask {
             Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
             Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
             Ask::Scatter(keys) => Some((Level::LEAF, Point::At(&keys.low))),
-            Ask::RaiseRevisions(key, _) => Some((Level::LEAF, Point::At(key))),
+            Ask::RaiseRevisions(key, ..) => Some((Level::LEAF, Point::At(key))),
             Ask::Index(ask) => Some((Level::LEAF, ask.point()?)),
             Ask::Roster(_) | Ask::Recover(..) | Ask::EmptyLeaving(..) | Ask::CheckReceipt(_) => None,
         }

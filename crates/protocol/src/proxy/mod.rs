@@ -375,8 +375,15 @@ impl Proxy {
 
 /// Whether an operator's request means the same to every machine, and does no harm if several receive it.
 fn suits_any_machine(request: &[u8]) -> bool {
-    use AdminRequest::{Announce, Revocations, Roster, Scatter};
-    matches!(codec::decode(request), Ok(Roster | Revocations { .. } | Scatter(_) | Announce { .. }))
+    use AdminRequest::{Announce, RaiseRevisions, Revocations, Roster, Scatter};
+    matches!(
+        codec::decode(request),
+        Ok(Roster
+            | Revocations { .. }
+            | Scatter(_)
+            | Announce { .. }
+            | RaiseRevisions { past: rightlink_wire::Revision::NONE, .. })
+    )
 }
 
 /// Sums up an operation's attempts as the failure of one, which is what the client takes its request for.

@@ -75,6 +75,17 @@ impl RevisionClock {
     }
 }
 
+/// Takes the counter to the earlier of a restore's `clock` and the `later` of the group's two. Each write takes it to the group's
+/// earlier one, so together they go by the median of all three. Returns the revision that the answer must wait for.
+pub fn pass_time_of_day(clock: TimeOfDay, later: TimeOfDay, proposals: &mut Proposals) -> Revision {
+    if clock <= later {
+        return of_time(clock);
+    }
+    // The group's clock goes on while the log is written, so a wait for it would never end.
+    proposals.push(&Command::AdvanceRevisions(of_time(later)));
+    Revision::NONE
+}
+
 fn of_time(time: TimeOfDay) -> Revision {
     Revision(time.0.saturating_mul(1000).min(LATEST))
 }
