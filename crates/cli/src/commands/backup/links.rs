@@ -242,6 +242,8 @@ impl<'a> Linker<'a> {
         let Link { origin, number, point, .. } = self.tip.link;
         let replaced = Vec::from_iter(pages.iter_mut().flat_map(|page| page.replaced.drain(..)));
         let unexplained = range_set(replaced.iter().filter(|range| !is_one_key(range)));
+        let cursor = feed.cursor();
+        self.observer.handle_cursor(&cursor);
         if let Some(end) = self.look(unexplained.iter().next().is_some()).await? {
             return Ok(Some(end));
         }
@@ -250,7 +252,6 @@ impl<'a> Linker<'a> {
         if std::mem::take(&mut self.is_rewound) {
             self.observer.handle_rewind();
         }
-        let cursor = feed.cursor();
         let window = Window::new(&self.tip.link, &cursor).map_err(Stop::ForGood)?;
         let causes = self.observer.explain(&unexplained, &window, point.ended);
         let link = Link {

@@ -8,3 +8,4 @@ pub(crate) mod findings;
 pub mod loss;
 pub(crate) mod origin;
 mod remains;
+pub(super) mod salvages;

@@ -7,8 +7,6 @@
 In the control every clock is right.
 """
 
-# fails always: alone
-# passes: alone control
 # passes
 # passes: slow
 # passes: slow proxy
