@@ -32,7 +32,7 @@ An independent reader read the change and found no fault, but ran no cases of it
 A review of the journal held that a warning is no fix: the older values stayed, and a script saw exit code 0. A merge now exits with 1 if it keeps another value in a range that a recovery put at risk.
 `backup_claims::a_merge_fails_if_it_keeps_a_value_that_a_recovery_may_have_set_back` shows that, and fails with `ddb46317`. The audit's check of a merge of remains now expects that code along with that message.
 
-The older value still stays, as the case `41` of the known issues shows. A recovery gives the salvaged records new revisions, and a backup holds none, so nothing says which value is newer. Overwriting would destroy a write that was made
+The older value still stayed. A recovery gives the salvaged records new revisions, and a backup holds none, so nothing says which value is newer. Overwriting would destroy a write that was made
 after the backup and that the survivor had. A fix needs the recovery to keep the survivor's last revision for each range, and a merge that may overwrite, which it promises not to.
 
 ## A failed attempt
@@ -51,3 +51,30 @@ We had also worked through three designs without the bound on the list.
 | Salvaged records keep their revisions | A reader that has seen the lost write would find a key's revision going back |
 | All get one revision | The parcel index and the feed expect a group's revisions to rise with its log |
 | They get multiples of a power of two, which writes skip | A fill's rows, and the revision that a write is told, rely on consecutive numbers |
+
+## The second attempt
+
+The list is back, and a merge now compares histories (`archive/provenance.rs`). A leader's status has the hashes of its last 16 terms, and a backup stores those beside its cursor, which has a receipt for each key.
+The roster already keeps how each salvaged log ended. If that end and the receipt both lie on those terms, in that order, then the backup's history begins with the survivor's whole log, and its value is no older.
+A full copy must pass that test at its start and at its end, since it may have been resumed after a rollback. A record that the backup has spared, or that may have expired between two links, replaces nothing.
+
+To compare only the receipt with the log's end needs nothing new in a backup. But it fails after any election, and the survivor's death causes one whenever it was the leader.
+
+The tests are `fixed/41-merge-keeps-a-value-that-was-set-back.py`, whose three variants failed without the fix, and `a_merge_replaces_what_a_recovery_set_back_and_fails_if_it_keeps_another_value`.
+With only the comparison of histories taken out, the case of bug 450 fails again.
+
+It costs up to 16 KiB in the roster after a recovery, and up to about 200 bytes for each group in a status and in each link. A following backup takes one more census after an election. D69 has an exception again.
+
+## What is left
+
+A merge still keeps the value, and exits with 1, wherever it has no proof:
+
+- The leaf is not among the 300 or so most recently written pieces. `41-merge-after-a-large-recovery.py` shows that.
+- The recovery was a fork, or came before `upgrade finalize`.
+- The backup is partial, is of `remains`, or was last written by an earlier release or through a proxy.
+- The key had moved to another group, or its group had 16 elections meanwhile, or one during a full copy that no increment followed.
+- The survivor's log ends in entries that its group replaced, as that of a leader which died under load may.
+
+A backup that kept each record's revision would serve more of these, but needs another format of its parts.
+
+By reading, the proof has one gap. It goes by the survivor's log, and a leaf of [an unfinished copy](bug-411-unfinished-copy-is-not-salvaged.md) is later than that. For such a leaf only revisions are compared, which can mislead if both other members were then rolled back and backed up. The survivor keeps that copy for `remains`.

@@ -9,6 +9,6 @@ There may have been a second route, which was not reproduced: a recovery skips u
 
 **Fix.** The attempt is undone, with its list in the roster, which only the unreleased format 9 had. A merge never overwrites a record. We did not try to compare the cursor's receipt with the survivor's history, which would have left the second route.
 
-**Cost.** Bug 41 shows after small recoveries again: the merge keeps a value that was set back, says so and exits with 1. That destroys nothing.
+**Cost.** Bug 41 shows after small recoveries again: the merge keeps a value that was set back, says so and exits with 1. That destroys nothing. [A later attempt](bug-41-merge-keeps-reverted-values.md#the-second-attempt) compares the histories. The second route went with [bug 452](bug-452-recovery-drops-a-conditional-write.md).
 
 **Test.** `tests/known-issues/fixed/450-merge-overwrites-a-later-write.py`, which failed before the fix. In its control the side of the images takes no write.

@@ -27,7 +27,7 @@ To refuse that cursor would end every following backup and every reader at each 
 | The stronger text | What the code does |
 |---|---|
 | D60: nothing expires early, whatever the clocks say | A record goes early if the wall clocks are ahead and the cluster's clock has run fast too (`core/src/roster/retention.rs`) |
-| D118: revisions rise, whatever the clocks say | After a restore or a recovery they pass the time of day, and the last known revision by 2^30. Wrong clocks can leave both below a lost one (`ops/records/revisions.rs`) |
+| D118: revisions rise, whatever the clocks say | After a restore or a recovery they pass the time of day, and the last known revision by 2^30. Wrong clocks can leave both below a lost one, which [no fix can rule out](bug-456-restoring-computers-clock.md) |
 | Groups remember a write's id for ten minutes | A machine that is short of room for sessions forgets it after two and a half, and the retry ends as unknown (`ops/records/write.rs`) |
 | The changelog of `ddb46317`: two members that were stopped cleanly serve, whatever became of the third | They wait after a reboot, or without a majority of all machines, as [the fault model](../docs/fault-model.md#what-is-refused) says |
 | The runbook: bringing a machine back is always safe | Machines that a [fork](fork.md) left behind can serve the old cluster |
