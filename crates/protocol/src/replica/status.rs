@@ -58,7 +58,7 @@ impl Replica {
             last_logged: consensus.last(),
             ending: self.ending_to_show(leads),
             nodes: state.nodes.count_by_level(),
-            records: state.nodes.total().records as u64,
+            records: self.records_to_show(env) as u64,
             bytes: state.nodes.total().bytes as u64,
             unposted: state.nodes.with_duties().len() as u64,
             handoffs: state.ledger.handoffs.outgoing().len() as u64,
@@ -95,6 +95,17 @@ impl Replica {
         env: &mut Env,
     ) -> Result<RecoveryReply, Unread> {
         recover::read_older_copy(keys, history, &self.core.consensus, &self.core.state, env)
+    }
+
+    /// The leaves of an open handoff count for their receiver. But a replica that may be salvaged or discarded must show all it has.
+    fn records_to_show(&self, env: &Env) -> usize {
+        let state = &self.core.state;
+        let is_stopped = self.is_halted() || self.is_kept() || self.outlook(env) == LeaderStatus::NoMajority;
+        let runs = state.ledger.handoffs.outgoing().iter().map(|open| &open.forwarding);
+        let runs = runs.filter(|run| is_stopped && run.level == Level::LEAF);
+        let leaves = runs.flat_map(|run| state.nodes.overlapping(Level::LEAF, &run.fences));
+        let leaving = leaves.filter(|node| node.leaving).filter_map(|node| Some(node.leaf()?.size().records));
+        state.nodes.total().records + leaving.sum::<usize>()
     }
 
     fn ending_to_show(&self, leads: bool) -> Option<Ending> {

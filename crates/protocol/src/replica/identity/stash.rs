@@ -58,7 +58,10 @@ impl Stash {
         let mut stash = RecoveredReplica::empty(number, &env.roster.settings);
         (stash.forgetful, stash.kept_at) = (false, self.needs_operator.then(|| stash.saved.last()));
         stash.state.ledger = self.ledger;
-        self.leaves.into_iter().for_each(|leaf| stash.state.nodes.insert(leaf.map_leaf(Leaf::detached)));
+        for leaf in self.leaves {
+            // A stash is in no handoff, and a leaf that is leaving would count neither as records nor as memory.
+            stash.state.nodes.insert(Node { leaving: false, ..leaf.map_leaf(Leaf::detached) });
+        }
         let mut replica = Replica::new(stash, env);
         replica.halt(env);
         (number, replica)
