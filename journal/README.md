@@ -449,7 +449,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [428](bug-428-fork-beside-an-earlier-release.md) | `fork` stopped halfway at a survivor of the earlier release | fixed |
 | [444](bug-444-time-format-misreads.md) | `--time-format` misread a literal Z, and a month in place of the minute | fixed |
 | [455](bug-455-proxy-raises-revisions.md) | Any proxy could take a group's revisions to their ceiling | fixed |
-| [456](bug-456-restoring-computers-clock.md) | A fast clock on the computer that restores can later lower revisions | open |
+| [456](bug-456-restoring-computers-clock.md) | A fast clock on the computer that restores can later lower revisions | partly fixed |
 | [458](bug-458-old-survivor-gives-entries-as-records.md) | A survivor of the earlier release gives index entries as records | fixed |
 | [466](bug-466-older-copy-goes-by-an-earlier-build.md) | An older copy mistook index entries and records for each other | fixed |
 | [471](bug-471-no-command-reads-a-drained-machine.md) | No command read a drained machine's copy once no member was left | fixed |
@@ -457,6 +457,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [473](bug-473-second-fork-is-refused.md) | A second fork refused a survivor that had not heard the first one end | fixed |
 | [474](bug-474-drained-machine-waits-for-a-member.md) | A drained machine runs on if no member confirms its removal | open |
 | [475](bug-475-revert-ignores-an-unfinished-copy.md) | `delete --unreadable` ignored a laggard's unfinished copy | fixed |
+| [493](bug-493-last-copy-counts-as-no-records.md) | `status` said that a last copy had about 0 records | fixed |
 | [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
 | [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | fixed |
 | [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
