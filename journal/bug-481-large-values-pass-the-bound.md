@@ -19,6 +19,9 @@ Scattered puts, which had once reached 598 MiB of 288, no longer showed it: two 
 
 **Cost.** A follower that drops appends may need a snapshot. In single runs, the flood's goodput was 1,100 to 1,300 a second with that rule, and 1,700 to 2,500 without.
 
-**What is left.** No single sum bounds a node's logs, links, pages and the feed's tails. The runs after the fix stayed within the bound, but on a crowded computer, where the flood was weaker.
+**A restore beside a feed.** An independent test of backups restored values of 60 KB into nodes of four shards while a feed followed. Each group that a node led kept 16 MiB of changes. With the fixes above, two runs still peaked at 334 and 377 MiB of 288.
+A leader with no memory to spare now keeps only the latest 2 MiB, and its readers go to the leaves. Two runs then peaked at 252 and 249.
 
-**Tests.** `tests/known-issues/481-*`, which may fail. `an_edge_that_is_not_cached_keeps_no_pages_of_the_leaves_that_it_has_left_behind` and `shedding_keeps_the_newest_pages_and_all_that_have_just_arrived` must pass.
+**What is left.** No single sum bounds a node's logs, links and pages. One of ten floods after the fix reached 342 MiB. They ran on a crowded computer, where the flood was weaker, and where two runs without the fix kept to the bound too.
+
+**Tests.** `tests/known-issues/481-*`, which may fail. `an_edge_that_is_not_cached_keeps_no_pages_of_the_leaves_that_it_has_left_behind`, `a_leader_with_no_memory_to_spare_serves_older_changes_from_its_disk` and `shedding_keeps_the_newest_pages_and_all_that_have_just_arrived` must pass.

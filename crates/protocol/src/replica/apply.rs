@@ -100,7 +100,10 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
         audit::note_erasure(erasure, core.state.group(), env);
     }
     let moments = core.state.nodes.take_moments();
-    if leader.is_some() {
+    if let Some(leader) = leader {
         env.moments |= moments;
+        if env.storage.cache.is_exhausted() {
+            leader.tail.shed();
+        }
     }
 }

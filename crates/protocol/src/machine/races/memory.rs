@@ -1,8 +1,8 @@
 //! A machine's memory: what waits there for a disk that does not keep up, and what its leaves always need.
 
 use bytes::Bytes;
-use rightlink_tree::{GroupId, Key, Level};
-use rightlink_wire::{FailureKind, Op, Outcome, SessionId, Stamp, Write, WriteId};
+use rightlink_tree::{Fences, GroupId, Key, Level};
+use rightlink_wire::{Changes, FailureKind, Op, Outcome, Scan, SessionId, Stamp, Write, WriteId};
 
 use super::trio::{GROUP, Trio, found, put};
 use crate::admin::{AdminRequest, Move};
@@ -447,4 +447,29 @@ fn pages_beyond_one_for_each_leaf_count_toward_the_limit_until_they_are_released
     assert!(counted(&mut trio) > before + 100_000);
     drop(pages);
     assert_eq!(counted(&mut trio), before);
+}
+
+/// Bug 481: each group that a node led kept 16 MiB for the feed, whatever memory was left.
+#[test]
+fn a_leader_with_no_memory_to_spare_serves_older_changes_from_its_disk() {
+    for (bytes_in_use, is_in_memory) in [(0, true), (BOUND_BYTES, false)] {
+        let mut trio = Trio::new();
+        let [leader, ..] = trio.roles();
+        trio.write(leader, "first");
+        trio.machine_mut(leader).env.limits.checkpoint_interval = std::time::Duration::from_millis(20);
+        let since =
+            trio.machine(leader).replicas.get(GROUP).unwrap().core().state.ledger.last_revision().next();
+        let feed = || Op::Changes(Box::new(Changes::since(Scan::of(&Fences::all()), since)));
+        trio.call(leader, feed());
+        trio.machine_mut(leader).handle_memory(bytes_in_use);
+        assert_eq!(fill(&mut trio, leader, 0, 8), 8);
+        trio.run_ms(1500);
+        trio.disk(leader).holds_reads = true;
+        let request = trio.submit(leader, feed());
+        trio.run_ms(20);
+        assert_eq!(trio.is_answered(request), is_in_memory);
+        trio.disk(leader).holds_reads = false;
+        let Outcome::Changes(page) = trio.wait(request) else { panic!("the feed was refused") };
+        assert_eq!(page.records.iter().next().map(|record| record.key), Some(&b"0000/00"[..]));
+    }
 }

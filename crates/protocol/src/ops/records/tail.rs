@@ -138,6 +138,11 @@ impl Tail {
         }
     }
 
+    /// Gives up all but the newest block, for a machine that has no memory to spare. Readers that are further behind read the leaves.
+    pub fn shed(&mut self) {
+        self.blocks.drain(..self.blocks.len().saturating_sub(1));
+    }
+
     fn push(&mut self, change: Record<'_>, revision: Revision) {
         if self.blocks.back().is_some_and(Block::is_full) {
             self.blocks.drain(..self.blocks.len().saturating_sub(BLOCKS - 1));
