@@ -13,3 +13,6 @@ Status: fixed.
 An export or a count of a span of time also looked for the next depot from a key outside that span, if it began there, and could fail at a dead range of no concern. It now goes straight to the next depot, as `an_export_of_a_span_of_time_does_not_look_into_a_dead_range_after_that` shows.
 
 **Test.** `clients/python/tests/test_dead_range.py`.
+
+**A failure of that test.** It failed once on a computer with a load of over 200 on 32 cores. We guessed that no attempt had counted as quick, and made that measure relative to the waiting attempt's own time. That gained nothing, and was dropped: with 150 to 800 ms added to each call, the last healthy lookup came after 6 to 14 s before, and 6 to 16 s after.
+A pause of 20 ms in each turn of the event loop does give that failure, with either code, for 415 to 425 of 1,000 lookups. So we take the client's lack of processor time for the cause.

@@ -47,7 +47,7 @@ with Cluster(PORT, 1, secure=True) as cluster:
         native = Secure(PORT, flooders)
 
         def stamp():
-            return native.one(locate(FLOODED_KEY))[2]
+            return native.insist(locate(FLOODED_KEY))[2]
 
         if refusal := failure_of_one(deletes(port, victims, OTHERS_KEY, [1], stamp())):
             give_up(f"a delete failed before the flood: {refusal}")

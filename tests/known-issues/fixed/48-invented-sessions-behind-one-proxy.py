@@ -39,7 +39,7 @@ with Cluster(PORT, 1, secure=True) as cluster:
         if refusal := new_client_puts(1):
             give_up(f"a put failed before the flood: {refusal}")
         for first in range(1, 640_000, BATCH):
-            stamp = flooder.one(locate(FLOODED_KEY))[2]
+            stamp = flooder.insist(locate(FLOODED_KEY))[2]
             ids = [write_id(session, 1, stamp) for session in range(first, first + BATCH)]
             answers = flooder.many([caller(n) + blob(3, id) + delete(FLOODED_KEY) for n, id in enumerate(ids)])
             if all(map(failure, answers)):

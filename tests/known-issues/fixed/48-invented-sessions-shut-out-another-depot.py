@@ -36,7 +36,7 @@ with Cluster(PORT, 1, secure=True) as cluster:
     if refusal := new_client_puts(1):
         give_up(f"a put failed before the flood: {refusal}")
     for first in range(1, deletes, BATCH):
-        stamp = flooder.one(locate(keys[0]))[2]
+        stamp = flooder.insist(locate(keys[0]))[2]
         ids = [(7, n, stamp, first) if IS_CONTROL else (n, 1, stamp) for n in range(first, first + BATCH)]
         flooder.many([blob(3, write_id(*id)) + delete(keys[n % len(keys)]) for n, id in enumerate(ids)])
     refusal = new_client_puts(2)

@@ -33,7 +33,7 @@ BLOCK = 64
 
 def deletes(connection, ids, posing=False):
     """Sends a delete under each pair of a session and a number. Returns whether all were refused for their sessions."""
-    stamp = connection.one(locate(FLOODED_KEY))[2]
+    stamp = connection.insist(locate(FLOODED_KEY))[2]
     ops = [blob(3, write_id(*id, stamp)) + delete(FLOODED_KEY) for id in ids]
     answers = connection.many([num(14, 1 + n) + op for n, op in enumerate(ops)] if posing else ops)
     return all("sessions" in (failure(answer) or "") for answer in answers)

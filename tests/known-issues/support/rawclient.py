@@ -7,6 +7,7 @@ import os
 import socket
 import struct
 import subprocess
+import time
 import urllib.request
 
 from rig import LocalCluster
@@ -115,6 +116,13 @@ class Conn:
 
     def one(self, op):
         return self.many([op])[0]
+
+    def insist(self, op):
+        """A caller that floods a node may rightly be refused for a while."""
+        deadline = time.monotonic() + 60
+        while failure(reply := self.one(op)) and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return reply
 
 
 class Cluster(LocalCluster):
