@@ -306,6 +306,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
 | [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
 | [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |
+| [497](bug-497-standing-aside-does-not-spread.md) | Standing aside did not reach every shard and machine | fixed |
 | [483](bug-483-drained-machine-with-another-history.md) | A drained machine kept the last copy, and `status` said that all was well | fixed |
 | [484](bug-484-steps-for-two-histories.md) | The steps for two histories could not back up the later one | fixed |
 | [492](bug-492-drain-misses-its-cancellation.md) | A waiting `drain` did not notice that it was cancelled | fixed |

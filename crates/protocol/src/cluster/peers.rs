@@ -57,6 +57,8 @@ struct Peer {
     /// The number that another start must echo to be considered.
     challenge: Option<u64>,
     contender: Option<Contender>,
+    /// The process of that machine that was heard last. It may never have been challenged.
+    last_heard: Option<Start>,
     /// When any process of that machine was last heard, in running time.
     heard_at: Option<Time>,
     /// The same, in this machine's own time.
@@ -104,7 +106,7 @@ pub struct Verdict {
 impl Peers {
     pub fn hear(&mut self, now: Time, from: MachineId, start: Start, slack: Duration) {
         let peer = self.by_id.entry(from).or_default();
-        peer.spoke_at = now;
+        (peer.spoke_at, peer.last_heard) = (now, Some(start));
         let now = self.lateness.running_time(now);
         if peer.start == Some(start) {
             peer.answered_at = Some(now);
@@ -232,6 +234,11 @@ impl Peers {
 
     pub fn start_of(&self, machine: MachineId) -> Option<Start> {
         self.by_id.get(&machine)?.start
+    }
+
+    /// Whether this is the present start of `machine`, or the one that was heard last.
+    pub fn has_heard(&self, machine: MachineId, start: Start) -> bool {
+        self.by_id.get(&machine).is_some_and(|peer| [peer.start, peer.last_heard].contains(&Some(start)))
     }
 
     /// Whether this is the present start of some peer.

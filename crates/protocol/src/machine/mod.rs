@@ -505,6 +505,7 @@ impl Machine {
         self.survey.tick(&self.replicas.current_states(env), env);
         let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.digest());
         self.gossiper.tick(digest, self.replicas.has_no_majority(env), env);
+        self.stop_other_shards();
     }
 
     fn poll_parts(&mut self) {

@@ -2,7 +2,8 @@
 //!
 //! If the rosters of two machines have [forked](crate::roster::Ancestry), each may hold acknowledged writes that the other
 //! lacks, and only an operator can choose. So both *stand aside*: until it is restarted, such a machine takes no part and
-//! refuses every request. It tells the processes that it knew to do the same, so neither history is served.
+//! refuses every request. It tells its node's other shards, and every process that it had heard, to do the same. Gossip
+//! connects all machines, so neither history is served.
 //!
 //! A machine that a recovery [overlooked](crate::roster::Roster::has_overlooked_machine) always stands aside too. It may
 //! belong to a whole cluster of which the recovery found only one forgotten disk.
@@ -16,6 +17,7 @@ use rightlink_wire::{FailureKind, Outcome};
 
 use crate::base::raft::Payload;
 use crate::cluster::gossip::Gossiper;
+use crate::env::Env;
 use crate::machine::Machine;
 use crate::message::identity::Descent;
 use crate::message::{Envelope, Message};
@@ -148,14 +150,25 @@ impl Machine {
 
     /// Answers a process that has yet to stand aside. One that has started since may be of the side that an operator has chosen.
     pub(crate) fn answer_while_aside(&mut self, from: MachineId, start: Start) {
-        if self.rivals.stops_others && self.env.peers.start_of(from) == Some(start) {
+        if self.rivals.stops_others && self.env.peers.has_heard(from, start) {
             self.env.peers.send_to_start(from, start, Message::StandAside);
         }
     }
 
-    /// An order that was meant for an earlier start is void, since the operator may have chosen this history since.
+    /// Has the node's other shards stand aside with this one, which may never have heard them.
+    pub(crate) fn stop_other_shards(&mut self) {
+        if self.rivals.stops_others {
+            let Env { me, roster, peers, .. } = &mut self.env;
+            for shard in roster.shards_of(*me).filter(|shard| shard != me) {
+                peers.send(shard, Message::StandAside);
+            }
+        }
+    }
+
+    /// An order that was meant for an earlier start is void, since the operator may have chosen this history since. The
+    /// shards of a node start together, so theirs need name no start.
     pub(crate) fn handle_stand_aside(&mut self, from: MachineId, start: Start, to_start: Option<Start>) {
-        if to_start == Some(self.env.start) {
+        if to_start.map_or(self.env.roster.share_a_node(from, self.env.me), |meant| meant == self.env.start) {
             self.stand_aside_with(from, start);
         }
     }
