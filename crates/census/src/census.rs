@@ -68,6 +68,9 @@ pub enum Presence {
 }
 
 impl Census {
+    /// A machine that is asked again may show that another lead has moved, so some update must be the last.
+    pub const MOST_UPDATES: u32 = 3;
+
     /// The pause between the censuses of a run. An ordinary election is over in this time.
     pub const PAUSE: Duration = Duration::from_millis(200);
 
@@ -166,6 +169,28 @@ impl Census {
             || self.suspicion.as_ref().is_some_and(Suspicion::is_undecided)
     }
 
+    /// The machines that may have been given a lead since they answered. A census finds no leader for a group that has never
+    /// stopped if the new leader answers before a transfer and the old one after it.
+    pub fn outdated(&self) -> BTreeSet<MachineId> {
+        let mut machines = BTreeSet::new();
+        for group in self.groups().into_iter().filter(Group::is_electing) {
+            let led = group.sound().filter(|(_, replica)| replica.hears_leader);
+            let Some(term) = led.map(|(_, replica)| replica.term).max() else { continue };
+            let unaware = group.sound().filter(|(_, replica)| replica.term < term || !replica.hears_leader);
+            machines.extend(unaware.map(|(machine, _)| machine));
+        }
+        machines
+    }
+
+    /// Replaces the [outdated](Census::outdated) answers of those machines that have answered again.
+    pub fn updated(mut self, answers: impl IntoIterator<Item = (MachineId, Presence)>) -> Census {
+        let is_its_own = |(id, presence): &(MachineId, Presence)| {
+            presence.status().is_some_and(|status| status.machine == *id)
+        };
+        self.machines.extend(answers.into_iter().filter(is_its_own));
+        Census { keepers: self.keepers, ..Census::new(self.roster, self.machines) }
+    }
+
     fn electing(&self) -> impl Iterator<Item = GroupId> {
         self.groups().into_iter().filter(Group::is_electing).map(|group| group.id)
     }
@@ -206,13 +231,25 @@ impl Census {
 
     /// Takes the machines that are skipped for down, without asking them.
     async fn take_without(fleet: &Fleet, is_skipped: impl Fn(MachineId) -> bool) -> Result<Census, NoRoster> {
-        let census = Census::by(fleet, fleet.any_roster().await?, &is_skipped).await;
+        let mut census = Census::by(fleet, fleet.any_roster().await?, &is_skipped).await;
         let newest = census.up().max_by_key(|status| status.roster_edition);
         if let Some(status) = newest.filter(|status| status.roster_edition > census.roster.edition)
             && let Ok(AdminReply::Roster(roster)) =
                 fleet.probe(&census.shard_address(status.machine), AdminRequest::Roster).await
         {
-            return Ok(Census::by(fleet, *roster, &is_skipped).await);
+            census = Census::by(fleet, *roster, &is_skipped).await;
+        }
+        for _ in 0..Census::MOST_UPDATES {
+            let cluster = census.roster.cluster;
+            let probe = |(id, address): (MachineId, Address)| async move {
+                (id, Presence::at(&address, cluster, fleet).await)
+            };
+            let outdated = census.outdated().into_iter().map(|id| (id, census.shard_address(id)));
+            let answers = for_each(Vec::from_iter(outdated), probe).await;
+            if answers.is_empty() {
+                break;
+            }
+            census = census.updated(answers);
         }
         Ok(census)
     }

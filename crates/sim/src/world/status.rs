@@ -6,7 +6,7 @@ use std::time::Duration;
 use rightlink_census::diagnosis::{self, Advice};
 use rightlink_census::{Census, Presence};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::{Format, Machine, MachineId};
+use rightlink_protocol::{ClusterId, Format, Machine, MachineId};
 
 use super::{World, trace};
 use crate::{Broken, Violation};
@@ -90,21 +90,31 @@ impl World {
         let roster = rosters.max_by_key(|roster| roster.edition).expect("a machine answers").clone();
         let (mut machines, mut keepers) = (BTreeMap::new(), BTreeMap::new());
         for &id in roster.machines.keys().chain(roster.keepers().keys()) {
-            let reply =
-                if self.answering(id).is_some() { self.ask(id, &AdminRequest::Status)? } else { None };
-            let cluster = self.hosts.get(&id).map_or(roster.cluster, |host| host.cluster());
-            let presence = match reply {
-                Some(_) if cluster != roster.cluster => Presence::Displaced(cluster),
-                Some(AdminReply::Status(status)) => Presence::Up(status),
-                Some(AdminReply::StandsAside) => Presence::StandsAside,
-                _ => Presence::Down,
-            };
+            let presence = self.presence_of(id, roster.cluster)?;
             if roster.machines.contains_key(&id) { &mut machines } else { &mut keepers }.insert(id, presence);
             pass(self, self.setup.latency)?;
         }
         let mut census = Census::new(roster, machines);
         census.keepers = keepers;
+        for _ in 0..Census::MOST_UPDATES {
+            for id in census.outdated() {
+                let presence = self.presence_of(id, census.roster.cluster)?;
+                census = census.updated([(id, presence)]);
+                pass(self, self.setup.latency)?;
+            }
+        }
         Ok(census)
+    }
+
+    fn presence_of(&mut self, id: MachineId, expected: ClusterId) -> Result<Presence, Violation> {
+        let reply = if self.answering(id).is_some() { self.ask(id, &AdminRequest::Status)? } else { None };
+        let cluster = self.hosts.get(&id).map_or(expected, |host| host.cluster());
+        Ok(match reply {
+            Some(_) if cluster != expected => Presence::Displaced(cluster),
+            Some(AdminReply::Status(status)) => Presence::Up(status),
+            Some(AdminReply::StandsAside) => Presence::StandsAside,
+            _ => Presence::Down,
+        })
     }
 
     fn answering(&self, id: MachineId) -> Option<&Machine> {

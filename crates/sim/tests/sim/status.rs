@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use rightlink_census::Census;
 use rightlink_census::diagnosis::{Advice, LostLeaves, advice, notes, problems};
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
@@ -280,5 +281,36 @@ fn a_large_leaf_in_a_handoff_can_be_reverted() -> Result {
         let read = world.call(client, Op::Get { key }, 2 * SECOND)?.result;
         assert!(matches!(read, Ok(Outcome::Value(Some(value))) if value.len() == 60_000));
     }
+    Ok(())
+}
+
+/// In every look, the last machine to be asked gives up its leads after the others have answered (bug 449).
+#[test]
+fn a_lead_that_moves_between_two_answers_is_not_taken_for_an_election() -> Result {
+    const LAST: MachineId = MachineId(3);
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    let groups = Vec::from_iter(world.roster().groups.keys().copied());
+    let group =
+        groups.into_iter().find(|&group| world.leader_of(group) == Some(LAST)).expect("each leads one");
+    let mut answers = 0;
+    let census = world.status(|world, span| {
+        if span == Census::PAUSE {
+            answers = 0;
+            assert!(world.run_until(300 * SECOND, |world| world.leader_of(group) == Some(LAST))?);
+            return world.run_for(span);
+        }
+        answers += 1;
+        if answers == 2 {
+            for fault in [Fault::Pause, Fault::Resume] {
+                world.inject(fault(LAST))?;
+                assert!(is_written(world, NEAR[0], "key")?);
+                world.run_for(SECOND)?;
+            }
+            assert!(world.leader_of(group).is_some_and(|leader| leader != LAST));
+        }
+        world.run_for(span)
+    })?;
+    assert!(census.is_serving(), "{:?}", problems(&census));
     Ok(())
 }
