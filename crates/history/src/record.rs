@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use foldhash::quality::FixedState;
 use indexmap::IndexSet;
-use rightlink_wire::{Conditional, Op, Outcome, Page, Scan, Write};
+use rightlink_wire::{Condition, Conditional, Op, Outcome, Page, Scan, Write};
 
 use crate::revisions::Note;
 
@@ -121,9 +121,15 @@ impl History {
     pub fn record(&mut self, timing: Timing, op: &Op, ending: Ending<'_>) {
         assert!(timing.invoked <= timing.completed, "an operation ended before it began: {timing:?}");
         if let Op::Write { write: Write::Fill(fill), .. } = op {
+            // A group may decline a fill for reasons of its own, so that says nothing of the keys.
             let ending = if let Ending::Ok(Outcome::Kept) = ending { Ending::Refused } else { ending };
             for (key, value) in fill.rows().iter() {
-                let write = Write::Put { key: key.to_vec().into(), value: value.to_vec().into() };
+                let write = Write::Conditional(Conditional {
+                    key: key.to_vec().into(),
+                    value: Some(value.to_vec().into()),
+                    condition: Some(Condition::Absent),
+                    wants_revision: false,
+                });
                 self.record(timing, &Op::Write { id: None, write }, ending);
             }
             return;

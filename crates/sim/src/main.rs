@@ -48,6 +48,7 @@ enum Kind {
     Contest,
     Crowd,
     Feed,
+    Fill,
     Index,
     Shard,
 }
@@ -62,6 +63,7 @@ impl Args {
             Some(Kind::Contest) => seed::run_contested(seed, detail),
             Some(Kind::Crowd) => seed::run_crowded(seed, detail),
             Some(Kind::Feed) => seed::run_mirrored(seed, detail),
+            Some(Kind::Fill) => seed::run_filled(seed, detail),
             Some(Kind::Index) => seed::run_indexed(seed, detail),
             Some(Kind::Shard) => seed::run_sharded(seed, detail),
         }

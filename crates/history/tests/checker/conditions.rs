@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_history::{Contender, Ending, History, Timing, Violation, ViolationKind};
-use rightlink_wire::{Condition, Op, Outcome, Revision, Write};
+use rightlink_wire::{Condition, Fill, Op, Outcome, Revision, Write};
 
 /// Runs operations on one key, and judges them. Now and then the model makes the `mistake`. Unless the history
 /// `is_blurred`, no operations overlap and every outcome is known.
@@ -72,5 +72,24 @@ fn each_mistake_is_found_in_most_histories_and_is_named() {
         }
         println!("{mistake:?}: {counts:?}");
         assert!(counts[&Some(true)] >= 75, "{mistake:?}: {counts:?}");
+    }
+}
+
+#[test]
+fn a_fill_must_not_overwrite_a_record() {
+    for (outcome, expected) in
+        [(Outcome::Kept, None), (Outcome::Written, Some(ViolationKind::ConditionIgnored))]
+    {
+        let (mut history, mut rows) = (History::new(), rightlink_tree::RowsBuilder::default());
+        rows.push(b"a", b"new");
+        rows.push(b"b", b"new");
+        let put = Write::Put { key: "b".into(), value: "old".into() };
+        for (at, write, outcome) in
+            [(1, put, &Outcome::Written), (5, Write::Fill(Fill::new(rows.finish())), &outcome)]
+        {
+            let timing = Timing { client: 0, invoked: at, completed: at + 1 };
+            history.record(timing, &Op::Write { id: None, write }, Ending::Ok(outcome));
+        }
+        assert_eq!(history.check().err().map(|violation| violation.kind), expected);
     }
 }

@@ -5,6 +5,7 @@ mod combined;
 mod conditions;
 mod contest;
 mod electorate;
+mod fills;
 pub(crate) mod flood;
 mod incident;
 mod loss;
@@ -89,6 +90,7 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
         conditions::draw,
         shards::draw,
         upgrade::draw_in_format_8,
+        fills::draw,
     ];
     let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));
     let (coverage, simulated, trace) = Default::default();
@@ -124,6 +126,12 @@ pub fn run_conditional(seed: u64, detail: Detail) -> Run {
     let mut seeds = Rng::with_seed(seed);
     let drawn = std::iter::repeat_with(|| seeds.u64(..)).find_map(conditions::draw);
     let (plan, mut rng) = drawn.expect("some seed has one");
+    run_cluster(plan, detail, &mut rng)
+}
+
+/// Runs one cluster whose clients also send fills.
+pub fn run_filled(seed: u64, detail: Detail) -> Run {
+    let (plan, mut rng) = fills::draw_always(seed);
     run_cluster(plan, detail, &mut rng)
 }
 
@@ -170,13 +178,10 @@ pub fn run_clearing_in_place(seed: u64, detail: Detail) -> Run {
 fn run_cluster(mut plan: Plan, detail: Detail, rng: &mut Rng) -> Run {
     plan.setup.detail = detail;
     let mut world = World::new(plan.setup.clone());
-    world.has_operator_for_bare_machines = true;
+    world.has_operator_for_restarts = true;
     world.remark(format_args!("{plan:?}"));
     let verdict = catch_panic(|| match play(&plan, &mut world, rng) {
-        Err(stuck)
-            if stuck.broken == Broken::Progress
-                && (world.refuses_for_double_injury() || world.refuses_for_lost_electorate()) =>
-        {
+        Err(stuck) if stuck.broken == Broken::Progress && world.refuses_for_double_injury() => {
             world.check_history()
         }
         verdict => verdict,

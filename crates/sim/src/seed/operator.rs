@@ -12,13 +12,12 @@ use rightlink_census::diagnosis::{self, Advice, LostLeaves};
 use rightlink_census::{Census, Group};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::recovery::{Consent, Doubtful, Failure};
 use rightlink_protocol::roster::REPLICAS;
-use rightlink_tree::{Fences, Level};
-use rightlink_wire::{FailureKind, Op, Scan};
+use rightlink_tree::{Fact, Fences, Level};
+use rightlink_wire::{Op, Scan};
 
-use super::probe::leaves;
+use super::probe::{Probe, leaves};
 use super::workload::sequel;
 use super::{Workload, millis, pick};
 use crate::world::{ClientKind, ClientNo, Crash, Ended, Fault, World};
@@ -58,6 +57,8 @@ pub struct Operator<'a> {
     pub repairs: Vec<Fault>,
     /// Whether data was really lost. If not, a cluster that comes back only by accepting a loss has failed.
     pub may_accept_loss: bool,
+    /// Whether too many watermarks were lost for a restart. The fork that mends this must lose nothing.
+    may_fork: bool,
     lapses: u32,
     to_repeat: Vec<Advice>,
     is_to_be_interrupted: bool,
@@ -68,6 +69,7 @@ impl<'a> Operator<'a> {
         let (beyond_repair, repairs, may_accept_loss, lapses, to_repeat, is_to_be_interrupted) =
             Default::default();
         Operator {
+            may_fork: world.has_lost_electorate(),
             world,
             workload,
             rng,
@@ -134,7 +136,9 @@ impl<'a> Operator<'a> {
     /// The trouble may have begun since the claim, or a hung disk may not have been used until now. So `status` is run
     /// again: while the request is overdue, or else just after it has failed.
     fn call_unless_admitted(&mut self, client: ClientNo, op: Op) -> Result<Option<Ended>, Violation> {
-        let mut members = self.members_for(&op);
+        let first_leaf = self.leaf_for_put(&op)?;
+        let (sent_at, first_leader) =
+            (self.world.now(), first_leaf.as_ref().and_then(|leaf| self.world.leader_of(leaf.group)));
         let ticket = self.world.submit(client, op, REQUEST_TIMEOUT);
         let has_ended = self.world.run_until(OVERDUE, |world| world.has_ended(ticket))?;
         let was_admitted = !has_ended && admits_unserved_keys(&self.workload.status(self.world)?);
@@ -143,14 +147,17 @@ impl<'a> Operator<'a> {
         if was_admitted {
             return Ok(None);
         }
-        let census = self.workload.status(self.world)?;
-        let is_overload = matches!(error, Error::Refused(Cause::Failed(failure)) if failure.kind == FailureKind::Overloaded);
         // The key may have moved meanwhile.
-        self.world.check_tree()?;
-        members.extend(self.members_for(&ended.op));
-        // Only long keys are known to overrun a disk.
+        let leaves = Vec::from_iter(first_leaf.into_iter().chain(self.leaf_for_put(&ended.op)?));
+        let members: Vec<_> =
+            leaves.iter().flat_map(|leaf| self.world.roster().members_of(leaf.group)).copied().collect();
+        let mut probe =
+            Probe { world: self.world, workload: self.workload, doors: Vec::new(), rng: &mut self.rng };
+        let is_overload = leaves
+            .first()
+            .map_or(Ok(false), |leaf| probe.is_true_overload(&ended, sent_at, leaf, first_leader))?;
+        let census = self.workload.status(self.world)?;
         let is_listed_overload = is_overload
-            && self.workload.has_long_keys()
             && census.up().any(|status| status.ext.has_met_overload && members.contains(&status.machine));
         if admits_unserved_keys(&census) || is_listed_overload {
             return Ok(None);
@@ -159,11 +166,10 @@ impl<'a> Operator<'a> {
         Err(Broken::Status.by(format!("{:?} was {error}, and it lists only {problems:?}", ended.op)))
     }
 
-    /// Returns the members of the group that had the request's first key at the last check of the tree.
-    fn members_for(&self, op: &Op) -> Vec<MachineId> {
-        let key = if let Op::Scan(scan) = op { &scan.from } else { op.key().expect("it is a put") };
-        let group = self.world.node_last_seen_at(Level::LEAF, key).map(|leaf| leaf.fact.group);
-        group.map_or(Vec::new(), |group| self.world.roster().members_of(group).to_vec())
+    /// Returns the leaf that now has the key of a put. No other request may be refused as overload.
+    fn leaf_for_put(&mut self, op: &Op) -> Result<Option<Fact>, Violation> {
+        let Op::Write { write, .. } = op else { return Ok(None) };
+        Ok(self.world.node_at(Level::LEAF, write.key())?.map(|node| node.fact))
     }
 
     /// Gives up leaves as `rightlink delete --unreadable --doubtful keep` does.
@@ -195,10 +201,13 @@ impl<'a> Operator<'a> {
             _ => false,
         };
         advice.retain(|advice| !is_in_vain(advice));
-        let (last_resort, others): (Vec<_>, Vec<_>) = advice
+        let (mut last_resort, others): (Vec<_>, Vec<_>) = advice
             .into_iter()
             .partition(|advice| matches!(advice, Advice::AcceptLoss { .. } | Advice::Fork { .. }));
-        self.rng.choice(if others.is_empty() && self.may_accept_loss { last_resort } else { others })
+        last_resort.retain(|advice| {
+            self.may_accept_loss || (matches!(advice, Advice::Fork { .. }) && self.may_fork)
+        });
+        self.rng.choice(if others.is_empty() { last_resort } else { others })
     }
 
     fn follow(&mut self, mut advice: Advice) -> Result<(), Violation> {
@@ -267,6 +276,9 @@ impl<'a> Operator<'a> {
                 let spares =
                     REPLICAS.saturating_sub(machines.len().div_ceil(self.world.setup().shards)) as u32;
                 self.world.begin_fork(&machines, spares, waivers)?;
+                if !self.may_accept_loss {
+                    self.world.forbid_loss();
+                }
                 self.await_run()?;
             }
         }

@@ -92,7 +92,7 @@ impl Probe<'_> {
 
     /// Whether a put was refused as overload, and the disk of the leaf's leader bears that out. The leaf or the lead may
     /// have moved since `first_leader` had them.
-    fn is_true_overload(
+    pub(super) fn is_true_overload(
         &mut self,
         ended: &Ended,
         sent_at: Time,
@@ -161,6 +161,31 @@ impl Probe<'_> {
         Ok(())
     }
 
+    /// Every put must succeed. If their keys alone overflow the leader's queue, it may refuse the excess (D27), which is sent again.
+    fn put_all_at_once(&mut self, mut keys: Vec<Vec<u8>>) -> Result<(), Violation> {
+        while !keys.is_empty() {
+            let overflows = keys.iter().map(Vec::len).sum::<usize>() > self.world.setup().limits.queue_bytes;
+            let most_refusals = if overflows { keys.len() - 1 } else { 0 };
+            let puts: Vec<Op> = keys.drain(..).map(|key| self.workload.put(key.into())).collect();
+            for ticket in puts.into_iter().map(|put| self.submit(put)).collect::<Vec<_>>() {
+                let ended = self.wait(ticket)?;
+                match ended.result {
+                    Ok(_) => {}
+                    Err(Error::Refused(Cause::Failed(failure)))
+                        if failure.kind == FailureKind::Overloaded && keys.len() < most_refusals =>
+                    {
+                        keys.extend(ended.op.key().map(|key| key.to_vec()))
+                    }
+                    Err(error) => {
+                        return Err(Broken::Availability
+                            .by(format!("filling a healthy leaf was {error}: {ticket:?}")));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Overfills one leaf. All of it must still serve, and its version must rise.
     pub fn demand_split(&mut self, healthy: &[Fact]) -> Result<(), Violation> {
         let key = |leaf: &Fact, n: u32| [&leaf.fences.low[..], &[0, n as u8]].concat();
@@ -176,22 +201,7 @@ impl Probe<'_> {
                 |n| key(leaf, n).into_iter().chain(std::iter::repeat(0)).take(MAX_KEY_BYTES).collect();
             keys.extend((200..216).map(longest));
         }
-        // All are sent at once, unless their keys alone would overflow the leader's queue, which it may refuse (D27).
-        while !keys.is_empty() {
-            let mut bytes = 0;
-            let fitting = keys.iter().take_while(|key| {
-                bytes += key.len();
-                bytes <= limits.queue_bytes
-            });
-            let wave = keys.drain(..fitting.count().max(1));
-            let puts: Vec<Op> = wave.map(|key| self.workload.put(key.into())).collect();
-            for ticket in puts.into_iter().map(|put| self.submit(put)).collect::<Vec<_>>() {
-                let failed = |error| {
-                    Broken::Availability.by(format!("filling a healthy leaf was {error}: {ticket:?}"))
-                };
-                self.wait(ticket)?.result.map_err(failed)?;
-            }
-        }
+        self.put_all_at_once(keys)?;
         let deadline = self.world.now() + TIMEOUT;
         while self
             .world

@@ -11,8 +11,8 @@ use rightlink_history::Contender;
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::{AdminRequest, Move};
 use rightlink_protocol::roster::is_roster_group;
-use rightlink_tree::{Fences, Level};
-use rightlink_wire::{Op, Outcome, Scan, Write};
+use rightlink_tree::{Fences, Level, RowsBuilder};
+use rightlink_wire::{Fill, Op, Outcome, Scan, Write};
 
 use super::sizes::Sizes;
 use super::{millis, pick, roughly};
@@ -21,6 +21,7 @@ use crate::{Broken, Violation};
 
 const HOT_KEYS: u32 = 3;
 const MAX_IN_FLIGHT: usize = 48;
+const MOST_FILLED_ROWS: usize = 4;
 const FLOOD_BURST: usize = 8;
 /// Far more than a run of a recovery takes, so that missing it means being stuck.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(120);
@@ -38,6 +39,7 @@ enum Kind {
     Clear,
     /// A lookup or a write that deals in revisions.
     Conditional,
+    Fill,
 }
 
 #[derive(Clone, Debug)]
@@ -72,6 +74,11 @@ impl Mix {
 
     pub(super) fn with_conditions(mut self) -> Mix {
         self.kinds.extend(vec![Kind::Conditional; 2 * self.kinds.len()]);
+        self
+    }
+
+    pub(super) fn with_fills(mut self) -> Mix {
+        self.kinds.extend(vec![Kind::Fill; self.kinds.len() / 3]);
         self
     }
 
@@ -284,6 +291,7 @@ impl Workload {
             Kind::Insert | Kind::Overwrite => self.put(key),
             Kind::Delete => Op::Write { id: None, write: Write::Delete { key } },
             Kind::Get => Op::Get { key },
+            Kind::Fill => self.fill(),
             Kind::Conditional => {
                 let value = self.new_value();
                 self.contender.draw(key, value, &mut self.rng)
@@ -302,6 +310,24 @@ impl Workload {
                 Op::Write { id: None, write: Write::Clear { from: self.scan_key(depot, from), to } }
             }
         }
+    }
+
+    /// Draws a few rows of the hot keys, or around a depot's edge, where they race with inserts and with other fills.
+    fn fill(&mut self) -> Op {
+        let depot = self.rng.usize(..self.edges.len());
+        let keys: Vec<_> = if self.rng.f64() < self.mix.contention / 2.0 {
+            (self.rng.u32(..HOT_KEYS)..HOT_KEYS).map(|hot| self.key(depot, &format!("hot{hot}"))).collect()
+        } else {
+            let timestamps = (self.edges[depot] + self.rng.u32(..4)..).step_by(self.rng.usize(1..=2));
+            self.edges[depot] += pick(&[0, 4, 8], &mut self.rng);
+            timestamps.take(MOST_FILLED_ROWS).map(|timestamp| self.scan_key(depot, timestamp)).collect()
+        };
+        let mut rows = RowsBuilder::default();
+        for key in keys.iter().take(self.rng.usize(1..=MOST_FILLED_ROWS)) {
+            self.puts += 1;
+            rows.push(key, format!("v{}", self.puts).as_bytes());
+        }
+        Op::Write { id: None, write: Write::Fill(Fill::new(rows.finish())) }
     }
 
     fn new_key(&mut self) -> Bytes {

@@ -12,10 +12,10 @@ use rightlink_wire::{Op, Outcome, Request, Write};
 use super::World;
 use crate::{Broken, Violation};
 
-/// The acts that a process has been asked for and has not answered. Each has the fewest nodes that its roster has counted as
-/// present since, because the act may have begun at any of those times.
+/// The acts that a process has been asked for and has not answered. Each says whether its entry was on a disk at an instant when
+/// all other nodes were missing. The act may then have begun, although another node is back before the answer.
 #[derive(Default)]
-pub struct AskedActs(BTreeMap<(ClientId, u64), (Act, usize)>);
+pub struct AskedActs(BTreeMap<(ClientId, u64), (Act, bool)>);
 
 impl AskedActs {
     /// Notes a request. It tells the acts for itself, and does not ask the code that it judges.
@@ -35,7 +35,7 @@ impl AskedActs {
             },
             _ => None,
         };
-        self.0.extend(act.map(|act| ((client, request.id), (act, usize::MAX))));
+        self.0.extend(act.map(|act| ((client, request.id), (act, false))));
     }
 }
 
@@ -49,17 +49,19 @@ impl World {
         let roster = host.machine().expect("it has a process").roster();
         let present =
             roster.nodes().filter(|&(node, entry)| !entry.missing || roster.share_a_node(node, id)).count();
-        let asked = host.process.iter_mut().flat_map(|process| process.asked_acts.0.values_mut());
-        asked.for_each(|(_, fewest)| *fewest = present.min(*fewest));
+        let mut asked = std::mem::take(&mut host.process.as_mut().expect("it has a process").asked_acts);
+        for (act, may_have_begun_alone) in asked.0.values_mut().filter(|_| present < 2) {
+            *may_have_begun_alone = *may_have_begun_alone || self.demand_record(id, act, present).is_ok();
+        }
         for effect in effects {
             if let Effect::Reply(client, response) = effect
-                && let Some(process) = &mut self.host(id).process
-                && let Some((act, present)) = process.asked_acts.0.remove(&(*client, response.id))
+                && let Some((act, may_have_begun_alone)) = asked.0.remove(&(*client, response.id))
                 && !matches!(response.outcome, Outcome::Failed(_))
             {
-                self.demand_record(id, &act, present)?;
+                self.demand_record(id, &act, if may_have_begun_alone { present.min(1) } else { present })?;
             }
         }
+        self.host(id).process.as_mut().expect("it has a process").asked_acts = asked;
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! The world follows the operator into the new cluster, and so do its clients. A machine that stays behind is *foreign*. It
 //! may run, and serve the old cluster with others like it, but no connection joins the two clusters, and nothing judges it.
 
+use rightlink_census::diagnosis::{self, Advice};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::recovery::{
     Candidate, Failure, ForkRequest, Procedure, RecoveryReply, RecoveryRequest, Waivers,
@@ -13,7 +14,7 @@ use rightlink_wire::Address;
 
 use super::host::Host;
 use super::{Crash, Fault, Injury, World, trace};
-use crate::Violation;
+use crate::{Broken, Violation};
 
 impl Host {
     /// Returns the cluster that its data directory belongs to.
@@ -32,6 +33,21 @@ impl World {
     pub fn fork(&mut self, machines: &[MachineId], spares: u32) -> Result<Result<(), Failure>, Violation> {
         self.begin_fork(machines, spares, Waivers::default())?;
         self.finish_run()
+    }
+
+    /// Makes the fork that `status` must advise once too many watermarks are lost. It must keep every acknowledged write.
+    pub fn fork_without_loss(&mut self) -> Result<(), Violation> {
+        let advice = diagnosis::advice(&self.status(World::run_for)?);
+        let Some(Advice::Fork { machines, waivers, .. }) =
+            advice.iter().find(|advice| matches!(advice, Advice::Fork { .. }))
+        else {
+            return Err(Broken::Status.by(format!("only a fork can help, and it advises {advice:?}")));
+        };
+        self.begin_fork(machines, 0, waivers.clone())?;
+        self.forbid_loss();
+        self.finish_run()?
+            .map_err(|failure| Broken::Status.by(format!("the fork that it advises ends in {failure:?}")))?;
+        self.replace_left_behind()
     }
 
     /// Restarts the machines with `--leave-cluster`, and begins a run that goes on as the world does. Any earlier one is

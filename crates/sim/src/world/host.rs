@@ -8,8 +8,8 @@ use rightlink_protocol::compat::Addition;
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest};
 use rightlink_protocol::{
-    ClientId, ClusterId, Config, Effect, Envelope, Format, Limits, Machine, MachineId, Moment, RequestQueue,
-    Start, Time, TimeOfDay, Uptime, codec,
+    ClientId, ClusterId, Config, Effect, Envelope, Format, Machine, MachineId, Moment, RequestQueue, Start,
+    Time, TimeOfDay, Uptime, codec,
 };
 use rightlink_wire::{Address, Request};
 
@@ -448,10 +448,7 @@ impl World {
         process.poll_at = Time::NEVER;
         let mut effects = Vec::new();
         process.machine.handle_time_of_day(TimeOfDay(World::time_of_day(now).0.saturating_add_signed(error)));
-        // The seeds with small entries also divide their turns, since any work is long for them.
-        if self.setup.limits.apply_bytes < Limits::default().apply_bytes {
-            process.machine.poll_messages(process.clock.read(now), &mut effects);
-        }
+        process.machine.poll_messages(process.clock.read(now), &mut effects);
         let wake = process.machine.poll(process.clock.read(now), &mut effects);
         let alarm_at = process.clock.reaches(wake).max(now + Duration::from_micros(1));
         if std::mem::replace(&mut process.alarm_at, alarm_at) != alarm_at {

@@ -126,8 +126,8 @@ pub struct World {
     pub trace: Trace,
     /// The groups in which two disks were made to forget at once, although that was not intended.
     pub(crate) doubly_injured: Vec<GroupId>,
-    /// Whether waiting for progress includes [`World::vouch_for_bare_machines`].
-    pub(crate) has_operator_for_bare_machines: bool,
+    /// Whether waiting for progress includes [`World::vouch_for_bare_machines`] and [`World::fork_without_loss`].
+    pub(crate) has_operator_for_restarts: bool,
     /// The machines that have had a disk or a watermark harmed, or have run on another.
     ever_injured: BTreeSet<MachineId>,
     /// The cluster that the operator and the clients use.
@@ -156,7 +156,7 @@ impl World {
         let mut world = World {
             trace: Trace::new(setup.detail),
             doubly_injured: Vec::new(),
-            has_operator_for_bare_machines: false,
+            has_operator_for_restarts: false,
             ever_injured: BTreeSet::new(),
             cluster: ClusterId(1),
             now: Time::ZERO,

@@ -13,7 +13,7 @@ use rightlink_protocol::Machine;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
 use rightlink_protocol::recovery::{
     Action, Consent, Contents, Doubtful, Failure, GroupRequest, Options, Procedure, Progress, RecoveryReply,
-    RecoveryRequest, Reversion, RunId, SoundPart, Waivers,
+    RecoveryRequest, Remnant, Reversion, RunId, SoundPart, Waivers,
 };
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClusterId, Index, MachineId, Time};
@@ -41,6 +41,8 @@ pub struct Runs {
     result: Option<Result<(), Failure>>,
     /// The records that some run has salvaged, or that the operator has saved.
     read: Vec<(Bytes, Bytes)>,
+    /// The keys that had no owner when some run rebuilt them.
+    rebuilt: RangeSet,
     /// The empty machines that wait for a fork, each with the cluster that its flag names.
     pub(super) spares: Vec<(Applicant, ClusterId)>,
 }
@@ -52,6 +54,8 @@ struct Run {
     asked: Option<(Vec<Option<u64>>, Time)>,
     /// What replicas have said is sound of their leaves since the last reversion: the keys, the last change, the writes.
     sound_parts: Vec<(Fences, Index, SoundPart)>,
+    /// Whether the keys that it rebuilds may go back.
+    may_lose: bool,
 }
 
 /// A drain of a dead machine is refused while its groups elect, so the operator asks again, once a second.
@@ -158,9 +162,16 @@ impl World {
 
     pub(super) fn begin_run(&mut self, procedure: Procedure) {
         let number = self.recovery.latest + 1;
-        self.recovery.under_way.insert(number, Run { procedure, asked: None, sound_parts: Vec::new() });
+        self.recovery
+            .under_way
+            .insert(number, Run { procedure, asked: None, sound_parts: Vec::new(), may_lose: true });
         (self.recovery.latest, self.recovery.result) = (number, None);
         self.agenda.add(self.now, Event::Recover(number));
+    }
+
+    /// Has the history excuse no loss by the runs that are under way, whatever they report.
+    pub(crate) fn forbid_loss(&mut self) {
+        self.recovery.under_way.values_mut().for_each(|run| run.may_lose = false);
     }
 
     /// Ends every run where it is, as Ctrl-C would. The requests that they have sent still arrive.
@@ -219,7 +230,8 @@ impl World {
         machine: MachineId,
         group: GroupId,
     ) -> Result<Vec<(Bytes, Bytes)>, Violation> {
-        let saved = self.read_remains(machine, group)?;
+        let remnants = self.read_remains(machine, group)?;
+        let saved: Vec<_> = remnants.iter().flat_map(|remnant| pairs(&remnant.records)).collect();
         self.ask(machine, &AdminRequest::Recover(RecoveryRequest::Discard(group)))?;
         self.recovery.read.extend(saved.iter().cloned());
         Ok(saved)
@@ -236,7 +248,16 @@ impl World {
         })
     }
 
-    fn read_remains(&mut self, machine: MachineId, group: GroupId) -> Result<Vec<(Bytes, Bytes)>, Violation> {
+    /// Whether a recovery has rebuilt any of these keys.
+    pub(super) fn has_rebuilt(&self, keys: &Fences) -> bool {
+        self.recovery.rebuilt.overlapping(keys).next().is_some()
+    }
+
+    pub(super) fn read_remains(
+        &mut self,
+        machine: MachineId,
+        group: GroupId,
+    ) -> Result<Vec<Remnant>, Violation> {
         let (mut read, mut cursor, deadline) = (Vec::new(), Some(Key::first()), self.now + PATIENCE);
         while let Some(from) = &cursor {
             let request = AdminRequest::Recover(RecoveryRequest::Remains(
@@ -246,7 +267,7 @@ impl World {
             ));
             match self.ask(machine, &request)? {
                 Some(AdminReply::Recovery(RecoveryReply::Remnants { remnants, next, .. })) => {
-                    read.extend(remnants.iter().flat_map(|remnant| pairs(&remnant.records)));
+                    read.extend(remnants);
                     cursor = next;
                 }
                 _ if self.now < deadline => self.run_for(LOOK_EVERY)?,
@@ -320,7 +341,7 @@ impl World {
             Action::Tell(progress) => {
                 trace!(self, Story, "recovery: {progress:?}");
                 match progress {
-                    Progress::AtRisk(reported) => self.concede_loss(&reported)?,
+                    Progress::AtRisk(reported) => self.concede_loss(&reported, run.may_lose)?,
                     Progress::Entered(cluster) => self.cluster = cluster,
                     Progress::Forked { .. } => self.remove_leave_flags(),
                     _ => {}
@@ -370,8 +391,8 @@ impl World {
         }
     }
 
-    /// Lets the keys that no group serves go back, and fails unless the operator was told of all of them.
-    fn concede_loss(&mut self, reported: &[Fences]) -> Result<(), Violation> {
+    /// Lets the keys that no group serves go back if the run `may_lose`, and fails unless the operator was told of all of them.
+    fn concede_loss(&mut self, reported: &[Fences], may_lose: bool) -> Result<(), Violation> {
         self.check_tree()?;
         let mut unowned = RangeSet::default();
         unowned.insert(&Fences::all());
@@ -384,8 +405,11 @@ impl World {
                     Broken::Tree.by(format!("{keys:?} has no owner, and the recovery does not say so"))
                 );
             }
-            let to = keys.high.key().map(|high| &high[..]);
-            self.clients.history.allow_loss(&keys.low, to, self.now.as_micros());
+            self.recovery.rebuilt.insert(&keys);
+            if may_lose {
+                let to = keys.high.key().map(|high| &high[..]);
+                self.clients.history.allow_loss(&keys.low, to, self.now.as_micros());
+            }
         }
         Ok(())
     }

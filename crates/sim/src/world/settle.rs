@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rightlink_census::diagnosis;
 use rightlink_check::{Copies, Evidence, Page, Replica, Report, verify};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{GroupEntry, Stage, is_stash};
-use rightlink_protocol::{MachineId, Time};
+use rightlink_protocol::{Machine, MachineId, Time};
 use rightlink_tree::{Fences, GroupId, Key, Level, Rows};
 use rightlink_wire::{Op, Outcome, Scan};
 
@@ -59,7 +60,8 @@ impl World {
         &mut self,
         mut look: impl FnMut(&mut World) -> Result<Result<T, Unsettled>, Violation>,
     ) -> Result<T, Violation> {
-        let (deadline, mut vouch_at) = (self.now + PATIENCE, self.now + BEFORE_VOUCHING);
+        let (mut deadline, mut vouch_at) = (self.now + PATIENCE, self.now + BEFORE_VOUCHING);
+        let mut may_fork = self.has_operator_for_restarts;
         loop {
             if self.now >= vouch_at {
                 vouch_at = self.now + BEFORE_VOUCHING;
@@ -68,6 +70,15 @@ impl World {
             }
             match look(self)? {
                 Ok(found) => return Ok(found),
+                Err(_)
+                    if self.now >= deadline
+                        && may_fork
+                        && self.refuses_for_lost_electorate()
+                        && !self.refuses_for_double_injury() =>
+                {
+                    self.fork_without_loss()?;
+                    (deadline, may_fork) = (self.now + PATIENCE, false);
+                }
                 Err(unsettled) if self.now >= deadline => {
                     for (_, machine) in self.hosts.iter().filter_map(|(id, host)| Some((id, host.machine()?)))
                     {
@@ -77,7 +88,7 @@ impl World {
                 }
                 Err(unsettled) => trace!(self, Story, "waiting: {unsettled}"),
             }
-            if self.has_operator_for_bare_machines {
+            if self.has_operator_for_restarts {
                 self.vouch_for_bare_machines()?;
             }
             self.run_for(LOOK_EVERY)?;
@@ -99,16 +110,23 @@ impl World {
         machines.into_iter().for_each(|machine| self.tell(machine, &AdminRequest::Vouch));
     }
 
-    /// Saves the stashes that an operator's word or a recovery has caused. A cluster that has had neither gets no such help.
+    /// Saves a stash that `status` lists, if a group has leapt past its machine or a recovery has rebuilt some of its keys.
+    /// No other stash gets such help.
     fn save_stashes(&mut self) -> Result<(), Violation> {
-        if !self.watch.has_seen_a_leap() && self.roster().recoveries() == Default::default() {
+        let may_be_due = |(id, machine): (MachineId, &Machine)| {
+            (self.watch.has_leapt_past(id) || self.has_rebuilt(&Fences::all()))
+                && machine.status().unsalvaged.into_iter().any(is_stash)
+        };
+        if !self.running().any(may_be_due) {
             return Ok(());
         }
-        for (id, groups) in
-            Vec::from_iter(self.running().map(|(id, machine)| (id, machine.status().unsalvaged)))
-        {
-            for stash in groups.into_iter().filter(|&group| is_stash(group)) {
-                self.save_replica(id, stash)?;
+        for (id, groups) in diagnosis::unsalvaged(&self.status(World::run_for)?) {
+            for &stash in groups.iter().filter(|&&group| is_stash(group)) {
+                if self.watch.has_leapt_past(id)
+                    || self.read_remains(id, stash)?.iter().any(|leaf| self.has_rebuilt(&leaf.fences))
+                {
+                    self.save_replica(id, stash)?;
+                }
             }
         }
         Ok(())

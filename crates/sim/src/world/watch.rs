@@ -4,7 +4,7 @@
 //! furthest state that any replica of each group has ever applied, even one that then crashed. A group acts
 //! only on what another has applied, so those states together are the true tree at this instant.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_check::{Evidence, Finding, Flaw, Replica, verify};
 use rightlink_protocol::admin::NodeReport;
@@ -20,6 +20,9 @@ pub struct Watch {
     /// See [`World::exceed_fault_model`].
     pub allows_two_histories: bool,
     leaders: BTreeMap<(GroupId, Term), (MachineId, Start)>,
+    /// The machines that have been seen with a replica of each group.
+    holders: BTreeMap<GroupId, BTreeSet<MachineId>>,
+    leapt_past: BTreeSet<MachineId>,
     furthest: BTreeMap<GroupId, Replica>,
     /// States seen since the last check that were not, or are no longer, the furthest.
     others: Vec<Replica>,
@@ -56,6 +59,9 @@ impl Watch {
         machine: &Machine,
     ) -> Result<(), Violation> {
         for (group, term) in machine.leaderships() {
+            if !self.leaders.contains_key(&(group, term)) {
+                self.see_new_leader(id, group, term);
+            }
             let (first, first_start) = *self.leaders.entry((group, term)).or_insert((id, start));
             // A sole voter that crashes before its vote is synced has done nothing, and may lead that term again.
             if !self.allows_two_histories && (first != id || (has_twin && first_start != start)) {
@@ -66,13 +72,22 @@ impl Watch {
         Ok(())
     }
 
-    /// Whether some group has gone on without a voter by an operator's word.
-    pub fn has_seen_a_leap(&self) -> bool {
-        self.leaders.keys().any(|(_, term)| term.has_leapt_since(Term::default()))
+    fn see_new_leader(&mut self, leader: MachineId, group: GroupId, term: Term) {
+        let previous = self.leaders.range((group, Term::default())..(group, term)).next_back();
+        if term.has_leapt_since(previous.map_or(Term::default(), |(&(_, term), _)| term)) {
+            self.leapt_past
+                .extend(self.holders.get(&group).into_iter().flatten().filter(|&&id| id != leader));
+        }
+    }
+
+    /// Whether a group has gone on by an operator's word after this machine had a replica of it, and under another leader.
+    pub fn has_leapt_past(&self, id: MachineId) -> bool {
+        self.leapt_past.contains(&id)
     }
 
     pub fn see_states(&mut self, id: MachineId, states: Vec<(GroupId, Index, Vec<NodeReport>)>) {
         for (group, applied, nodes) in states {
+            self.holders.entry(group).or_default().insert(id);
             let state = Replica::at(id, group, applied, nodes);
             if self.furthest.get(&group).is_none_or(|furthest| furthest.pages[0].applied < applied) {
                 self.others.extend(self.furthest.insert(group, state));
@@ -167,11 +182,6 @@ impl World {
     /// The node that covers `key` now, unless it is on its way to another group.
     pub fn node_at(&mut self, level: Level, key: &[u8]) -> Result<Option<NodeReport>, Violation> {
         self.check_tree()?;
-        Ok(self.node_last_seen_at(level, key).cloned())
-    }
-
-    /// Returns the node that had the key at the last check of the tree.
-    pub fn node_last_seen_at(&self, level: Level, key: &[u8]) -> Option<&NodeReport> {
-        self.nodes().find(|node| node.fact.level == level && node.fact.fences.contains(key))
+        Ok(self.nodes().find(|node| node.fact.level == level && node.fact.fences.contains(key)).cloned())
     }
 }

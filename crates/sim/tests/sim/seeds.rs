@@ -23,24 +23,10 @@ fn every_seed_that_ever_failed_passes() {
     assert_all_pass(failed_seeds());
 }
 
-/// Expected to fail (bug 449). Any change to the protocol may move the seed away from its incident.
-#[test]
-#[should_panic(expected = "its advice, [Fork")]
-fn known_449_a_seed_in_which_status_advises_a_fork_passes() {
-    seed::run(99102634, Detail::Nothing).verdict.unwrap_or_else(|violation| panic!("{violation}"));
-}
-
-/// Expected to fail too, and as easily moved.
-#[test]
-#[should_panic(expected = "They are electing a leader")]
-fn known_449_a_seed_in_which_status_always_finds_an_election_passes() {
-    seed::run(99101369, Detail::Nothing).verdict.unwrap_or_else(|violation| panic!("{violation}"));
-}
-
 /// Most of them failed before seeds drew sizes, when each had another workload and other faults than it has now.
 #[test]
 fn every_seed_that_ever_failed_passes_with_its_basic_plan() {
-    let seeds: Vec<_> = failed_seeds().chain([99101369]).collect();
+    let seeds: Vec<_> = failed_seeds().collect();
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     std::thread::scope(|scope| {
         for share in seeds.chunks(seeds.len().div_ceil(threads)) {
@@ -95,6 +81,12 @@ fn range_deletes_that_cut_no_leaf_remove_exactly_their_keys_through_faults_split
 #[test]
 fn conditions_are_judged_rightly_through_faults_moves_losses_and_the_upgrade() {
     assert_runs_pass("CONDITION_SEEDS", seed::run_conditional);
+}
+
+/// The same with `FILL_SEEDS`.
+#[test]
+fn a_fill_overwrites_nothing_through_faults_moves_losses_and_the_upgrade() {
+    assert_runs_pass("FILL_SEEDS", seed::run_filled);
 }
 
 /// The same with `SHARD_SEEDS`.
