@@ -1,14 +1,27 @@
-# Bug 449: the seed 99102634 ends in a fork that its judge does not allow
+# Bug 449: `status` took a transfer of the lead for an election, and a seed's judge allowed no fork
 
-**Found by** [the last check of the promises](the-last-check.md#the-seeds). The seed fails because the advice of `status` does not mend the cluster.
+**Found by** [the last check of the promises](the-last-check.md#the-seeds), in two seeds with different causes.
 
-**Cause.** Of two electors, one ran on a copy without its watermark, and the other died. A restart needs both, so `status` advises a fork, which that seed's operator may not make.
-[The fault model](../docs/fault-model.md#what-is-refused) has that refusal, so the fault is probably the judge's. That comes from reading the trace.
+## Seed 99101369
 
-**Fix.** There is none yet. Nobody has checked that the fork brings every key back in this seed.
+Every run of `status` said that some group was electing a leader, while all groups served.
 
-**Test.** `known_449_*` in `crates/sim/tests/sim/seeds.rs` runs the seed, and is expected to fail. A change to the protocol can make it pass without fixing anything, and the incident must then be told as a script.
+**Cause.** A census asks each machine once. If the new leader answers before a transfer and the old one after it, nobody claims the lead. A slow census of a cluster that moves leads meets this in every look.
+We had first blamed the simulator, but real answers are not simultaneous either.
 
-## A second seed
+**Fix.** If some replica of a leaderless group hears a leader, the census asks again those members that are in an earlier term or hear none. It does so at most three times.
 
-Seed 99101369 fails as it did in [the last check](the-last-check.md): every slow run of `status` finds some group electing. It passed for a while, and was put among the seeds that must pass, but nothing had been fixed: other changes had only moved its timing. It is now expected to fail.
+**Test.** `a_lead_that_moves_between_two_answers_is_not_taken_for_an_election` fails without the second asking. It runs the census's own choice of whom to ask, but the simulator does the asking.
+The seed is no test of the fix, since other changes have moved it and it now passes either way.
+
+**Cost.** A census that meets such a group takes up to three more round trips.
+
+## Seed 99102634
+
+Of two electors, one ran on a copy without its watermark, and the other died. `status` advised a fork, as [the fault model](../docs/fault-model.md#what-is-refused) says, and the seed's operator was not allowed to make one.
+
+**Cause.** The judge was wrong. It allowed a fork only where data had been lost.
+
+**Fix.** The operator may fork once half of the electors have lost their watermarks. The history then excuses no loss, whatever the fork reports.
+
+**Test.** `a_fork_after_half_of_the_electors_are_lost_keeps_every_write` stages such a loss on three machines.

@@ -980,3 +980,21 @@ A reader who wrote none of them compared each with its old form. No seed was rem
 | The tests that moved to the common rig, or to `Request::new` | As strict |
 | `known_266_…` | New. It expects a panic with the words of its last assertion, so a load that stops does not pass for the known fault |
 | The planner's test of dormant depots | Removed together with its mechanism, both of which were newer than `e06e3247` |
+
+## Tests of the simulator that were made strict again
+
+| Test or judge | Now |
+|---|---|
+| Divided turns | Every simulated machine divides its turns as a real one does. The script `known-62-write-in-doubt-after-a-power-cut` then no longer showed its bug. With one more put before the last, it does again. It depends on timing in a way that we have not traced |
+| Fills | One seed in twelve has a cluster whose clients send fills, and `--kind fill` runs only those. The history judges each row as a put-if-absent. With the check that a fill's range is empty taken out, 17 seeds of 20 failed |
+| Lagging watermarks | Nothing was left to do, since the product now syncs the watermark before it confirms a write |
+| The excuse for lost electors | It is gone. The operator makes the fork that `status` must advise, the fork may lose nothing, and the seed goes on to its other checks |
+| The saving of stashes | Any leap or recovery used to have every stash saved. A stash is now saved only if `status` lists it, and a group has leapt past its machine or a recovery has rebuilt some of its keys. A first version without the recovery's case failed 12 runs, since a member that lags through a recovery keeps a stash by design |
+| The operator's judge of overload | A machine's report no longer excuses a refusal. It must be of a put, and the simulator must have measured an overrun of the disk |
+| The probe's excuse for an overrun follower | It stays. While a leader's disk is slow or hung, a write does need the followers' disks |
+| The judge of the audit trail | One disk is enough only if the entry was on it at an instant when all other nodes were missing |
+| The probe of a split | All puts are sent at once again. Only if their keys alone overflow the queue may some be refused as overload, and those must succeed when sent again |
+| The sweep of 256 overloads | CI runs it. No seed hangs: it takes 2,200 processor-seconds, and used to run on one thread |
+| Three models | CI runs them, in 100 processor-seconds together |
+| The case of bug 65 | It watches for 20 s again |
+| Limits and counts of seeds that the system does not meet | They are back as tests that are expected to fail: bugs [494](bug-494-overload-is-shed-late.md), [495](bug-495-planner-misses-its-earlier-limits.md), [496](bug-496-idle-machines-send-too-much.md), [503](bug-503-requests-fail-after-a-host-fails.md) and [504](bug-504-overload-of-slow-cores-is-forwarded.md) |

@@ -41,7 +41,7 @@ with MeasuredSite(cache_mb=32, library="slow-sync.c") as site:
             held[-1].sendall(b"".join([b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", frame(SETTINGS, 0, 0), *CALLS]))
         except ConnectionError:
             pass  # The node may close a connection to keep to its bound.
-    deadline = time.monotonic() + 10
+    deadline = time.monotonic() + 20
     while site.peak_mb("a") <= site.bound_mb and time.monotonic() < deadline:
         time.sleep(1)
     peak = site.peak_mb("a")

@@ -9,7 +9,6 @@ fn two_faults_of_which_one_is_a_rollback() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn three_faults_of_which_one_is_a_rollback() {
     verify(Proofs { faults: 3, claims: 2, ..TWO_FAULTS }, &[VOUCHED, LAG_HIDES, TIED, SPARE_SERVES]);
 }

@@ -13,7 +13,6 @@ fn one_move_and_two_failures() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn two_moves_and_two_failures() {
     verify(Recoveries { moves: 2, failures: 2, flaw: None }, &[]);
 }

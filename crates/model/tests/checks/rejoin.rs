@@ -91,7 +91,6 @@ fn watermarks_an_old_or_empty_disk_and_a_power_cut() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn watermarks_with_a_restart_over_two_terms() {
     verify(
         Rejoin { terms: 2, candidates: &[1, 2], ..WATERMARKS_AND_RESTART },

@@ -11,6 +11,8 @@ use rightlink_sim::load::Load;
 use rightlink_sim::world::{ClientKind, Costs, Crash, DiskHealth, Fault, Setup, World};
 use rightlink_wire::{Op, Write};
 
+use crate::sweep::{sweep, sweep_for_known_bug};
+
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
@@ -46,9 +48,9 @@ fn retries_in_an_overload_do_not_pay_for_themselves() -> Result<(), Violation> {
 
 /// This showed bug 84.
 #[test]
-#[ignore = "takes half an hour"]
-fn overload_does_not_feed_itself_with_any_seed() -> Result<(), Violation> {
-    (0..256).try_for_each(|seed| overload_one_core(seed, 1.2))
+#[ignore = "a sweep, which `./test --all` runs"]
+fn overload_does_not_feed_itself_with_any_seed() {
+    sweep(0..256, |seed| overload_one_core(seed, 1.2));
 }
 
 fn overload_one_core(seed: u64, max_hops: f64) -> Result<(), Violation> {
@@ -253,9 +255,10 @@ fn no_edge_moves_for_safety_while_the_cores_are_nearly_full() -> Result<(), Viol
 }
 
 #[test]
-#[ignore = "takes ten minutes"]
-fn slow_cores_bear_an_overload_with_any_seed() -> Result<(), Violation> {
-    (0..64).try_for_each(overload_slow_cores)
+#[ignore = "a sweep, which `./test --all` runs"]
+#[should_panic(expected = "these seeds failed")]
+fn known_504_slow_cores_bear_an_overload_with_any_seed() {
+    sweep_for_known_bug(0..256, "the overload feeds itself", overload_slow_cores);
 }
 
 fn overload_slow_cores(seed: u64) -> Result<(), Violation> {
@@ -271,7 +274,7 @@ fn overload_slow_cores(seed: u64) -> Result<(), Violation> {
     for report in &reports[1..] {
         assert!(
             report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0,
-            "seed {seed}: {reports:#?}"
+            "the overload feeds itself with seed {seed}: {reports:?}"
         );
     }
     world.check_history()

@@ -9,6 +9,8 @@ use rightlink_sim::Violation;
 use rightlink_sim::load::{Load, Report};
 use rightlink_sim::world::{Costs, Crash, Fault, Setup, World};
 
+use crate::sweep::{sweep, sweep_for_known_bug};
+
 const PERIOD: Duration = Duration::from_secs(4);
 const PERIODS_BEFORE: usize = 3;
 const PERIODS_AFTER: usize = 6;
@@ -17,15 +19,21 @@ const MACHINES_ON_HOST: usize = 6;
 
 /// Requests used to fail with about one seed in five (bug 73).
 #[test]
-fn a_load_that_the_survivors_can_carry_is_served_when_a_host_fails() -> Result<(), Violation> {
-    for seed in 25..33 {
-        let reports = run(seed)?;
-        let has_recovered = reports.last().unwrap().goodput > 0.95 * f64::from(RATE);
-        assert!(
-            has_recovered && reports.iter().all(|report| report.failed == 0),
-            "seed {seed}: {reports:#?}"
-        );
-    }
+fn a_load_that_the_survivors_can_carry_is_served_when_a_host_fails() {
+    sweep(25..33, demand_service);
+}
+
+#[test]
+#[ignore = "a sweep, which `./test --all` runs"]
+#[should_panic(expected = "these seeds failed")]
+fn known_503_the_survivors_serve_it_with_any_seed() {
+    sweep_for_known_bug(25..125, "requests have failed", demand_service);
+}
+
+fn demand_service(seed: u64) -> Result<(), Violation> {
+    let reports = run(seed)?;
+    assert!(reports.last().unwrap().goodput > 0.95 * f64::from(RATE), "it has not recovered: {reports:?}");
+    assert!(reports.iter().all(|report| report.failed == 0), "requests have failed: {reports:?}");
     Ok(())
 }
 

@@ -228,16 +228,36 @@ fn p99(sorted: &[u64]) -> u64 {
 
 #[test]
 fn an_overload_is_served_at_capacity_and_the_rest_is_refused_early_and_unsent() {
+    overload_with_a_tight_limit(ONSET_MS, CAPACITY);
+}
+
+#[test]
+#[should_panic(expected = "refusals are slow")]
+fn known_494_an_overload_is_refused_early_after_three_seconds() {
+    overload_with_a_tight_limit(3000, CAPACITY);
+}
+
+#[test]
+#[should_panic(expected = "the batches fell apart")]
+fn known_494_an_overload_is_sent_in_large_batches() {
+    overload_with_a_tight_limit(ONSET_MS, 4 * CAPACITY);
+}
+
+fn overload_with_a_tight_limit(onset_ms: u64, least_batch: u64) {
     for factor in [2, 4, 10] {
         let mut rig = Rig { max_in_flight: TIGHT_LIMIT, ..Rig::warm() };
-        let onset = rig.offer(factor * CAPACITY, ONSET_MS);
-        let steady = rig.offer(factor * CAPACITY, 10_000 - ONSET_MS);
+        let onset = rig.offer(factor * CAPACITY, onset_ms);
+        let steady = rig.offer(factor * CAPACITY, 10_000 - onset_ms);
         let served = onset.served.len() + steady.served.len();
         assert!(served as u64 >= 95 * CAPACITY * 10_000 / 100, "{factor}: {served}");
         assert!(p99(&steady.served) <= 100, "{factor}: {}", p99(&steady.served));
         assert!(p99(&onset.served) <= 250, "{factor}: {}", p99(&onset.served));
-        assert!(steady.refused.last().is_some_and(|&slowest| slowest <= 50), "{factor}");
-        assert!(steady.sent >= CAPACITY as usize * steady.batches, "{factor}: the batches fell apart");
+        assert!(
+            steady.refused.last().is_some_and(|&slowest| slowest <= 50),
+            "{factor}: refusals are slow: {:?}",
+            steady.refused.last()
+        );
+        assert!(steady.sent >= least_batch as usize * steady.batches, "{factor}: the batches fell apart");
 
         rig.offer(CAPACITY / 2, 500);
         let after = rig.offer(CAPACITY / 2, 1000);
@@ -248,17 +268,40 @@ fn an_overload_is_served_at_capacity_and_the_rest_is_refused_early_and_unsent() 
 /// The same with the default limit. Each time is longer only by what it takes to serve the further requests in flight.
 #[test]
 fn with_the_default_limit_that_takes_only_as_much_longer_as_its_queue() {
+    overload_with_the_default_limit(ONSET_MS, CAPACITY);
+}
+
+#[test]
+#[should_panic(expected = "refusals are slow")]
+fn known_494_so_it_is_refused_with_the_default_limit() {
+    overload_with_the_default_limit(3000, CAPACITY);
+}
+
+#[test]
+#[should_panic(expected = "the batches fell apart")]
+fn known_494_so_it_is_batched_with_the_default_limit() {
+    overload_with_the_default_limit(ONSET_MS, 4 * CAPACITY);
+}
+
+fn overload_with_the_default_limit(onset_ms: u64, least_batch: u64) {
     let queue_ms = (MAX_IN_FLIGHT - TIGHT_LIMIT) as u64 / CAPACITY;
     for factor in [2, 4, 10] {
         let mut rig = Rig::warm();
-        let onset = rig.offer(factor * CAPACITY, ONSET_MS + queue_ms);
-        let steady = rig.offer(factor * CAPACITY, 10_000 - ONSET_MS);
+        let onset = rig.offer(factor * CAPACITY, onset_ms + queue_ms);
+        let steady = rig.offer(factor * CAPACITY, 10_000 - onset_ms);
         let served = onset.served.len() + steady.served.len();
         assert!(served as u64 >= 95 * CAPACITY * (10_000 + queue_ms) / 100, "{factor}: {served}");
         assert!(p99(&steady.served) <= 100 + queue_ms, "{factor}: {}", p99(&steady.served));
         assert!(p99(&onset.served) <= 250 + queue_ms, "{factor}: {}", p99(&onset.served));
-        assert!(steady.refused.last().is_some_and(|&slowest| slowest <= 50), "{factor}");
-        assert!(steady.sent >= CAPACITY as usize * steady.batches, "{factor}");
+        assert!(
+            steady.refused.last().is_some_and(|&slowest| slowest <= 50),
+            "{factor}: refusals are slow: {:?}",
+            steady.refused.last()
+        );
+        assert!(
+            steady.sent >= least_batch.min(factor * CAPACITY) as usize * steady.batches,
+            "{factor}: the batches fell apart"
+        );
 
         // Half the capacity is left to work the queue off.
         let draining = rig.offer(CAPACITY / 2, 500 + 2 * queue_ms);
@@ -281,7 +324,7 @@ fn so_it_is_with_the_default_limit_however_slow_the_bottleneck() {
             assert!(served >= if span < 5 { 2100 } else { 2850 } * capacity, "{case:?}: {served}");
             assert!(rig.queue.len() <= 2 * MAX_IN_FLIGHT, "{case:?}");
             assert!(span < 5 || record.timed_out == 0, "{case:?}");
-            assert!(span < 6 || p99(&record.refused) <= 250, "{case:?}");
+            assert!(span < 5 || p99(&record.refused) <= 250, "{case:?}: refusals are slow");
         }
         rig.offer(0, TIMEOUT_MS);
         let after = rig.offer(capacity, 1000);
@@ -327,13 +370,27 @@ fn a_long_queue_that_takes_under_half_the_timeout_refuses_nothing() {
 
 #[test]
 fn a_machine_whose_queue_is_full_is_kept_busy_and_spared_most_of_the_refusing() {
+    overload_a_full_queue(ONSET_MS, 50);
+}
+
+#[test]
+#[should_panic(expected = "refusals are slow")]
+fn known_494_a_full_queue_refuses_at_once_after_two_seconds() {
+    overload_a_full_queue(2000, 1);
+}
+
+fn overload_a_full_queue(onset_ms: u64, refusal_ms: u64) {
     for factor in [2, 4, 10] {
         let mut rig = Rig { queue_limit: TIGHT_LIMIT, ..Rig::warm() };
-        rig.offer(factor * CAPACITY, ONSET_MS);
+        rig.offer(factor * CAPACITY, onset_ms);
         let steady = rig.offer(factor * CAPACITY, 3000);
         assert_eq!(steady.served.len() as u64, CAPACITY * 3000, "{factor}");
         assert!(steady.sent <= 2 * steady.served.len() + TIGHT_LIMIT, "{factor}: {}", steady.sent);
-        assert!(steady.refused.iter().all(|&took| took <= 50), "{factor}: {:?}", steady.refused.last());
+        assert!(
+            steady.refused.iter().all(|&took| took <= refusal_ms),
+            "{factor}: refusals are slow: {:?}",
+            steady.refused.last()
+        );
 
         rig.offer(CAPACITY / 2, 500);
         let after = rig.offer(CAPACITY, 1000);
@@ -357,6 +414,18 @@ fn it_is_kept_as_busy_if_most_of_its_requests_are_for_a_range_that_is_down() {
     for ms in 0..4000 {
         rig.offer(2 * CAPACITY, 1);
         assert!(rig.queue.len() >= CAPACITY as usize, "it has run out of work after {ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "calls are left over")]
+fn known_494_nothing_of_a_short_steep_overload_waits_for_a_whole_timeout() {
+    for (max_in_flight, recovery_ms) in [(TIGHT_LIMIT, 2500), (MAX_IN_FLIGHT, TIMEOUT_MS - 500)] {
+        let mut rig = Rig { max_in_flight, ..Rig::warm() };
+        rig.offer(10 * CAPACITY, 1500);
+        rig.offer(CAPACITY / 2, recovery_ms);
+        let after = rig.offer(CAPACITY / 2, 500);
+        assert!(after.refused.is_empty() && p99(&after.served) <= 5, "{max_in_flight}: calls are left over");
     }
 }
 
@@ -453,13 +522,27 @@ fn a_stall_that_outlasts_the_timeout_refuses_nothing_once_it_is_over() {
 /// A scanner has one request in flight, so its excess never reaches a machine, and no machine could refuse it.
 #[test]
 fn a_scanner_that_is_given_twice_what_it_can_send_refuses_the_excess_early() {
+    overload_a_scanner(ONSET_MS, 60, 499);
+}
+
+#[test]
+#[should_panic(expected = "refusals are slow")]
+fn known_494_a_scanner_refuses_early_after_three_seconds() {
+    overload_a_scanner(3000, 50, 500);
+}
+
+fn overload_a_scanner(onset_ms: u64, refusal_ms: u64, least_served: usize) {
     let mut rig = Rig { max_in_flight: 1, network_ms: 19, ..Rig::warm() };
     let mut offer = |span_ms: u64| rig.run_timed(span_ms, |now_ms, _| u64::from(now_ms % 10 == 0));
-    let (onset, steady) = (offer(ONSET_MS), offer(10_000 - ONSET_MS));
+    let (onset, steady) = (offer(onset_ms), offer(10_000 - onset_ms));
     let served = [onset.served, steady.served].concat();
-    assert!(served.len() >= 499 && served.iter().all(|&took| took <= 250), "{served:?}");
     assert!(onset.refused.len() + steady.refused.len() >= 490);
-    assert!(steady.refused.iter().all(|&took| took <= 60), "{:?}", steady.refused);
+    assert!(
+        steady.refused.iter().all(|&took| took <= refusal_ms),
+        "refusals are slow: {:?}",
+        steady.refused.last()
+    );
+    assert!(served.len() >= least_served && served.iter().all(|&took| took <= 250), "{served:?}");
 }
 
 #[test]

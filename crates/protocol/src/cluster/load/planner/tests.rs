@@ -425,3 +425,29 @@ fn disks_stay_even_with_a_retention_of_eight_hours() {
     let (fullest, moves_per_second) = fullest_disk_and_moves(24 * HOUR, 8 * HOUR, HOUR / 120);
     assert!(fullest < 1.2 && moves_per_second < 0.65);
 }
+
+#[test]
+#[should_panic(expected = "moves a second")]
+fn known_495_a_retention_of_eight_hours_takes_under_half_a_move_a_second() {
+    let (_, moves_per_second) = fullest_disk_and_moves(24 * HOUR, 8 * HOUR, HOUR / 120);
+    assert!(moves_per_second < 0.5, "{moves_per_second} moves a second");
+}
+
+#[test]
+#[should_panic(expected = "busy leaders")]
+fn known_495_a_moderate_load_gathers_on_at_most_eight_leaders() {
+    let leaders = Cluster::new(300, 150_000.0).scattered().settled().active().count();
+    assert!((6..=8).contains(&leaders), "{leaders} busy leaders");
+}
+
+#[test]
+#[should_panic(expected = "batch rates")]
+fn known_495_a_load_that_triples_is_spread_further() {
+    let mut cluster = Cluster::new(300, 150_000.0).scattered().settled();
+    cluster.multiply_load(3.3);
+    cluster.settle();
+    for (_, group) in cluster.active().filter(|(_, group)| group.edges.len() > 1) {
+        let batch_rates = group.rate() / cluster.limits.batch_rate;
+        assert!(batch_rates <= 1.7, "a leader has {batch_rates} batch rates");
+    }
+}
