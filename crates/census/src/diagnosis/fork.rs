@@ -14,9 +14,11 @@ pub(super) fn reason(census: &Census, has_loss: bool) -> Option<String> {
     // In format 7 a word ends the restart check, but none helps if most machines wait for a fork. One may have joined since
     // they were restarted for that.
     let leaving = census.up().filter(|status| status.ext.is_leaving).count();
+    // Groups serve unchecked while all their members run. But then no further machine can be started to end the check.
+    let are_all_up = census.roster.electorate().is_some() && census.up().count() == census.machines.len();
     let is_held_up = census.up().any(|status| status.lacks_roster_proof || status.ext.is_leaving)
         && (census.roster.electorate().is_some() || 2 * leaving >= census.up().count())
-        && !census.is_serving();
+        && (are_all_up || !census.is_serving());
     let quorum = if has_loss { Quorum::Write } else { is_held_up.then_some(Quorum::Read)? };
     let elector = |machine| census.status(machine).filter(|status| !status.ext.is_leaving)?.ext.elector;
     census.roster.reason_to_fork(quorum, elector)
