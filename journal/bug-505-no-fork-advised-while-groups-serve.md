@@ -7,4 +7,4 @@ Two machines of four had lost their watermarks, and two could not pass their res
 
 **Fix.** It also advises one if every machine is up, since nothing else can then end the check.
 
-**Test.** The seed, which is in `failed-seeds.txt`, fails without the fix. A change to the protocol can move it, and no staged test tells this story yet.
+**Test.** The seed, which is in `failed-seeds.txt`, fails for want of advice without the fix. With it, the seed forks and meets [bug 509](bug-509-drained-survivor-leaves-a-fork.md). A change to the protocol can move it, and no staged test tells this story yet.
