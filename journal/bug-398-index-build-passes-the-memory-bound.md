@@ -6,5 +6,5 @@
 
 **Fix.** That of [bug 394](bug-394-index-build-fills-memory.md): entries wait while any member has such a backlog, or its cache has [given up all that it can](bug-480-index-build-stands-still.md).
 
-**Test.** `the_build_waits_for_a_follower_that_has_no_memory_to_spare` gives a follower a reading of its memory. No test in CI measures a real build. We ran the stress test again once, on a real disk of a crowded computer. After 330 s of the build the peaks were 153 to 178 MiB.
+**Test.** `the_build_waits_for_the_checkpoint_of_a_follower_that_has_no_memory_to_spare` gives a follower a reading of its memory. No test in CI measures a real build. We ran the stress test again once, on a real disk of a crowded computer. After 330 s of the build the peaks were 153 to 178 MiB.
 A whole build, a retention after it, and 100 million records were not run.

@@ -73,34 +73,39 @@ fn the_build_leaves_a_member_the_memory_for_users_puts() {
     assert_eq!(nodes(&trio, small).total().records, 2 * SCANS + 1);
 }
 
-/// Begins a build beside a follower that uses so much memory, and returns whether it ends. If not, it must have made no
-/// entry, and must end once that memory is free.
-fn is_built_beside_a_follower_that_uses(bytes: usize) -> bool {
+/// Begins a build beside a follower that uses so much memory, and returns how many percent of it are done within ten seconds.
+/// The rest must follow once that memory is free.
+fn percent_built_beside_a_follower(bytes_in_use: usize, takes_checkpoints: bool) -> usize {
     const SCANS: usize = 40_000;
     let mut trio = cluster_with(SCANS);
     let [leader, follower, _] = trio.roles();
-    trio.machine_mut(follower).handle_memory(bytes);
+    trio.machine_mut(follower).handle_memory(bytes_in_use);
+    if !takes_checkpoints {
+        trio.machine_mut(follower).env.limits.checkpoint_interval = Duration::from_secs(3600);
+    }
     trio.run_ms(1000);
     trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
     trio.run_ms(10_000);
     let entries = nodes(&trio, leader).total().records - SCANS;
-    assert!(entries == SCANS || entries == 0, "{entries} entries were made");
     trio.machine_mut(follower).handle_memory(0);
+    trio.machine_mut(follower).env.limits.checkpoint_interval = Duration::from_millis(20);
     trio.run_ms(10_000);
     assert_eq!(nodes(&trio, follower).total().records, 2 * SCANS);
-    entries == SCANS
+    100 * entries / SCANS
 }
 
 /// Bug 398. With no cache, a machine may use 200 MiB.
 #[test]
-fn the_build_waits_for_a_follower_that_has_no_memory_to_spare() {
-    assert!(!is_built_beside_a_follower_that_uses(200 << 20));
+fn the_build_waits_for_the_checkpoint_of_a_follower_that_has_no_memory_to_spare() {
+    let percent = percent_built_beside_a_follower(200 << 20, false);
+    assert!(percent < 50, "{percent}% were built");
 }
 
 /// Bug 480.
 #[test]
-fn the_build_goes_on_beside_a_follower_whose_cache_is_squeezed_at_rest() {
-    assert!(is_built_beside_a_follower_that_uses(150 << 20));
+fn the_build_goes_on_beside_a_follower_that_is_short_of_memory_at_rest() {
+    assert_eq!(percent_built_beside_a_follower(150 << 20, false), 100);
+    assert_eq!(percent_built_beside_a_follower(200 << 20, true), 100);
 }
 
 /// Bug 395.
