@@ -304,7 +304,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | open |
 | [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
-| [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
+| [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | partly fixed |
 | [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |
 | [497](bug-497-standing-aside-does-not-spread.md) | Standing aside did not reach every shard and machine | fixed |
 | [483](bug-483-drained-machine-with-another-history.md) | A drained machine kept the last copy, and `status` said that all was well | fixed |
@@ -469,6 +469,10 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [493](bug-493-last-copy-counts-as-no-records.md) | `status` said that a last copy had about 0 records | fixed |
 | [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
 | [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | fixed |
+| [476](bug-476-horizon-goes-back.md) | An increment dropped expired scans after a clock went back | partly fixed |
+| [485](bug-485-partial-backup-through-a-proxy.md) | A partial backup through a proxy left out live ranges | fixed |
+| [507](keys-that-read-as-scans.md) | Retention takes a binary key for a scan's | open |
+| [508](bug-508-both-clocks-are-ahead.md) | A record expires early if both clocks are ahead | open |
 | [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
 | [461](bug-461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |
 | [462](bug-462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | fixed |

@@ -6,4 +6,4 @@ A stash now carries the build of the index that its leaves had. For the end of a
 
 An unfinished copy does not say of which build its leaves are. A recovery still takes no key of that range from such a survivor, but now only if it has missed a switch of the index.
 
-The test is `stash-keeps-records-of-the-former-index`.
+The test is `stash-keeps-records-of-the-former-index`. The script `known-453-unfinished-copy-after-a-switch` shows what is left.

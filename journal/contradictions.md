@@ -22,11 +22,14 @@ To refuse that cursor would end every following backup and every reader at each 
 | D38 | If no replica can read a leaf, `status` names its keys and gives a `delete --unreadable`, which changes nothing and exits with 3 if any record can be read. | If no replica can read a leaf, `status` names its keys and gives a `delete --unreadable`, which changes nothing and exits with 3 if any of its leaves can be read after all. It keeps every write that is known to be its key's latest, and gives up no other record that can be read without `--doubtful drop`. |
 | D122 | A cursor from before a restore is refused as stale. | A cursor from before a restore into a new cluster is refused as stale. A restore into its own cluster reaches it as ordinary writes. |
 
+D61 has gained a condition: the roster's group must be well too. A group that cannot confirm the retention must stop expiring ([bug 352](bug-352-cut-off-group-expires.md)), so this is a cost of that fix.
+
 ## Not settled
 
 | The stronger text | What the code does |
 |---|---|
-| D60: nothing expires early, whatever the clocks say | A record goes early if the wall clocks are ahead and the cluster's clock has run fast too (`core/src/roster/retention.rs`) |
+| D60: nothing expires early, whatever the clocks say | A record goes early if the wall clocks are ahead and the cluster's clock has run fast too, or they were ahead when the retention was set: [bug 508](bug-508-both-clocks-are-ahead.md) |
+| D61: a record is gone within about 15 s | Each reboot of all machines delays expiry by its outage and up to 20 s more, until the retention is set again ([clock jumps](clock-jumps.md#what-it-costs)) |
 | D118: revisions rise, whatever the clocks say | After a restore or a recovery they pass the time of day, and the last known revision by 2^30. Wrong clocks can leave both below a lost one, which [no fix can rule out](bug-456-restoring-computers-clock.md) |
 | Groups remember a write's id for ten minutes | A machine that is short of room for sessions forgets it after two and a half, and the retry ends as unknown (`ops/records/write.rs`) |
 | The changelog of `ddb46317`: two members that were stopped cleanly serve, whatever became of the third | They wait after a reboot, or without a majority of all machines, as [the fault model](../docs/fault-model.md#what-is-refused) says |

@@ -13,4 +13,4 @@
 
 What protects such keys is that the operator names the depots, and that `set retention` shows what would go and asks.
 
-**Test.** `text_behind_a_depot_never_expires` and `the_expired_ranges_hold_exactly_the_expired_keys` in `crates/core/src/roster/retention.rs`.
+**Test.** `text_behind_a_depot_never_expires` and `the_expired_ranges_hold_exactly_the_expired_keys` in `crates/core/src/roster/retention.rs`. It is bug 507, which `known_507_*` in `crates/sim/tests/sim/retention.rs` shows.

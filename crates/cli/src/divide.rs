@@ -50,7 +50,7 @@ async fn read_cuts(connection: &mut AdminConnection, group: GroupId) -> Option<V
 pub struct Extents {
     pub served: RangeSet,
     pub down: RangeSet,
-    /// Whether a group serves although none of its replicas has listed its keys.
+    /// Whether a group may serve although none of its replicas has listed its keys.
     pub has_unseen: bool,
 }
 
@@ -76,7 +76,7 @@ pub async fn extents(fleet: &Fleet, census: &Census) -> Extents {
         }
         (serves, None)
     });
-    let mut all = Extents::default();
+    let mut all = Extents { has_unseen: census.up().next().is_none(), ..Extents::default() };
     for (serves, list) in lists.await {
         all.has_unseen |= serves && list.is_none();
         list.iter()

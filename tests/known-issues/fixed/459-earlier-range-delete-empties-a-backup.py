@@ -40,10 +40,15 @@ with Site() as site:
     try:
         time.sleep(13)
         if "control" not in sys.argv:
-            before = leaves()
-            must("delete", "--from", "500/2000-01-01T00:00:00Z", "--to", "500/2002-01-01T00:00:00Z", "--yes")
-            if leaves() > before:
-                give_up("the range delete has cut a leaf")
+            # One that does cut leaves them smaller. The pause lets the follower get past it.
+            for day in range(1, 6):
+                before, low, high = leaves(), f"500/2000-01-0{day}T00:00:00Z", f"500/2002-01-0{9 - day}T00:00:00Z"
+                must("delete", "--from", low, "--to", high, "--yes")
+                if leaves() <= before:
+                    break
+                time.sleep(6)
+            else:
+                give_up("every range delete has cut a leaf")
         time.sleep(6)
         must("import", input="".join(f"500,2001-01-01T00:00:00Z,p{n},v\n" for n in range(SCANS)))
         site.until(lambda: held() == SCANS + OTHERS, "the scans were not saved")

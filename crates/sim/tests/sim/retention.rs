@@ -331,3 +331,31 @@ fn a_group_that_is_cut_off_from_the_roster_stops_expiring() -> Result {
     }
     Ok(())
 }
+
+/// Expected to fail (bug 507). The key is a table's number, a serial number and a column.
+#[test]
+#[should_panic(expected = "a record that is no scan has expired")]
+fn known_507_a_binary_key_of_a_users_own_design_does_not_expire() {
+    let mut stage = Stage::new(Setup::default()).unwrap();
+    let key = [&DEPOT.to_be_bytes()[..], &(1u64 << 50).to_be_bytes(), &[1]].concat().into();
+    stage.put(&key).unwrap();
+    stage.retain(HOUR).unwrap();
+    stage.world.run_for(PASSES).unwrap();
+    assert!(stage.holds(&key).unwrap(), "a record that is no scan has expired");
+}
+
+/// Expected to fail (bug 508). The clocks are a minute ahead when the retention is set, and stay so.
+#[test]
+#[should_panic(expected = "a record has expired early")]
+fn known_508_nothing_expires_early_although_both_clocks_are_ahead() {
+    let mut stage = Stage::new(Setup::default()).unwrap();
+    stage.set_clocks(60 * SECOND, false).unwrap();
+    let key = stage.key(HOUR - 70 * SECOND, "p");
+    stage.put(&key).unwrap();
+    let mut request = stage.world.retention(HOUR, &DEPOT.to_string());
+    let AdminRequest::Set(Setting::Retention(Some(retention))) = &mut request else { unreachable!() };
+    retention.anchor.time_of_day = World::time_of_day(stage.world.now() + 60 * SECOND);
+    stage.world.ask(stage.world.machines()[0], &request).unwrap().unwrap();
+    stage.world.run_for(40 * SECOND).unwrap();
+    assert!(stage.holds(&key).unwrap(), "a record has expired early");
+}

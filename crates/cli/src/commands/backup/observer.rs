@@ -13,6 +13,7 @@ use rightlink_protocol::admin::Setting;
 use rightlink_protocol::audit::{Act, AuditEntry};
 use rightlink_protocol::base::identity::history::{Ending, Prefix};
 use rightlink_protocol::client::feed::Cursor;
+use rightlink_protocol::roster::RecoveryNumber;
 use rightlink_protocol::{ClockReading, Format, Retention, TimeOfDay};
 use rightlink_tree::{Fences, GroupId, RangeSet, Revision};
 use rightlink_wire::{Receipt, Stamp};
@@ -56,15 +57,12 @@ impl Survey {
             return Err(Crew::failure(trail.unread[0].1.clone()));
         }
         let roster = &census.roster;
-        let expired = roster.settings.retention.clone().map(|retention| {
-            let horizons = census.up().map(|status| {
-                let time_of_day = status.time_of_day;
-                let delay =
-                    status.clock.map(|elapsed| retention.delay(ClockReading { time_of_day, elapsed }));
-                time_of_day.earlier_by(delay.unwrap_or_default()).earlier_by(retention.span)
-            });
-            Expired { horizon: horizons.max().expect("a machine has answered"), retention }
+        let readings = census.up().filter_map(|status| {
+            Some(ClockReading { time_of_day: status.time_of_day, elapsed: status.clock? })
         });
+        let own = ClockReading { time_of_day: time_of_day(SystemTime::now()), ..now };
+        let expired =
+            roster.settings.retention.as_ref().map(|retention| furthest(retention, readings.chain([own])));
         let leaders = census.up().flat_map(|status| &status.replicas).filter(|replica| replica.serving);
         Ok(Survey {
             terms: leaders.filter_map(|leader| Some((leader.group, leader.ending.clone()?))).collect(),
@@ -149,6 +147,19 @@ fn later(time: Stamp, by: Duration) -> Stamp {
 fn expired_by(retention: &Retention, end: Stamp) -> Expired {
     let micros = (retention.anchor.offset() + i128::from(end.0) * 1000).clamp(0, u64::MAX.into());
     Expired { retention: retention.clone(), horizon: TimeOfDay(micros as u64).earlier_by(retention.span) }
+}
+
+/// Returns how far a retention that is in force can have got. Expiry goes by the earlier of two clocks, and either may have gone
+/// back since. So this goes by the later one. A power cut takes far less than the tolerance from the cluster's clock.
+fn furthest(retention: &Retention, readings: impl IntoIterator<Item = ClockReading>) -> Expired {
+    let by_reading = |now: ClockReading| {
+        // The cluster's clock leaps in a recovery, after which nothing expires until the retention is set again.
+        let has_leapt =
+            RecoveryNumber::before(now.elapsed) > RecoveryNumber::before(retention.anchor.elapsed);
+        let end = later(now.elapsed, retention.delay(now).min(Retention::CLOCK_TOLERANCE));
+        expired_by(retention, if has_leapt { retention.anchor.elapsed } else { end })
+    };
+    readings.into_iter().map(by_reading).max_by_key(|expired| expired.horizon).expect("there is a reading")
 }
 
 /// What a look at the cluster has found.

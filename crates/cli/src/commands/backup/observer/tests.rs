@@ -81,3 +81,24 @@ fn the_end_of_a_retention_does_not_depend_on_the_wall_clock_of_the_machine_that_
     let entries = vec![lifted, setting(13 * DAY, Some(retention(1, 13 * DAY)))];
     assert_eq!(horizons(observer(None), entries), [clocks(14 * DAY + 60).time_of_day]);
 }
+
+/// Bug 476.
+#[test]
+fn what_has_expired_stays_spared_when_either_clock_goes_back() {
+    let horizon = |by_wall, elapsed| {
+        let now = ClockReading { elapsed: clocks(elapsed).elapsed, ..clocks(by_wall) };
+        furthest(&retention(1, 0), [now]).horizon
+    };
+    let expected = clocks(DAY).time_of_day;
+    assert_eq!([horizon(2 * DAY, 2 * DAY - 20), horizon(2 * DAY - 3600, 2 * DAY)], [expected; 2]);
+    assert_eq!(horizon(400 * DAY, 2 * DAY), clocks(DAY + Retention::CLOCK_TOLERANCE.as_secs()).time_of_day);
+}
+
+/// Expected to fail (bug 476).
+#[test]
+#[should_panic(expected = "the horizon has gone back")]
+fn known_476_what_has_expired_stays_spared_when_all_clocks_go_back() {
+    let [before, after] =
+        [2 * DAY, 2 * DAY - 20].map(|now| furthest(&retention(1, 0), [clocks(now)]).horizon);
+    assert!(after >= before, "the horizon has gone back");
+}
