@@ -31,21 +31,25 @@ with Site() as site:
     def leaves():
         return json.loads(must("check", "--json"))["leaves"]
 
+    def cut_leaves(depots):
+        for depot in depots:
+            must("delete", "--from", depot, "--to", f"{depot}/2020-01-01T00:00:00Z", "--yes")
+
     site.found(3)
     # Among small leaves, a range delete cuts none.
     must("import", input="".join(f"{depot},2099-01-01T00:00:00Z,p,v\n" for depot in range(10, 10 + OTHERS)))
-    for depot in range(10, 10 + OTHERS):
-        must("delete", "--from", depot, "--to", f"{depot}/2020-01-01T00:00:00Z", "--yes")
+    cut_leaves(range(10, 10 + OTHERS))
     follower = subprocess.Popen(site.command("backup", place, "--follow"))
     try:
         time.sleep(13)
         if "control" not in sys.argv:
-            # One that does cut leaves them smaller. The pause lets the follower get past it.
-            for day in range(1, 6):
+            # Merges may have left too few leaves, so more are cut. The pause lets the follower get past that.
+            for day in range(1, 9):
                 before, low, high = leaves(), f"500/2000-01-0{day}T00:00:00Z", f"500/2002-01-0{9 - day}T00:00:00Z"
                 must("delete", "--from", low, "--to", high, "--yes")
                 if leaves() <= before:
                     break
+                cut_leaves(range(10 + day, 10 + OTHERS, 7))
                 time.sleep(6)
             else:
                 give_up("every range delete has cut a leaf")
