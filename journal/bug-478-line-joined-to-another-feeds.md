@@ -12,6 +12,8 @@ Status: fixed.
 That also holds for runs that inherit one descriptor, as in `while ...; done > FILE`, which the same test found that the fix of bug 424 had left out.
 The lock is a record lock, because `flock FILE rightlink changes >> FILE` would have waited for itself.
 
+**The first form of that fix lost lines.** An independent test of it had another program append whole lines to the same file, and up to 3,316 of 60,000 were cut out, since a write that is under way looks unfinished. A run now waits for such a write by a call that needs the file's own lock, and believes only a length that has stayed the same. We tested that on ext4 and tmpfs. The same test found that a rotation of the file could end the feed, which it no longer does.
+
 **Cost.** Four more system calls for each 16 KiB. A feed that is stopped in the middle of a write holds up the others on its file.
 
 **Tests.** Those of `changes_output.rs`.

@@ -46,3 +46,25 @@ fn runs_that_inherit_one_descriptor_remove_an_unfinished_line_too() {
     write!(&file, "put\tb\tsec").unwrap();
     assert_eq!(changes(), format!("{whole}put\tb\tsecond\n"));
 }
+
+#[test]
+fn whole_lines_that_another_program_appends_meanwhile_all_stay() {
+    let cluster = Cluster::up(1, "");
+    let (log, cursor) = (cluster.dir().join("log"), cluster.dir().join("cursor"));
+    let open = || std::fs::File::options().append(true).create(true).open(&log).unwrap();
+    let scans: String = (0..4_000).map(|time| format!("17,{time},p,{}\n", "v".repeat(1_000))).collect();
+    run(&mut cluster.command("import"), &scans).succeeds();
+
+    let mut feed = cluster.command(&format!("changes --cursor {}", cursor.display()));
+    let (mut feed, mut other) = (feed.stdout(open()).spawn().unwrap(), open());
+    let (line, mut appended) = (format!("put\tother\t{}\n", "w".repeat(9_000)), 0);
+    while feed.try_wait().unwrap().is_none() && appended < 20_000 {
+        if other.metadata().unwrap().len() > 0 {
+            other.write_all(line.as_bytes()).unwrap();
+            appended += 1;
+        }
+    }
+    assert!(feed.wait().unwrap().success());
+    let text = std::fs::read_to_string(&log).unwrap();
+    assert_eq!(text.split_inclusive('\n').filter(|found| *found == line).count(), appended);
+}

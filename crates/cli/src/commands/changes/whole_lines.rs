@@ -66,16 +66,27 @@ impl SharedFile {
 
     fn unfinished(&self) -> io::Result<Option<Unfinished>> {
         let Some(file) = &self.readable else { return Ok(None) };
-        let length = file.metadata()?.len();
-        let tail = |most: usize| {
+        // It is short or empty if the file has been rotated meanwhile.
+        let tail = |length: u64, most: usize| {
             let mut tail = vec![0; length.min(most as u64) as usize];
             let start = length - tail.len() as u64;
-            file.read_exact_at(&mut tail, start).map(|()| tail)
+            let read = file.read_at(&mut tail, start)?;
+            tail.truncate(read);
+            io::Result::Ok(tail)
         };
-        if matches!(tail(1)?[..], [] | [b'\n']) {
-            return Ok(None);
-        }
-        let tail = tail(LONGEST_LINE)?;
+        let length = loop {
+            let length = file.metadata()?.len();
+            if matches!(tail(length, 1)?[..], [] | [b'\n']) {
+                return Ok(None);
+            }
+            // Other programs take no lock, and a file grows a page at a time. Linux ends this search only after their write.
+            let search = seek(file, SeekFrom::Hole(length - 1));
+            if file.metadata()?.len() == length {
+                search?;
+                break length;
+            }
+        };
+        let tail = tail(length, LONGEST_LINE)?;
         let last = tail.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
         let is_ours = BEGINNINGS.iter().any(|ours| last.starts_with(ours) || ours.starts_with(last));
         Ok(Some(if is_ours { Unfinished::Ours(length - last.len() as u64) } else { Unfinished::Foreign }))
