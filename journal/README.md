@@ -467,6 +467,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [474](bug-474-drained-machine-waits-for-a-member.md) | A drained machine runs on if no member confirms its removal | open |
 | [475](bug-475-revert-ignores-an-unfinished-copy.md) | `delete --unreadable` ignored a laggard's unfinished copy | fixed |
 | [493](bug-493-last-copy-counts-as-no-records.md) | `status` said that a last copy had about 0 records | fixed |
+| [500](bug-500-restart-stashes-deleted-records.md) | A survivor's restart stashed deleted records, and the advised merge brought them back | fixed |
 | [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
 | [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | fixed |
 | [476](bug-476-horizon-goes-back.md) | An increment dropped expired scans after a clock went back | partly fixed |

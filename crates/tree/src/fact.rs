@@ -88,6 +88,11 @@ impl Version {
         self.0 >> Version::RESHAPE_BITS
     }
 
+    /// Whether a node of this version descends from one of the `earlier` by a move, with no recovery in between.
+    pub fn has_moved_on_from(self, earlier: Version) -> bool {
+        self.moves() > earlier.moves() && self.0 >> Version::CHANGE_BITS == earlier.0 >> Version::CHANGE_BITS
+    }
+
     /// The count of splits and merges. The arrival counts as one.
     pub fn reshapes(self) -> u64 {
         self.0 & ((1 << Version::RESHAPE_BITS) - 1)

@@ -43,6 +43,8 @@ pub enum RecoveryRequest {
     History(GroupId),
     /// One step by which a machine leaves its cluster for a new one.
     Fork(ForkRequest),
+    /// Tells the machine that the successor has adopted these keys from leaves of these versions, so it need keep no earlier ones.
+    Adopted(Vec<(Fences, Version)>),
 }
 
 /// A request of `rightlink fork`. Its connection names no cluster, since the machines may be in several.

@@ -122,6 +122,7 @@ impl Act {
             | Conclude(_)
             | Note(..)
             | NoteSalvage(..)
+            | Adopted(_)
             | Live(_, GroupRequest::Fence(_) | GroupRequest::Adopt(_)) => Act::AcceptLoss(Vec::new()),
             Live(group, GroupRequest::Revert(reversion)) => Act::GiveUp(*group, reversion.keys.clone()),
             &Discard(group) => Act::Discard(me, group),

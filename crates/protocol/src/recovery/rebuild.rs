@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, RangeSet};
+use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, RangeSet, Version};
 use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, unexpected};
@@ -15,12 +15,14 @@ use super::{
     Adoption, Contents, Fenced, GroupRequest, Listing, NewNode, Progress, RecoveryReply, RecoveryRequest,
 };
 use crate::admin::recovery::overhead;
-use crate::admin::{AdminReply, Position};
+use crate::admin::{AdminReply, AdminRequest, Position};
 use crate::roster::{Finding, Ranges, Recovery, Salvaged, Salvages};
 
 /// A new interior node goes into the log in one command, with those that one more page of children completes. With the
 /// longest keys this is still over 100 children.
 const MAX_PARENT_BYTES: usize = 256 << 10;
+/// With the longest keys, so many runs take about 256 KiB.
+const RUNS_PER_REQUEST: usize = 128;
 
 /// What the rebuilding works with. Every group in it is fenced, and no handoff among them is open.
 pub struct Rebuild<'a> {
@@ -43,11 +45,22 @@ type Extents = BTreeMap<Key, Fact>;
 struct Tally {
     records: u64,
     salvages: Salvages,
+    /// The runs of leaves that were adopted, with the versions that they had.
+    adopted: Vec<(Fences, Version)>,
     unreadable: RangeSet,
     /// The keys for which no leaf was found. They are gaps until the roster knows of them.
     unfound: RangeSet,
     /// Some of the unreadable leaves were not given up, and are still gaps.
     has_gaps: bool,
+}
+
+impl Tally {
+    fn note_adopted(&mut self, keys: &Fences, version: Version) {
+        match self.adopted.last_mut() {
+            Some((run, own)) if *own == version && run.high.is(&keys.low) => run.high = keys.high.clone(),
+            _ => self.adopted.push((keys.clone(), version)),
+        }
+    }
 }
 
 /// Where the tree ends.
@@ -139,10 +152,11 @@ impl Rebuild<'_> {
         let mut salvage = Salvage::new(self.link, self.machines, sources, gap);
         let (mut nodes, mut bytes) = (Vec::new(), 0);
         let end = loop {
-            let SalvagedLeaf { fences, records, unreadable_in, found_in } = match salvage.next_leaf().await {
-                Ok(Some(leaf)) => leaf,
-                end => break end.map(drop),
-            };
+            let SalvagedLeaf { fences, records, unreadable_in, found_in, version } =
+                match salvage.next_leaf().await {
+                    Ok(Some(leaf)) => leaf,
+                    end => break end.map(drop),
+                };
             let (is_found, is_damaged) = (found_in.is_some(), !unreadable_in.is_empty());
             let is_passed_over = is_damaged && !self.gives_up(&fences, unreadable_in, tally).await?;
             if !is_found && !is_passed_over {
@@ -161,7 +175,7 @@ impl Rebuild<'_> {
             let Some(group) = found_in.filter(|_| !stays_a_gap) else { continue };
             (bytes, tally.records) = (bytes + size, tally.records + records.len() as u64);
             let header = self.header(Level::LEAF, fences, extents);
-            nodes.push((group, NewNode { header, contents: Contents::Records(records) }));
+            nodes.push((group, version, NewNode { header, contents: Contents::Records(records) }));
         };
         // Even if a source has failed, so that the next run need not read these leaves again.
         let adopted = if nodes.is_empty() { Ok(()) } else { self.adopt_leaves(nodes, tally).await };
@@ -266,13 +280,20 @@ impl Rebuild<'_> {
     }
 
     /// Has neighbouring leaves adopted, and notes their age for a later merge from a backup.
-    async fn adopt_leaves(&self, leaves: Vec<(GroupId, NewNode)>, tally: &mut Tally) -> Attempt<()> {
-        let reply = self.adopt(leaves.iter().map(|(_, leaf)| leaf.clone()).collect()).await?;
+    async fn adopt_leaves(
+        &self,
+        leaves: Vec<(GroupId, Option<Version>, NewNode)>,
+        tally: &mut Tally,
+    ) -> Attempt<()> {
+        let reply = self.adopt(leaves.iter().map(|(.., leaf)| leaf.clone()).collect()).await?;
+        for (_, version, leaf) in &leaves {
+            version.iter().for_each(|version| tally.note_adopted(&leaf.header.fences, version.of_run()));
+        }
         let AdminReply::Recovery(RecoveryReply::Adopted(adopted_by)) = reply else { return Ok(()) };
         tally.salvages.extend(leaves.chunk_by(|left, right| left.0 == right.0).map(|run| {
-            let ((group, first), (_, last)) = (&run[0], &run[run.len() - 1]);
+            let ((group, _, first), (.., last)) = (&run[0], &run[run.len() - 1]);
             let keys = Fences { low: first.header.fences.low.clone(), high: last.header.fences.high.clone() };
-            let newest = run.iter().filter_map(|(_, leaf)| match &leaf.contents {
+            let newest = run.iter().filter_map(|(.., leaf)| match &leaf.contents {
                 Contents::Records(records) => Some(records.newest_revision()),
                 Contents::Children(_) => None,
             });
@@ -282,6 +303,11 @@ impl Rebuild<'_> {
     }
 
     async fn note_salvages(&self, tally: &Tally) -> Attempt<()> {
+        for runs in tally.adopted.chunks(RUNS_PER_REQUEST) {
+            // A machine that misses this only keeps a needless stash.
+            let request = AdminRequest::Recover(RecoveryRequest::Adopted(runs.into()));
+            self.link.ask(self.machines.iter().map(|to| (to.clone(), request.clone())).collect()).await;
+        }
         if tally.salvages == Salvages::default() {
             return Ok(());
         }

@@ -16,7 +16,7 @@ use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, High, Key, Records};
+use rightlink_tree::{Fences, GroupId, High, Key, Records, Version};
 use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, unexpected};
@@ -58,6 +58,8 @@ pub struct SalvagedLeaf {
     pub unreadable_in: Vec<GroupId>,
     /// The group whose leaf this is, if any source had one for these keys that could be read.
     pub found_in: Option<GroupId>,
+    /// That leaf's version, if it was read whole.
+    pub version: Option<Version>,
 }
 
 /// A leaf that a source has, or a part of one.
@@ -128,6 +130,7 @@ impl<'a> Salvage<'a> {
         self.damaged_on = unreadable.iter().copied().find(|source| matches!(source, Source::Survivor(..)));
         let unreadable_in = unreadable.into_iter().map(Source::group).collect();
         let latest = latest_of_group.into_values().max_by_key(|(_, remnant)| remnant.version);
+        let version = latest.map(|(_, remnant)| remnant.version);
         let found_in = latest.map(|(source, _)| source.group());
         let records =
             latest.map_or_else(Arc::default, |(_, remnant)| Arc::new(remnant.records.clip(&fences)));
@@ -138,7 +141,7 @@ impl<'a> Salvage<'a> {
                 reader.pieces.pop_front();
             }
         }
-        Ok(Some(SalvagedLeaf { fences, records, unreadable_in, found_in }))
+        Ok(Some(SalvagedLeaf { fences, records, unreadable_in, found_in, version }))
     }
 
     /// Reads the writes that lie beside the damaged pages of the leaf which was returned last, and has these `keys`. Returns
@@ -165,6 +168,7 @@ impl<'a> Salvage<'a> {
                 records,
                 unreadable_in: Vec::new(),
                 found_in: Some(*group),
+                version: None,
             });
         }
         if parts.iter().any(|part| !part.records.is_empty()) {

@@ -42,6 +42,10 @@ impl Machine {
             RecoveryRequest::NoteSalvage(read, endings) => {
                 Sequel::Search(Ask::Roster(Change::NoteSalvage(read, endings)))
             }
+            RecoveryRequest::Adopted(salvaged) => {
+                self.replicas.iter_mut().for_each(|replica| replica.prune_stash(&salvaged));
+                Sequel::Reply(AdminReply::Done)
+            }
             RecoveryRequest::Discard(group) => self.discard(group)?,
             RecoveryRequest::SoundPart(group, keys) => self.read_sound_part(group, &keys)?,
             RecoveryRequest::History(group) => {

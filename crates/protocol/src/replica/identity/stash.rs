@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Fences, GroupId, Level, Version};
+use rightlink_tree::{Fences, GroupId, Level, RangeSet, Revision, Version};
 
 use crate::base::identity::history::History;
 use crate::base::raft::{Position, RaftMessage};
@@ -39,6 +39,8 @@ pub struct Stasher {
     durability: Durability,
     /// Where the log ended when its end was last stashed.
     stashed_log: Option<Position>,
+    /// In a stash, the keys of which a recovery has salvaged a later state.
+    superseded: RangeSet,
 }
 
 /// How far the latest stash that needs an operator is from the disk.
@@ -218,6 +220,27 @@ impl Replica {
         };
         let leaves = own.nodes.overlapping(Level::LEAF, &Fences::all());
         leaves.take_while(|_| self.is_stash() && !self.core.is_kept()).filter(is_later)
+    }
+
+    /// Drops those of a stash's leaves whose keys had all moved on, and were `salvaged` from where they went.
+    pub fn prune_stash(&mut self, salvaged: &[(Fences, Version)]) {
+        if !self.is_stash() || self.core.is_kept() {
+            return;
+        }
+        let Core { state, stasher, .. } = &mut self.core;
+        for (keys, version) in salvaged {
+            // One of format 7 may be of an unfinished copy, and a merge that was never committed would look like its move.
+            let is_earlier = |leaf: &&Node| {
+                version.has_moved_on_from(leaf.header.version) && leaf.ext.revisions.newest != Revision::NONE
+            };
+            let earlier = state.nodes.overlapping(Level::LEAF, keys).filter(is_earlier);
+            for leaf in Vec::from_iter(earlier.map(|leaf| leaf.fences().clone())) {
+                stasher.superseded.insert(&leaf.intersect(keys).expect("they overlap"));
+                if stasher.superseded.encloses(&leaf) {
+                    state.nodes.remove_overlapping(Level::LEAF, &leaf);
+                }
+            }
+        }
     }
 
     pub fn take_stashes(&mut self) -> Vec<Stash> {
