@@ -10,6 +10,6 @@
 
 A machine cannot tell a step from a new delete by the cursor that was answered, since the next step goes to another machine.
 
-**Cost.** A client of `ddb46317` gets an entry for each step. A caller that reuses its number on purpose can still erase again, for ten minutes, within a range for which it is listed.
+**Cost.** A client of `ddb46317` gets an entry for each step. A caller that reuses its number on purpose can still erase again, for ten minutes, within a range for which it is listed. [Bug 501](bug-501-reused-number-hides-an-act.md) has since replaced that number.
 
 **Tests.** The last three of `access/audit.rs`, and `the_deletes_of_one_session_are_one_act_only_if_they_name_one_command_and_come_one_way`. The simulator's simple client now numbers its range deletes too.

@@ -44,8 +44,8 @@ impl Trail {
                 unread.push((address, error));
             }
         }
-        let (requests, effects) = entries.into_values().partition(|entry| entry.act.is_request());
-        Trail { entries: without_repeats(requests), effects, unread }
+        let effects = entries.values().filter(|entry| !entry.act.is_request()).cloned().collect();
+        Trail { entries: without_repeats(entries.into_values().collect()), effects, unread }
     }
 }
 

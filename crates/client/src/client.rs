@@ -208,11 +208,10 @@ impl Client {
         to: Option<Bytes>,
         mut reached: impl FnMut(&[u8]),
     ) -> Result<(), Error> {
-        let (mut from, mut begun, command) = (from.into(), false, Some(crate::CommandId::random()));
+        let (mut from, mut begun) = (from.into(), false);
         loop {
             let write = Write::Clear { from: from.clone(), to: to.clone() };
-            let step = self.call_as(command, Op::Write { id: None, write }, Seen::default());
-            match step.await.map(|answer| answer.outcome) {
+            match self.call(Op::Write { id: None, write }).await.map(|answer| answer.outcome) {
                 Ok(Outcome::Cleared { cursor: None }) => return Ok(()),
                 Ok(Outcome::Cleared { cursor: Some(cursor) }) => {
                     reached(&cursor);
@@ -346,15 +345,6 @@ impl Client {
         op: Op,
         seen: Seen,
     ) -> impl Future<Output = Result<Answer, Error>> + use<> {
-        self.call_as(None, op, seen)
-    }
-
-    fn call_as(
-        &self,
-        command: Option<crate::CommandId>,
-        op: Op,
-        seen: Seen,
-    ) -> impl Future<Output = Result<Answer, Error>> + use<> {
         const STOPPED: &str = "the runtime on which this client was made has stopped";
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
@@ -363,8 +353,7 @@ impl Client {
         let change = (writes && self.outwaits_writes).then(|| Change::begin((deadline + grace).into_std()));
         let is_halted = matches!(change, Some(None));
         let (principal, not_after, change) = (self.principal.clone(), self.not_after, change.flatten());
-        let caller =
-            Caller { reply, lane: self.lane, principal, seen, wants_failure, not_after, change, command };
+        let caller = Caller { reply, lane: self.lane, principal, seen, wants_failure, not_after, change };
         let is_sent = !is_halted && self.calls.send(Call { op, deadline, grace, caller }).is_ok();
         let Client { outwaits_writes, timeout, .. } = *self;
         let receipt_log = self.receipt_log.clone();

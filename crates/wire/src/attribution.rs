@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct Attribution {
     /// Whoever takes a request from a connection sets this. It believes only what a proxy or a machine has set.
     pub author: Option<Author>,
-    /// A random number that is the same for every attempt at one operator's command, and for all the steps of one range delete.
+    /// A random number that is the same for every attempt at one operator's command.
     pub command: Option<u64>,
 }
 

@@ -70,6 +70,7 @@ pub enum Announcement {
 
 impl Act {
     /// Returns the act that this request asks of the machine `me`, if it is one that is recorded.
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn of(request: &AdminRequest, me: MachineId, roster: &Roster) -> Option<Act> {
         use AdminRequest::*;
         let address = |machine: MachineId| {
@@ -114,6 +115,7 @@ impl Act {
         })
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn of_recovery(request: &RecoveryRequest, me: Address, roster: &Roster) -> Option<Act> {
         use RecoveryRequest::*;
         Some(match request {
@@ -192,6 +194,19 @@ impl Act {
                 | Act::Drain(_)
                 | Act::Hold(..)
         )
+    }
+
+    /// Says whether a repeat of the `earlier` act could take effect again after this one. No machine remembers a command's
+    /// number, as a group does a write's id.
+    pub fn may_undo(&self, earlier: &Act) -> bool {
+        match (self, earlier) {
+            (Act::Set(this), Act::Set(earlier)) => this != earlier,
+            (Act::Drain(this), Act::CancelDrain(earlier)) | (Act::CancelDrain(this), Act::Drain(earlier)) => {
+                this == earlier
+            }
+            (Act::Hold(this, _), Act::Hold(chore, _)) => this == chore && self != earlier,
+            _ => false,
+        }
     }
 
     /// Says whether one command asks for it in many steps, each of which is a request of its own.

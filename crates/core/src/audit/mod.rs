@@ -2,20 +2,23 @@
 //!
 //! A machine makes an entry for a request unless it has one that [covers](AuditEntry::covers) it. A retry may reach a
 //! machine that has yet to hear of the first attempt, so readers also [drop the repeats](without_repeats).
+//! Each step of a range delete has an entry, and only readers [join the steps](steps).
 
 mod act;
+mod steps;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_wire::{Author, Stamp, WriteId};
+use rightlink_wire::{Author, Stamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::act::{Act, Announcement};
+pub use self::steps::key_of_erasure;
 use crate::{Start, TimeOfDay, codec};
 
-/// An entry covers the retries and later steps of its act for so long. Groups remember a write's id for the same time.
+/// An entry stands for the retries and later steps of its act for so long. Groups remember a write's id for the same time.
 const COVERED_SPAN: Duration = Duration::from_secs(600);
 
 /// Names an entry, and orders the entries by age whatever the wall clocks show.
@@ -37,14 +40,8 @@ impl EntryId {
     }
 }
 
-/// What a client keeps the same when it retries: a number that names the act, and one that rises with its steps.
+/// What a client keeps the same when it retries: the number of an operator's command, or the id of a write.
 pub type RequestKey = (u64, u64);
-
-/// Returns the key of one step of a range delete. Only its client knows whether it goes on from an earlier step, so one that
-/// names no `command` is an act of its own.
-pub fn key_of_erasure(id: WriteId, command: Option<u64>) -> RequestKey {
-    (command.unwrap_or_else(|| xxh3_64(&codec::encode(&(id.session, id.number)))), id.number)
-}
 
 /// The record that somebody asked for an act, and was allowed to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,62 +66,78 @@ pub struct AuditPage {
 impl AuditEntry {
     /// Returns a hash that is the same for any two entries of which one covers the other.
     pub fn series(&self) -> u64 {
-        let (name, session) = (&self.author.name, self.request.map(|(session, _)| session));
         xxh3_64(&match &self.act {
-            Act::Erase(keys) => codec::encode(&(name, session, &keys.high)),
-            act if act.has_many_requests() => codec::encode(&(name, act.name())),
-            act => codec::encode(&(name, session, act)),
+            act if act.has_many_requests() => codec::encode(&(&self.author.name, act.name())),
+            act => codec::encode(&(&self.author.name, self.request, act)),
         })
     }
 
-    /// Says whether `other` is a retry or a later step of this entry's act. It then does nothing that this one omits,
-    /// so a client gains nothing by reusing its numbers.
+    /// Says whether `other` is a retry of this entry's act. It then does nothing that this one omits, unless an act
+    /// between them [may have undone](Act::may_undo) this one.
     pub fn covers(&self, other: &AuditEntry) -> bool {
         let is_retry = self.request.is_some() && self.request == other.request;
-        let follows = self.request.zip(other.request).is_some_and(|(a, b)| a.0 == b.0 && a.1 < b.1);
         let is_same_act = match (&self.act, &other.act) {
-            (Act::Erase(keys), Act::Erase(rest)) if follows => keys.high == rest.high && keys.low < rest.low,
             (Act::AcceptLoss(_), Act::AcceptLoss(groups)) if groups.is_empty() => true,
             (act, other) => act == other && (is_retry || act.has_many_requests()),
         };
-        is_same_act
-            && self.author.names().eq(other.author.names())
-            && Duration::from_micros(self.time.0.abs_diff(other.time.0)) < COVERED_SPAN
+        is_same_act && self.author.names().eq(other.author.names()) && self.is_near(other.time)
+    }
+
+    fn is_near(&self, time: TimeOfDay) -> bool {
+        Duration::from_micros(self.time.0.abs_diff(time.0)) < COVERED_SPAN
     }
 }
 
-/// Returns one entry for each act, oldest first. The entries may come from many machines, in any order.
+/// Returns one entry for each act, oldest first. The entries may come from many machines, in any order. Those that tell
+/// of effects must be among them, or each step of a range delete counts as an act.
 pub fn without_repeats(mut entries: Vec<AuditEntry>) -> Vec<AuditEntry> {
-    entries.sort_by_key(|entry| (entry.time, entry.id));
+    entries.sort_by_key(|entry| entry.id);
     entries.dedup();
-    entries.retain(|entry| entry.act.is_request());
-    let mut series: BTreeMap<u64, Vec<AuditEntry>> = BTreeMap::new();
-    for entry in entries {
+    let (requests, effects): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.act.is_request());
+    let mut series: BTreeMap<u64, Vec<usize>> = BTreeMap::new();
+    for (at, entry) in requests.iter().enumerate() {
         let kept = series.entry(entry.series()).or_default();
-        if !kept.iter().any(|earlier| earlier.covers(&entry)) {
-            // The machine that took a later step may have the slower clock.
-            kept.retain(|earlier| !entry.covers(earlier));
-            kept.push(entry);
+        let stands_for_it = |&earlier: &usize| {
+            requests[earlier].covers(entry)
+                && !requests[earlier..at].iter().any(|other| other.act.may_undo(&entry.act))
+        };
+        if !kept.iter().rev().any(stands_for_it) {
+            // The machine that took a later step of a recovery may have the slower clock.
+            kept.retain(|&earlier| !entry.covers(&requests[earlier]) || requests[earlier].covers(entry));
+            kept.push(at);
         }
     }
-    let mut entries: Vec<_> = series.into_values().flatten().collect();
-    entries.sort_by_key(|entry| (entry.time, entry.id));
-    entries
+    let acts = series.into_values().flatten().map(|at| requests[at].clone()).collect();
+    let mut acts = steps::without_later_steps(acts, &effects);
+    acts.sort_by_key(|entry| (entry.time, entry.id));
+    acts
 }
 
 #[cfg(test)]
 mod tests {
-    use rightlink_tree::Fences;
-    use rightlink_wire::SessionId;
+    use rightlink_tree::{Fences, Revision};
+    use rightlink_wire::{SessionId, WriteId};
 
     use super::*;
+    use crate::admin::Setting;
+
+    fn id(number: u64, stamp: u64) -> WriteId {
+        WriteId { session: SessionId(7), number, stamp: Stamp(stamp), settled_below: 0 }
+    }
+
+    /// Returns the effect of the step with this number.
+    fn erased(number: u64, from: &str, to: &str) -> AuditEntry {
+        let id = EntryId { tick: number * EntryId::TICKS_PER_MS, origin: Start(2) };
+        let act = Act::Erased(Fences::new(from.as_bytes(), Some(to.as_bytes())), Revision(1));
+        AuditEntry { id, request: None, act, ..erase(0, "", 0, "") }
+    }
 
     fn erase(second: u64, name: &str, number: u64, from: &str) -> AuditEntry {
         AuditEntry {
             id: EntryId { tick: second, origin: Start(1) },
             time: TimeOfDay(second * 1_000_000),
             author: Author::new(name, None),
-            request: Some((7, number)),
+            request: key_of_erasure(id(number, number)),
             act: Act::Erase(Fences::new(from.as_bytes(), Some(b"z"))),
         }
     }
@@ -133,25 +146,49 @@ mod tests {
     fn retries_and_later_steps_are_listed_once_whatever_the_clocks_say() {
         let first = erase(5, "ann", 1, "b");
         let repeats = [erase(4, "ann", 2, "m"), erase(6, "ann", 1, "b"), erase(7, "ann", 3, "p")];
-        assert_eq!(without_repeats([&repeats[..], &[first.clone(), first.clone()]].concat()), [first]);
+        let effects = [erased(1, "b", "m"), erased(2, "m", "p")];
+        assert_eq!(
+            without_repeats([&repeats[..], &effects, &[first.clone(), first.clone()]].concat()),
+            [first]
+        );
     }
 
     #[test]
-    fn the_deletes_of_one_session_are_one_act_only_if_they_name_one_command_and_come_one_way() {
-        let acts = |commands: [Option<u64>; 2], proxies: [&str; 2]| {
-            let entry = |step: usize| {
-                let id =
-                    WriteId { session: SessionId(7), number: step as u64, stamp: Stamp(1), settled_below: 0 };
-                let (entry, request) =
-                    (erase(id.number, "ann", 0, ["b", "m"][step]), Some(key_of_erasure(id, commands[step])));
-                AuditEntry { request, author: entry.author.through(proxies[step]), ..entry }
-            };
-            without_repeats(vec![entry(0), entry(1)]).len()
+    fn a_delete_is_a_later_step_only_if_it_alone_goes_on_where_the_last_one_ended() {
+        let steps = [erase(1, "ann", 1, "b"), erase(2, "ann", 2, "m")];
+        let acts = |more: &[AuditEntry]| without_repeats([&steps, more].concat()).len();
+        assert_eq!(acts(&[erased(1, "b", "m")]), 1);
+        assert_eq!(acts(&[]), 2);
+        assert_eq!(acts(&[erased(1, "b", "z")]), 2);
+        assert_eq!(acts(&[erased(9, "b", "m")]), 2);
+        assert_eq!(acts(&[erased(1, "b", "z"), erased(1, "b", "m")]), 2);
+        assert_eq!(acts(&[erased(1, "b", "m"), erase(3, "ann", 3, "m")]), 2);
+        let by_another_way =
+            AuditEntry { author: Author::new("ann", None).through("hub"), ..steps[1].clone() };
+        for second in [by_another_way, erase(601, "ann", 2, "m")] {
+            assert_eq!(without_repeats(vec![steps[0].clone(), erased(1, "b", "m"), second]).len(), 2);
+        }
+    }
+
+    /// A group forgets an id by its stamp, so the caller can choose to have that happen at once.
+    #[test]
+    fn a_delete_with_a_new_stamp_is_no_retry() {
+        let again = AuditEntry { request: key_of_erasure(id(1, 600_000)), ..erase(6, "ann", 1, "b") };
+        assert_eq!(without_repeats(vec![erase(5, "ann", 1, "b"), again]).len(), 2);
+    }
+
+    #[test]
+    fn a_command_that_is_repeated_after_it_was_undone_is_listed_again() {
+        let set = |second, name, setting: fn(String) -> Setting| AuditEntry {
+            act: Act::Set(setting("gate".into())),
+            ..erase(second, name, 1, "")
         };
-        assert_eq!(acts([Some(1), Some(1)], ["hub", "hub"]), 1);
-        assert_eq!(acts([Some(1), Some(2)], ["hub", "hub"]), 2);
-        assert_eq!(acts([None, None], ["hub", "hub"]), 2);
-        assert_eq!(acts([Some(1), Some(1)], ["hub", "stolen>hub"]), 2);
+        let acts = [
+            set(1, "ann", Setting::Reinstate),
+            set(2, "bob", Setting::Revoke),
+            set(3, "ann", Setting::Reinstate),
+        ];
+        assert_eq!(without_repeats([&acts[..], &[set(4, "ann", Setting::Reinstate)]].concat()), acts);
     }
 
     #[test]

@@ -57,13 +57,12 @@ impl Machine {
     fn act_of(&mut self, request: &Request) -> Result<Option<(Act, Option<RequestKey>)>, Outcome> {
         let Request { op, validity, .. } = request;
         let deadline = Deadline { not_after: validity.not_after, ..Deadline::NONE };
-        let command = validity.attribution.as_ref().and_then(|attribution| attribution.command);
         if let Op::Write { id, write: Write::Clear { from, to } } = op {
             op.validate().map_err(invalid)?;
             self.unless_withdrawn(false)?;
             self.unless_lapsed(deadline)?;
             let keys = Fences::new(from, to.as_deref());
-            let key = id.map(|id| key_of_erasure(id, command));
+            let key = id.and_then(key_of_erasure);
             return Ok((!keys.is_empty()).then_some((Act::Erase(keys), key)));
         }
         let Op::Admin(encoded) = op else { return Ok(None) };
@@ -81,7 +80,7 @@ impl Machine {
             AdminRequest::Announce { command, .. } => Some(command),
             // A directory can hold no entry until it is sealed, so this one step comes before its record.
             AdminRequest::Upgrade(seal @ UpgradeRequest::Seal(_)) => self.upgrade(seal).map(|_| None)?,
-            _ => command,
+            _ => validity.attribution.as_ref().and_then(|attribution| attribution.command),
         };
         Ok(Some((act, command.map(|command| (command, 0)))))
     }

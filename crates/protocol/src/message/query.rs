@@ -9,6 +9,7 @@ use super::index::IndexAsk;
 use crate::admin::Move;
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
+use crate::base::places::Holder;
 use crate::recovery::{GroupRequest, Listing};
 use crate::roster::{Change, Roster};
 use crate::{ClientId, MachineId, PartyId, Time, TimeOfDay};
@@ -68,6 +69,12 @@ impl Origin {
             }
             Origin::Search { .. } => None,
         }
+    }
+
+    /// Returns who is charged for what the query holds. A proxy counts as one party, since it could invent callers.
+    #[inline]
+    pub fn holder(&self, me: MachineId) -> Option<Holder> {
+        self.sender(me).map(|(machine, party)| (machine, party.split().0))
     }
 
     /// Returns the way by which the asker's write has come.

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::audit::Announcement;
-use rightlink_wire::{Attribution, Author, FailureKind, Op, Request, Response, Validity, Write};
+use rightlink_wire::{
+    Attribution, Author, FailureKind, Op, Request, Response, SessionId, Validity, Write, WriteId,
+};
 use serde_json::Value;
 
 use super::intruder::{Intruder, failure};
@@ -91,6 +93,29 @@ async fn each_act_is_listed_once_under_its_true_author_and_a_flood_of_denials_ta
     assert!(
         cluster.run("audit").succeeds().contains("janitor at 127.0.0.66 via office  delete-range  19..20")
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_delete_that_erases_again_is_listed_whatever_numbers_it_reuses() {
+    let cluster = Cluster::up(3, "--secure");
+    let janitor = issue(&cluster, "janitor", "scanner:17+erase");
+    let mut line = Intruder::new(&cluster, 0, Some(&janitor)).connect().unwrap();
+    // The last two begin a little later each, as the steps of one delete would.
+    for (session, number) in [(1, 1), (2, 1), (2, 2), (2, 3)] {
+        cluster.run("put 17/2027-01-01T08:00:00Z/parcel value").succeeds();
+        let stamp = line.call(&Op::Locate { key: start_of(17) }).unwrap().stamp.unwrap();
+        let id = Some(WriteId { session: SessionId(session), number, stamp, settled_below: 0 });
+        let from = [&start_of(17)[..], &vec![0; number as usize]].concat().into();
+        let attribution = Some(Box::new(Attribution { author: None, command: Some(7) }));
+        let request = Request {
+            validity: Validity { attribution, ..Validity::default() },
+            ..Request::new(1, Op::Write { id, write: Write::Clear { from, to: Some(start_of(18)) } })
+        };
+        line.write(|out| request.encode_frame(out)).and_then(|()| line.frame()).unwrap();
+        assert_eq!(cluster.run("count").succeeds().trim(), "0");
+    }
+    let listed = cluster.run("audit").succeeds();
+    assert_eq!(listed.matches("janitor at").count(), 4, "{listed}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,9 +4,12 @@
 //! counts a value as it takes it on. The readings of the process's memory come too seldom for that. What passes through
 //! the links to other machines and through a leader's log is a copy of what waits in one of those places.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+
+use crate::base::places::Holder;
 
 /// What each place may hold of values. It may hold twice as much for the sake of those that ask for little.
 pub const VALUE_BUDGET_BYTES: usize = 16 << 20;
@@ -17,6 +20,8 @@ const HELD_PER_FREE: usize = 7;
 const MODEST_PARTS: usize = 32;
 /// A leader does not count a value of up to this size. The limits on the number of its queries bound those.
 const PETTY_VALUE_BYTES: usize = 256;
+/// What a party holds at a leader beyond this is its excess, for which no other party is refused.
+const MODEST_PARTY_BYTES: usize = 128 << 10;
 
 /// Whether a group that holds `own` bytes may have another value, in a place that holds `total`. Groups that serve nobody
 /// can fill the budget, but cannot keep writes from the others by that (Rule 5).
@@ -45,10 +50,10 @@ impl HeldBytes {
     }
 }
 
-/// Keeps a query's value counted, for its leader and for the whole machine, until it is dropped.
+/// Keeps a query's value counted, for its party, its leader and for the whole machine, until it is dropped.
 #[derive(Debug)]
 pub struct Charge {
-    accounts: [HeldBytes; 2],
+    accounts: [HeldBytes; 3],
     bytes: usize,
 }
 
@@ -63,15 +68,29 @@ pub enum Claim {
     Denied,
 }
 
-impl Claim {
+/// The values that one leader holds.
+#[derive(Default)]
+pub struct LeaderBudget {
+    by_holder: BTreeMap<Option<Holder>, HeldBytes>,
+    modest: HeldBytes,
+    excess: HeldBytes,
+}
+
+impl LeaderBudget {
     /// Asks for room for so many bytes, unless that has been granted already.
     #[inline]
-    pub fn make(&mut self, bytes: usize, leader: &HeldBytes, machine: &HeldBytes) {
-        if bytes <= PETTY_VALUE_BYTES || matches!(self, Claim::Granted(_)) {
+    pub fn claim(&mut self, claim: &mut Claim, bytes: usize, holder: Option<Holder>, machine: &HeldBytes) {
+        if bytes <= PETTY_VALUE_BYTES || matches!(claim, Claim::Granted(_)) {
             return;
         }
-        *self = if admits(leader.get(), machine.get(), VALUE_BUDGET_BYTES) {
-            let accounts = [leader.clone(), machine.clone()];
+        let own = self.modest.get() + self.excess.get();
+        let is_admitted = admits(own, machine.get(), VALUE_BUDGET_BYTES)
+            || (machine.get() < largest_share(VALUE_BUDGET_BYTES)
+                && self.lets_pass(holder, own, VALUE_BUDGET_BYTES));
+        *claim = if is_admitted {
+            let party = self.by_holder.entry(holder).or_default();
+            let leader = if party.get() < MODEST_PARTY_BYTES { &self.modest } else { &self.excess };
+            let accounts = [party.clone(), leader.clone(), machine.clone()];
             accounts.iter().for_each(|account| _ = account.0.fetch_add(bytes, Relaxed));
             Claim::Granted(Box::new(Charge { accounts, bytes }))
         } else {
@@ -79,6 +98,20 @@ impl Claim {
         };
     }
 
+    /// Says whether a party may add to a full place of this leader, which holds `bytes`. One that holds little may, up to half of
+    /// the `limit` more, if the place is full of other parties' excess.
+    pub fn lets_pass(&self, holder: Option<Holder>, bytes: usize, limit: usize) -> bool {
+        self.by_holder.get(&holder).is_none_or(|held| held.get() < MODEST_PARTY_BYTES)
+            && bytes < self.excess.get().min(limit) + limit / 2
+    }
+
+    /// Forgets the parties that hold nothing.
+    pub fn tick(&mut self) {
+        self.by_holder.retain(|_, held| held.get() > 0);
+    }
+}
+
+impl Claim {
     pub fn is_denied(&self) -> bool {
         matches!(self, Claim::Denied)
     }
@@ -98,10 +131,10 @@ mod tests {
 
     /// Returns the claims that a new leader is granted before the first is denied.
     fn take_all(machine: &HeldBytes) -> Vec<Claim> {
-        let leader = HeldBytes::default();
+        let mut leader = LeaderBudget::default();
         let claims = std::iter::repeat_with(|| {
             let mut claim = Claim::None;
-            claim.make(VALUE_BYTES, &leader, machine);
+            leader.claim(&mut claim, VALUE_BYTES, None, machine);
             claim
         });
         claims.take_while(|claim| !claim.is_denied()).collect()

@@ -11,11 +11,12 @@ use rightlink_wire::Stamp;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::fold::{self, is_below, is_summary, widened};
-use crate::audit::{AuditEntry, AuditPage, EntryId};
+use crate::audit::{Act, AuditEntry, AuditPage, EntryId};
 use crate::storage::LogSeq;
 use crate::{Start, codec};
 
 /// The bound on the trail's memory, which is about 12,000 usual entries. They take a quarter of that on disk.
+/// The summary of a whole shelf does not count. It is the last record of what a certificate did, and only the authority adds shelves.
 const MAX_BYTES: usize = 4 << 20;
 /// The memory that an entry takes beyond its encoded size.
 const OVERHEAD_BYTES: usize = 256;
@@ -35,6 +36,7 @@ pub struct AuditTrail {
     by_series: BTreeSet<(u64, EntryId)>,
     buckets: BTreeMap<usize, Bucket>,
     digest: u64,
+    /// The weight of the entries that can be folded.
     bytes: usize,
     /// The entries that were added or removed since the last checkpoint.
     unsaved: BTreeSet<EntryId>,
@@ -102,7 +104,11 @@ impl AuditTrail {
         let [first, last] =
             [0, u64::MAX].map(|end| (entry.series(), EntryId { tick: end, origin: Start(end) }));
         let latest = self.by_series.range(first..=last).rev().take(SERIES_DEPTH);
-        latest.map(|(_, id)| &self.entries[id]).find(|known| known.covers(entry))
+        let known = latest.map(|(_, id)| &self.entries[id]).find(|known| known.covers(entry))?;
+        // Nothing undoes a range delete, and a flood of their retries must not cost a pass over the trail each.
+        let is_undone = !matches!(entry.act, Act::Erase(_))
+            && self.entries.range(known.id..).any(|(_, later)| later.act.may_undo(&entry.act));
+        (!is_undone).then_some(known)
     }
 
     /// Says whether adding the entry would change nothing.
@@ -167,8 +173,8 @@ impl AuditTrail {
         if !is_summary(&entry) || entry.author.via.is_some() {
             shelf.foldable.insert(id, weight(&entry));
             shelf.foldable_bytes += weight(&entry);
+            self.bytes += weight(&entry);
         }
-        self.bytes += weight(&entry);
         self.by_series.insert((entry.series(), id));
         self.note_change(&entry).ids.insert(id);
         self.entries.insert(id, entry);
@@ -177,11 +183,12 @@ impl AuditTrail {
     fn remove(&mut self, id: EntryId) {
         let Some(entry) = self.entries.remove(&id) else { return };
         let shelf = self.shelves.get_mut(&shelf_of(&entry)).expect("every entry is on its shelf");
-        shelf.foldable_bytes -= shelf.foldable.remove(&id).unwrap_or(0);
+        let bytes = shelf.foldable.remove(&id).unwrap_or(0);
+        shelf.foldable_bytes -= bytes;
         if is_summary(&entry) {
             shelf.summaries.remove(&names_of(&entry));
         }
-        self.bytes -= weight(&entry);
+        self.bytes -= bytes;
         self.by_series.remove(&(entry.series(), id));
         self.note_change(&entry).ids.remove(&id);
     }
@@ -216,7 +223,6 @@ mod tests {
 
     use super::*;
     use crate::TimeOfDay;
-    use crate::audit::Act;
 
     fn entry(tick: u64, name: &str, act: Act) -> AuditEntry {
         let (id, author) = (EntryId { tick, origin: Start(1) }, Author::new(name, None));
@@ -245,6 +251,27 @@ mod tests {
         let Act::Summary { since, keys: Some(keys), .. } = &kept[2].act else { panic!("{:?}", kept[2]) };
         assert_eq!((&kept[2].author.name[..], since.0, kept[2].time.0 + 1), ("proxy", 10, kept[3].time.0));
         assert!((10..=kept[2].time.0).all(|tick| keys.encloses(erase(tick, "").act.keys().unwrap())));
+    }
+
+    #[test]
+    fn a_command_that_was_undone_covers_no_repeat() {
+        let drain =
+            |tick| AuditEntry { request: Some((7, 0)), ..entry(tick, "ann", Act::Drain("m1:1".into())) };
+        let mut trail = AuditTrail::default();
+        trail.insert(drain(1));
+        trail.insert(entry(2, "bob", Act::CancelDrain("m2:1".into())));
+        assert_eq!(trail.covering(&drain(3)), Some(&drain(1)));
+        trail.insert(entry(4, "bob", Act::CancelDrain("m1:1".into())));
+        assert_eq!(trail.covering(&drain(5)), None);
+    }
+
+    #[test]
+    fn the_summaries_of_many_certificates_leave_room_for_new_entries() {
+        let mut trail = AuditTrail::default();
+        (1..4000).for_each(|tick| trail.insert(erase(tick, &format!("gate-{tick}"))));
+        let drain = entry(4000, "ann", Act::Drain("m1:1".into()));
+        trail.insert(drain.clone());
+        assert_eq!((trail.entries().count(), trail.entries().next_back()), (4000, Some(&drain)));
     }
 
     fn erase_via(tick: u64, name: &str, proxies: &str) -> AuditEntry {

@@ -251,6 +251,38 @@ fn a_burst_of_range_deletes_leaves_room_for_another_partys() {
     }
 }
 
+#[test]
+fn a_flood_of_large_values_leaves_room_at_the_leader_for_another_party() {
+    static VALUE: [u8; 64 << 10] = [7; 64 << 10];
+    // Plain puts fill the leader's queue. Those that give way to a record wait beside it, so both together fill its budget.
+    for conditional in [0, 112] {
+        let mut trio = Trio::with(Settings::default());
+        let [leader, ..] = trio.roles();
+        let write = |session, bytes: usize| {
+            let (key, value) = (format!("{session}").into(), Bytes::from_static(&VALUE[..bytes]));
+            Op::Write {
+                id: Some(WriteId {
+                    session: SessionId(session),
+                    number: 1,
+                    stamp: Stamp(1),
+                    settled_below: 1,
+                }),
+                write: match session <= conditional {
+                    true => Write::PutIfAbsent { key: "same".into(), value },
+                    false => Write::Put { key, value },
+                },
+            }
+        };
+        let flood = Vec::from_iter((1..=400).map(|session| trio.submit(leader, write(session, VALUE.len()))));
+        let others =
+            [write(401, 10), write(402, VALUE.len())].map(|op| trio.submit_as(OTHER_PARTY, leader, op));
+        assert_eq!(others.map(|request| trio.wait(request)), [Outcome::Written, Outcome::Written]);
+        assert!(
+            matches!(trio.wait(flood[399]), Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded)
+        );
+    }
+}
+
 /// Leaves of the usual size, after a range delete and a put for each of the even numbers below 1,000.
 fn after_small_range_deletes() -> (Trio, MachineId) {
     let mut trio = Trio::with(Settings::default());

@@ -12,7 +12,7 @@ use rightlink_wire::{FailureKind, Op, Outcome, Write};
 use serde::{Deserialize, Serialize};
 
 use super::{clear, logged, write};
-use crate::base::places::{Holder, Places};
+use crate::base::places::Places;
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::{Applied, Proposals, WriteEffect};
@@ -96,12 +96,12 @@ pub struct Clears {
 
 impl Clears {
     pub fn has_room_for(&self, query: &Query, env: &Env) -> bool {
-        self.places.has_room_for(holder_of(query, env))
+        self.places.has_room_for(query.asker.holder(env.me))
     }
 
     /// Takes a range delete whose first key the group serves.
     pub fn push(&mut self, query: Query, state: &GroupState, proposals: &mut Proposals, env: &Env) {
-        self.places.take(holder_of(&query, env));
+        self.places.take(query.asker.holder(env.me));
         let (fences, nodes) = (range_of(&query), &state.nodes);
         if adds_leaves(&fences, nodes) && self.is_fragmented(&fences.low, nodes, env) {
             self.waiting.push(query);
@@ -127,7 +127,7 @@ impl Clears {
         let steps: Vec<_> = here.iter().map(plan).collect();
         for (query, step) in here.into_iter().zip(steps) {
             if env.is_too_late_for(&query) {
-                self.places.give_back(holder_of(&query, env));
+                self.places.give_back(query.asker.holder(env.me));
                 env.answer(query, Answer::lapsed());
             } else if let Some(step) = step {
                 self.pending += 1;
@@ -135,11 +135,11 @@ impl Clears {
                     logged::command(query, WriteEffect::ClearInPlace(step.into()), format)
                 });
             } else {
-                self.places.give_back(holder_of(&query, env));
+                self.places.give_back(query.asker.holder(env.me));
                 env.answer(query, Answer::failed(FailureKind::Busy, "the key's leaf has yet to be read"));
             }
         }
-        elsewhere.iter().for_each(|query| self.places.give_back(holder_of(query, env)));
+        elsewhere.iter().for_each(|query| self.places.give_back(query.asker.holder(env.me)));
         elsewhere
     }
 
@@ -155,7 +155,7 @@ impl Clears {
     pub fn handle_applied(&mut self, query: &Query, env: &Env) {
         if matches!(query.ask, Ask::Op(Op::Write { write: Write::Clear { .. }, .. })) {
             self.pending = self.pending.saturating_sub(1);
-            self.places.give_back(holder_of(query, env));
+            self.places.give_back(query.asker.holder(env.me));
         }
     }
 
@@ -199,11 +199,6 @@ fn keys_to_be_stored(proposals: &Proposals) -> Option<Vec<&[u8]>> {
     keys.sort();
     keys.dedup();
     Some(keys)
-}
-
-/// A proxy counts as one party, since it could invent callers.
-fn holder_of(query: &Query, env: &Env) -> Option<Holder> {
-    query.asker.sender(env.me).map(|(machine, party)| (machine, party.split().0))
 }
 
 fn range_of(query: &Query) -> Fences {

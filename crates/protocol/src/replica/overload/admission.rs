@@ -9,6 +9,7 @@ use rightlink_wire::{FailureKind, Op, Write};
 use super::background;
 use super::session_reserve::SessionReserve;
 use crate::admin::Chore;
+use crate::base::overload::value_budget::LeaderBudget;
 use crate::base::raft::{Payload, RaftMessage};
 use crate::checkpoint::Checkpoints;
 use crate::env::Env;
@@ -48,6 +49,7 @@ pub struct Admission {
     /// The most that a member has of other groups' sessions.
     session_bytes_elsewhere: usize,
     session_reserve: SessionReserve,
+    values: LeaderBudget,
 }
 
 impl Admission {
@@ -63,13 +65,23 @@ impl Admission {
                 .fullest(env.roster.members_of(core.state.group())))
             .saturating_sub(core.state.ledger.sessions.total_bytes()),
             session_reserve: SessionReserve::default(),
+            values: LeaderBudget::default(),
         }
     }
 
     pub fn tick(&mut self, core: &Core, env: &Env) {
         let session_reserve = std::mem::take(&mut self.session_reserve);
-        *self = Admission { session_reserve, ..Admission::new(core, env) };
+        let values = std::mem::take(&mut self.values);
+        *self = Admission { session_reserve, values, ..Admission::new(core, env) };
+        self.values.tick();
         self.session_reserve.tick(&core.state.ledger.sessions, &env.limits, env.now);
+    }
+
+    /// Counts the query's value, or marks the query as one for which there is no room.
+    #[inline]
+    pub fn claim_value(&mut self, query: &mut Query, env: &Env) {
+        let (bytes, holder) = (query.ask.value_bytes(), query.asker.holder(env.me));
+        self.values.claim(&mut query.claim, bytes, holder, &env.load.held_by_leaders);
     }
 
     #[inline]
@@ -97,7 +109,13 @@ impl Admission {
                         "the group's disks are full, and take few deletes at once",
                     ));
                 }
-                query.claim.is_denied() || proposals.is_backlog() || Checkpoints::is_backlog(env)
+                let is_full = proposals.is_backlog()
+                    && !self.values.lets_pass(
+                        query.asker.holder(env.me),
+                        proposals.pending_bytes(),
+                        env.limits.queue_bytes,
+                    );
+                query.claim.is_denied() || is_full || Checkpoints::is_backlog(env)
             }
             // A recovery's new nodes are records like any others, and come faster than any client sends them.
             Ask::Recover(_, request) if matches!(**request, GroupRequest::Adopt(_)) => {

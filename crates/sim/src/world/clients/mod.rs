@@ -304,16 +304,6 @@ impl World {
                 let client = &self.clients.clients[pending.client.0 as usize];
                 let any_replica = matches!(client, Client::Simple { any_replica: true, .. });
                 let group = pending.op.point().filter(|_| any_replica).and_then(|point| self.home_of(point));
-                // A test that numbers the steps of a range delete itself gives each range delete a session.
-                let attribution = match &pending.op {
-                    Op::Write { id: Some(id), write: rightlink_wire::Write::Clear { .. } } => {
-                        Some(Box::new(rightlink_wire::Attribution {
-                            author: None,
-                            command: Some(id.session.0),
-                        }))
-                    }
-                    _ => None,
-                };
                 self.request(
                     connection,
                     Request {
@@ -323,7 +313,7 @@ impl World {
                         caller: None,
                         time_left: None,
                         seen: self.clients.presented.get(&pending.client).cloned().unwrap_or_default(),
-                        validity: rightlink_wire::Validity { attribution, ..Default::default() },
+                        validity: Default::default(),
                         op: pending.op.clone(),
                     },
                 );
