@@ -70,9 +70,11 @@ Heartbeats and appends each gain a flag.
 
 ## What is left
 
-Each has a test that is expected to fail. We did not attempt the remedy that is named in the third, since it gives up a vote that protects acknowledged writes.
+Each has a test that is expected to fail. We did not attempt the remedies that are named in the first and the fourth, since each gives up a copy or a vote that protects acknowledged writes.
 One for the last was [written and left out](#an-attempt-for-the-power-cut-which-was-left-out).
 
+- A full follower fetches a snapshot only if that fits in about half of the room that it has left. If it has missed more, it stays full until it is replaced, although the records that it holds
+  have been deleted. It would have to discard its replica first.
 - The ballast can be too small, if another program takes the disk in an instant during a burst of scattered writes, or the file system gives the released blocks to someone else, as ext4 does
   once root has used its reserved blocks. Leaves are also rewritten at full pace until the disk reports that it is down to its reserves. A file system without `fallocate` has no ballast. The store then waits as it did before, deleting frees nothing, and the log's reserve lasts for about 27 restarts (`known-62-restarts-use-up-a-full-log`).
 - The delete of a single key is refused when a majority's stores are down to their last megabyte, even if their logs have room. That is new, and breaks D35. Its tombstone takes room in the store, though, and
@@ -132,16 +134,8 @@ as high as any that it can have forgotten.
 This changes Rule 9, by which a replica answers or counts towards a majority only once it is proven, and is proven only once its own log is as new as the newest reported. The attempt held the leader's log to that test in place of the follower's.
 We know of no wrong answer that it gives. But the rule is what keeps a restored disk from making a stale read, its argument and its model cover no such exception, and all that we would gain is lookups after three faults at once. So the rule stays, and the code was not kept.
 
-## A follower that has missed more than fits
+## An attempt for the follower, which was undone
 
-A copy replaces the old state only once it is complete. So a full follower that had missed more than half of its last room kept its deleted records for good.
+A full follower that had missed more than fits dropped its replica, and an empty one caught up in its place. It did so only if both other voters were proven, had room, had applied its whole log, and were an eighth smaller. The case that always failed then passed.
 
-It now drops its replica, and an empty one catches up in its place (`replica/snapshot/afresh.rs`). It does so only after a copy has run out of room, and only if both other voters are proven, have room, know of no damaged page, have applied its whole log, and are an eighth smaller.
-An empty voter may copy although its disk counts as full, since it would otherwise stay empty beside another program's files.
-
-Our first version left the follower empty. A leader forgot what a member had acknowledged only when that member's process restarted. It now does so too when the same process claims a new incarnation.
-We also considered releasing old pages as the copy passes them. The old state would then be neither whole nor gone, which needs a new format, and a delete of the last keys would still free nothing.
-
-**The cost** is that of a lost disk. Until the copy ends, the old records have two copies, as the newer ones had already. If another member stops meanwhile, lookups are refused as well as puts, and if it loses its disk, the group needs a recovery.
-
-`fixed/62-follower-has-missed-more-than-fits.py` is the case that always failed. `a_full_follower_makes_room_for_what_it_has_missed_once_its_own_records_are_deleted` failed in the simulator without each of the two changes, and its neighbour shows that the replica stays while a member is down.
+An independent test of that change showed worse. Nothing reserved the freed room, so another program or the copy of another group took it, and the follower stayed empty for good. One power cut then stopped the group until a `vouch`, in five runs of five, where the earlier code served. Another attempt must keep those blocks until the copy ends, and have the leader forget what that member had acknowledged.

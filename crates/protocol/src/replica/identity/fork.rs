@@ -96,7 +96,6 @@ impl Replica {
 
     /// Whether this replica must be dropped, so that an empty one can take its place.
     pub fn needs_rebuilding(&self, env: &Env) -> bool {
-        let is_useless = self.is_forgetful() && self.has_forked_from_leader(env);
-        !self.is_halted && self.proxy.is_idle() && (is_useless || self.is_in_the_way_of_its_copy(env))
+        self.is_forgetful() && !self.is_halted && self.proxy.is_idle() && self.has_forked_from_leader(env)
     }
 }

@@ -38,7 +38,7 @@ use crate::message::replica::ReplicaMessage;
 use crate::persist::LogRecord;
 use crate::replica::Replica;
 use crate::storage::LogSeq;
-use crate::{Index, MachineId, Moment};
+use crate::{MachineId, Moment};
 
 /// Whether this process holds the incarnation that the map shows for its own machine.
 enum Tenure {
@@ -168,9 +168,6 @@ impl Replica {
                 self.give_up_incarnation(from, env)
             } else if env.peers.start_of(machine) != map.of(machine).latest_claim().map(|claim| claim.start) {
                 self.handle_restart(machine, env)
-            } else if self.core.consensus.matched(machine) > Index::default() {
-                // The same process has dropped the replica that acknowledged those entries.
-                self.core.consensus.handle_restart(machine)
             }
         }
         if !raised.is_empty() {

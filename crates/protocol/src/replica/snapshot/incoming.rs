@@ -97,11 +97,6 @@ impl Incoming {
         }
     }
 
-    /// Whether something has arrived, and more would have to be pulled.
-    pub fn is_partway(&self) -> bool {
-        self.receiver.received_bytes() > 0 && !self.has_work() && !self.has_last_piece
-    }
-
     fn has_work(&self) -> bool {
         !(self.pieces.is_empty() && self.items.is_empty())
     }

@@ -13,7 +13,6 @@
 //! All that arrives is [staged](crate::state::Staged) on disk. The old state stays whole until one snapshot has arrived to its
 //! end. From then on the replica installs the staged nodes in steps, and says nothing until a checkpoint holds them all.
 
-mod afresh;
 mod incoming;
 mod receiver;
 mod sender;

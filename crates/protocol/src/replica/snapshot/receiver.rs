@@ -63,12 +63,6 @@ impl Intake {
         matches!(self, Intake::Installing { .. })
     }
 
-    /// Whether a copy has fetched all that the disk has room for, and is not complete.
-    pub fn has_run_out_of_room(&self, env: &Env) -> bool {
-        let Intake::Fetching(fetch) = self else { return false };
-        !fetch.has_room(env) && fetch.streams.iter().any(Incoming::is_partway)
-    }
-
     pub fn awaits_checkpoint(&self, core: &Core) -> bool {
         matches!(self, Intake::Installing { checkpoint_taken: false, .. }) && core.state.is_whole()
     }
@@ -147,10 +141,6 @@ impl Intake {
     pub fn tick(&mut self, core: &mut Core, env: &Env) {
         let Intake::Fetching(fetch) = self else { return };
         let (leader, had) = (core.consensus.leader(), fetch.streams.len());
-        // With no old state to free, the copy may need nearly all the room. It takes half of what is left in each tick.
-        if let Some(leader) = leader.filter(|_| core.is_starting_afresh(env)) {
-            fetch.allowance_bytes = allowance_when_full(leader, core, env);
-        }
         fetch.streams.retain(|stream| {
             !stream.receiver.has_timed_out(env.now) && stream.descends() != (leader == Some(stream.source))
         });
@@ -278,16 +268,13 @@ impl Fetch {
     }
 }
 
-/// A full disk fetches a snapshot only if that will free room or its replica is empty, and keeps enough for the checkpoint that
-/// installs it. Only a copy that frees room may draw on the ballast.
+/// A full disk fetches a snapshot only if that will free room, and keeps enough for the checkpoint that installs it.
 fn allowance_when_full(leader: MachineId, core: &Core, env: &Env) -> u64 {
-    let (with_ballast, free) = (env.storage.log.room.store_bytes(), env.health.free_bytes);
-    let room = match env.health.disk_full {
-        true if core.mates.is_smaller(leader, core, env) => with_ballast.or(free),
-        true if core.is_starting_afresh(env) => free.or(with_ballast),
-        _ => None,
-    };
-    room.unwrap_or(0).saturating_sub(env.storage.pages.unstored_bytes() as u64 + STORE_RESERVE_BYTES / 4) / 2
+    if !env.health.disk_full || !core.mates.is_smaller(leader, core, env) {
+        return 0;
+    }
+    let room = env.storage.log.room.store_bytes().or(env.health.free_bytes).unwrap_or(0);
+    room.saturating_sub(env.storage.pages.unstored_bytes() as u64 + STORE_RESERVE_BYTES / 4) / 2
 }
 
 /// Replaces all of the replica's state but its nodes with a snapshot's. There is then no way back to the old one.
