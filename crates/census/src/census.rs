@@ -251,7 +251,32 @@ impl Census {
             }
             census = census.updated(answers);
         }
+        if census.may_need_drained_disks() {
+            let (cluster, untold) = (census.roster.cluster, Vec::from_iter(census.roster.untold.clone()));
+            let probe = |(id, address): (MachineId, Address)| async move {
+                (id, Presence::at(&address, cluster, fleet).await, address)
+            };
+            for (id, presence, address) in for_each(untold, probe).await {
+                if presence.status().is_some_and(|status| status.machine == id) {
+                    census.roster.add_keeper(id, address);
+                    census.keepers.insert(id, presence);
+                }
+            }
+        }
         Ok(census)
+    }
+
+    /// Whether no member that answers has anything of some group, while the roster's group is down too. Nothing can then list a
+    /// drained machine among the keepers, and a fork would leave it behind.
+    pub fn may_need_drained_disks(&self) -> bool {
+        let replicas = || self.up().flat_map(|status| &status.replicas);
+        if replicas().any(|replica| replica.group == self.roster.home() && replica.hears_leader) {
+            return false;
+        }
+        let intact =
+            replicas().filter(|replica| !replica.is_forgetful && replica.last_logged != Default::default());
+        let held = BTreeSet::from_iter(intact.map(|replica| replica.group));
+        self.roster.groups.keys().any(|group| !held.contains(group))
     }
 
     async fn by(fleet: &Fleet, mut roster: Roster, is_skipped: impl Fn(MachineId) -> bool) -> Census {

@@ -3,15 +3,14 @@
 //! Behind a load balancer, a forwarded port or a proxy, a tool gets the roster and then hears from no machine. That
 //! silence says nothing about the cluster, so only the answers at the given address count.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rightlink_client::{Error, FailureKind};
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::roster::Roster;
 use rightlink_tree::GroupId;
-use rightlink_wire::{Address, node_address};
+use rightlink_wire::Address;
 
-use crate::diagnosis::groups_held_by;
 use crate::fleet::{Fleet, for_each};
 
 /// The answers at an address that leads into the cluster. Of a group that is in neither set, nothing is known.
@@ -21,8 +20,6 @@ pub struct IndirectView {
     pub serving: BTreeSet<GroupId>,
     /// The groups that were said there to have no majority.
     pub refused: BTreeSet<GroupId>,
-    /// The drained nodes that answer, each with the groups of which it still has a replica.
-    pub drained: BTreeMap<Address, Vec<GroupId>>,
 }
 
 impl IndirectView {
@@ -40,27 +37,6 @@ impl IndirectView {
                 Err(_) => {}
             }
         }
-        Some(IndirectView {
-            address: address.clone(),
-            serving,
-            refused,
-            drained: drained(fleet, roster).await,
-        })
+        Some(IndirectView { address: address.clone(), serving, refused })
     }
-}
-
-/// It takes a member to list a machine among the keepers, so all are asked that have not said farewell.
-async fn drained(fleet: &Fleet, roster: &Roster) -> BTreeMap<Address, Vec<GroupId>> {
-    let shards = BTreeSet::from_iter(roster.untold.values().chain(roster.keepers().values()).cloned());
-    let (shards, mut nodes) = (Vec::from_iter(shards), BTreeMap::<_, Vec<_>>::new());
-    for (shard, reply) in shards.iter().zip(fleet.probe_all(&shards, &AdminRequest::Status).await) {
-        if let Ok(AdminReply::Status(status)) = reply
-            && roster.has_removed_machine(status.machine)
-        {
-            for group in groups_held_by(&status) {
-                nodes.entry(node_address(shard).into()).or_default().push(group);
-            }
-        }
-    }
-    nodes
 }

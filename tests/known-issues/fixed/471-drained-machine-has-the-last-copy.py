@@ -1,13 +1,18 @@
 """A dead machine is drained. It returns when its groups have lost their majorities, and then the last member goes too.
 
-Its disk is the only one left, and `remains` must save it.
+Its disk is the only one left, and `remains` must save it. With `empty`, new computers have the members' addresses.
+With `unfinished`, the first save fails after it has begun to read, and the members then return.
 """
 
 # passes
 # passes: shards
+# passes: empty
+# passes: unfinished
 
 import glob
 import re
+import resource
+import shutil
 import sys
 
 from partitions import Site, show
@@ -31,6 +36,22 @@ with Site() as site:
     site.start(2, flags=FLAGS)
     site.until(lambda: site.address(3) in site.cli("status", at=[2]).stdout, "it did not hear of its removal")
     site.kill(1)
+    if "empty" in sys.argv:
+        for node in 0, 1, 3:
+            shutil.rmtree(site.data(node))
+            site.start(node, join=[2], flags=[*FLAGS, "--watermark-dir", f"{site.dir}/new-{node}"])
+        site.until(lambda: "3 of 3" in site.cli("status").stdout, "the new computers did not join")
+    if "unfinished" in sys.argv:
+
+        def limit_files() -> None:
+            resource.setrlimit(resource.RLIMIT_FSIZE, (200, 200))
+
+        if site.cli("remains", site.address(2), "--groups=1", "--save", place, preexec_fn=limit_files).returncode == 0:
+            give_up("the first save did not fail")
+        shutil.rmtree(place)
+        site.start(0, 1, 3, flags=FLAGS)
+        site.until(lambda: site.count() == RECORDS, "the members did not return")
+        site.until(lambda: site.address(2) in site.cli("status", at=[0]).stdout, "the keeper was not listed")
 
     show(status := site.cli("status"))
     if not (command := re.search(r"`rightlink (remains [^`]*)`", status.stdout)):

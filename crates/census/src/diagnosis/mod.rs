@@ -29,7 +29,7 @@ pub use self::advice::{Advice, advice, stopped_groups};
 pub use self::lost_leaves::{Copies, LostLeaves};
 pub use self::notes::{notes, past_losses};
 pub use self::quorum::held_up_electorate;
-pub use self::remains::{groups_held_by, unsalvaged};
+pub use self::remains::{last_copies_on, unsalvaged};
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, distinct, list};
 use crate::{Census, Group, IndirectView, Lag, Presence};
@@ -58,6 +58,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(proofs::missing_marks(census));
     problems.extend(proofs::missing_watermarks(census));
     problems.extend(partition::old_disks(census));
+    problems.extend(remains::last_copies(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(remains::problems(census));
     problems.extend(remains::shut_out_problem(census));

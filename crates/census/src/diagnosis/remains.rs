@@ -1,5 +1,7 @@
 //! Records that are on some disk and not in the cluster, because no recovery read them or a start could not use their files.
 
+use std::collections::BTreeMap;
+
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::MachineStatus;
 use rightlink_protocol::roster::{is_roster_group, is_stash};
@@ -14,10 +16,11 @@ pub fn unsalvaged(census: &Census) -> impl Iterator<Item = (MachineId, &[GroupId
     holders(census).map(|status| (status.machine, &status.unsalvaged[..]))
 }
 
-/// The groups of which a machine may have records.
-pub fn groups_held_by(status: &MachineStatus) -> impl Iterator<Item = GroupId> {
-    let held = status.replicas.iter().filter(|replica| replica.may_hold_nodes());
-    held.map(|replica| replica.group).filter(|&group| !is_roster_group(group))
+/// The groups of which a drained machine may have the last copy, although no recovery has said so.
+pub fn last_copies_on(status: &MachineStatus, census: &Census) -> Vec<GroupId> {
+    let is_needed = census.roster.has_removed_machine(status.machine) && census.may_need_drained_disks();
+    let held = status.replicas.iter().filter(|replica| is_needed && replica.may_hold_nodes());
+    held.map(|replica| replica.group).filter(|&group| !is_roster_group(group)).collect()
 }
 
 /// Whether the machine has a replica that an open recovery has yet to read, or that an operator has yet to save.
@@ -40,12 +43,9 @@ fn holders(census: &Census) -> impl Iterator<Item = &MachineStatus> {
 
 /// The command that saves a machine's replicas of these groups, and then drops them.
 pub(super) fn command(census: &Census, machine: MachineId, groups: &[GroupId]) -> String {
-    command_at(census, &census.address(machine), groups)
-}
-
-fn command_at(census: &Census, address: &str, groups: &[GroupId]) -> String {
     format!(
-        "`rightlink remains {address} --groups {} --save DIR --cluster-id {}`",
+        "`rightlink remains {} --groups {} --save DIR --cluster-id {}`",
+        census.address(machine),
         groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
         census.roster.cluster
     )
@@ -72,13 +72,19 @@ pub(super) fn problems(census: &Census) -> impl Iterator<Item = String> {
     })
 }
 
-/// One problem for each drained node that has records while no member answers.
+/// One problem for each drained node that [may have a last copy](last_copies_on).
 pub(super) fn last_copies(census: &Census) -> impl Iterator<Item = String> {
-    census.indirect.iter().flat_map(|view| &view.drained).map(|(address, groups)| {
+    let mut nodes = BTreeMap::new();
+    for status in census.keepers.values().filter_map(Presence::status) {
+        for group in last_copies_on(status, census) {
+            nodes.entry(census.address(status.machine)).or_insert((status.machine, Vec::new())).1.push(group);
+        }
+    }
+    nodes.into_iter().map(|(address, (machine, groups))| {
         format!(
             "{address} was drained, and still has old replicas. If the members' disks are gone, those are the last copy. \
              Save them for `restore`: {}",
-            command_at(census, address, groups)
+            command(census, machine, &groups)
         )
     })
 }

@@ -6,8 +6,8 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use rightlink_census::diagnosis::groups_held_by;
-use rightlink_census::{Census, Presence};
+use rightlink_census::Census;
+use rightlink_census::diagnosis::last_copies_on;
 use rightlink_client::{AdminConnection, Error, FailureKind, ScanKey};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, Position};
 use rightlink_protocol::recovery::{RecoveryReply, RecoveryRequest, Remnant};
@@ -47,7 +47,7 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     let groups: Vec<_> = groups.into_iter().map(GroupId).collect();
     let fleet = target.fleet_of(vec![machine.clone()])?;
     target.require_id(&fleet).await?;
-    let mut census = Census::take(&fleet).await?;
+    let census = Census::take(&fleet).await?;
     // A name may lead to another machine the next time, which would then drop a replica that was not saved. So everything
     // goes over one connection, and the command ends if that is lost.
     let first = ask_status(&fleet, &machine).await?;
@@ -57,16 +57,8 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
             .because(format!("{machine} runs an earlier release. Restart it with this one."))
             .and("Nothing was changed."));
     }
-    // With no member left, nothing lists a drained machine as a keeper, or declares its groups lost.
-    let is_last = census.up().next().is_none() && census.roster.has_removed_machine(first.0.machine);
-    if is_last {
-        for (shard, address) in census.roster.untold.clone() {
-            census.roster.add_keeper(shard, address);
-            census.keepers.entry(shard).or_insert(Presence::Down);
-        }
-    }
     let keeps = |status: &MachineStatus, group: GroupId| {
-        status.unsalvaged.contains(&group) || (is_last && groups_held_by(status).any(|held| held == group))
+        status.unsalvaged.contains(&group) || last_copies_on(status, &census).contains(&group)
     };
     let name = identify(&machine, first.0.machine, &census)?;
     let mut shards = with_further_shards(first, &fleet, &census).await?;

@@ -142,6 +142,10 @@ impl Machine {
                 "this machine holds less of group {group} than it did. Check its volume"
             )));
         }
+        // Reading halts it, and a live group cannot dismiss it after that. So it must be reported until the save is finished.
+        if !replica.is_halted() && !self.env.roster.has_removed_group(group) {
+            replica.keep(&mut self.env);
+        }
         let busy =
             || Outcome::failed(FailureKind::Busy, "the machine is still reading what is left of the group");
         replica.read_remains(keys, &mut self.env).map(Sequel::Answer).ok_or_else(busy)
