@@ -484,6 +484,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [487](bug-487-wild-time-has-no-depot.md) | `count --by depot` left out a scan with a wild time | fixed |
 | [488](bug-488-import-misreads-more-times.md) | `import` misread more literal zones and dates | fixed |
 | [489](bug-489-damage-hides-a-response.md) | A flipped bit could hide a whole response from the Python client | fixed |
+| [513](bug-513-idle-feed-reports-a-delete.md) | An idle feed reports a delete in the index's range | open |
 | [490](bug-490-slow-link-fails-large-calls.md) | Large calls fail over a slow link | open |
 | [478](bug-478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | fixed |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |

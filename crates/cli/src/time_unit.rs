@@ -12,6 +12,7 @@ use crate::failure::{Exit, Result};
 const PRESENT_YEARS: Range<i16> = 2000..2100;
 /// The same years in days since the end of 1899, as spreadsheets count them.
 const PRESENT_DAY_NUMBERS: Range<u64> = 36_526..73_051;
+const FULL_DATES: [&str; 3] = ["%Y%m%d", "%d%m%Y", "%m%d%Y"];
 
 /// Whether `import` would ask for the unit of this number.
 pub fn is_ambiguous(micros: u64) -> bool {
@@ -56,10 +57,7 @@ impl TimeUnit {
                  --time-unit us if it does count microseconds"
             ));
         }
-        if self.time_unit.is_none()
-            && text.len() == 6
-            && is_date(&format!("{text}000000"), ["%y%m%d", "%d%m%y", "%m%d%y"])
-        {
+        if self.time_unit.is_none() && other_reading(text).is_none() && is_shortened_date(text) {
             return Err(format!(
                 "`{text}` may be a date. Give a --time-format such as %y%m%d, or --time-unit us if it does count microseconds"
             ));
@@ -127,6 +125,13 @@ fn is_date(digits: &str, formats: [&str; 3]) -> bool {
     formats.into_iter().filter_map(read).any(|date| PRESENT_YEARS.contains(&date.year()))
 }
 
+/// Whether the digits are a date whose year has two digits, or that has lost a leading zero.
+fn is_shortened_date(digits: &str) -> bool {
+    let even = format!("{digits:0>0$}", digits.len().next_multiple_of(2));
+    (matches!(digits.len(), 6 | 11 | 12) && is_date(&format!("{even:0<12}"), ["%y%m%d", "%d%m%y", "%m%d%y"]))
+        || (matches!(digits.len(), 7 | 11 | 13) && is_date(&format!("{even:0<14}"), FULL_DATES))
+}
+
 /// Says how else than as microseconds these digits are a present-day time, and what to do about it.
 fn other_reading(digits: &str) -> Option<&'static str> {
     let number: u64 = digits.parse().ok()?;
@@ -135,7 +140,7 @@ fn other_reading(digits: &str) -> Option<&'static str> {
         _ if counts(Unit::S) => Some("in seconds. Give --time-unit s"),
         _ if counts(Unit::Ms) => Some("in milliseconds. Give --time-unit ms"),
         _ if counts(Unit::Ns) => Some("in nanoseconds. Give --time-unit ns"),
-        8 | 12 | 14 | 17 if is_date(&format!("{digits:0<14.14}"), ["%Y%m%d", "%d%m%Y", "%m%d%Y"]) => Some(
+        8 | 12 | 14 | 17 if is_date(&format!("{digits:0<14.14}"), FULL_DATES) => Some(
             "as a date with no separators. Write it in RFC 3339, or give `import` a --time-format such as %Y%m%d%H%M%S",
         ),
         _ => None,

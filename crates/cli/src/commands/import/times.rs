@@ -66,7 +66,8 @@ fn names_utc(text: &str) -> bool {
     let is_utc = |word: &str| ["Z", "UTC", "GMT"].iter().any(|name| word.eq_ignore_ascii_case(name));
     let is_offset =
         |signed: &str| signed.trim_start_matches([' ', '0', ':']).starts_with(|c: char| c.is_ascii_digit());
-    (text.split(|c: char| !c.is_alphabetic()).any(is_utc) || text.contains("+00"))
+    (text.split(|c: char| !c.is_alphabetic()).any(is_utc)
+        || ["+00", "-00:00", "-0000"].iter().any(|zero| text.contains(zero)))
         && !text.split(['+', '-', '\u{2212}']).skip(1).any(is_offset)
 }
 
@@ -83,12 +84,20 @@ impl TimeFormat {
         let lengths = |text: &str| -> Vec<usize> {
             text.split(|c: char| !c.is_ascii_digit()).map(str::len).filter(|&length| length > 0).collect()
         };
-        // A fraction of a second may have any length.
-        let is_fraction =
-            |part: &&str| part.trim_start_matches(|c: char| !c.is_ascii_alphabetic()).starts_with(['f', 'N']);
-        let format = self.text.split('%').take_while(|part| !is_fraction(part)).collect::<Vec<_>>().join("%");
-        let in_full =
-            strtime::parse(&self.text, text).and_then(|time| time.to_string(format)).unwrap_or_default();
+        let Ok(time) = strtime::parse(&self.text, text) else { return false };
+        let mut parts = self.text.split('%');
+        let mut format = parts.next().unwrap_or_default().to_owned();
+        for part in parts {
+            let stands_apart = part.starts_with('.') || !format.ends_with(char::is_alphanumeric);
+            match part.trim_start_matches(|c: char| !c.is_ascii_alphabetic()).strip_prefix(['f', 'N']) {
+                // Such a fraction of a second may have any length.
+                Some(rest) if stands_apart => {
+                    format.extend([time.subsec_nanosecond().map_or("", |_| ".0"), rest])
+                }
+                _ => format.extend(["%", part]),
+            }
+        }
+        let in_full = time.to_string(format).unwrap_or_default();
         lengths(&in_full).into_iter().zip(lengths(text)).any(|(full, given)| full > 2 && given < full)
     }
 }
