@@ -45,8 +45,11 @@ impl World {
         };
         self.begin_fork(machines, 0, waivers.clone())?;
         self.forbid_loss();
-        self.finish_run()?
-            .map_err(|failure| Broken::Status.by(format!("the fork that it advises ends in {failure:?}")))?;
+        if let Err(failure) = self.finish_run()? {
+            // A wrong answer is the graver finding, and bug 509 must not hide one.
+            self.check_history()?;
+            return Err(Broken::Status.by(format!("the fork that it advises ends in {failure:?}")));
+        }
         self.replace_left_behind()
     }
 

@@ -174,6 +174,17 @@ impl World {
         self.recovery.under_way.values_mut().for_each(|run| run.may_lose = false);
     }
 
+    /// Holds every run where it is while something else happens, as a slow computer would.
+    pub fn with_recovery_suspended<T>(&mut self, meanwhile: impl FnOnce(&mut World) -> T) -> T {
+        let runs = std::mem::take(&mut self.recovery.under_way);
+        let result = meanwhile(self);
+        for (number, run) in runs {
+            self.recovery.under_way.insert(number, run);
+            self.agenda.add(self.now, Event::Recover(number));
+        }
+        result
+    }
+
     /// Ends every run where it is, as Ctrl-C would. The requests that they have sent still arrive.
     pub fn interrupt_recovery(&mut self) {
         for mut run in std::mem::take(&mut self.recovery.under_way).into_values() {

@@ -268,6 +268,7 @@ fn overload_slow_cores(seed: u64) -> Result<(), Violation> {
     load.offer(&mut world, NEAR_PEAK, SECOND)?;
     let reports = [1, 2, 4, 10].map(|factor| load.offer(&mut world, factor * NEAR_PEAK, 2 * SECOND));
     let reports = reports.into_iter().collect::<Result<Vec<_>, _>>()?;
+    world.check_history()?;
     // Batches grow with the load, so the peak may well come at one of the overloads.
     let peak = reports.iter().map(|report| report.goodput).fold(0.0, f64::max);
     assert!(peak > 0.85 * f64::from(NEAR_PEAK), "{reports:#?}");
@@ -277,7 +278,7 @@ fn overload_slow_cores(seed: u64) -> Result<(), Violation> {
             "the overload feeds itself with seed {seed}: {reports:?}"
         );
     }
-    world.check_history()
+    Ok(())
 }
 
 /// The history shows whether a refused write took effect. Afterwards nothing of the client's limit may be left (bug 89).

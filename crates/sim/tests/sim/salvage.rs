@@ -16,6 +16,8 @@ use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Setup, 
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Op, Outcome, Write};
 
+use crate::sweep::sweep_for_known_bug;
+
 type Result<T = ()> = std::result::Result<T, Violation>;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -512,5 +514,33 @@ fn a_survivor_that_has_not_heard_the_end_of_one_fork_takes_part_in_the_next() ->
     assert!(world.run_until(60 * SECOND, |world| !world.is_recovering())?);
     assert_eq!(world.recovery_result(), Some(&Ok(())));
     assert_eq!(found_and_absent(RECORDS, &mut world)?, (RECORDS, 0));
+    Ok(())
+}
+
+/// Expected to fail (bug 509).
+#[test]
+#[should_panic(expected = "these seeds failed: [0, 1, 2, 3]")]
+fn known_509_a_fork_ends_although_a_survivor_is_being_drained() {
+    sweep_for_known_bug(0..4, r#"Unfinished("asking m2 failed"#, fork_while_a_drain_ends);
+}
+
+fn fork_while_a_drain_ends(seed: u64) -> Result {
+    let (mut world, drained) = (World::new(Setup { seed, machines: 4, ..Setup::default() }), MEMBERS[1]);
+    world.await_groups()?;
+    put(0..RECORDS, &mut world)?;
+    let leader = world.leader_of(world.roster().home()).expect("the roster has a leader");
+    world.ask(leader, &AdminRequest::Drain(drained))?.expect("the roster takes it");
+    let is_vacated = |world: &World| world.roster().vacated_machines().contains(&drained);
+    assert!(world.run_until(60 * SECOND, is_vacated)?);
+    world.begin_fork(&world.machines(), 0, Waivers::default())?;
+    // The drain ends only after the recovery, when the run has yet to have every machine sync the roster.
+    assert!(world.run_until(60 * SECOND, |world| world.roster().recovery().is_some())?);
+    assert!(world.run_until(60 * SECOND, |world| world.roster().recovery().is_none())?);
+    let has_left = |world: &World| world.machine(drained).is_none();
+    assert!(world.with_recovery_suspended(|world| world.run_until(60 * SECOND, has_left))?);
+    assert!(world.run_until(60 * SECOND, |world| !world.is_recovering())?);
+    assert_eq!(found_and_absent(RECORDS, &mut world)?, (RECORDS, 0));
+    world.check_history()?;
+    assert_eq!(world.recovery_result(), Some(&Ok(())));
     Ok(())
 }

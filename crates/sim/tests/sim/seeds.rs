@@ -25,11 +25,18 @@ fn every_seed_that_ever_failed_passes() {
     assert_all_pass(failed_seeds().filter(|&seed| seed != MEETS_BUG_509));
 }
 
-/// Expected to fail. Any change to the protocol may move the seed away from its incident.
+/// One of its clusters meets that bug, unless a change to the protocol has moved it away. `known_509_*` stages the bug.
 #[test]
-#[should_panic(expected = "the fork that it advises ends in Unfinished")]
-fn known_509_a_fork_ends_although_a_survivor_is_being_drained() {
-    seed::run(MEETS_BUG_509, Detail::Nothing).verdict.unwrap_or_else(|violation| panic!("{violation}"));
+fn the_seed_that_found_bug_509_shows_no_other() {
+    const CLUSTER: u64 = 616466422077280329;
+    let run = |is_that_one: bool| {
+        seed::run_chosen(MEETS_BUG_509, Detail::Nothing, |plan| (plan.setup.seed == CLUSTER) == is_that_one)
+    };
+    run(false).verdict.unwrap_or_else(|violation| panic!("{violation}"));
+    if let Err(violation) = run(true).verdict {
+        let symptom = r#"the fork that it advises ends in Unfinished("asking m2 failed"#;
+        assert!(violation.to_string().contains(symptom), "{violation}");
+    }
 }
 
 /// Most of them failed before seeds drew sizes, when each had another workload and other faults than it has now.

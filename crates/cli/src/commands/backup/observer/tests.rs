@@ -82,6 +82,21 @@ fn the_end_of_a_retention_does_not_depend_on_the_wall_clock_of_the_machine_that_
     assert_eq!(horizons(observer(None), entries), [clocks(14 * DAY + 60).time_of_day]);
 }
 
+#[test]
+fn each_committed_step_of_a_range_delete_is_obeyed_once_and_no_request_is() {
+    let (mut observer, now, keys) = (observer(None), 21 * DAY, Fences::new(&[1], Some(&[2])));
+    let request = AuditEntry { act: Act::Erase(Fences::all()), ..setting(now, None) };
+    observer.absorb(Survey { erased: vec![(keys.clone(), Revision(7))], ..survey(now, vec![request]) });
+    let mut obeyed = |after: &[Cursor], until: &Cursor| {
+        let window = Window { after: after.to_vec(), until: until.clone() };
+        observer.explain(&range_set([&Fences::all()]), &window, SystemTime::UNIX_EPOCH).erased
+    };
+    let (unread, past) = (Cursor::new(&[], None), Cursor::past_all(&[], None));
+    assert_eq!(obeyed(&[], &unread), []);
+    assert_eq!(obeyed(&[], &past), [keys]);
+    assert_eq!(obeyed(std::slice::from_ref(&past), &past), []);
+}
+
 /// Bug 476.
 #[test]
 fn what_has_expired_stays_spared_when_either_clock_goes_back() {
