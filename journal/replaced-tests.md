@@ -999,3 +999,15 @@ A reader who wrote none of them compared each with its old form. No seed was rem
 | The case of bug 65 | It watches for 20 s again |
 | The tests of bug 300 | Three tests in `dead_ranges/receipts.rs` fail if `cannot_have_lost` is made false. No such check was made for bug 301, and the story `invented-receipts` is unchanged |
 | Limits and counts of seeds that the system does not meet | They are back as tests that are expected to fail: bugs [494](bug-494-overload-is-shed-late.md), [495](bug-495-planner-misses-its-earlier-limits.md), [496](bug-496-idle-machines-send-too-much.md), [503](bug-503-requests-fail-after-a-host-fails.md) and [504](bug-504-overload-of-slow-cores-is-forwarded.md) |
+
+## The changes from `840361ae` to `f03ac355`
+
+A reader who wrote none of them compared each changed test, judge and promise with its old form. These were weaker, and were mended.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| Seed 85009125 as a test of bug 509 | The expected failure came before the check of the history, and before the seed's later clusters | Both are checked, and a staged test shows the bug |
+| The sweep of bug 504 | A seed that showed the bug skipped the check of its history | That check comes first |
+| `each_committed_step_of_a_range_delete_is_obeyed_once_and_no_request_is` | It went with the mechanism of bug 459 | It is back, in terms of cursors |
+
+The sweeps of bugs 503 and 504 still accept any number of failing seeds, and that of 504 accepts an election as its symptom. Only the ordinary tests, with eight seeds and three, would notice if either grew worse.
