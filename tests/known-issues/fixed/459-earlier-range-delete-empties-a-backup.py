@@ -31,31 +31,24 @@ with Site() as site:
     def leaves():
         return json.loads(must("check", "--json"))["leaves"]
 
-    def cut_leaves(depots):
-        for depot in depots:
-            must("delete", "--from", depot, "--to", f"{depot}/2020-01-01T00:00:00Z", "--yes")
-
     site.found(3)
-    # Among small leaves, a range delete cuts none.
+    # Among small leaves, a range delete cuts none. The hold keeps them from being merged.
+    must("hold", "moves", "1h")
     must("import", input="".join(f"{depot},2099-01-01T00:00:00Z,p,v\n" for depot in range(10, 10 + OTHERS)))
-    cut_leaves(range(10, 10 + OTHERS))
+    for depot in range(10, 10 + OTHERS):
+        must("delete", "--from", depot, "--to", f"{depot}/2020-01-01T00:00:00Z", "--yes")
     follower = subprocess.Popen(site.command("backup", place, "--follow"))
     try:
         time.sleep(13)
         if "control" not in sys.argv:
-            # Merges may have left too few leaves, so more are cut. The pause lets the follower get past that.
-            for day in range(1, 9):
-                before, low, high = leaves(), f"500/2000-01-0{day}T00:00:00Z", f"500/2002-01-0{9 - day}T00:00:00Z"
-                must("delete", "--from", low, "--to", high, "--yes")
-                if leaves() <= before:
-                    break
-                cut_leaves(range(10 + day, 10 + OTHERS, 7))
-                time.sleep(6)
-            else:
-                give_up("every range delete has cut a leaf")
+            before = leaves()
+            must("delete", "--from", "500/2000-01-01T00:00:00Z", "--to", "500/2002-01-01T00:00:00Z", "--yes")
+            if leaves() > before:
+                give_up("the range delete has cut a leaf")
         time.sleep(6)
         must("import", input="".join(f"500,2001-01-01T00:00:00Z,p{n},v\n" for n in range(SCANS)))
         site.until(lambda: held() == SCANS + OTHERS, "the scans were not saved")
+        must("hold", "moves", "0s")
         must("set", "retention", "1h", "--depots", "500", "--yes")
         site.until(lambda: site.count() == OTHERS, "the scans did not expire")
         time.sleep(12)
