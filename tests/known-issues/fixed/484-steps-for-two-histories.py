@@ -1,9 +1,11 @@
 """Most machines are restored from images and take a write. The others return with a later history, and all stand aside.
 The operator takes the steps that are printed, and must end with the writes of both sides.
+With `power-cut`, the later history has incarnations that the images lack (bug 499).
 """
 
 # passes
 # passes: five
+# passes: power-cut
 
 import re
 import shutil
@@ -44,6 +46,10 @@ with Site(ALL, watermarks=True) as site:
         site.copy(machine, f"image-{machine}"), site.copy(f"computer-{machine}/second-disk", f"watermark-{machine}")
     for machine in MOST:
         site.start(machine)
+    if "power-cut" in sys.argv:
+        site.until_well(), site.kill(*ALL), site.reboot(*ALL)
+        for machine in ALL:
+            site.start(machine)
     # A disk learns that an entry is committed only with a later one.
     for minutes in 20, 21, 22:
         change("later", ALL, minutes), site.until_well(), time.sleep(1)
@@ -53,7 +59,10 @@ with Site(ALL, watermarks=True) as site:
         site.start(machine)
     site.await_restart_check()
     site.until(lambda: obey(MOST, "vouch (?!--accept-loss)"), "nobody was vouched for")
-    change("restored", MOST, 7)
+    if "power-cut" in sys.argv:
+        site.put("restored", "restored", at=MOST), time.sleep(3)
+    else:
+        change("restored", MOST, 7)
     for machine in FEW:
         site.start(machine)
     site.until(lambda: "stood_aside" in site.log(FEW[0]), "the histories did not meet")

@@ -98,7 +98,12 @@ impl Term {
 
     /// Returns the term to which a group leaps when it goes on without a voter, on an operator's word alone.
     pub fn after_leap(self) -> Term {
-        Term((self.0 / Term::PER_LEAP + 1) * Term::PER_LEAP)
+        Term((self.leaps() + 1) * Term::PER_LEAP)
+    }
+
+    /// Returns how many such leaps have led to this term.
+    pub(crate) fn leaps(self) -> u64 {
+        self.0 / Term::PER_LEAP
     }
 
     /// Whether there was such a leap since `earlier`. A leader of this term may then lack entries that were committed in that.

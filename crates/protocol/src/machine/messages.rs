@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rightlink_wire::Stamp;
 
+use super::identity::rivals::descent_of;
 use super::identity::roster_sync::RosterSync;
 use super::{Effect, Machine};
 use crate::admin::Chore;
@@ -49,7 +50,7 @@ impl Machine {
         self.env.clock.hear(now, clock);
         self.env.peers.hear(now, from, from_start, Duration::from_millis(slack_ms.into()));
         // Replies are addressed to the present start, so one that is out of date matters even if no group is shared.
-        let is_handshake = matches!(messages[..], [Message::Challenge(_) | Message::Echo(..)]);
+        let is_handshake = matches!(messages[..], [.., Message::Challenge(_) | Message::Echo(..)]);
         let mut must_challenge = !is_handshake && self.env.peers.start_of(from).is_some();
         let mut prompted = false;
         for message in messages {
@@ -67,6 +68,11 @@ impl Machine {
                 }
                 Message::Refused if to_start == Some(self.env.start) => {
                     self.env.identity.twins.evict(Eviction::Twin { witness: from }, LogSeq::default())
+                }
+                Message::Descent(descent) if is_handshake => {
+                    if self.check_for_rival(from, from_start, &descent) {
+                        return;
+                    }
                 }
                 Message::Descent(descent) => self.handle_descent(from, from_start, &descent),
                 Message::StandAside => self.handle_stand_aside(from, from_start, to_start),
@@ -268,33 +274,35 @@ impl Machine {
         let is_silent = self.stands_aside() || self.is_leaving();
         let Env { me, start, peers, roster, counters, clock, now, limits, .. } = &mut self.env;
         let slack_ms = peers.lenience().as_millis() as u16;
+        let most_bytes = limits.frame_bytes - Envelope::HEADER_BYTES;
         let mut too_large = Vec::new();
-        peers.flush(
-            *now,
-            roster,
-            limits.frame_bytes - Envelope::HEADER_BYTES,
-            |to, address, to_start, mut messages, fit| {
-                messages.retain(|message| !is_silent || matches!(message, Message::StandAside));
-                if is_silent && messages.is_empty() {
-                    return;
+        peers.flush(*now, roster, most_bytes, |to, address, to_start, mut messages, mut fit| {
+            messages.retain(|message| !is_silent || matches!(message, Message::StandAside));
+            if is_silent && messages.is_empty() {
+                return;
+            }
+            if matches!(messages[..], [Message::Challenge(_)]) {
+                messages.insert(0, descent_of(roster));
+                if messages.iter().map(Message::encoded_len).sum::<usize>() > most_bytes {
+                    fit = Fit::TooLarge;
                 }
-                messages.iter_mut().for_each(|message| self.searches.redate(message, *now, clock));
-                let envelope = Envelope {
-                    from: *me,
-                    from_start: *start,
-                    to_start,
-                    clock: clock.read(*now),
-                    slack_ms,
-                    lineage_head: roster.lineage().head(),
-                    messages,
-                };
-                if fit == Fit::TooLarge {
-                    return too_large.push((to, envelope));
-                }
-                counters.envelopes_sent += 1;
-                effects.push(Effect::Send { to, address: address.clone(), envelope });
-            },
-        );
+            }
+            messages.iter_mut().for_each(|message| self.searches.redate(message, *now, clock));
+            let envelope = Envelope {
+                from: *me,
+                from_start: *start,
+                to_start,
+                clock: clock.read(*now),
+                slack_ms,
+                lineage_head: roster.lineage().head(),
+                messages,
+            };
+            if fit == Fit::TooLarge {
+                return too_large.push((to, envelope));
+            }
+            counters.envelopes_sent += 1;
+            effects.push(Effect::Send { to, address: address.clone(), envelope });
+        });
         if !too_large.is_empty() {
             too_large
                 .iter()

@@ -266,12 +266,11 @@ impl Replicas {
                 pulses.entry(mate).or_default().push(replica.standing_for(mate, env));
             }
         }
-        for (mate, mut standings) in pulses {
+        for (mate, standings) in pulses {
             let mut vitals = env.health.vitals_for(mate, env.now);
             vitals.ext.session_bytes = env.load.session_memory.report(&env.limits);
             vitals.ext.is_quiescent = env.peers.lateness.is_quiescent();
             if env.format() == Format::V7 {
-                standings.iter_mut().for_each(|standing| standing.ext = Default::default());
                 vitals.ext = Default::default();
             }
             env.send(mate, Message::Heartbeat(standings));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::base::ids::{MachineId, Start};
+use crate::base::ids::{MachineId, Start, Term};
 use crate::base::planted::planted;
 
 /// Stands for the claimant of a number that two processes have claimed. It outranks both, so both are fenced.
@@ -81,6 +81,12 @@ impl IncarnationMap {
         self.latest_claims().any(|claim| starts.contains(&claim.start))
     }
 
+    /// Returns a map of the machine's incarnation alone, if the process `start` claimed it.
+    pub fn claim_by(&self, machine: MachineId, start: Start) -> Option<IncarnationMap> {
+        let incarnation = self.of(machine);
+        (incarnation.latest_claim()?.start == start).then(|| IncarnationMap([(machine, incarnation)].into()))
+    }
+
     /// Forgets the machines that fail the test.
     pub fn retain(&mut self, keeps: impl Fn(MachineId) -> bool) {
         self.0.retain(|&machine, _| keeps(machine));
@@ -104,6 +110,13 @@ impl IncarnationMap {
 /// Stands for an [`IncarnationMap`] in messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IncarnationDigest(pub(crate) u64);
+
+impl IncarnationDigest {
+    /// Returns a digest that also changes with each [leap](Term::after_leap) of the group's `term`.
+    pub fn with_leaps_of(self, term: Term) -> IncarnationDigest {
+        IncarnationDigest(self.0.wrapping_add(term.leaps()))
+    }
+}
 
 #[cfg(test)]
 mod tests {

@@ -7,7 +7,7 @@
 //! the other, and where their machines meet, one stands aside.
 //!
 //! A group that has gone back and changes nothing would have no edition to differ in. But a disk can go back only in a
-//! new incarnation, so the group's leader makes an edition whenever a member has claimed one.
+//! new incarnation or by an operator's word, so the group's leader makes an edition after either.
 //!
 //! A roster also names the log entry that made it, so every machine that holds it is a witness for the roster's group.
 

@@ -5,6 +5,9 @@
 //! refuses every request. It tells its node's other shards, and every process that it had heard, to do the same. Gossip
 //! connects all machines, so neither history is served.
 //!
+//! Two histories may have given one number to different machines. So every challenge comes after its sender's [`Descent`],
+//! and a rival does not echo it. No process is thus taken for a twin, or heard by any replica, before the rosters are compared.
+//!
 //! A machine that a recovery [overlooked](crate::roster::Roster::has_overlooked_machine) always stands aside too. It may
 //! belong to a whole cluster of which the recovery found only one forgotten disk.
 //!
@@ -21,6 +24,7 @@ use crate::env::Env;
 use crate::machine::Machine;
 use crate::message::identity::Descent;
 use crate::message::{Envelope, Message};
+use crate::roster::Roster;
 use crate::{MachineId, Start, Time};
 
 /// Why a machine has stood aside, and what an operator can do. Its log, its refusals and `status` all say this.
@@ -47,6 +51,16 @@ pub struct Rivals {
 /// The answer to any request. It makes a client try another machine.
 pub fn refusal_while_aside() -> Outcome {
     Outcome::failed(FailureKind::Busy, format!("this machine has stood aside. {RIVAL_HISTORIES}"))
+}
+
+/// Returns the message by which its receiver can tell whether it has another history than `roster`.
+pub(crate) fn descent_of(roster: &Roster) -> Message {
+    Message::Descent(Box::new(Descent {
+        edition: roster.edition,
+        lineage: roster.lineage().clone(),
+        uptime: Duration::ZERO,
+        ancestry: roster.ancestry().clone(),
+    }))
 }
 
 impl Machine {
@@ -114,29 +128,30 @@ impl Machine {
     }
 
     fn descent_if_due(&mut self) -> Option<Message> {
-        let (now, roster) = (self.env.now, &self.env.roster);
-        (now >= self.rivals.may_compare_at).then(|| {
-            self.rivals.may_compare_at = now + COMPARE_EVERY;
-            Message::Descent(Box::new(Descent {
-                edition: roster.edition,
-                lineage: roster.lineage().clone(),
-                uptime: Duration::ZERO,
-                ancestry: roster.ancestry().clone(),
-            }))
+        (self.env.now >= self.rivals.may_compare_at).then(|| {
+            self.rivals.may_compare_at = self.env.now + COMPARE_EVERY;
+            descent_of(&self.env.roster)
         })
     }
 
     /// Brings the sender up to date, or if it is a rival, has both stand aside.
     pub(crate) fn handle_descent(&mut self, from: MachineId, start: Start, theirs: &Descent) {
+        let is_rival = self.check_for_rival(from, start, theirs);
         let env = &mut self.env;
-        let has_forked = env.roster.has_forked_from(theirs.edition, &theirs.ancestry);
-        if !has_forked && !env.roster.has_other_recovery(theirs.edition, &theirs.lineage) {
-            if env.roster.edition > theirs.edition && Gossiper::may_send_roster(from, env) {
-                env.peers.send_to_start(from, start, Message::Roster(Box::new((*env.roster).clone())));
-            }
-            return;
+        if !is_rival && env.roster.edition > theirs.edition && Gossiper::may_send_roster(from, env) {
+            env.peers.send_to_start(from, start, Message::Roster(Box::new((*env.roster).clone())));
         }
-        self.stand_aside_with(from, start);
+    }
+
+    /// Has both machines stand aside if the sender is a rival, and returns whether it is.
+    pub(crate) fn check_for_rival(&mut self, from: MachineId, start: Start, theirs: &Descent) -> bool {
+        let roster = &self.env.roster;
+        let is_rival = roster.has_forked_from(theirs.edition, &theirs.ancestry)
+            || roster.has_other_recovery(theirs.edition, &theirs.lineage);
+        if is_rival {
+            self.stand_aside_with(from, start);
+        }
+        is_rival
     }
 
     /// Has the rival stand aside, and does so too. A machine that a recovery overlooked stops nobody, since an operator has

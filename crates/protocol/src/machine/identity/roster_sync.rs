@@ -167,8 +167,8 @@ fn abandon_unfounded(replicas: &Replicas, env: &mut Env) {
 /// Has the roster's leader make an edition after a member's disk may have gone back. See [`crate::roster::Ancestry`].
 fn report_incarnations(replicas: &Replicas, env: &mut Env) {
     let home = replicas.get(env.roster.home()).filter(|home| home.core().is_current());
-    if let Some(digest) = home.map(Replica::incarnation_digest).filter(|&now| now != env.roster.incarnations)
-    {
+    let digest = home.map(|home| home.incarnation_digest().with_leaps_of(home.core().consensus.term()));
+    if let Some(digest) = digest.filter(|&now| now != env.roster.incarnations) {
         env.hand_in(Change::Incarnations(digest));
     }
 }

@@ -9,9 +9,10 @@ use super::disk::Disk;
 use super::trio::{GROUP, Packet, Trio, found, get};
 use crate::admin::{AdminRequest, Chore, Move, ProofStatus, Setting};
 use crate::base::raft::Kind;
+use crate::message::Message;
 use crate::recovery::{Action, Failure, Options, Procedure, Progress, RecoveryRequest, Waivers};
-use crate::roster::{RunId, Settings};
-use crate::{Limits, MachineId, Time};
+use crate::roster::{Applicant, RunId, Settings};
+use crate::{Limits, MachineId, Start, Time};
 
 const ALL: [MachineId; 3] = [MachineId(1), MachineId(2), MachineId(3)];
 const FORKED: MachineId = ALL[0];
@@ -396,6 +397,79 @@ fn a_roster_of_another_history_neither_spreads_nor_is_replaced() {
         set_repair_after(&mut trio, OTHERS[0], 7);
         trio.run_ms(1000);
         assert_eq!(OTHERS.map(|id| repair_after(&trio, id)), [7, 7]);
+    }
+}
+
+/// Both histories gave the same number to a newcomer. No gossip comes in time to show the fork (bug 498).
+#[test]
+fn a_machine_of_another_history_is_compared_before_its_start_is_accepted() {
+    let (mut trio, newcomer) = (Trio::new(), MachineId(4));
+    let images = ALL.map(|id| trio.disk(id).clone());
+    trio.add_spare(FORKED);
+    trio.run_ms(SETTLE_MS);
+    trio.suspend(newcomer);
+    ALL.into_iter().zip(images).for_each(|(id, image)| *trio.disk(id) = image);
+    cut_power(&mut trio, &ALL);
+    let applicant = Applicant { address: "m5".into(), zone: String::new(), start: Start(5) };
+    trio.ask(FORKED, &AdminRequest::Join(applicant)).unwrap();
+    trio.hold(|packet| matches!(packet.message(), Message::Gossip(_)));
+    trio.resume(newcomer);
+    trio.run_ms(3000);
+    assert_eq!(ALL.map(|id| trio.machine(id).env.peers.start_of(newcomer)), [None; 3]);
+    for machine in ALL.into_iter().chain([newcomer]).map(|id| trio.machine(id)) {
+        assert_eq!((machine.stands_aside(), machine.eviction()), (true, None));
+    }
+}
+
+fn cut_power(trio: &mut Trio, machines: &[MachineId]) {
+    for &id in machines {
+        trio.disk(id).reboot();
+        trio.restart(id);
+    }
+    trio.run_ms(1500);
+}
+
+/// Takes images of [`OTHERS`], cuts the power, and adds so many entries. Those two then go back and are vouched for, while
+/// [`FORKED`] is off. Its disk has claims of all three that the images lack.
+fn with_later_claims(entries: usize) -> Trio {
+    let mut trio = with_leaves();
+    let images = OTHERS.map(|id| trio.disk(id).clone());
+    cut_power(&mut trio, &ALL);
+    let leader = await_leader(&mut trio);
+    write_elsewhere(&mut trio, leader, entries);
+    trio.run_ms(SETTLE_MS);
+    trio.suspend(FORKED);
+    OTHERS.into_iter().zip(images).for_each(|(id, image)| *trio.disk(id) = image);
+    cut_power(&mut trio, &OTHERS);
+    OTHERS.into_iter().for_each(|id| drop(trio.ask(id, &AdminRequest::Vouch).unwrap()));
+    trio.run_ms(1500);
+    trio.write(OTHERS[0], "right");
+    write_elsewhere(&mut trio, OTHERS[0], 20);
+    trio
+}
+
+/// The later log is the shorter or the longer. The rosters agree, as they do if the roster's group is elsewhere (bug 499).
+#[test]
+fn the_claims_of_another_history_fence_nobody() {
+    for entries in [5, 60] {
+        let mut trio = with_later_claims(entries);
+        trio.restart(FORKED);
+        trio.machine_mut(FORKED).env.roster = trio.machine(OTHERS[0]).env.roster.clone();
+        trio.run_ms(3000);
+        assert_eq!(ALL.map(|id| trio.machine(id).eviction()), [None; 3]);
+        assert_eq!((trio.call(OTHERS[0], get()), trio.proof(FORKED)), (found("right"), ProofStatus::Forked));
+    }
+}
+
+#[test]
+fn rosters_fork_when_images_are_vouched_for() {
+    let mut trio = with_later_claims(5);
+    let [later, restored] = [FORKED, OTHERS[0]].map(|id| trio.machine(id).roster());
+    assert!(restored.has_forked_from(later.edition, later.ancestry()));
+    trio.restart(FORKED);
+    trio.run_ms(3000);
+    for machine in ALL.map(|id| trio.machine(id)) {
+        assert_eq!((machine.stands_aside(), machine.eviction()), (true, None));
     }
 }
 

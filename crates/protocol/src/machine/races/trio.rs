@@ -293,6 +293,12 @@ impl Trio {
                 match effect {
                     Effect::Reply(_, response) => drop(self.outcomes.insert(response.id, response.outcome)),
                     Effect::Disk(request) => events.extend(host.disk.submit(request)),
+                    // A challenge is never parted from the descent before it.
+                    Effect::Send { to, envelope, .. }
+                        if matches!(envelope.messages[..], [_, Message::Challenge(_)]) =>
+                    {
+                        packets.push(Packet { from, to, envelope })
+                    }
                     Effect::Send { to, mut envelope, .. } => {
                         for message in std::mem::take(&mut envelope.messages) {
                             let envelope = Envelope { messages: vec![message], ..envelope.clone() };

@@ -21,6 +21,11 @@
 //! A process claims only when nothing else stands between it and its proof. One that starts on an empty disk while
 //! the group has no sound majority therefore changes nothing, and the real disk can still return. Nor does its
 //! report help another claimant, which the real disk would not know of: the two would be more than a group of three tolerates.
+//!
+//! The claims of [another history](super::fork) say nothing about the processes of this one. So two replicas exchange
+//! heartbeats before maps, and if those show a fork, each takes only a claim that the other's present process has made.
+
+use std::collections::BTreeMap;
 
 use rightlink_tree::GroupId;
 
@@ -33,12 +38,12 @@ use crate::cluster::identity::twins::Eviction;
 use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::message::Message;
-use crate::message::heartbeat::RejoinPhase;
+use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat};
 use crate::message::replica::ReplicaMessage;
 use crate::persist::LogRecord;
 use crate::replica::Replica;
 use crate::storage::LogSeq;
-use crate::{MachineId, Moment};
+use crate::{Index, MachineId, Moment};
 
 /// Whether this process holds the incarnation that the map shows for its own machine.
 enum Tenure {
@@ -56,15 +61,15 @@ pub struct Incarnations {
     tenure: Tenure,
     /// The batch that holds the latest change to the map, until it is synced.
     unsynced: Option<LogSeq>,
-    /// The machines that are to be sent the map at the next poll.
-    owed_to: Vec<MachineId>,
+    /// The machines that are to be sent the map at the next poll, and whether each one's history has just been compared.
+    owed_to: BTreeMap<MachineId, bool>,
 }
 
 impl Incarnations {
     /// `is_inherited` says that this process follows the one that last held the machine's incarnation.
     pub fn new(map: IncarnationMap, is_inherited: bool) -> Incarnations {
         let tenure = if is_inherited { Tenure::Held } else { Tenure::Unclaimed };
-        Incarnations { digest: map.digest(), map, tenure, unsynced: None, owed_to: Vec::new() }
+        Incarnations { digest: map.digest(), map, tenure, unsynced: None, owed_to: BTreeMap::new() }
     }
 
     pub fn digest(&self) -> IncarnationDigest {
@@ -99,11 +104,22 @@ impl Incarnations {
 
     /// Whether a message with this digest may be heeded. If not, its sender will be sent the map.
     pub fn admits(&mut self, from: MachineId, digest: IncarnationDigest) -> bool {
-        let agrees = digest == self.digest || planted!(HeedReplacedProcess);
-        if !agrees && !self.owed_to.contains(&from) {
-            self.owed_to.push(from);
+        let agrees = self.agrees_with(digest);
+        if !agrees {
+            self.owe([from]);
         }
         agrees
+    }
+
+    /// Whether this is the digest of the map.
+    pub fn agrees_with(&self, digest: IncarnationDigest) -> bool {
+        digest == self.digest || planted!(HeedReplacedProcess)
+    }
+
+    fn owe(&mut self, machines: impl IntoIterator<Item = MachineId>) {
+        for machine in machines {
+            self.owed_to.entry(machine).or_default();
+        }
     }
 
     /// Begins to claim an incarnation above all that are known, unless this process has one or is being evicted.
@@ -142,10 +158,51 @@ impl Incarnations {
 }
 
 impl Replica {
+    /// Takes a heartbeat whose digest differs. It serves only to compare the two histories.
+    pub(crate) fn handle_discordant_standing(
+        &mut self,
+        from: MachineId,
+        standing: ReplicaHeartbeat,
+        env: &mut Env,
+    ) {
+        if !self.keeps_claims_from(&standing) {
+            if self.is_apart_from(from, env) {
+                // The replica that differed has been emptied since.
+                self.core.mates.forget(from);
+            }
+            self.core.incarnations.owed_to.insert(from, true);
+            return;
+        }
+        self.handle_link_closed(from, env);
+        self.core.mates.hear(from, ReplicaHeartbeat { ability: RejoinPhase::Asking, ..standing }, env.now);
+        if standing.leads {
+            self.compare_with_leader(&standing, env);
+        }
+        self.core.incarnations.owe([from]);
+    }
+
+    /// Whether the sender has another history, or is empty and would pass a kept replica's claims on to the group.
+    fn keeps_claims_from(&self, standing: &ReplicaHeartbeat) -> bool {
+        standing.shows_fork(&self.core) || (self.is_kept() && standing.applied.index < Index::FOUNDING)
+    }
+
+    /// Whether that is so by the last heartbeat of `machine`.
+    fn is_apart_from(&self, machine: MachineId, env: &Env) -> bool {
+        self.core.mates.live(machine, env).is_some_and(|mate| self.keeps_claims_from(mate))
+    }
+
     /// Takes another replica's map.
     pub(crate) fn handle_incarnations(&mut self, from: MachineId, map: &IncarnationMap, env: &mut Env) {
+        if self.is_apart_from(from, env) {
+            if let Some(claim) = env.peers.start_of(from).and_then(|start| map.claim_by(from, start)) {
+                self.merge_incarnations(from, &claim, env);
+            }
+            return;
+        }
         self.merge_incarnations(from, map, env);
-        if self.core.incarnations.admits(from, map.digest()) && !self.intake.is_installing() {
+        if !self.core.incarnations.agrees_with(map.digest()) {
+            self.core.incarnations.owed_to.insert(from, true);
+        } else if !self.intake.is_installing() {
             // The sender may have dropped a request for its report, while it disagreed or its map was not synced.
             self.proof.tick(&mut self.core, env);
         }
@@ -206,7 +263,8 @@ impl Replica {
 
     /// Sends the map to every other replica, ahead of the messages that will carry its new digest.
     fn announce_incarnations(&mut self, env: &mut Env) {
-        self.core.incarnations.owed_to = self.mates(env);
+        let mates = self.mates(env);
+        self.core.incarnations.owe(mates);
         self.send_owed_incarnations(env);
         env.heartbeat_now = true;
         // What was on its way under the old digest is lost, and requests should not wait a tick for that.
@@ -217,8 +275,18 @@ impl Replica {
     }
 
     fn send_owed_incarnations(&mut self, env: &mut Env) {
-        for machine in std::mem::take(&mut self.core.incarnations.owed_to) {
-            self.core.send(machine, ReplicaMessage::Incarnations(self.core.incarnations.map.clone()), env);
+        for (machine, is_compared) in std::mem::take(&mut self.core.incarnations.owed_to) {
+            let (map, mate) = (&self.core.incarnations.map, self.core.mates.live(machine, env));
+            let is_apart = self.is_apart_from(machine, env);
+            if !is_apart {
+                env.send(machine, Message::Heartbeat(vec![self.standing_for(machine, env)]));
+            }
+            // A replica that has not been compared answers with its own heartbeat, and is then sent the whole map.
+            let gets_all = !is_apart && (is_compared || mate.is_some());
+            let owed = if gets_all { Some(map.clone()) } else { map.claim_by(env.me, env.start) };
+            if let Some(map) = owed {
+                self.core.send(machine, ReplicaMessage::Incarnations(map), env);
+            }
         }
     }
 
@@ -236,7 +304,8 @@ impl Replica {
             self.proof.handle_claim(&self.core, env);
         } else if is_saved {
             // It can now report, and whoever is waiting for that will ask again.
-            self.core.incarnations.owed_to = self.mates(env);
+            let mates = self.mates(env);
+            self.core.incarnations.owe(mates);
         }
         self.send_owed_incarnations(env);
     }
