@@ -236,6 +236,11 @@ impl Peers {
         self.by_id.get(&machine)?.start
     }
 
+    /// Notes this process of `machine` as heard, unless another has been.
+    pub fn note_first_start(&mut self, machine: MachineId, start: Start) {
+        self.by_id.entry(machine).or_default().last_heard.get_or_insert(start);
+    }
+
     /// Whether this is the present start of `machine`, or the one that was heard last.
     pub fn has_heard(&self, machine: MachineId, start: Start) -> bool {
         self.by_id.get(&machine).is_some_and(|peer| [peer.start, peer.last_heard].contains(&Some(start)))

@@ -38,14 +38,16 @@ pub const RIVAL_HISTORIES: &str = "Most machines were restored from images and s
 
 /// The least time between two requests to compare lineages.
 const COMPARE_EVERY: Duration = Duration::from_millis(50);
+/// A machine may stand aside as soon as it starts. A peer that it first hears within this time was running by then.
+const TIME_TO_MEET: Duration = Duration::from_secs(2);
 
 /// A machine's state in these meetings.
 #[derive(Default)]
 pub struct Rivals {
     may_compare_at: Time,
     pub stands_aside: bool,
-    /// It stands aside because two histories have met, and so must all others.
-    stops_others: bool,
+    /// When it stood aside because two histories had met, in running time. All others must then do so too.
+    met_at: Option<Time>,
 }
 
 /// The answer to any request. It makes a client try another machine.
@@ -159,20 +161,26 @@ impl Machine {
     fn stand_aside_with(&mut self, rival: MachineId, start: Start) {
         self.env.peers.send_to_start(rival, start, Message::StandAside);
         if !self.env.roster.has_overlooked_machine(rival) {
-            (self.rivals.stands_aside, self.rivals.stops_others) = (true, true);
+            self.rivals.stands_aside = true;
+            self.rivals.met_at = Some(self.env.peers.lateness.running_time(self.env.now));
         }
     }
 
     /// Answers a process that has yet to stand aside. One that has started since may be of the side that an operator has chosen.
     pub(crate) fn answer_while_aside(&mut self, from: MachineId, start: Start) {
-        if self.rivals.stops_others && self.env.peers.has_heard(from, start) {
-            self.env.peers.send_to_start(from, start, Message::StandAside);
+        let Some(met_at) = self.rivals.met_at else { return };
+        let peers = &mut self.env.peers;
+        if peers.lateness.running_time(self.env.now) < met_at + TIME_TO_MEET {
+            peers.note_first_start(from, start);
+        }
+        if peers.has_heard(from, start) {
+            peers.send_to_start(from, start, Message::StandAside);
         }
     }
 
     /// Has the node's other shards stand aside with this one, which may never have heard them.
     pub(crate) fn stop_other_shards(&mut self) {
-        if self.rivals.stops_others {
+        if self.rivals.met_at.is_some() {
             let Env { me, roster, peers, .. } = &mut self.env;
             for shard in roster.shards_of(*me).filter(|shard| shard != me) {
                 peers.send(shard, Message::StandAside);

@@ -400,6 +400,20 @@ fn a_roster_of_another_history_neither_spreads_nor_is_replaced() {
     }
 }
 
+/// The first rival tells nobody else, as if it ran an earlier release (bug 454).
+#[test]
+fn a_machine_that_stands_aside_at_its_start_tells_those_that_it_had_yet_to_hear() {
+    let ((mut trio, later), [first, second]) = (with_roster_gone_back(40), OTHERS);
+    trio.run_ms(3000);
+    *trio.disk(FORKED) = later;
+    trio.restart(FORKED);
+    trio.hold(move |packet| packet.involves(second));
+    trio.run_until(|trio| trio.machine(FORKED).stands_aside());
+    trio.hold(move |packet| packet.from == first);
+    trio.run_ms(1000);
+    assert!(trio.machine(second).stands_aside());
+}
+
 /// Both histories gave the same number to a newcomer. No gossip comes in time to show the fork (bug 498).
 #[test]
 fn a_machine_of_another_history_is_compared_before_its_start_is_accepted() {
