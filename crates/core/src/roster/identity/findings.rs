@@ -105,8 +105,8 @@ pub fn note(roster: &mut Roster, run: RunId, finding: Finding) {
     match (finding, roster.recoveries.open.as_mut().filter(|recovery| recovery.run == run)) {
         // This counts even then, since the run can go on making leaves until the later one has fenced its successor.
         (Finding::Unfound(version, ranges), _) => roster.recoveries.remains.note_unfound(version, ranges),
-        (Finding::Salvaged(salvages), _) => roster.ext.salvages.extend(salvages.0),
         (_, None) => {}
+        (Finding::Salvaged(salvages), Some(_)) => roster.ext.salvages.extend(salvages.0),
         (Finding::Survivors(survivors), Some(recovery)) => recovery.survivors.merge(survivors),
         (Finding::AtRisk(ranges), Some(recovery)) => recovery.at_risk = ranges,
         (Finding::Unreadable(ranges), Some(recovery)) => recovery.unreadable = ranges,

@@ -61,3 +61,27 @@ impl Roster {
         self.ext.salvages.0.iter().filter(|salvaged| salvaged.keys.contains(key))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::roster::identity::findings::{Finding, note};
+    use crate::roster::{Applicant, RunId};
+    use crate::{ClusterId, Start};
+
+    #[test]
+    fn what_was_salvaged_counts_only_until_the_next_run_of_a_recovery() {
+        let founder = Applicant { address: "m1".to_owned().into(), zone: String::new(), start: Start(0) };
+        let mut roster = Roster::found(ClusterId(1), Default::default(), &[founder]);
+        let salvaged =
+            Salvaged { keys: Fences::all(), group: GroupId(1), newest: Revision(5), adopted_by: Revision(9) };
+        let listed_after_note = |roster: &mut Roster| {
+            note(roster, RunId(1), Finding::Salvaged(Salvages(vec![salvaged.clone()])));
+            roster.salvages_of(b"key").count()
+        };
+        roster.open_recovery(RunId(1));
+        assert_eq!(listed_after_note(&mut roster), 1);
+        roster.open_recovery(RunId(2));
+        assert_eq!(listed_after_note(&mut roster), 0);
+    }
+}
