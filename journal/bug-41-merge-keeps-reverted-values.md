@@ -65,12 +65,15 @@ With only the comparison of histories taken out, the case of bug 450 fails again
 
 It costs up to 16 KiB in the roster after a recovery, and up to about 200 bytes for each group in a status and in each link. A following backup takes one more census after an election. D69 has an exception again.
 
+An independent test of that fix found two faults in it. After a second recovery and a correction of the clocks, a new write had a revision below the first recovery's, and the merge replaced it. Each run of a recovery now empties the list (`what_was_salvaged_counts_only_until_the_next_run_of_a_recovery`).
+And a merge through an add-only proxy stopped at the first value that it might not replace. It now keeps that value. Only the tester's script checked that.
+
 ## What is left
 
 A merge still keeps the value, and exits with 1, wherever it has no proof:
 
 - The leaf is not among the 300 or so most recently written pieces. `41-merge-after-a-large-recovery.py` shows that.
-- The recovery was a fork, or came before `upgrade finalize`.
+- The recovery was a fork, or came before `upgrade finalize`, or another run of a recovery has followed it.
 - The backup is partial, is of `remains`, or was last written by an earlier release or through a proxy.
 - The key had moved to another group, or its group had 16 elections meanwhile, or one during a full copy that no increment followed.
 - The survivor's log ends in entries that its group replaced, as that of a leader which died under load may.

@@ -17,3 +17,5 @@ Status: partly fixed.
 **What is left.** A cluster of one has two clocks, and cannot tell a fast one on the restoring computer from a slow one of its own. It still takes the later, as `456-cluster-of-one-trusts-a-fast-clock.py` shows. A proxy passes on no revision ([bug 455](bug-455-proxy-raises-revisions.md)), so a restore through one does not pass a backup whose revisions were ahead of the time of day.
 
 No restore can keep D118 whatever the clocks say. Take two runs that restore one backup into equal new clusters, at equal readings of all clocks. In the second, that had been done once before, the cluster was written to and lost, and the clocks were set back. Nothing that survives tells the runs apart, so the second gives out the same revisions again.
+
+An independent test of the median found two more cases, each with one member down. A restore on a node's own computer counts that clock twice. And any proxy may give a time, so beside one fast clock it can take all depots' revisions ahead, which it could not before. Neither has a case in CI, and we have tried no fix.
