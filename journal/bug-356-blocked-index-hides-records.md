@@ -15,4 +15,4 @@ It answers the scan only after that, once no earlier put is under way. A handoff
 **What else we considered.** At first we only let deletes through in the blocked group. The test still failed, since the group to its left had turned the index on, and ended the range delete there.
 
 **Test.** `a_record_that_blocks_the_index_outlives_a_move_and_a_recovery` and `a_range_delete_removes_the_record_that_blocks_the_index` in `crates/sim/tests/sim/whole_index.rs`.
-`a_range_delete_removes_a_record_that_was_put_as_the_index_began` has the race.
+`a_range_delete_removes_a_record_that_was_put_as_the_index_began` has the race. Its twin `known_356_*` runs in format 8, and is expected to fail.

@@ -13,6 +13,22 @@ A range delete just before a full copy, or during one, was obeyed late in the sa
 Since a step now has one chance, it always shows in the feed, and every replica records it as it applies it. Its entry is filed under its depot, so that a flood in one depot folds no entries of another.
 
 **Cost.** A full copy asks for the feed's place once more, when it ends. A step that finds nothing has its leaf sent to readers again.
-A range delete during a full copy does not remove a record that was copied before it and is old enough to have expired by the first increment.
+A range delete during a full copy may not remove a record that was copied before it and is old enough to have expired by the first increment.
 
 **Test.** `tests/known-issues/fixed/459-earlier-range-delete-empties-a-backup.py`, `backup_losses::a_finished_range_delete_explains_no_later_removal`, `backup_losses::a_flood_of_range_deletes_in_one_depot_hides_none_of_another_from_a_backup` and `backup_overlaps::a_range_delete_during_a_full_copy_takes_no_later_scan_from_the_backup`.
+
+## What the fix broke
+
+An independent test of the fix found four ways in which a step missed its one chance. In each, deleted scans that were old enough to expire stayed in the backup.
+
+| When | Cause | Fix | Cost |
+|---|---|---|---|
+| The keys were down as the full copy began | The first cursor has no place for them, so no step counted as later | Until the feed has been read there, the place at the copy's end decides alone | None |
+| They were down as it ended | That place is missing | The copy also notes the place after it has read each part, and goes by that | One more pass of the feed, without records, for each part |
+| An increment reached only a machine that was cut off | Any one machine's trail was taken for the whole | For each replaced range, it must read the trail of a member that has applied the page's receipt | The increment waits, and then fails, while it reaches no such member |
+| The trail was full of old steps, and about 120 followed in one depot | A depot with 16 KiB of steps counted as a flood | The oldest steps are folded first, unless one depot has half of all | A flood displaces the older half of the other depots' steps |
+
+We did not fall back on the first cursor where the last is missing. A range delete during the copy would then take later scans from the backup. Nor can the copied records' revisions serve, since scans do not return them.
+What remains is [bug 512](bug-512-range-delete-during-a-full-copy.md).
+
+The tests are `tests/known-issues/fixed/459-outage-hides-a-range-delete-from-a-backup.py`, `backup_overlaps::a_later_range_delete_is_obeyed_although_its_keys_were_down_as_the_full_copy_ended` and, in the trail's module, `old_steps_of_range_deletes_are_folded_before_the_latest_of_a_busy_depot`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a census counts as not having seen the groups. The backup then asks the cluster where each refused range ends.
 
-**Test.** It was checked only with the script that found it. CI has no test of it.
+**Test.** `tests/known-issues/fixed/485-partial-backup-through-a-proxy.py`.

@@ -25,6 +25,6 @@ At first the backup took the trail's requests for their effects, which was wrong
 Where a delete cannot be told from a loss, the record stays. That is so for a single key which is deleted between two increments, if by the second it is old enough to expire or its leaf has been given up.
 The same holds for the first deletes in a leaf that was to be given up, and then was not.
 
-A range delete leaves spared records if its entries are missed. That is so in format 8, and for the oldest of more than about 12,000 steps between two increments. The log names no caller, so those entries are filed by depot, and a flood folds the steps of the busiest depot ([bug 459](bug-459-backup-obeys-a-range-delete-late.md)). A summary cannot be obeyed, as its keys include the gaps between the steps. The records that then stay are only those which had expired or were given up.
+A range delete leaves spared records if its entries are missed. That is so in format 8, and for the oldest of thousands of steps between two increments. The log names no caller, so those entries are filed by depot, and a depot that has half of them has its own folded first ([bug 459](bug-459-backup-obeys-a-range-delete-late.md)). A summary cannot be obeyed, as its keys include the gaps between the steps. The records that then stay are only those which had expired or were given up.
 
 A retention is missed if it is set and lifted between two increments, and the trail folds both entries before the second. That takes 12,000 other acts.

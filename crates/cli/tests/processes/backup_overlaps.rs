@@ -171,6 +171,63 @@ async fn a_range_delete_during_a_full_copy_takes_no_later_scan_from_the_backup()
 }
 
 #[tokio::test]
+async fn a_later_range_delete_is_obeyed_although_its_keys_were_down_as_the_full_copy_ended() {
+    let (cluster, bucket) = (Cluster::up(3, ""), MockBucket::start());
+    let mut site = Site { cluster, bucket, records: Records::new(), flags: String::new() };
+    site.add(1).await;
+    let old = Records::from([(ScanKey::new(900, 1_000_000_000_000_000, "P").encode(), "old".into())]);
+    put_all(&site.cluster.client().await, &old).await;
+    let holds = site.bucket.trap("first PUT .part", Fault::Hold, ALL);
+    let first = site.start("first", "backup");
+    holds.sprung().await;
+    site.cluster.local.stop(&[1, 2]).unwrap();
+    drop(holds);
+    until("the copy has ended", || site.run("backup --verify").stdout.contains("holds 2 records")).await;
+    drop(first);
+    site.cluster.local_command("up").succeeds();
+    site.cluster.run("delete --from 900 --to 901 --yes").succeeds();
+    site.cluster.run("set retention 1h --depots 900 --yes").succeeds();
+    site.run("backup --incremental").succeeds();
+    let said = site.run("backup --verify").succeeds();
+    assert!(said.contains("holds 1 record "), "{said}");
+}
+
+#[tokio::test]
+async fn a_range_delete_during_a_full_copy_takes_the_scans_that_were_copied_before_it() {
+    delete_what_was_copied(false).await;
+}
+
+/// Expected to fail (bug 512). A part does not say where the feed stood when it was read.
+#[tokio::test]
+#[should_panic(expected = "the deleted scan is still there")]
+async fn known_512_a_range_delete_takes_the_scans_that_an_interrupted_run_had_copied() {
+    delete_what_was_copied(true).await;
+}
+
+async fn delete_what_was_copied(is_interrupted: bool) {
+    let (cluster, bucket) = (Cluster::up(1, ""), MockBucket::start());
+    let mut site = Site { cluster, bucket, records: Records::new(), flags: String::new() };
+    site.add(1).await;
+    let old = Records::from([(ScanKey::new(900, 1_000_000_000_000_000, "P").encode(), "old".into())]);
+    put_all(&site.cluster.client().await, &old).await;
+    let request = if is_interrupted { "first PUT manifest" } else { "first PUT .part" };
+    let holds = site.bucket.trap(request, Fault::Hold, ALL);
+    let first = site.start("first", "backup");
+    holds.sprung().await;
+    site.cluster.run("delete --from 900 --to 901 --yes").succeeds();
+    if is_interrupted {
+        drop(first);
+        site.run("backup").succeeds();
+    }
+    drop(holds);
+    until("the copy has ended", || site.run("backup --verify").stdout.contains("holds 2 records")).await;
+    site.cluster.run("set retention 1h --depots 900 --yes").succeeds();
+    site.run("backup --incremental").succeeds();
+    let said = site.run("backup --verify").succeeds();
+    assert!(said.contains("holds 1 record "), "the deleted scan is still there: {said}");
+}
+
+#[tokio::test]
 async fn a_link_whose_writer_dies_before_it_is_noted_is_restored_and_continued() {
     let (mut site, _) = Site::with_links().await;
     site.add(2).await;

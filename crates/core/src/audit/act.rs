@@ -172,6 +172,11 @@ impl Act {
         ![ERASED, RESTORED].contains(&self.name())
     }
 
+    /// Says whether this is a step of a range delete, or a summary of such steps.
+    pub fn is_erasure(&self) -> bool {
+        self.name() == ERASED
+    }
+
     /// Returns the keys that the act may change, if it names any.
     pub fn keys(&self) -> Option<&Fences> {
         match self {

@@ -280,10 +280,23 @@ fn a_range_delete_removes_the_record_that_blocks_the_index() -> Result {
     Ok(())
 }
 
-/// `MIDDLE` takes the put after a group to its left has begun to look whether the index's range is empty.
 #[test]
 fn a_range_delete_removes_a_record_that_was_put_as_the_index_began() -> Result {
-    let mut stage = Stage::new(Setup::default())?;
+    let mut stage = delete_a_late_put(Format::NEWEST)?;
+    stage.world.run_for(3 * SECOND)?;
+    stage.demand_whole_answer()
+}
+
+/// Expected to fail (bug 356). Format 8 has no entry that reserves the index's range.
+#[test]
+#[should_panic(expected = "the range delete left the record")]
+fn known_356_a_range_delete_removes_a_record_that_was_put_as_the_index_began_in_format_8() {
+    delete_a_late_put(Format::V8).unwrap();
+}
+
+/// `MIDDLE` takes the put after a group to its left has begun to look whether the index's range is empty.
+fn delete_a_late_put(format: Format) -> Result<Stage> {
+    let mut stage = Stage::new(Setup { format, ..Setup::default() })?;
     // These keys split the index's range, so that each of the two groups has a part.
     let keys: Vec<_> = (0..8).map(|number| Bytes::from([USERS_KEY, &[number]].concat())).collect();
     let late = &keys[7];
@@ -308,8 +321,7 @@ fn a_range_delete_removes_a_record_that_was_put_as_the_index_began() -> Result {
     stage.world.run_for(3 * SECOND)?;
     stage.clear_from(b"z")?;
     assert!(!stage.holds(late)?, "the range delete left the record");
-    stage.world.run_for(3 * SECOND)?;
-    stage.demand_whole_answer()
+    Ok(stage)
 }
 
 /// Returns a cluster in which an operator has given up a leaf of the index, while it was on its way to `LAST`.

@@ -6,6 +6,7 @@ use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, Page, Scan, Until, Update};
 use rightlink_tree::{Fences, High, Key, Point, RangeSet};
 
+use super::erasures::decode;
 use crate::archive::{Archive, Entry, Origin, PART_BYTES, Part};
 use crate::crew::Crew;
 use crate::divide::{self, Extents};
@@ -20,6 +21,8 @@ pub struct Copier<'a> {
     pub progress: Progress,
     /// It is set only if refused keys may be left out.
     pub served: Option<&'a Served>,
+    /// The feed's place just after each part was read. It is set only if the backup can be continued.
+    pub places: Option<Mutex<Vec<Vec<u8>>>>,
 }
 
 /// Which keys each group had when the cluster was last asked. Only those of a group that is down are left out unasked.
@@ -58,6 +61,7 @@ impl Copier<'_> {
         loop {
             let (part, next) = self.read_part(client, &rest).await?;
             if !part.fences.is_empty() {
+                self.note_place(client, &part.fences).await;
                 entries.push(self.archive.write_part(0, &part)?.entry);
             }
             match next {
@@ -67,6 +71,26 @@ impl Copier<'_> {
         }
         self.progress.advance(1, 0);
         Ok(entries)
+    }
+
+    /// Notes where the changes of these keys have got to. A range delete beyond that is later than all that was read.
+    async fn note_place(&self, client: &Client, keys: &Fences) {
+        if let Some(places) = &self.places
+            && let Ok(place) = client.present_cursor(&keys.low, keys.high.key().map(|high| &high[..])).await
+        {
+            places.lock().expect("nothing panics while it holds the lock").push(place);
+        }
+    }
+
+    /// Returns the cursor that was taken at the end of the copy, with its own place for each part that has one.
+    pub fn copied_to(self, at_end: &[u8]) -> Result<Vec<u8>> {
+        let mut cursor = decode(at_end)?;
+        for place in
+            self.places.unwrap_or_default().into_inner().expect("nothing panics while it holds the lock")
+        {
+            cursor.adopt_places(&decode(&place)?);
+        }
+        Ok(cursor.encode())
     }
 
     /// Reads a part from the low end of the range, and returns it with the key at which the next part begins.

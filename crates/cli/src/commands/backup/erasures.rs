@@ -26,10 +26,16 @@ impl Window {
     /// Returns those of `keys` for which the window is known to have this revision.
     pub fn keys_at(&self, keys: &Fences, revision: Revision) -> Vec<Fences> {
         let passed = self.until.places(keys).filter(|&(_, unseen)| revision < unseen);
-        self.after.iter().fold(passed.map(|(keys, _)| keys).collect(), |ranges, cursor| {
+        let mut ranges = Vec::from_iter(passed.map(|(keys, _)| keys));
+        for (number, cursor) in self.after.iter().enumerate() {
             let places = ranges.iter().flat_map(|keys| cursor.places(keys));
-            places.filter(|&(_, unseen)| unseen <= revision).map(|(keys, _)| keys).collect()
-        })
+            let ahead = places.filter(|&(_, unseen)| unseen <= revision).map(|(keys, _)| keys);
+            // Where the feed has not been read yet, every record is from the full copy, whose cursor comes next.
+            let is_left_to_next = number + 1 < self.after.len();
+            let unread = ranges.iter().filter(|_| is_left_to_next).flat_map(|keys| cursor.unread(keys));
+            ranges = ahead.chain(unread).collect();
+        }
+        ranges
     }
 }
 

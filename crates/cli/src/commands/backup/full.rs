@@ -118,7 +118,7 @@ impl FullCopy<'_> {
 
     /// Returns the present place in the change feed, and what is known of the cluster just before it.
     fn present(&self, origin: Origin) -> Result<(Vec<u8>, Option<Watch>)> {
-        let survey = block_on(async { Survey::take(&self.target.fleet()?, self.census).await });
+        let survey = block_on(async { Survey::take(&self.target.fleet()?, self.census, &[]).await });
         Ok((self.present_cursor(origin)?, survey.ok().map(|survey| survey.watch())))
     }
 
@@ -138,16 +138,17 @@ impl FullCopy<'_> {
         let (mut parts, mut unused) = salvage(archive, origin, crew)?;
         let ranges = divide::divide(gaps_within(&parts, keys), cuts);
         let progress = Progress::begin("Copying", ranges.len() as u64);
-        let copier = Copier { archive, origin, crew, progress, served };
+        let has_cursor = manifest.start.as_ref().is_some_and(|start| !start.cursor.is_empty());
+        let copier =
+            Copier { archive, origin, crew, progress, served, places: has_cursor.then(Default::default) };
         parts.extend(crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat());
         parts.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
         assert!(
             served.is_some() || gaps_within(&parts, keys).is_empty(),
             "only a partial backup leaves keys out"
         );
-        let has_cursor = manifest.start.as_ref().is_some_and(|start| !start.cursor.is_empty());
         let can_go_on = has_cursor && gaps_within(&parts, keys).is_empty();
-        let copied_to = can_go_on.then(|| self.present_cursor(origin)).transpose()?;
+        let copied_to = can_go_on.then(|| copier.copied_to(&self.present_cursor(origin)?)).transpose()?;
         let start = manifest.start.map(|start| Start { ended: SystemTime::now(), copied_to, ..start });
         let parts = archive
             .write_manifest(&Manifest { origin, parts: Some(parts), start })?

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, Feed, ScanKey, Until, Update};
-use rightlink_wire::ChangePage;
+use rightlink_wire::{ChangePage, Receipt};
 
 use super::erasures::Window;
 use super::follow::INTERVAL;
@@ -150,7 +150,7 @@ impl<'a> Linker<'a> {
         progress: Option<&Progress>,
     ) -> std::result::Result<Pass, Stop> {
         self.take_place()?;
-        self.look(false).await?;
+        self.look(None).await?;
         let (mut cursor, was_whole) = (self.tip.link.cursor.clone(), std::mem::take(&mut self.was_whole));
         // It takes every range to be up, and must not keep the others from being saved while one is down.
         let lapsed = self.observer.lapsed().filter(|&(_, by)| was_whole && Instant::now() >= by);
@@ -219,8 +219,8 @@ impl<'a> Linker<'a> {
     }
 
     /// See [`Observer::look`]. It returns how the pass ends, if the pages that have been read cannot be stored.
-    async fn look(&mut self, is_needed: bool) -> std::result::Result<Option<Pass>, Stop> {
-        match self.observer.look(self.target, &mut self.fleet, is_needed).await {
+    async fn look(&mut self, to_explain: Option<&[Receipt]>) -> std::result::Result<Option<Pass>, Stop> {
+        match self.observer.look(self.target, &mut self.fleet, to_explain).await {
             Ok(News::None) => Ok(None),
             Ok(News::OfLosses) => Ok(Some(Pass::Outdated)),
             Ok(News::OfRecovery) => Err(Stop::ForGood(cannot_continue(self.origin(), ACCEPTED_LOSS))),
@@ -244,7 +244,11 @@ impl<'a> Linker<'a> {
         let unexplained = range_set(replaced.iter().filter(|range| !is_one_key(range)));
         let cursor = feed.cursor();
         self.observer.handle_cursor(&cursor);
-        if let Some(end) = self.look(unexplained.iter().next().is_some()).await? {
+        let window = Window::new(&self.tip.link, &cursor).map_err(Stop::ForGood)?;
+        let ranges = unexplained.iter().filter_map(|keys| keys.intersect(window.until.range()));
+        let receipts = Vec::from_iter(ranges.flat_map(|keys| window.until.receipts_of(&keys)));
+        let to_explain = unexplained.iter().next().map(|_| &receipts[..]);
+        if let Some(end) = self.look(to_explain).await? {
             return Ok(Some(end));
         }
         let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
@@ -252,7 +256,6 @@ impl<'a> Linker<'a> {
         if std::mem::take(&mut self.is_rewound) {
             self.observer.handle_rewind();
         }
-        let window = Window::new(&self.tip.link, &cursor).map_err(Stop::ForGood)?;
         let causes = self.observer.explain(&unexplained, &window, point.ended);
         let link = Link {
             origin,

@@ -46,7 +46,8 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub async fn take(fleet: &Fleet, census: &Census) -> Result<Survey> {
+    /// Fails unless, for each of these receipts, it reads the trail of a machine that had applied as much by the census.
+    pub async fn take(fleet: &Fleet, census: &Census, receipts: &[Receipt]) -> Result<Survey> {
         let trail =
             Trail::read(fleet, census.addresses(census.up().map(|status| status.machine)), u32::MAX).await;
         let Some(now) = census.clocks() else {
@@ -55,6 +56,19 @@ impl Survey {
         let is_unread = |machine| trail.unread.iter().any(|(address, _)| *address == census.address(machine));
         if census.up().all(|status| is_unread(status.machine)) {
             return Err(Crew::failure(trail.unread[0].1.clone()));
+        }
+        let mut applied = BTreeMap::new();
+        for replica in
+            census.up().filter(|status| !is_unread(status.machine)).flat_map(|status| &status.replicas)
+        {
+            let most = applied.entry(replica.group).or_insert(0);
+            *most = replica.applied.0.max(*most);
+        }
+        if let Some(Receipt { group, .. }) =
+            receipts.iter().find(|it| applied.get(&it.group) < Some(&it.index))
+        {
+            return Err(Exit::Refused
+                .because(format!("no up-to-date member of group {group} answers at its own address.")));
         }
         let roster = &census.roster;
         let readings = census.up().filter_map(|status| {
@@ -203,9 +217,15 @@ impl Observer {
         }
     }
 
-    /// Looks at the cluster, if its roster has changed or `is_needed`. It fails only in the latter case. It also points `fleet` at
-    /// the machines that the cluster has now.
-    pub async fn look(&mut self, target: &Target, fleet: &mut Fleet, is_needed: bool) -> Result<News> {
+    /// Looks at the cluster, if its roster has changed or there are pages `to_explain`, which have these receipts. It fails only in
+    /// the latter case. It also points `fleet` at the machines that the cluster has now.
+    pub async fn look(
+        &mut self,
+        target: &Target,
+        fleet: &mut Fleet,
+        to_explain: Option<&[Receipt]>,
+    ) -> Result<News> {
+        let is_needed = to_explain.is_some();
         if !is_needed && !fleet.any_roster().await.is_ok_and(|roster| Some(roster.edition) > self.edition) {
             return Ok(News::None);
         }
@@ -214,7 +234,7 @@ impl Observer {
             let named = target.fleet()?;
             let seeds = [named.seeds(), &census.addresses(census.roster.machines.keys().copied())].concat();
             *fleet = named.through(seeds);
-            Survey::take(fleet, &census).await
+            Survey::take(fleet, &census, to_explain.unwrap_or_default()).await
         };
         match survey.await {
             Err(_) if !is_needed => Ok(News::None),

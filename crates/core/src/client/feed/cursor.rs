@@ -66,12 +66,21 @@ impl Cursor {
 
     /// Forgets what the reader has seen of these keys, so that it is sent all their records again.
     pub fn rewind(&mut self, keys: &Fences) {
+        self.set_since(keys, Revision::NONE);
+    }
+
+    /// Takes the [places](Cursor::places) of `other`, and keeps its own receipts.
+    pub fn adopt_places(&mut self, other: &Cursor) {
+        other.places(&other.range).for_each(|(keys, since)| self.set_since(&keys, since));
+    }
+
+    fn set_since(&mut self, keys: &Fences, since: Revision) {
         let Some(keys) = keys.intersect(&self.range) else { return };
         for bound in keys.bounds().filter(|bound| self.range.contains(bound)) {
             self.pieces.insert(bound.clone(), self.piece_at(bound));
         }
         let pieces = self.pieces.range_mut::<Key, _>(&keys.low..).take_while(|(low, _)| keys.contains(low));
-        pieces.for_each(|(_, piece)| piece.since = Revision::NONE);
+        pieces.for_each(|(_, piece)| piece.since = since);
     }
 
     pub fn range(&self) -> &Fences {
@@ -86,6 +95,12 @@ impl Cursor {
     /// Returns the pieces of these keys that the reader has read, each with the least revision that it has yet to see there.
     pub fn places(&self, keys: &Fences) -> impl Iterator<Item = (Fences, Revision)> {
         self.divide(keys).into_iter().filter(|&(_, since)| since > Revision::OF_FORMAT_7)
+    }
+
+    /// Returns the pieces of these keys that have no [place](Cursor::places).
+    pub fn unread(&self, keys: &Fences) -> Vec<Fences> {
+        let pieces = self.divide(keys).into_iter();
+        pieces.filter(|&(_, since)| since <= Revision::OF_FORMAT_7).map(|(keys, _)| keys).collect()
     }
 
     fn divide(&self, keys: &Fences) -> Vec<(Fences, Revision)> {
@@ -145,6 +160,12 @@ impl Cursor {
         self.pieces.values().filter_map(|piece| piece.receipt)
     }
 
+    /// Returns the receipts of the last pages that covered these keys, which must begin in the cursor's range.
+    pub fn receipts_of(&self, keys: &Fences) -> Vec<Receipt> {
+        let pieces = self.pieces_inside(keys).map(|(_, &piece)| piece).chain([self.piece_at(&keys.low)]);
+        pieces.filter_map(|piece| piece.receipt).collect()
+    }
+
     pub(super) fn epoch(&self) -> Option<Epoch> {
         self.epoch
     }
@@ -171,8 +192,7 @@ impl Cursor {
 
     /// Returns what a request for these keys presents.
     pub(super) fn seen(&self, keys: &Fences) -> Seen {
-        let pieces = self.pieces_inside(keys).map(|(_, &piece)| piece).chain([self.piece_at(&keys.low)]);
-        let mut receipts: Vec<_> = pieces.filter_map(|piece| piece.receipt).collect();
+        let mut receipts = self.receipts_of(keys);
         receipts.sort_unstable_by_key(|receipt| (Reverse(receipt.index), receipt.hash));
         receipts.dedup_by(|older, newer| newer.implies(older));
         receipts.truncate(Seen::MAX_OF_A_CLIENT);
