@@ -65,19 +65,14 @@ With only the comparison of histories taken out, the case of bug 450 fails again
 
 It costs up to 16 KiB in the roster after a recovery, and up to about 200 bytes for each group in a status and in each link. A following backup takes one more census after an election. D69 has an exception again.
 
-An independent test of that fix found two faults in it. After a second recovery and a correction of the clocks, a new write had a revision below the first recovery's, and the merge replaced it. Each run of a recovery now empties the list (`what_was_salvaged_counts_only_until_the_next_run_of_a_recovery`).
-And a merge through an add-only proxy stopped at the first value that it might not replace. It now keeps that value. Only the tester's script checked that.
+That attempt proved nothing after a fork or a large recovery, before `upgrade finalize`, for a partial backup, or for keys that had moved.
 
-## What is left
+## Why it was undone too
 
-A merge still keeps the value, and exits with 1, wherever it has no proof:
+An independent test of it showed two losses and a refusal:
 
-- The leaf is not among the 300 or so most recently written pieces. `41-merge-after-a-large-recovery.py` shows that.
-- The recovery was a fork, or came before `upgrade finalize`, or another run of a recovery has followed it.
-- The backup is partial, is of `remains`, or was last written by an earlier release or through a proxy.
-- The key had moved to another group, or its group had 16 elections meanwhile, or one during a full copy that no increment followed.
-- The survivor's log ends in entries that its group replaced, as that of a leader which died under load may.
+- A survivor was fetching a copy, while the other two members went back to images and were backed up. The proof went by its log, but the fetched leaves were later than that. The merge replaced about 1,100 confirmed values with older ones, in four runs of four.
+- After a second recovery and a correction of the clocks, a new write had a revision below the first recovery's, and the merge replaced it.
+- A merge through an add-only proxy stopped at the first value that it might not replace.
 
-A backup that kept each record's revision would serve more of these, but needs another format of its parts.
-
-By reading, the proof has one gap. It goes by the survivor's log, and a leaf of [an unfinished copy](bug-411-unfinished-copy-is-not-salvaged.md) is later than that. For such a leaf only revisions are compared, which can mislead if both other members were then rolled back and backed up. The survivor keeps that copy for `remains`.
+We mended the last two, by emptying the list at each recovery and by keeping a refused value. Then the first was found. Both attempts have now destroyed data in a way that their authors had not ruled out, whereas the bug destroys none and says so. So the code and its tests are gone, and a merge again replaces nothing.

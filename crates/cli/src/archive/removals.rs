@@ -4,13 +4,12 @@
 //! by itself. What earlier links have there is *spared*: it stays although the cluster lacks it, now and in later links, until a delete
 //! names its key. A record that is written again afterwards is like any other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rightlink_protocol::audit::EntryId;
-use rightlink_protocol::base::identity::history::Ending;
 use rightlink_protocol::{Retention, TimeOfDay};
-use rightlink_tree::{Fences, GroupId, Key, RangeSet};
+use rightlink_tree::{Fences, Key, RangeSet};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -50,8 +49,6 @@ pub struct Watch {
     pub giving_up: Vec<Fences>,
     /// Scans with earlier dates may have expired, and taken along a write that no link had copied yet.
     pub expired_before: Option<TimeOfDay>,
-    /// The last terms of each group, which show the [provenance](super::provenance) of its records.
-    pub terms: BTreeMap<GroupId, Ending>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,13 +5,11 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use rightlink_protocol::TimeOfDay;
-use rightlink_protocol::roster::Roster;
-use rightlink_tree::{Fences, High, Key, Revision};
+use rightlink_tree::{Fences, High, Key};
 
 use super::chain::{Chain, Link, Point};
 use super::layers::{self, Layer, Section};
-use super::provenance::Provenance;
-use super::removals::{Fate, Removals, range_set};
+use super::removals::{Fate, Removals};
 use super::shares::Slot;
 use super::{Archive, Entry, Origin, Part, gaps_within, show_time};
 use crate::crew::Crew;
@@ -144,7 +142,6 @@ pub struct Stack {
     origin: Origin,
     keys: Fences,
     claim: Claim,
-    provenance: Option<Provenance>,
     pub layers: Vec<Layer>,
     removals: Removals,
 }
@@ -160,8 +157,7 @@ impl Stack {
         layers.insert(0, layer(&chain.base));
         let (claim, removals) =
             (Claim::of(links.last().unwrap_or(&chain.base)), Removals::new(&chain.base, links));
-        let provenance = Provenance::of(links.last().unwrap_or(&chain.base));
-        Ok(Stack { origin, keys, claim, provenance, layers, removals })
+        Ok(Stack { origin, keys, claim, layers, removals })
     }
 
     /// Divides the keys that the base covers into ranges that each fit in memory.
@@ -270,26 +266,7 @@ impl View {
 
     /// Reads one of those ranges.
     pub fn read(&self, range: &Fences) -> Result<Part> {
-        self.stack_of(range).read(range)
-    }
-
-    fn stack_of(&self, range: &Fences) -> &Stack {
-        self.0.iter().find(|stack| stack.keys.encloses(range)).expect("a range lies in one share")
-    }
-
-    /// Returns, for each of these `keys` of one range, the revision up to which its record [supersedes](Provenance::supersedes)
-    /// the cluster's. A spared record supersedes none, since its last write may have been lost before any link had it.
-    pub fn supersedes<'a>(
-        &self,
-        range: &Fences,
-        keys: impl Iterator<Item = &'a [u8]>,
-        roster: &Roster,
-    ) -> Result<Vec<Option<Revision>>> {
-        let stack = self.stack_of(range);
-        let spared = range_set(&stack.merge(range)?.1);
-        let provenance =
-            |key| stack.provenance.as_ref().filter(|_| !spared.covers(rightlink_tree::Point::At(key)));
-        Ok(keys.map(|key| provenance(key)?.supersedes(key, roster)).collect())
+        self.0.iter().find(|stack| stack.keys.encloses(range)).expect("a range lies in one share").read(range)
     }
 
     /// It has none if no share has any of its keys.

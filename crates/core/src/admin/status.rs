@@ -148,7 +148,7 @@ pub struct ReplicaStatus {
     pub applied_term: Term,
     /// The last entry of its log.
     pub last_logged: Position,
-    /// How its log ends, if its group has been removed. A leader gives the last terms that it has applied.
+    /// How its log ends, if its group has been removed.
     pub ending: Option<Ending>,
     /// How many nodes it holds on each level, from the leaves up.
     pub nodes: Vec<u64>,

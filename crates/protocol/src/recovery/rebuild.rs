@@ -16,7 +16,7 @@ use super::{
 };
 use crate::admin::recovery::overhead;
 use crate::admin::{AdminReply, AdminRequest, Position};
-use crate::roster::{Finding, Ranges, Recovery, Salvaged, Salvages};
+use crate::roster::{Finding, Ranges, Recovery};
 
 /// A new interior node goes into the log in one command, with those that one more page of children completes. With the
 /// longest keys this is still over 100 children.
@@ -44,7 +44,6 @@ type Extents = BTreeMap<Key, Fact>;
 #[derive(Default)]
 struct Tally {
     records: u64,
-    salvages: Salvages,
     /// The runs of leaves that were adopted, with the versions that they had.
     adopted: Vec<(Fences, Version)>,
     unreadable: RangeSet,
@@ -88,7 +87,7 @@ impl Rebuild<'_> {
                 return Err(obstacle);
             }
         }
-        self.note_salvages(&tally).await?;
+        self.announce_adopted(&tally).await;
         self.fill_with_nothing(tally.unfound.iter().collect(), &below).await?;
         self.link.tell(Progress::Salvaged { records: tally.records }).await;
         self.note_unreadable(&tally).await?;
@@ -152,12 +151,12 @@ impl Rebuild<'_> {
         let mut salvage = Salvage::new(self.link, self.machines, sources, gap);
         let (mut nodes, mut bytes) = (Vec::new(), 0);
         let end = loop {
-            let SalvagedLeaf { fences, records, unreadable_in, found_in, version } =
+            let SalvagedLeaf { fences, records, unreadable_in, is_found, version } =
                 match salvage.next_leaf().await {
                     Ok(Some(leaf)) => leaf,
                     end => break end.map(drop),
                 };
-            let (is_found, is_damaged) = (found_in.is_some(), !unreadable_in.is_empty());
+            let is_damaged = !unreadable_in.is_empty();
             let is_passed_over = is_damaged && !self.gives_up(&fences, unreadable_in, tally).await?;
             if !is_found && !is_passed_over {
                 if is_damaged && salvage.read_sound_parts(&fences).await {
@@ -172,10 +171,12 @@ impl Rebuild<'_> {
                 self.adopt_leaves(std::mem::take(&mut nodes), tally).await?;
                 bytes = 0;
             }
-            let Some(group) = found_in.filter(|_| !stays_a_gap) else { continue };
+            if stays_a_gap {
+                continue;
+            }
             (bytes, tally.records) = (bytes + size, tally.records + records.len() as u64);
             let header = self.header(Level::LEAF, fences, extents);
-            nodes.push((group, version, NewNode { header, contents: Contents::Records(records) }));
+            nodes.push((version, NewNode { header, contents: Contents::Records(records) }));
         };
         // Even if a source has failed, so that the next run need not read these leaves again.
         let adopted = if nodes.is_empty() { Ok(()) } else { self.adopt_leaves(nodes, tally).await };
@@ -252,7 +253,7 @@ impl Rebuild<'_> {
         }
         let last = parent(children);
         let is_root = last.header.is_root;
-        self.adopt(vec![last]).await.map(|_| is_root)
+        self.adopt(vec![last]).await.map(|()| is_root)
     }
 
     /// The facts of some neighbouring nodes at the beginning of `keys`, on the level of the `extents`.
@@ -279,44 +280,25 @@ impl Rebuild<'_> {
         Header { level, fences, version, right, is_root: false }
     }
 
-    /// Has neighbouring leaves adopted, and notes their age for a later merge from a backup.
-    async fn adopt_leaves(
-        &self,
-        leaves: Vec<(GroupId, Option<Version>, NewNode)>,
-        tally: &mut Tally,
-    ) -> Attempt<()> {
-        let reply = self.adopt(leaves.iter().map(|(.., leaf)| leaf.clone()).collect()).await?;
-        for (_, version, leaf) in &leaves {
+    async fn adopt_leaves(&self, leaves: Vec<(Option<Version>, NewNode)>, tally: &mut Tally) -> Attempt<()> {
+        self.adopt(leaves.iter().map(|(_, leaf)| leaf.clone()).collect()).await?;
+        for (version, leaf) in &leaves {
             version.iter().for_each(|version| tally.note_adopted(&leaf.header.fences, version.of_run()));
         }
-        let AdminReply::Recovery(RecoveryReply::Adopted(adopted_by)) = reply else { return Ok(()) };
-        tally.salvages.extend(leaves.chunk_by(|left, right| left.0 == right.0).map(|run| {
-            let ((group, _, first), (.., last)) = (&run[0], &run[run.len() - 1]);
-            let keys = Fences { low: first.header.fences.low.clone(), high: last.header.fences.high.clone() };
-            let newest = run.iter().filter_map(|(.., leaf)| match &leaf.contents {
-                Contents::Records(records) => Some(records.newest_revision()),
-                Contents::Children(_) => None,
-            });
-            Salvaged { keys, group: *group, newest: newest.max().unwrap_or_default(), adopted_by }
-        }));
         Ok(())
     }
 
-    async fn note_salvages(&self, tally: &Tally) -> Attempt<()> {
+    async fn announce_adopted(&self, tally: &Tally) {
         for runs in tally.adopted.chunks(RUNS_PER_REQUEST) {
             // A machine that misses this only keeps a needless stash.
             let request = AdminRequest::Recover(RecoveryRequest::Adopted(runs.into()));
             self.link.ask(self.machines.iter().map(|to| (to.clone(), request.clone())).collect()).await;
         }
-        if tally.salvages == Salvages::default() {
-            return Ok(());
-        }
-        self.note(Finding::Salvaged(tally.salvages.clone())).await
     }
 
-    async fn adopt(&self, nodes: Vec<NewNode>) -> Attempt<AdminReply> {
+    async fn adopt(&self, nodes: Vec<NewNode>) -> Attempt<()> {
         let adopt = GroupRequest::Adopt(Adoption { recovery: self.recovery.number, nodes });
-        self.link.call(Call::to_group(self.machines, self.successor, adopt)).await
+        self.link.call(Call::to_group(self.machines, self.successor, adopt)).await.map(drop)
     }
 
     async fn note(&self, finding: Finding) -> Attempt<()> {
@@ -332,7 +314,7 @@ impl Rebuild<'_> {
         let unfound_part =
             |keys: Fences| tally.unfound.iter().filter_map(move |unfound| unfound.intersect(&keys));
         self.fill_with_nothing(tally.unreadable.iter().flat_map(unfound_part).collect(), extents).await?;
-        self.note_salvages(tally).await?;
+        self.announce_adopted(tally).await;
         if tally.has_gaps { self.note_unreadable(tally).await } else { Ok(()) }
     }
 

@@ -56,8 +56,8 @@ pub struct SalvagedLeaf {
     pub records: Arc<Records>,
     /// The groups that have a leaf for these keys which cannot be read, and which may be later.
     pub unreadable_in: Vec<GroupId>,
-    /// The group whose leaf this is, if any source had one for these keys that could be read.
-    pub found_in: Option<GroupId>,
+    /// Some source had a leaf for these keys that could be read.
+    pub is_found: bool,
     /// That leaf's version, if it was read whole.
     pub version: Option<Version>,
 }
@@ -129,11 +129,11 @@ impl<'a> Salvage<'a> {
         });
         self.damaged_on = unreadable.iter().copied().find(|source| matches!(source, Source::Survivor(..)));
         let unreadable_in = unreadable.into_iter().map(Source::group).collect();
-        let latest = latest_of_group.into_values().max_by_key(|(_, remnant)| remnant.version);
-        let version = latest.map(|(_, remnant)| remnant.version);
-        let found_in = latest.map(|(source, _)| source.group());
-        let records =
-            latest.map_or_else(Arc::default, |(_, remnant)| Arc::new(remnant.records.clip(&fences)));
+        let latest =
+            latest_of_group.into_values().map(|(_, remnant)| remnant).max_by_key(|remnant| remnant.version);
+        let version = latest.map(|remnant| remnant.version);
+        let is_found = latest.is_some();
+        let records = latest.map_or_else(Arc::default, |remnant| Arc::new(remnant.records.clip(&fences)));
 
         self.rest = rest.without(&fences).next();
         for reader in &mut self.readers {
@@ -141,7 +141,7 @@ impl<'a> Salvage<'a> {
                 reader.pieces.pop_front();
             }
         }
-        Ok(Some(SalvagedLeaf { fences, records, unreadable_in, found_in, version }))
+        Ok(Some(SalvagedLeaf { fences, records, unreadable_in, is_found, version }))
     }
 
     /// Reads the writes that lie beside the damaged pages of the leaf which was returned last, and has these `keys`. Returns
@@ -167,7 +167,7 @@ impl<'a> Salvage<'a> {
                 fences: keys,
                 records,
                 unreadable_in: Vec::new(),
-                found_in: Some(*group),
+                is_found: true,
                 version: None,
             });
         }

@@ -6,7 +6,6 @@ use super::raft::group_peers::NoHorizon;
 use super::{Core, Replica};
 use crate::admin::{Coverage, OpenHandoff, ProofStatus, RepairStatus, ReplicaStatus};
 use crate::base::codec;
-use crate::base::identity::history::Ending;
 use crate::base::identity::history::History;
 use crate::env::Env;
 use crate::message::query::LeaderStatus;
@@ -17,8 +16,6 @@ use crate::recovery::RecoveryReply;
 /// Bound what one replica adds to its machine's status.
 const RUNS_SHOWN: usize = 256;
 const RUN_BYTES_SHOWN: usize = 16 << 10;
-/// Each link of a backup stores these too.
-const TERMS_SHOWN: usize = 16;
 
 impl Replica {
     pub fn status(&self, env: &Env) -> ReplicaStatus {
@@ -56,7 +53,8 @@ impl Replica {
             applied: consensus.applied().index,
             applied_term: consensus.applied().term,
             last_logged: consensus.last(),
-            ending: self.ending_to_show(leads),
+            // A recovery sends the endings of hundreds of groups in one request.
+            ending: self.is_halted().then(|| consensus.ending().into_short()),
             nodes: state.nodes.count_by_level(),
             records: self.records_to_show(env) as u64,
             bytes: state.nodes.total().bytes as u64,
@@ -106,18 +104,6 @@ impl Replica {
         let leaves = runs.flat_map(|run| state.nodes.overlapping(Level::LEAF, &run.fences));
         let leaving = leaves.filter(|node| node.leaving).filter_map(|node| Some(node.leaf()?.size().records));
         state.nodes.total().records + leaving.sum::<usize>()
-    }
-
-    fn ending_to_show(&self, leads: bool) -> Option<Ending> {
-        let consensus = &self.core.consensus;
-        if self.is_halted() {
-            // A recovery sends the endings of hundreds of groups in one request.
-            return Some(consensus.ending().into_short());
-        }
-        let mut applied =
-            leads.then(|| Ending::of(consensus.history(), consensus.applied().index, std::iter::empty()))?;
-        applied.keep_latest_terms(TERMS_SHOWN);
-        Some(applied)
     }
 
     fn repair_status(&self, env: &Env) -> RepairStatus {

@@ -243,7 +243,6 @@ impl<'a> Linker<'a> {
         let replaced = Vec::from_iter(pages.iter_mut().flat_map(|page| page.replaced.drain(..)));
         let unexplained = range_set(replaced.iter().filter(|range| !is_one_key(range)));
         let cursor = feed.cursor();
-        self.observer.handle_cursor(&cursor);
         let window = Window::new(&self.tip.link, &cursor).map_err(Stop::ForGood)?;
         let ranges = unexplained.iter().filter_map(|keys| keys.intersect(window.until.range()));
         let receipts = Vec::from_iter(ranges.flat_map(|keys| window.until.receipts_of(&keys)));

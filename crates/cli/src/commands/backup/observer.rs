@@ -4,15 +4,13 @@
 //! finds every act that those pages show. But such an act may have failed. So a request is only ever a reason to spare a record,
 //! and it takes a committed effect to remove one. See [`removals`](crate::archive::removals) for what a backup does with that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::audit::Trail;
 use rightlink_census::{Census, Fleet};
 use rightlink_protocol::admin::Setting;
 use rightlink_protocol::audit::{Act, AuditEntry};
-use rightlink_protocol::base::identity::history::{Ending, Prefix};
-use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::roster::RecoveryNumber;
 use rightlink_protocol::{ClockReading, Format, Retention, TimeOfDay};
 use rightlink_tree::{Fences, GroupId, RangeSet, Revision};
@@ -41,7 +39,6 @@ pub struct Survey {
     expired: Option<Expired>,
     /// The oldest first.
     entries: Vec<AuditEntry>,
-    terms: BTreeMap<GroupId, Ending>,
     erased: Vec<(Fences, Revision)>,
 }
 
@@ -77,9 +74,7 @@ impl Survey {
         let own = ClockReading { time_of_day: time_of_day(SystemTime::now()), ..now };
         let expired =
             roster.settings.retention.as_ref().map(|retention| furthest(retention, readings.chain([own])));
-        let leaders = census.up().flat_map(|status| &status.replicas).filter(|replica| replica.serving);
         Ok(Survey {
-            terms: leaders.filter_map(|leader| Some((leader.group, leader.ending.clone()?))).collect(),
             edition: roster.edition,
             recoveries: roster.recoveries().into(),
             now,
@@ -96,7 +91,6 @@ impl Survey {
         Watch {
             recoveries: self.recoveries,
             retention: self.retention(),
-            terms: self.terms.clone(),
             retention_changes: self.retention_changes,
             known_entries: self.entries.iter().filter(is_watched).map(|entry| entry.id).collect(),
             ..Watch::default()
@@ -242,19 +236,6 @@ impl Observer {
         }
     }
 
-    /// Forgets the terms of groups that `cursor` does not name, and has the next look made if it names a term that is not known.
-    pub fn handle_cursor(&mut self, cursor: &[u8]) {
-        let (Some(watch), Ok(cursor)) = (&mut self.watch, Cursor::decode(cursor)) else { return };
-        let groups = BTreeSet::from_iter(cursor.receipts().map(|receipt| receipt.group));
-        watch.terms.retain(|group, _| groups.contains(group));
-        let is_known = |receipt: Receipt| {
-            watch.terms.get(&receipt.group).is_some_and(|terms| terms.may_lead_to(Prefix::of(&receipt)))
-        };
-        if !cursor.receipts().all(is_known) {
-            self.edition = None;
-        }
-    }
-
     fn absorb(&mut self, survey: Survey) -> News {
         let watch = self.watch.get_or_insert_with(|| survey.first_watch(self.origin, self.since));
         if survey.recoveries > watch.recoveries {
@@ -267,7 +248,6 @@ impl Observer {
                 has_losses = true;
             }
         }
-        watch.terms.extend(survey.terms);
         let left = Duration::from_millis(watch.lapsed_by.0.saturating_sub(survey.now.elapsed.0));
         self.lapsed_by = Some(Instant::now() + left);
         (self.edition, self.expired, self.erased) = (Some(survey.edition), survey.expired, survey.erased);

@@ -14,8 +14,8 @@ pub struct Difference<'a> {
     pub lacking: Vec<Record<'a>>,
     /// The first of the cluster's keys that the part has not, or has with another value.
     pub stranger: Option<Key>,
-    /// The part's records whose keys the cluster has with other values.
-    pub differing: Vec<Record<'a>>,
+    /// The keys that both have, with different values.
+    pub conflicts: Conflicts,
 }
 
 /// Keys that have one value in the backup and another in the cluster.
@@ -29,7 +29,7 @@ pub struct Conflicts {
 }
 
 impl Conflicts {
-    pub fn of(key: &[u8], at_risk: &RangeSet) -> Conflicts {
+    fn of(key: &[u8], at_risk: &RangeSet) -> Conflicts {
         Conflicts {
             count: 1,
             span: Some((key.into(), key.into())),
@@ -45,7 +45,12 @@ impl Conflicts {
     }
 }
 
-pub async fn compare<'a>(part: &'a Part, client: &Client, crew: &Crew<'_>) -> Result<Difference<'a>> {
+pub async fn compare<'a>(
+    part: &'a Part,
+    at_risk: &RangeSet,
+    client: &Client,
+    crew: &Crew<'_>,
+) -> Result<Difference<'a>> {
     let (mut saved, mut difference) = (part.records().peekable(), Difference::default());
     let mut scan = Scan::of(&part.fences);
     loop {
@@ -55,7 +60,7 @@ pub async fn compare<'a>(part: &'a Part, client: &Client, crew: &Crew<'_>) -> Re
             let saved = saved.next_if(|&(saved, _)| saved == key);
             if saved != Some((key, value)) {
                 difference.stranger.get_or_insert_with(|| key.into());
-                difference.differing.extend(saved);
+                saved.into_iter().for_each(|_| difference.conflicts.add(Conflicts::of(key, at_risk)));
             }
         }
         let Some(cursor) = page.cursor else { break };

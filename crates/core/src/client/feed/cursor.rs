@@ -9,8 +9,6 @@ use rightlink_wire::{ChangePage, Changes, Epoch, Receipt, Scan, Seen};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ClusterId;
-
 /// Users store cursors, so a later format is added beside this one.
 const MAGIC: &[u8] = b"rlcursor1";
 const NEVER: Revision = Revision(u64::MAX);
@@ -147,17 +145,6 @@ impl Cursor {
         let pieces = self.divide(&page.covered(asked)).into_iter();
         page.replaced.extend(pieces.filter(|&(_, since)| since == Revision::NONE).map(|(keys, _)| keys));
         page.replaced.sort_by(|left, right| left.low.cmp(&right.low));
-    }
-
-    /// Returns the least revision of `key` that the reader has yet to see, and the receipt of its last page, if that is of this cluster.
-    pub fn place_of(&self, cluster: ClusterId, key: &[u8]) -> Option<(Revision, Receipt)> {
-        let is_known = self.epoch?.cluster == cluster.0 && self.range.contains(key);
-        let Piece { since, receipt } = is_known.then(|| self.piece_at(&key.into()))?;
-        Some((since, receipt?))
-    }
-
-    pub fn receipts(&self) -> impl Iterator<Item = Receipt> {
-        self.pieces.values().filter_map(|piece| piece.receipt)
     }
 
     /// Returns the receipts of the last pages that covered these keys, which must begin in the cursor's range.

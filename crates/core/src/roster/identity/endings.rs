@@ -86,13 +86,9 @@ impl Roster {
 
     /// Whether the records of a removed group are known to have been taken only from logs that had these entries.
     pub fn accounts_for(&self, group: GroupId, committed: Prefix) -> bool {
-        self.all_endings(group, |ending| ending.covers(committed))
-    }
-
-    /// Whether something is known to hold of every log from which a removed group's records were taken.
-    pub(super) fn all_endings(&self, group: GroupId, holds: impl Fn(&Ending) -> bool) -> bool {
         let mut endings = self.endings.of(group).peekable();
-        endings.peek().is_some_and(|oldest| oldest.is_first) && endings.all(|noted| holds(&noted.ending))
+        endings.peek().is_some_and(|oldest| oldest.is_first)
+            && endings.all(|noted| noted.ending.covers(committed))
     }
 
     /// Whether a group retired after a [leap](Term::after_leap) since `term`.

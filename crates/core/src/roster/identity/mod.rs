@@ -8,4 +8,3 @@ pub(crate) mod findings;
 pub mod loss;
 pub(crate) mod origin;
 mod remains;
-pub(super) mod salvages;

@@ -80,7 +80,6 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
     if !planted!(KeepWriteIdsAfterLoss) {
         state.ledger.sessions.raise_floor(recovery.first_stamp());
     }
-    let mut is_repeat = false;
     for (position, NewNode { header, contents }) in nodes.into_iter().enumerate() {
         let is_above_root = top(&state.nodes).is_some_and(|(top, is_root)| is_root && top < header.level);
         if is_above_root || state.nodes.overlapping(header.level, &header.fences).next().is_some() {
@@ -90,7 +89,6 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
                 .is_some_and(|own| own.encloses(&header.fences))
             {
                 // This request was sent twice, and the node may have been written to since.
-                is_repeat = true;
                 continue;
             }
             return superseded();
@@ -99,9 +97,6 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
         let duties =
             Duties { unposted: !header.is_root, unlinked: position == 0 && !header.fences.low.is_empty() };
         state.nodes.insert(Node { duties, ..build(header, contents, at, &mut state.ledger) });
-    }
-    if state.ledger.format() >= Format::V9 && !is_repeat {
-        return reply(RecoveryReply::Adopted(state.ledger.last_revision()));
     }
     Applied::Done(AdminReply::Done.into())
 }

@@ -31,16 +31,7 @@ fn setting(second: u64, retention: Option<Retention>) -> AuditEntry {
 /// Returns that of a cluster in format 8, whose retention is off.
 fn survey(second: u64, entries: Vec<AuditEntry>) -> Survey {
     let (now, erased) = (clocks(second), Vec::new());
-    Survey {
-        edition: second,
-        recoveries: 0,
-        now,
-        retention_changes: None,
-        expired: None,
-        entries,
-        erased,
-        terms: Default::default(),
-    }
+    Survey { edition: second, recoveries: 0, now, retention_changes: None, expired: None, entries, erased }
 }
 
 /// Returns that of a backup which began on day 10, and to which an earlier release added on day 20.
