@@ -49,6 +49,7 @@ func main() {
 	ways := flag.String("ways", "", "one client of each of these kinds, which record.go lists")
 	pause := flag.Duration("pause", 25*time.Millisecond, "a client's mean pause between operations")
 	readBack := flag.Bool("read-back", false, "only read everything, in both directions")
+	oneCall := flag.Bool("one-call", false, "only send one gRPC put to the first machine, and print its status code")
 	large := flag.Bool("large", false, "use keys of 1 KiB, and some values of 64 KiB")
 	identity := flag.String("tls", "", "the `directory` of a certificate")
 	intruders := flag.String("intruders", "", "`directories` of certificates that try everything")
@@ -74,6 +75,11 @@ func main() {
 		clusterID, *cluster = id, hosts
 	}
 	r.machines, r.identity, r.certificate, r.intruders = list(*cluster), credentials(*identity), *identity, list(*intruders)
+	if *oneCall {
+		c := client{tls: r.identity}
+		fmt.Println(c.rpc(r.machines[0], "Put", proto{}.str(1, "k").str(2, "v"), 5*time.Second, func(message) {}).code)
+		return
+	}
 	r.out = bufio.NewWriter(must(os.Create(*path)))
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGTERM, os.Interrupt)

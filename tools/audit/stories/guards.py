@@ -135,11 +135,10 @@ def moved_hosts(r):
             r.start_proxy(PROXY)
         with r.window("D48", "only another cluster answers", "nowrites"):
             sleep(8)
-        theirs, r.cluster_id = r.cluster_id, ""  # With an empty value, `curl` leaves the header out.
         for i in (0, PROXY):
-            said = call(r, i, "Put", field(1, b"k") + field(2, b"v"), 5)
-            r.expect("D48", "grpc-status: 9" in said, "a gRPC call that names no cluster is refused", (i, said))
-        r.cluster_id = theirs
+            # `curl` 7.88 drops a refusal that arrives before it has sent the request's body.
+            said = subprocess.check_output([f"{r.tools}/recorder", "-one-call", "-cluster", r.addr(i)], text=True)
+            r.expect("D48", said == "9\n", "a gRPC call that names no cluster is refused", (i, said))
         scan = r.run("scan")
         r.expect("D48", (scan.returncode, scan.stdout) == (0, ""), "the other cluster has taken no record")
         r.kill(*r.members, *[PROXY] * turn)
@@ -221,25 +220,29 @@ def damaged_records(r):
 
 @story(40, secure=True)
 def revoked_proxy(r):
-    """A write id is used up by way of a proxy, which is then revoked. Another write under that id must be stored, or not acknowledged."""
+    """A write id is used up by way of a proxy, which is then revoked. Another write under that id must be stored, or not acknowledged.
+
+    Under half of the ids the proxy sends the very write that is to come, and then undoes it."""
     r.found(range(3))
     r.start_proxy(PROXY, PROXY + 1, role="proxy:17")
     r.may_exit.add(PROXY)
     r.need(r.wait(lambda: all(r.http(p, "/readyz")[0] == 200 for p in (PROXY, PROXY + 1)), 15), "the proxies are not ready")
     scanner, k = r.issue("scanner", "scanner:17"), bytes.fromhex(key(17, now(), "p"))
-    for number in range(1, 18):
-        r.need(Connection(r, PROXY, scanner).put(k, b"stolen", number) is None, "a put failed")
     c = Connection(r, 0, scanner)
-    r.need(c.put(k, b"real", 17) is None and c.get(k) == b"stolen", "the ids are not used up")
+    stamps = dict.fromkeys(range(1, 34, 2), c.ask(field(9, k))[1].get(2, 0))
+    for number in range(1, 35):
+        value = b"real %d" % number if number in stamps else b"stolen"
+        r.need(Connection(r, PROXY, scanner).put(k, value, number, stamp=stamps.get(number)) is None, "a put failed")
+    r.need(c.put(k, b"real 33", 33, stamp=stamps[33]) is None and c.get(k) == b"stolen", "the ids are not used up")
     r.need(r.run("cert", "revoke", f"p{PROXY}").returncode == 0, "the revocation failed")
-    numbers = iter(range(1, 17))
+    numbers = iter(range(1, 33))
     for fault in (lambda: None, lambda: jolt(r, kinds=["kill"], i=r.groups()[0][0]), lambda: power_cut(r), lambda: refill(r)):
         fault()
         r.settle()
         sleep(2)
-        for i in [*r.members, PROXY + 1]:
+        for i in sorted([*r.members, PROXY + 1] * 2):
             value = b"real %d" % (number := next(numbers))
-            failure = Connection(r, i, scanner).put(k, value, number)
+            failure = Connection(r, i, scanner).put(k, value, number, stamp=stamps.get(number))
             is_stored = r.run("get", "--hex", k.hex(), quiet=True).stdout.strip() == value.hex()
             r.expect("D83 D114", is_stored or failure is not None, "a write under a used id is not acknowledged and dropped", (i, failure))
 
