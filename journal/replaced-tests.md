@@ -1011,3 +1011,10 @@ A reader who wrote none of them compared each changed test, judge and promise wi
 | `each_committed_step_of_a_range_delete_is_obeyed_once_and_no_request_is` | It went with the mechanism of bug 459 | It is back, in terms of cursors |
 
 The sweeps of bugs 503 and 504 still accept any number of failing seeds, and that of 504 accepts an election as its symptom. Only the ordinary tests, with eight seeds and three, would notice if either grew worse.
+
+## Two stories of the audit
+
+| Story | What was wrong | Now |
+|---|---|---|
+| `moved-hosts` | `curl` 7.88.1 lost 40 of 500 refusals of calls that named no cluster ([the race](the-last-check.md)) | The recorder's gRPC client makes the same call, once. It got status 9 in 500 of 500. The story fails if the call is given the cluster's id |
+| `revoked-proxy` | Since [bug 381](bug-381-proxy-swallows-later-writes.md), a different write under a used id is not confirmed even before the revocation, so the story could not set its trap | It keeps its 16 writes, and adds 16 that the proxy has sent exactly and then undone. Without the revocation it fails 16 times |

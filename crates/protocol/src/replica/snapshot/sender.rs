@@ -243,12 +243,14 @@ impl Writer {
                 (Break(Pause::Unread(Unread::Damaged(_))), Source::Copy) => {
                     return Break(Pause::Unrecoverable);
                 }
-                (Break(Pause::Unread(_)), _) => self.read_ahead(nodes.iter_from(&node.key()), env),
                 (Continue(()), Source::Copy) => env.moments |= Moment::SnapshotReadCopy,
                 _ => {}
             }
             written
         });
+        if let Break(Pause::Unread(_)) = progress {
+            view.look_ahead(nodes, NODES_PER_POLL / 2, |coming| self.read_ahead(coming.iter().copied(), env));
+        }
         self.end_run();
         progress
     }

@@ -105,6 +105,17 @@ impl View {
         }
         ControlFlow::Continue(false)
     }
+
+    /// Shows `look` up to `most` of the nodes that [`View::advance`] has yet to visit, in order, so that their pages can be read
+    /// ahead. A copy may have other pages than the live node of its key.
+    pub fn look_ahead(&self, nodes: &Nodes, most: usize, look: impl FnOnce(&[&Node])) {
+        let Unvisited { as_of, from, preserved } = &*self.0.lock().expect("no holder panics");
+        let unchanged = nodes.iter_from(from).take(most).filter(|node| node.changed_at <= *as_of);
+        let mut coming = Vec::from_iter(preserved.values().take(most).chain(unchanged));
+        coming.sort_by_key(|&node| (node.header.level, &node.fences().low));
+        coming.truncate(most);
+        look(&coming);
+    }
 }
 
 #[cfg(test)]
@@ -150,13 +161,26 @@ mod tests {
             let as_of = (0..100).map(|_| change(nodes)).last().unwrap();
             let expected: Vec<_> = nodes.iter().map(contents).collect();
 
-            let (mut view, mut seen) = (nodes.view(as_of), Vec::new());
+            let (mut view, mut seen, mut foreseen) = (nodes.view(as_of), Vec::new(), Vec::new());
             let mut note = |node: &Node, _| {
                 seen.push(contents(node));
                 ControlFlow::<()>::Continue(())
             };
             while view.advance(nodes, 2, &mut note) == ControlFlow::Continue(false) {
                 (0..3).for_each(|_| _ = change(nodes));
+                // Bug 514: the live nodes were read ahead, and the copies then one at a time.
+                view.look_ahead(nodes, usize::MAX, |coming| {
+                    foreseen = coming.iter().copied().map(contents).collect()
+                });
+                foreseen.dedup();
+                let from = view.0.lock().unwrap().from.clone();
+                assert!(
+                    expected
+                        .iter()
+                        .filter(|(header, _)| (header.level, header.fences.low.clone()) >= from)
+                        .eq(&foreseen),
+                    "seed {seed}"
+                );
             }
             assert_eq!(seen, expected, "seed {seed}");
         }
