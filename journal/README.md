@@ -114,6 +114,7 @@ that the work began from.
 | [promises-with-shards](promises-with-shards.md) | The check of shards, scouts, the audit trail and the asyncio client |
 | [the-last-check](the-last-check.md) | The last check of the promises, and bugs 302 to 304 |
 | [contradictions](contradictions.md) | Where two documents differed, and which promises the code does not keep |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since `ddb46317` cost |
 | [combined-seeds](combined-seeds.md) | Seeds that combine the index, the feed and retention with faults |
 | [keys-that-read-as-scans](keys-that-read-as-scans.md) | Why retention cannot tell some binary keys from scans |
 | [promises-in-format-8](promises-in-format-8.md) | The check of quorums, forks, receipts, the upgrade and conditional writes |
@@ -392,7 +393,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [448](bug-448-python-waits-for-ever-for-a-retry.md) | Python's blocking client could wait for ever for a retry | fixed |
 | [449](bug-449-seed-ends-in-a-fork.md) | `status` took a transfer of the lead for an election, and a seed's judge allowed no fork | fixed |
 | [505](bug-505-no-fork-advised-while-groups-serve.md) | `status` advised no fork while the groups served | fixed |
-| [509](bug-509-drained-survivor-leaves-a-fork.md) | `fork` can end as unfinished if one of its machines is being drained | open |
+| [509](bug-509-drained-survivor-leaves-a-fork.md) | `fork` can end as unfinished if one of its machines is being drained | fixed |
 | [494](bug-494-overload-is-shed-late.md) | A client takes about five seconds to begin refusing an overload early | open |
 | [495](bug-495-planner-misses-its-earlier-limits.md) | The planner moves more and balances less well than its earlier limits allow | open |
 | [496](bug-496-idle-machines-send-too-much.md) | An idle machine sends 11 envelopes a second, where the limit was under ten | open |

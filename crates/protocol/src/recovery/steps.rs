@@ -233,10 +233,14 @@ impl Run {
     async fn conclude(&self) -> Attempt<()> {
         self.link.call(Call::new(&self.machines, RecoveryRequest::Conclude(self.id))).await?;
         let has_ended = |roster: &Roster| roster.recovery().is_none();
-        self.keep_everywhere(
-            &self.await_roster("the roster does not show that the recovery is over", has_ended).await?,
-        )
-        .await
+        let roster =
+            self.await_roster("the roster does not show that the recovery is over", has_ended).await?;
+        // From now on a drain can end, and its machine then exits.
+        let staying = roster.machines.keys().filter(|&&machine| !roster.is_draining(machine));
+        let staying = Vec::from_iter(staying.filter_map(|&machine| roster.address_of(machine)));
+        let machines =
+            Vec::from_iter(self.machines.iter().filter(|address| staying.contains(address)).cloned());
+        self.link.ask_each(&machines, keep(&roster)).await.map(drop)
     }
 
     async fn keep_everywhere(&self, roster: &Roster) -> Attempt<()> {

@@ -46,7 +46,7 @@ impl World {
         self.begin_fork(machines, 0, waivers.clone())?;
         self.forbid_loss();
         if let Err(failure) = self.finish_run()? {
-            // A wrong answer is the graver finding, and bug 509 must not hide one.
+            // A wrong answer is the graver finding.
             self.check_history()?;
             return Err(Broken::Status.by(format!("the fork that it advises ends in {failure:?}")));
         }

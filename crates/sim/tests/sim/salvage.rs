@@ -16,7 +16,7 @@ use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Setup, 
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Op, Outcome, Write};
 
-use crate::sweep::sweep_for_known_bug;
+use crate::sweep::sweep;
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
@@ -517,11 +517,9 @@ fn a_survivor_that_has_not_heard_the_end_of_one_fork_takes_part_in_the_next() ->
     Ok(())
 }
 
-/// Expected to fail (bug 509).
 #[test]
-#[should_panic(expected = "these seeds failed: [0, 1, 2, 3]")]
-fn known_509_a_fork_ends_although_a_survivor_is_being_drained() {
-    sweep_for_known_bug(0..4, r#"Unfinished("asking m2 failed"#, fork_while_a_drain_ends);
+fn a_fork_ends_although_a_survivor_is_being_drained() {
+    sweep(0..4, fork_while_a_drain_ends);
 }
 
 fn fork_while_a_drain_ends(seed: u64) -> Result {

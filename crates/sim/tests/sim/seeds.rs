@@ -4,8 +4,6 @@ use rightlink_sim::batch::{Batch, replay_command};
 use rightlink_sim::seed;
 use rightlink_sim::world::Detail;
 
-const MEETS_BUG_509: u64 = 85009125;
-
 fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Batch {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let batch = Batch::run(seeds, threads, |seed, violation| {
@@ -22,21 +20,7 @@ fn failed_seeds() -> impl Iterator<Item = u64> {
 
 #[test]
 fn every_seed_that_ever_failed_passes() {
-    assert_all_pass(failed_seeds().filter(|&seed| seed != MEETS_BUG_509));
-}
-
-/// One of its clusters meets that bug, unless a change to the protocol has moved it away. `known_509_*` stages the bug.
-#[test]
-fn the_seed_that_found_bug_509_shows_no_other() {
-    const CLUSTER: u64 = 616466422077280329;
-    let run = |is_that_one: bool| {
-        seed::run_chosen(MEETS_BUG_509, Detail::Nothing, |plan| (plan.setup.seed == CLUSTER) == is_that_one)
-    };
-    run(false).verdict.unwrap_or_else(|violation| panic!("{violation}"));
-    if let Err(violation) = run(true).verdict {
-        let symptom = r#"the fork that it advises ends in Unfinished("asking m2 failed"#;
-        assert!(violation.to_string().contains(symptom), "{violation}");
-    }
+    assert_all_pass(failed_seeds());
 }
 
 /// Most of them failed before seeds drew sizes, when each had another workload and other faults than it has now.
