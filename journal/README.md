@@ -306,10 +306,10 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | open |
 | [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
 | [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | partly fixed |
-| [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |
+| [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | partly fixed |
 | [497](bug-497-standing-aside-does-not-spread.md) | Standing aside did not reach every shard and machine | fixed |
 | [498](bug-498-later-machine-taken-for-a-twin.md) | A machine of the later history was taken for a twin | fixed |
-| [499](bug-499-later-disk-fences-restored-machines.md) | A returning later disk fenced the restored machines | fixed |
+| [499](bug-499-later-disk-fences-restored-machines.md) | A returning later disk fenced the restored machines | partly fixed |
 | [483](bug-483-drained-machine-with-another-history.md) | A drained machine kept the last copy, and `status` said that all was well | fixed |
 | [484](bug-484-steps-for-two-histories.md) | The steps for two histories could not back up the later one | fixed |
 | [492](bug-492-drain-misses-its-cancellation.md) | A waiting `drain` did not notice that it was cancelled | fixed |
@@ -473,7 +473,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [493](bug-493-last-copy-counts-as-no-records.md) | `status` said that a last copy had about 0 records | fixed |
 | [500](bug-500-restart-stashes-deleted-records.md) | A survivor's restart stashed deleted records, and the advised merge brought them back | fixed |
 | [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
-| [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | fixed |
+| [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | partly fixed |
 | [476](bug-476-horizon-goes-back.md) | An increment dropped expired scans after a clock went back | partly fixed |
 | [512](bug-512-range-delete-during-a-full-copy.md) | A backup can miss a range delete during its full copy | open |
 | [485](bug-485-partial-backup-through-a-proxy.md) | A partial backup through a proxy left out live ranges | fixed |
@@ -491,7 +491,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [489](bug-489-damage-hides-a-response.md) | A flipped bit could hide a whole response from the Python client | fixed |
 | [513](bug-513-idle-feed-reports-a-delete.md) | An idle feed reports a delete in the index's range | open |
 | [490](bug-490-slow-link-fails-large-calls.md) | Large calls fail over a slow link | open |
-| [478](bug-478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | fixed |
+| [478](bug-478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | partly fixed |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |
 | [501](bug-501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
 | [510](bug-510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |

@@ -11,3 +11,7 @@ The test is the case `03-roster-of-another-history` with `old`. A side served in
 
 A second independent test found that it still showed if a *restored* machine ran `ddb46317`. The later machine stood aside with the first rival that it met, before it had heard the others, and that rival told nobody. A machine that has stood aside now also tells each peer that it first hears in the next two seconds.
 Comparing the times at which the processes started was rejected, since that would rest on their wall clocks. The test is `a_machine_that_stands_aside_at_its_start_tells_those_that_it_had_yet_to_hear`.
+
+## What is left
+
+An independent test showed it with one restored machine of `ddb46317`, if the other restored machines were paused for longer than those two seconds. We have tried no fix, and CI has no test of it.

@@ -1,6 +1,6 @@
 # Bug 459: a following backup obeyed a range delete late
 
-Status: fixed. It was never released.
+Status: partly fixed. It was never released.
 
 **Found by** an independent test of the fixes of backups, imports and the feed.
 
@@ -32,3 +32,7 @@ We did not fall back on the first cursor where the last is missing. A range dele
 What remains is [bug 512](bug-512-range-delete-during-a-full-copy.md).
 
 The tests are `tests/known-issues/fixed/459-outage-hides-a-range-delete-from-a-backup.py`, `backup_overlaps::a_later_range_delete_is_obeyed_although_its_keys_were_down_as_the_full_copy_ended` and, in the trail's module, `old_steps_of_range_deletes_are_folded_before_the_latest_of_a_busy_depot`.
+
+## What is left
+
+An independent test of the fix showed two more ways in which deleted scans that have expired stay in a backup. The one machine that the backup reaches has just been filled by a snapshot, and has yet to get the trail's entry. Or 2,500 range deletes with long bounds in two other depots displace the entry, since neither depot has half of the trail. We have tried no fix, and CI has no test of it.

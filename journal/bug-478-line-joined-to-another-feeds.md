@@ -1,6 +1,6 @@
 # Bug 478: a feed joined a line to one that another feed had left unfinished
 
-Status: fixed.
+Status: partly fixed.
 
 **Found by** an independent test of the clients and connectors.
 
@@ -17,3 +17,7 @@ The lock is a record lock, because `flock FILE rightlink changes >> FILE` would 
 **Cost.** Four more system calls for each 16 KiB. A feed that is stopped in the middle of a write holds up the others on its file.
 
 **Tests.** Those of `changes_output.rs`.
+
+## What is left
+
+An independent test rotated the file while `tee -a` appended to it. In 7 of 2,179 rotations the feed took the emptied file's tail for an unfinished line, and its truncation grew the file with NULs. We have tried no fix, and CI has no test of it.

@@ -12,3 +12,7 @@ Both directions are needed, because only the replica that has applied more can s
 No format changed. An exchange of maps can take one more round trip. A kept replica whose map differs gives no report, so a mate that reboots needs `vouch` until `remains` has dealt with it. A replica of an earlier release still sends and takes whole maps.
 
 The tests are `the_claims_of_another_history_fence_nobody`, `rosters_fork_when_images_are_vouched_for`, and the case `484-steps-for-two-histories` with `power-cut`.
+
+## What is left
+
+An independent test of the fix showed the bug on seven machines, in eight runs of eight, where only a data group had gone back and the rosters never forked. Both restored machines exited as replaced. No record was lost once they were started again and `status` was obeyed. If one of them also lost its disk, the advised `--accept-loss` exited with 3. We have tried no fix, and CI has no test of it.
