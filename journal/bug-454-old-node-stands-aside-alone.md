@@ -14,4 +14,4 @@ Comparing the times at which the processes started was rejected, since that woul
 
 ## What is left
 
-An independent test showed it with one restored machine of `ddb46317`, if the other restored machines were paused for longer than those two seconds. We have tried no fix, and CI has no test of it.
+An independent test showed it with one restored machine of `ddb46317`, if the other restored machines were paused for longer than those two seconds. It needs no old machine if the one that meets the later disk has restarted during a cut. We have tried no fix, and CI has no test of it.

@@ -95,8 +95,7 @@ async fn backup_of(records: &Records) -> TempDir {
     let (cluster, dir) = (Cluster::up(1, SMALL_NODES), TempDir::new().unwrap());
     fill(&cluster, records).await;
     // A part is made of each node above the leaves, and a converged tree may have yet to split those.
-    until("there are nodes for seven parts", || cluster.check()["nodes_by_level"][1].as_u64() >= Some(7))
-        .await;
+    until("no node has too many children", || cluster.check()["most_children"].as_u64().unwrap() <= 8).await;
     cluster.converged().await;
     cluster.run(&format!("backup {}", dir.path().display())).succeeds();
     dir
