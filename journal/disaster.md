@@ -70,3 +70,10 @@ A client measures a connection's pace once an answer comes after its deadline, a
 
 The next three disasters refused nothing for a healthy range. That is weaker evidence than it looks: placement differs between runs of one seed, and these sent over twice as many requests to healthy ranges as the two that failed.
 The brake is that of `53923e61`. We did not find why the disaster passed there.
+
+## Timeouts were taken for refusals
+
+One run in CI failed with four writes that were "turned away", with 13 ms of their 300 left, because "the request's time ran out during the search". We first put that down to a dead range that held up a healthy one.
+
+The judge was out of date. It took a request for timed out only if it had under a millisecond left. Since the fix of [bug 303](bug-303-last-attempt-is-unanswered.md), a machine gets nine tenths of a write's timeout, and the client then refuses the write and does not leave it in doubt.
+The judge now also counts a write as timed out if it ends in its last tenth, and no machine has said anything but `BUSY`. The earlier client kept such a write until its deadline, so the same requests are judged as before that fix.

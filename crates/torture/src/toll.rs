@@ -8,8 +8,9 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use rightlink_bench::Failed;
+use rightlink_bench::{Cause, Failed};
 use rightlink_tree::{Fences, RangeSet};
+use rightlink_wire::Op;
 
 use crate::recorder::Fate;
 use crate::turnover;
@@ -61,7 +62,14 @@ fn is_refusal(fate: &Fate) -> bool {
     let is_due = |failure: &Failed| {
         failure.is_expired() && fate.op.key().is_some_and(|key| turnover::is_short_lived(key))
     };
-    fate.failure.as_ref().is_some_and(|failure| !is_due(failure)) && fate.time_left.as_millis() > 0
+    // A machine gets nine tenths of a write's timeout, so that the write can still be refused when those have run out.
+    let has_run_out = |failure: &Failed| {
+        matches!(fate.op, Op::Write { .. })
+            && failure.cause() == Cause::Busy
+            && fate.time_left <= fate.timeout / 10
+    };
+    fate.failure.as_ref().is_some_and(|failure| !is_due(failure) && !has_run_out(failure))
+        && fate.time_left.as_millis() > 0
 }
 
 /// A line for each timeout that clients have, and one for each second in which some of their requests failed.
