@@ -1,6 +1,6 @@
 # Bug 478: a feed joined a line to one that another feed had left unfinished
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** an independent test of the clients and connectors.
 
@@ -18,6 +18,10 @@ The lock is a record lock, because `flock FILE rightlink changes >> FILE` would 
 
 **Tests.** Those of `changes_output.rs`.
 
-## What is left
+## Rotations
 
-An independent test rotated the file while `tee -a` appended to it. In 7 of 2,179 rotations the feed took the emptied file's tail for an unfinished line, and its truncation grew the file with NULs. We have tried no fix, and CI has no test of it.
+An independent test rotated the file while `tee -a` appended to it. In 7 of 2,179 rotations the feed took the emptied file's tail for an unfinished line, and its truncation grew the file with NULs.
+
+A tail that is shorter than the file was now counts as none. The rotation can still come between that read and the truncation, and Linux has no call that only shortens a file. So the feed then looks at the byte before the cut, and empties the file again if that is a NUL. What another program appends in those microseconds is lost, like whatever it writes between a rotation's copy and its truncation.
+
+The tests are in `changes/whole_lines.rs`.

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{
@@ -52,10 +53,7 @@ impl SharedFile {
         let failed = |error| Exit::Unknown.because(format!("cannot check the output's last line: {error}"));
         locked(|| {
             match self.unfinished().map_err(failed)? {
-                Some(Unfinished::Ours(start)) => ftruncate(io::stdout(), start)
-                    .and_then(|()| seek(io::stdout(), SeekFrom::End(0)))
-                    .map(drop)
-                    .map_err(|error| failed(error.into()))?,
+                Some(Unfinished::Ours(start)) => self.remove_line(io::stdout(), start).map_err(failed)?,
                 Some(Unfinished::Foreign) => _ = output::write(b"\n")?,
                 None => {}
             }
@@ -64,19 +62,24 @@ impl SharedFile {
         .map_err(failed)?
     }
 
+    /// Removes the last line, which begins at `start`.
+    fn remove_line(&self, output: impl AsFd, start: u64) -> io::Result<()> {
+        ftruncate(&output, start)?;
+        // No call only shortens a file. If a rotation had just emptied it, NULs now stand where the line before ended.
+        if let Some(file) = &self.readable
+            && tail(file, start, 1)? == [0]
+        {
+            ftruncate(&output, 0)?;
+        }
+        seek(&output, SeekFrom::End(0))?;
+        Ok(())
+    }
+
     fn unfinished(&self) -> io::Result<Option<Unfinished>> {
         let Some(file) = &self.readable else { return Ok(None) };
-        // It is short or empty if the file has been rotated meanwhile.
-        let tail = |length: u64, most: usize| {
-            let mut tail = vec![0; length.min(most as u64) as usize];
-            let start = length - tail.len() as u64;
-            let read = file.read_at(&mut tail, start)?;
-            tail.truncate(read);
-            io::Result::Ok(tail)
-        };
         let length = loop {
             let length = file.metadata()?.len();
-            if matches!(tail(length, 1)?[..], [] | [b'\n']) {
+            if matches!(tail(file, length, 1)?[..], [] | [b'\n']) {
                 return Ok(None);
             }
             // Other programs take no lock, and a file grows a page at a time. Linux ends this search only after their write.
@@ -86,10 +89,27 @@ impl SharedFile {
                 break length;
             }
         };
-        let tail = tail(length, LONGEST_LINE)?;
-        let last = tail.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+        unfinished_before(file, length)
+    }
+}
+
+/// Judges the line that had no end when the file had this length.
+fn unfinished_before(file: &File, length: u64) -> io::Result<Option<Unfinished>> {
+    let tail = tail(file, length, LONGEST_LINE)?;
+    let last = tail.rsplit(|&byte| byte == b'\n').next().filter(|last| !last.is_empty());
+    Ok(last.map(|last| {
         let is_ours = BEGINNINGS.iter().any(|ours| last.starts_with(ours) || ours.starts_with(last));
-        Ok(Some(if is_ours { Unfinished::Ours(length - last.len() as u64) } else { Unfinished::Foreign }))
+        if is_ours { Unfinished::Ours(length - last.len() as u64) } else { Unfinished::Foreign }
+    }))
+}
+
+/// Returns at most so many bytes before `end`, or none if a rotation has made the file shorter than that.
+fn tail(file: &File, end: u64, most: usize) -> io::Result<Vec<u8>> {
+    let mut tail = vec![0; end.min(most as u64) as usize];
+    let start = end - tail.len() as u64;
+    match file.read_exact_at(&mut tail, start) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
+        read => read.map(|()| tail),
     }
 }
 
@@ -124,4 +144,25 @@ pub fn print(mut lines: &[u8], file: Option<&SharedFile>, printed: impl Fn(usize
         lines = rest;
     }
     Ok(Reader::Present)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_was_rotated_after_it_was_measured_has_no_unfinished_line() {
+        for since_rotation in ["", "put\ta\twhole\n", "put\ta"] {
+            let file = tempfile::tempfile().unwrap();
+            file.write_all_at(since_rotation.as_bytes(), 0).unwrap();
+            assert!(unfinished_before(&file, 5_000).unwrap().is_none(), "{since_rotation:?}");
+        }
+    }
+
+    #[test]
+    fn removing_a_line_from_a_file_that_was_just_rotated_leaves_it_empty() {
+        let file = tempfile::tempfile().unwrap();
+        SharedFile { readable: file.try_clone().ok() }.remove_line(&file, 5_000).unwrap();
+        assert_eq!(file.metadata().unwrap().len(), 0);
+    }
 }
