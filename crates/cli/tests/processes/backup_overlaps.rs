@@ -268,6 +268,18 @@ async fn a_link_is_sent_again_after_a_reset_or_a_conflict() {
 }
 
 #[tokio::test]
+async fn a_prune_outlasts_a_delete_or_a_listing_whose_connection_breaks() {
+    let (site, _) = Site::with_links().await;
+    let traps = [("POST", Fault::Reset), ("POST", Fault::CutShort), ("GET prefix=", Fault::CutShort)]
+        .map(|(request, fault)| site.bucket.trap(request, fault, 1));
+    site.run(&format!("backup --prune-before {}", now())).succeeds();
+    for trap in traps {
+        trap.sprung().await;
+    }
+    site.assert_restores().await;
+}
+
+#[tokio::test]
 async fn a_follower_outlasts_outages_of_the_bucket_and_another_writer() {
     let mut site = Site::new().await;
     // The library gives up on this status at once, and on a 503 after a minute.

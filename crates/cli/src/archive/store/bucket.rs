@@ -27,9 +27,10 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const SILENCE: Duration = Duration::from_secs(30);
 /// The library does not tell how far an upload has got, so each is also given the time that it takes at this rate.
 const LEAST_BYTES_A_SECOND: u64 = 8 << 10;
-/// How often a conditional write is sent, whose connection breaks or that meets another. The library sends it only once.
-const CREATE_ATTEMPTS: u32 = 5;
-const CREATE_PAUSE: Duration = Duration::from_millis(200);
+/// How often a request is sent that the library gives up at once. It does so with a conditional write that meets another, with
+/// that or a delete whose connection breaks, and with a listing that is cut short.
+const ATTEMPTS: u32 = 5;
+const PAUSE: Duration = Duration::from_millis(200);
 
 /// The callers are threads that may block, some of them inside runtimes of their own.
 static RUNTIME: LazyLock<io::Result<Runtime>> =
@@ -132,6 +133,20 @@ impl Bucket {
     }
 }
 
+/// Makes up to [`ATTEMPTS`] of a request, until one has a definite answer.
+fn repeat<T>(request: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let began = Instant::now();
+    for attempt in 1..ATTEMPTS {
+        match request() {
+            Err(error) if error.kind() == io::ErrorKind::Other && began.elapsed() < PATIENCE => {
+                std::thread::sleep(PAUSE * attempt)
+            }
+            done => return done,
+        }
+    }
+    request()
+}
+
 /// Names a variable that cannot be put into a request. The library would panic at it.
 fn check_variables(settings: &AmazonS3Builder) -> std::result::Result<(), String> {
     use AmazonS3ConfigKey::*;
@@ -188,27 +203,20 @@ impl Store for Bucket {
     }
 
     fn write(&self, name: &str, bytes: Vec<u8>, clash: Clash) -> io::Result<()> {
-        let (bytes, began) = (Bytes::from(bytes), Instant::now());
-        if clash == Clash::Replace {
-            return self.put(name, bytes, PutMode::Overwrite);
+        let bytes = Bytes::from(bytes);
+        match clash {
+            Clash::Replace => self.put(name, bytes, PutMode::Overwrite),
+            Clash::Fail => repeat(|| self.create(name, bytes.clone())),
         }
-        for attempt in 1..CREATE_ATTEMPTS {
-            match self.create(name, bytes.clone()) {
-                Err(error) if error.kind() == io::ErrorKind::Other && began.elapsed() < PATIENCE => {
-                    std::thread::sleep(CREATE_PAUSE * attempt)
-                }
-                done => return done,
-            }
-        }
-        self.create(name, bytes)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.call(name, async |client, path| client.delete(&path).await)
+        repeat(|| self.call(name, async |client, path| client.delete(&path).await))
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
-        let listing = self.call("", async |client, path| client.list_with_delimiter(Some(&path)).await)?;
+        let listing =
+            repeat(|| self.call("", async |client, path| client.list_with_delimiter(Some(&path)).await))?;
         let paths = listing.objects.into_iter().map(|object| object.location).chain(listing.common_prefixes);
         Ok(paths
             .filter(|path| *path != self.prefix)

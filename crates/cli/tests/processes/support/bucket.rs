@@ -16,6 +16,8 @@ pub enum Fault {
     Hold,
     /// The connection is closed before the request takes effect.
     Reset,
+    /// The connection is closed before the last byte of the answer.
+    CutShort,
     Status(u16),
 }
 
@@ -104,6 +106,7 @@ impl MockBucket {
                 && trap.caught.fetch_add(1, SeqCst) < trap.most
         };
         let trap = self.traps.lock().unwrap().iter().filter_map(Weak::upgrade).find(catches);
+        let is_cut_short = trap.as_ref().is_some_and(|trap| matches!(trap.fault, Fault::CutShort));
         let (status, answer) = match trap.map(|trap| (trap.fault, Arc::downgrade(&trap))) {
             Some((Fault::Reset, _)) => return Ok(()),
             Some((Fault::Status(status), _)) => (status, Vec::new()),
@@ -120,7 +123,8 @@ impl MockBucket {
         };
         let headers = "ETag: \"1\"\r\nLast-Modified: Fri, 01 Jan 2027 00:00:00 GMT\r\nConnection: close";
         let head = format!("HTTP/1.1 {status} X\r\n{headers}\r\nContent-Length: {}\r\n\r\n", answer.len());
-        stream.write_all(&[head.as_bytes(), &answer].concat())
+        let whole = [head.as_bytes(), &answer].concat();
+        stream.write_all(&whole[..whole.len() - usize::from(is_cut_short)])
     }
 
     fn apply(&self, method: &str, name: &str, must_be_new: bool, body: Vec<u8>) -> (u16, Vec<u8>) {

@@ -1,0 +1,15 @@
+# Bug 515: a prune ended at one broken connection to S3
+
+Status: fixed.
+
+**Found by** an independent test of backups in S3, as a lead.
+
+**How it showed.** A prune failed when the store closed the connection of one delete, or cut one listing short. The backup was unharmed, and kept some useless files until the next prune.
+
+**Cause.** The library sends a delete as a POST, which it does not take to be safe to repeat. Nor does it repeat a listing whose answer has begun.
+
+**Fix.** Both now get the five attempts that a conditional write had. A late delete is harmless, since a file is removed only once it is useless for ever.
+
+**Cost.** A delete or a listing that the store refuses fails two seconds later.
+
+**Test.** `backup_overlaps::a_prune_outlasts_a_delete_or_a_listing_whose_connection_breaks`.
