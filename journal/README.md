@@ -305,7 +305,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | open |
 | [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
-| [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | partly fixed |
+| [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
 | [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | partly fixed |
 | [497](bug-497-standing-aside-does-not-spread.md) | Standing aside did not reach every shard and machine | fixed |
 | [498](bug-498-later-machine-taken-for-a-twin.md) | A machine of the later history was taken for a twin | fixed |

@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rightlink_tree::{Fences, Level};
 use serde::{Deserialize, Serialize};
 
 use crate::state::progress::Progress;
-use crate::state::{Leaf, Node, NodeKey, Nodes, Span};
+use crate::state::{Leaf, Node, NodeKey, Nodes, Span, span_of};
 
 /// Installing an interior node is as much work as one leaf for every so many children.
 const CHILDREN_LIKE_A_LEAF: usize = 16;
@@ -159,6 +160,12 @@ impl Staged {
         })
     }
 
+    /// Whether these keys, which lie in one leaf, are in one that was fetched.
+    pub fn has_fetched(&self, keys: &Fences) -> bool {
+        let entry = self.last_overlapping(&span_of(Level::LEAF, keys));
+        self.progress().is_some() && matches!(entry, Some((_, Staging::Node(_))))
+    }
+
     /// Returns the `old` leaves that have keys for which the new state has no leaf.
     pub fn departed_leaves(&self, old: &Nodes) -> Vec<Node> {
         let gaps = self.entries.iter().filter(|(_, entry)| matches!(entry, Staging::Gap(_)));
@@ -237,8 +244,6 @@ impl Staged {
 
 #[cfg(test)]
 mod tests {
-    use rightlink_tree::Level;
-
     use super::*;
     use crate::Index;
     use crate::ops::tree::split;

@@ -117,7 +117,14 @@ impl Machine {
         let state = &replica.core().state;
         let mut part = recover::read_sound_part(keys, &state.nodes, &mut self.env.storage.pages);
         if replica.is_halted() {
-            part = part.map(|part| recover::without_index_entries(part, &state.ledger));
+            part = part.map(|part| {
+                recover::without_index_entries(
+                    part,
+                    &state.ledger,
+                    &state.staged,
+                    self.env.roster.parcel_index(),
+                )
+            });
         }
         self.reply_with_sound_part(part)
     }

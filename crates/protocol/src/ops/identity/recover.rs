@@ -25,8 +25,8 @@ use crate::recovery::{
     Adoption, Contents, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, Remnant, Reversion,
     overhead,
 };
-use crate::roster::RecoveryNumber;
-use crate::state::{Body, Duties, GroupMeta, GroupState, Leaf, Node, Nodes, read_ahead_by};
+use crate::roster::{IndexBuild, RecoveryNumber};
+use crate::state::{Body, Duties, GroupMeta, GroupState, Leaf, Node, Nodes, Staged, read_ahead_by};
 use crate::{Format, Index, Moment};
 
 /// With the longest keys, so many facts take about 256 KiB.
@@ -267,11 +267,10 @@ pub fn read_older_copy(
     }
     let applied = consensus.applied().index;
     let unapplied: Vec<_> = consensus.unapplied_entries_of(history).collect();
-    let GroupState { mut nodes, mut ledger, .. } =
+    let GroupState { mut nodes, ledger, .. } =
         preview::leaves_after(Some(&keys), applied, &unapplied, state, &env.roster.settings, &env.limits);
     for fetched in state.staged.fetched_leaves().filter(|leaf| leaf.fences().overlaps(&keys)) {
         if nodes.overlapping(Level::LEAF, fetched.fences()).all(|own| own.changed_at < fetched.changed_at) {
-            index::suspect_entries(&mut ledger, &env.roster);
             lay_over(fetched, &mut nodes);
         }
     }
@@ -279,7 +278,7 @@ pub fn read_older_copy(
         Some(low) if *low <= keys.low => {
             let reply = read_sound_part(&keys, &nodes, &mut env.storage.pages)?;
             // The index may have been turned off since this replica fell behind.
-            return Ok(without_index_entries(reply, &ledger));
+            return Ok(without_index_entries(reply, &ledger, &state.staged, env.roster.parcel_index()));
         }
         Some(low) => keys.high = High::Key(low.clone()),
         None => {}
@@ -288,11 +287,15 @@ pub fn read_older_copy(
 }
 
 /// Takes the entries of the parcel index out of a sound part.
-pub fn without_index_entries(mut reply: RecoveryReply, ledger: &GroupMeta) -> RecoveryReply {
+pub fn without_index_entries(
+    mut reply: RecoveryReply,
+    ledger: &GroupMeta,
+    staged: &Staged,
+    latest: IndexBuild,
+) -> RecoveryReply {
     if let RecoveryReply::SoundPart { keys, part, .. } = &mut reply {
-        let keys = index::keys_of_records(keys, ledger);
         for delta in &mut part.deltas {
-            delta.changes = keys.as_ref().map(|keys| delta.changes.clip(keys)).unwrap_or_default();
+            delta.changes = index::records_among(&delta.changes, keys, ledger, staged, latest);
         }
     }
     reply
@@ -309,7 +312,7 @@ fn page_of_leaves(
     keys: &Fences,
     is_salvage: bool,
     is_lost: fn(&Pages, Unread) -> bool,
-    GroupState { nodes, ledger, .. }: &mut GroupState,
+    GroupState { nodes, ledger, staged, .. }: &mut GroupState,
     env: &mut Env,
 ) -> Result<RecoveryReply, Unread> {
     // A run needs a page from every lost group before it can name any leaf. Reading ahead for them all must not stall the disk.
@@ -345,8 +348,13 @@ fn page_of_leaves(
         match read {
             Ok((leaf, records)) => {
                 fences.high = end_of_part(records, &fences, room);
-                let records = index::keys_of_records(&fences, ledger).map(|keys| records.clip(&keys));
-                let records = Arc::new(records.unwrap_or_default());
+                let records = Arc::new(index::records_among(
+                    records,
+                    &fences,
+                    ledger,
+                    staged,
+                    env.roster.parcel_index(),
+                ));
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
                 remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
             }

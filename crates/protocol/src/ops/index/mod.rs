@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::indexer::Indexer;
 pub use self::sweep::IndexSweep;
 pub use self::transfer::{
-    Handed, build_of, keys_of_records, may_move, note_letting_go, suspect_entries, take_over,
+    Handed, build_of, keys_of_records, may_move, note_letting_go, records_among, take_over,
 };
 use super::Applied;
 use super::records::{clear, write};

@@ -3,7 +3,7 @@
 //! A key in the index's range is an entry if its group has the index on, and a user's record otherwise. So leaves go with the
 //! build under which they were let go of. Where two builds disagree the records win, since entries can be made again.
 
-use rightlink_tree::{Fact, Fences, Level, Revision};
+use rightlink_tree::{Fact, Fences, Level, Record, Records, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::{drop_entries, entry, switch};
@@ -11,8 +11,7 @@ use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::leaves::Run;
 use crate::roster::IndexBuild;
-use crate::roster::Roster;
-use crate::state::{GroupMeta, GroupState, Nodes, Outgoing};
+use crate::state::{GroupMeta, GroupState, Nodes, Outgoing, Staged};
 use crate::{Format, Index};
 
 /// What a handoff says of the index.
@@ -40,13 +39,6 @@ pub(super) fn is_giving_from_range(state: &GroupState) -> bool {
     state.ledger.handoffs.outgoing().iter().any(|outgoing| reaches_in(&Run::of(&outgoing.forwarding)))
 }
 
-/// Has [`keys_of_records`] leave out the index's range if the index has been switched since the ledger's moment. That is for a
-/// halted replica that has leaves from a later one.
-pub fn suspect_entries(ledger: &mut GroupMeta, roster: &Roster) {
-    let switches = &mut ledger.ext.indexed.build.switches;
-    *switches |= u32::from(roster.parcel_index().switches > *switches);
-}
-
 /// Returns the build that governs `keys`, which lie in one of the group's leaves.
 pub fn build_of(keys: &Fences, ledger: &GroupMeta) -> IndexBuild {
     let has_keys =
@@ -55,9 +47,34 @@ pub fn build_of(keys: &Fences, ledger: &GroupMeta) -> IndexBuild {
     left_in.unwrap_or(ledger.ext.indexed.build)
 }
 
-/// Returns those of `keys`, which lie in one of the group's leaves, that are for records. A salvage takes only these.
+/// Returns those of `keys`, which lie in one of the group's leaves, that are for records.
 pub fn keys_of_records(keys: &Fences, ledger: &GroupMeta) -> Option<Fences> {
     if build_of(keys, ledger).is_on() { keys.without(&entry::range()).next() } else { Some(keys.clone()) }
+}
+
+/// Returns those of a leaf's `records` that lie within `keys`, without the entries. A salvage takes only these.
+///
+/// A leaf that an unfinished copy has fetched is later than the ledger, and may be of any build up to the `latest`. But
+/// only an entry has both the form of one and no revision.
+pub fn records_among(
+    records: &Records,
+    keys: &Fences,
+    ledger: &GroupMeta,
+    staged: &Staged,
+    latest: IndexBuild,
+) -> Records {
+    if !keys.overlaps(&entry::range()) || !staged.has_fetched(keys) {
+        return keys_of_records(keys, ledger).map(|keys| records.clip(&keys)).unwrap_or_default();
+    }
+    let build = build_of(keys, ledger);
+    let has_missed_switch = build.switches != latest.switches;
+    let is_entry = |record: &Record<'_>| {
+        record.value.is_some_and(|value| entry::is_like_entry(record.key, value))
+            && if has_missed_switch { record.revision == Revision::NONE } else { build.is_on() }
+    };
+    let mut kept = Records::default();
+    records.within(keys).filter(|record| !is_entry(record)).for_each(|record| _ = kept.push(record));
+    kept
 }
 
 /// Whether the group may begin to give or take this run. In format 8, keys of the index's range change their meaning if they pass
@@ -134,7 +151,7 @@ fn make_way_for_records(off: IndexBuild, at: Index, state: &mut GroupState) {
 
 #[cfg(test)]
 mod tests {
-    use rightlink_tree::{GroupId, Header, Record, Records};
+    use rightlink_tree::{GroupId, Header};
 
     use super::*;
     use crate::Limits;
@@ -158,6 +175,27 @@ mod tests {
             handoff::settle_in([leaf], &run, Index(5), nodes)
         });
         Run::of(&run)
+    }
+
+    /// Bug 453.
+    #[test]
+    fn a_fetched_leaf_of_an_unknown_build_gives_its_records_and_none_of_its_entries() {
+        let entry_of = |parcel: &[u8]| entry::of_record(&[&[0; 12], parcel].concat()).unwrap();
+        let (entry, lookalike, old) = (entry_of(b"a"), entry_of(b"b"), [0xff; 9]);
+        let mut records = Records::default();
+        records.insert(Record::new(&entry, Some(b"")));
+        records.insert(Record { revision: Revision(7), ..Record::new(&lookalike, Some(b"")) });
+        records.insert(Record::new(&old, Some(b"")));
+        let mut state = GroupState::empty(FIRST_GROUP, &Settings::default());
+        let leaf = Body::Leaf(Leaf::new(records.clone().into()));
+        state.staged.begin(crate::state::Progress::new(Default::default()), false);
+        state.staged.put_node(Node::new(Header::root(Level::LEAF), leaf, Index(5)));
+        for (own, latest) in [(0, 1), (0, 2), (1, 2), (1, 3)] {
+            state.ledger.ext.indexed.build.switches = own;
+            let latest = IndexBuild { switches: latest, ..IndexBuild::default() };
+            let kept = records_among(&records, &Fences::all(), &state.ledger, &state.staged, latest);
+            assert_eq!(Vec::from_iter(kept.iter().map(|record| record.key)), [&lookalike[..], &old]);
+        }
     }
 
     /// Bugs 355 and 356.

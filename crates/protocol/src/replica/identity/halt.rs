@@ -191,7 +191,7 @@ impl Replica {
         apply::committed(usize::MAX, &mut self.core, None, &self.snapshots, env);
         let is_applied = self.core.consensus.applied().index >= last.index;
         if is_applied {
-            self.intake.salvage(&mut self.core, env);
+            self.intake.salvage(&mut self.core);
         }
         is_applied
     }

@@ -11,7 +11,6 @@ use crate::env::Env;
 use crate::message::heartbeat::RejoinPhase;
 use crate::message::leaves::{Part, SnapshotMessage};
 use crate::ops::identity::recover;
-use crate::ops::index;
 use crate::persist::LogRecord;
 use crate::replica::Core;
 use crate::replica::identity::witnesses::receipt_of_restored;
@@ -124,15 +123,14 @@ impl Intake {
 
     /// Puts the leaves of an unfinished copy in place of the older ones, once a halted replica has applied its whole log. They
     /// also stay staged, so that a restart still knows where they came from.
-    pub fn salvage(&mut self, core: &mut Core, env: &Env) {
-        let GroupState { staged, nodes, ledger, .. } = &mut core.state;
+    pub fn salvage(&mut self, core: &mut Core) {
+        let GroupState { staged, nodes, .. } = &mut core.state;
         let (Intake::Fetching(_), Some(copy)) = (&self, staged.progress()) else { return };
         *self = Intake::Idle;
         if core.consensus.has_applied(copy.newest()) {
             return;
         }
         for leaf in staged.fetched_leaves() {
-            index::suspect_entries(ledger, &env.roster);
             recover::lay_over(leaf, nodes);
         }
     }
