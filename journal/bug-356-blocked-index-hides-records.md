@@ -8,11 +8,13 @@
 In format 9, a group that is handed users' records all the same drops its entries and turns the index off. A recovery no longer takes such a record for an entry, and `set parcel-index off` no longer exits with 2 in this state.
 
 That left a race: a group that had not heard of the switch could take a put after another group's scan. So in format 9 each group first logs a *reservation*, a state in which the index is off and the range takes no puts.
-It answers the scan only after that, once no earlier put is under way. A handoff carries the reservation along. Format 8 has no such entry, so the race remains until `upgrade finalize`.
+It answers the scan only after that, once no earlier put is under way. A handoff carries the reservation along.
 
-**Cost.** The index does not begin while a part of its range is down. In format 8, the leaves of a blocked index do not move, which holds up a drain until the index is turned off.
+Format 8 has no such entry, and a leader's memory would not outlast an election. So there a leader takes a put in the range only if the roster's leader has confirmed that the index is off, and was asked after both the put and the latest such scan had arrived (`ops/index/late_puts.rs`). A scan waits for the puts that were taken before it. A leader that still runs `ddb46317` has none of these rules.
+
+**Cost.** The index does not begin while a part of its range is down. In format 8, the leaves of a blocked index do not move, which holds up a drain until the index is turned off. A put in the range also waits two ticks there, and is refused while the roster's group is out of reach.
 
 **What else we considered.** At first we only let deletes through in the blocked group. The test still failed, since the group to its left had turned the index on, and ended the range delete there.
 
 **Test.** `a_record_that_blocks_the_index_outlives_a_move_and_a_recovery` and `a_range_delete_removes_the_record_that_blocks_the_index` in `crates/sim/tests/sim/whole_index.rs`.
-`a_range_delete_removes_a_record_that_was_put_as_the_index_began` has the race. Its twin `known_356_*` runs in format 8, and is expected to fail.
+`a_range_delete_removes_a_record_that_was_put_as_the_index_began` has the race, in both formats. Without the last rule, the range delete leaves the record in format 8.

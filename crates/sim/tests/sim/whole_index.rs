@@ -282,19 +282,15 @@ fn a_range_delete_removes_the_record_that_blocks_the_index() -> Result {
 
 #[test]
 fn a_range_delete_removes_a_record_that_was_put_as_the_index_began() -> Result {
-    let mut stage = delete_a_late_put(Format::NEWEST)?;
-    stage.world.run_for(3 * SECOND)?;
-    stage.demand_whole_answer()
+    for format in [Format::V8, Format::NEWEST] {
+        let mut stage = delete_a_late_put(format)?;
+        stage.world.run_for(3 * SECOND)?;
+        stage.demand_whole_answer()?;
+    }
+    Ok(())
 }
 
-/// Expected to fail (bug 356). Format 8 has no entry that reserves the index's range.
-#[test]
-#[should_panic(expected = "the range delete left the record")]
-fn known_356_a_range_delete_removes_a_record_that_was_put_as_the_index_began_in_format_8() {
-    delete_a_late_put(Format::V8).unwrap();
-}
-
-/// `MIDDLE` takes the put after a group to its left has begun to look whether the index's range is empty.
+/// `MIDDLE` is sent the put after a group to its left has begun to look whether the index's range is empty.
 fn delete_a_late_put(format: Format) -> Result<Stage> {
     let mut stage = Stage::new(Setup { format, ..Setup::default() })?;
     // These keys split the index's range, so that each of the two groups has a part.
@@ -316,7 +312,8 @@ fn delete_a_late_put(format: Format) -> Result<Stage> {
     stage.set(Setting::ParcelIndex(true))?;
     let write = Write::Put { key: late.clone(), value: "scanned".into() };
     let client = stage.world.add_client(ClientKind::Smart(vec![link[0]]));
-    stage.world.call(client, Op::Write { id: None, write }, SECOND)?.result.expect("the put is taken");
+    let put = stage.world.call(client, Op::Write { id: None, write }, SECOND)?.result;
+    assert!(put.is_ok() || format == Format::V8, "only in format 8 does the put need the roster's group");
     stage.world.inject(Fault::Reconnect)?;
     stage.world.run_for(3 * SECOND)?;
     stage.clear_from(b"z")?;

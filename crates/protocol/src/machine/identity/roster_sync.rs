@@ -49,7 +49,8 @@ impl RosterSync {
     }
 
     pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
-        if env.now >= self.due_at {
+        let is_due = env.now >= self.due_at;
+        if is_due {
             self.due_at = env.now + REPEAT;
             self.speak_up(replicas, env);
             self.describe_machine(replicas, env);
@@ -59,12 +60,15 @@ impl RosterSync {
             self.electorate.tick(replicas, env);
             self.herald.tick(replicas, env);
             self.departure.tick(replicas, env);
-            let (renews, clocks) = (env.roster.settings.retention.is_some(), env.clocks());
-            if (renews || self.wants_confirmation || env.identity.elector.is_ahead_of(&env.roster))
-                && let Some(number) = env.identity.roster_lease.poll_question(renews, clocks, &mut env.rng)
-            {
-                env.send_to_leader(env.roster.home(), Message::WhichEdition(number));
-            }
+        }
+        let (renews, clocks) = (env.roster.settings.retention.is_some(), env.clocks());
+        let is_routine =
+            is_due && (renews || self.wants_confirmation || env.identity.elector.is_ahead_of(&env.roster));
+        let lease = &mut env.identity.roster_lease;
+        if (is_routine || lease.is_wanted())
+            && let Some(number) = lease.poll_question(renews, clocks, env.now, &mut env.rng)
+        {
+            env.send_to_leader(env.roster.home(), Message::WhichEdition(number));
         }
     }
 

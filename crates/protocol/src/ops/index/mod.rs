@@ -8,6 +8,7 @@
 pub mod entry;
 pub mod hide;
 mod indexer;
+mod late_puts;
 mod outbox;
 mod progress;
 mod sweep;
@@ -19,6 +20,7 @@ use rightlink_wire::Outcome;
 use serde::{Deserialize, Serialize};
 
 pub use self::indexer::Indexer;
+pub use self::late_puts::LatePuts;
 pub use self::sweep::IndexSweep;
 pub use self::transfer::{
     Handed, build_of, keys_of_records, may_move, note_letting_go, records_among, take_over,

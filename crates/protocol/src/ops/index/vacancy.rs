@@ -2,7 +2,7 @@
 //! group that hides its own part of the range also ends every scan and range delete there, and so would hide those.
 //!
 //! From format 9 on, a group answers that scan only when it has logged its [reservation](IndexBuild::reservation). So a part
-//! that was found vacant stays so.
+//! that was found vacant stays so. Format 8 has [another rule](super::late_puts) for that.
 
 use std::time::Duration;
 
@@ -28,12 +28,17 @@ pub struct VacancyCheck {
     found: Option<Option<Key>>,
 }
 
+/// Whether this may be a check's scan. In format 8 that is a plain one, so that the earlier release answers it too.
+pub fn is_check(scan: &Scan) -> bool {
+    matches!(scan, Scan { from, to: None, reverse: false, max_rows: 1, max_bytes: 1 } if from >= INDEX_START)
+}
+
 impl VacancyCheck {
     /// Scans the range again and again. Once a scan has ended, it returns the first key that the latest found.
     pub fn poll(&mut self, group: GroupId, own: IndexBuild, env: &mut Env) -> Option<Option<Key>> {
         if self.in_flight.is_none() && (self.cursor.is_some() || env.now >= self.next_scan_at) {
             let from = self.cursor.take().unwrap_or(Bytes::from_static(INDEX_START));
-            let scan = Scan { from, to: None, reverse: false, max_rows: 1, max_bytes: 0 };
+            let scan = Scan { from, to: None, reverse: false, max_rows: 1, max_bytes: 1 };
             let id = InternalQueryId(env.rng.u64(..));
             let ask = match own.ext.is_reserved {
                 true => Ask::Index(IndexAsk::Read(own, scan).into()),
