@@ -8,14 +8,16 @@ Status: partly fixed.
 
 **Cause.** The fix of bug 360 trusts that one clock. We kept the fix, since the old bug took one wrong clock and one restore, and this takes one wrong clock and two.
 
-**Fix.** The restore sends its clock apart from the backup's last revision, and each group goes by the median of that clock and its own. A request without a revision can take no counter beyond the group's clocks, so a proxy now passes it on. That also mends a restore through a proxy beside one slow clock.
+**A first fix, since replaced.** The restore sent its clock, and each group went by the median of that and its own. An independent test broke it in four ways. A restore on a node's own computer counted that clock twice. Any proxy could give a time, and so take all depots' revisions ahead beside one fast clock. Two slow nodes outvoted a sound computer. And a cluster of one still had to pick one of two clocks. A restore through a proxy also ignored the backup's last revision.
 
-**Cost.** A restore through a proxy makes two requests for each extent.
+No vote can mend the first: a slow node that restores beside a sound one reads the same differences as a sound node that restores beside a fast one.
 
-**Test.** `tests/known-issues/fixed/456-restoring-computers-clock.py`. Its plain variant and `slow proxy` failed without the fix.
+**Fix.** Nothing picks a clock any more. The request carries no time, and moves a counter only as a write would. Its answer has the counter and the group's two median clocks. The restore waits until the counter has passed the moment at which it began, by the latest of those and its own. Through a proxy, which passes on no revision ([bug 455](bug-455-proxy-raises-revisions.md)), it also waits for the backup's last revision. So one sound clock among those is enough, and a wrong one only costs time.
 
-**What is left.** A cluster of one has two clocks, and cannot tell a fast one on the restoring computer from a slow one of its own. It still takes the later, as `456-cluster-of-one-trusts-a-fast-clock.py` shows. A proxy passes on no revision ([bug 455](bug-455-proxy-raises-revisions.md)), so a restore through one does not pass a backup whose revisions were ahead of the time of day.
+**Cost.** A restore waits for as long as the clocks differ, and is refused after twelve timeouts. That includes two cases that the median got right: a fast clock on the restoring computer, and one wrong node while another is down. It makes at least one more request for each group, and twice as many through a proxy.
 
-No restore can keep D118 whatever the clocks say. Take two runs that restore one backup into equal new clusters, at equal readings of all clocks. In the second, that had been done once before, the cluster was written to and lost, and the clocks were set back. Nothing that survives tells the runs apart, so the second gives out the same revisions again.
+**Test.** `tests/known-issues/fixed/456-restoring-computers-clock.py`. Seven of its eleven variants fail with the first fix.
 
-An independent test of the median found two more cases, each with one member down. A restore on a node's own computer counts that clock twice. And any proxy may give a time, so beside one fast clock it can take all depots' revisions ahead, which it could not before. Neither has a case in CI, and we have tried no fix.
+**What is left.** No restore can keep D118 whatever the clocks say. Take two runs that back a cluster up, lose it, and restore the backup into equal new clusters, at equal readings of all clocks. In the second, the lost cluster's clocks had jumped ahead after the backup, and it had taken a write. Nothing that survives tells the runs apart, so the restore gives out the same revisions in both, and the jump can be chosen to pass them. Revisions that ignored the clocks would not help: the second run may instead have restored the backup once before, taken writes, and had its clocks set back. The same holds for a recovery from a survivor that missed those writes. `456-lost-cluster-was-ahead.py` shows it.
+
+Two cases are narrower than that argument. A recovery that hears two clocks goes by the later, and does not wait, since its range is down meanwhile. If that clock is fast, a later restore of an earlier backup falls below it. And before `upgrade finalize` the request cannot be made.

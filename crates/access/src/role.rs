@@ -127,7 +127,7 @@ impl Role {
                         .is_none_or(|depots| depots.cover(&keys.low, keys.high.key().map(|high| &high[..]))),
                     "may not use a range that leaves its depots",
                 ),
-                // Without a revision, it takes no counter beyond its group's own clocks.
+                // Without a revision, it takes a counter no further than any write does.
                 Ok(AdminRequest::RaiseRevisions { key, past: rightlink_wire::Revision::NONE, .. }) => {
                     self.permits(&Op::Get { key: key.into() })
                 }

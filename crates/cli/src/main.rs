@@ -25,6 +25,7 @@ mod spreadsheet;
 mod target;
 mod time_unit;
 mod wait;
+mod wall_clock;
 
 use std::process::ExitCode;
 

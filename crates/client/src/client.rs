@@ -279,27 +279,21 @@ impl Client {
         self.call(Op::from(&request)).await.map(drop)
     }
 
-    /// Has later writes take revisions above `past`, from `key` up to the bound that it returns. It exists for `rightlink restore`.
+    /// Has later writes of `key` take revisions above `past`, and returns its group's counter. It exists for `rightlink restore`.
     #[doc(hidden)]
     pub async fn raise_revisions(
         &self,
         key: &[u8],
         past: rightlink_tree::Revision,
-        clock: rightlink_core::TimeOfDay,
-    ) -> Result<rightlink_tree::High, Error> {
-        let outcome = self
-            .call(Op::from(&AdminRequest::RaiseRevisions { key: key.into(), past, clock }))
-            .await?
-            .outcome;
-        let Outcome::Admin(reply) = outcome else { return Err(mismatch(false)) };
-        let Ok(AdminReply::Extents { extents, .. }) = rightlink_core::codec::decode(&reply) else {
+    ) -> Result<rightlink_core::admin::RevisionCounter, Error> {
+        let request = AdminRequest::RaiseRevisions { key: key.into(), past };
+        let Outcome::Admin(reply) = self.call(Op::from(&request)).await?.outcome else {
             return Err(mismatch(false));
         };
-        extents
-            .into_iter()
-            .find(|extent| extent.contains(key))
-            .map(|extent| extent.high)
-            .ok_or_else(|| mismatch(false))
+        match rightlink_core::codec::decode(&reply) {
+            Ok(AdminReply::Revisions(counter)) if counter.keys.contains(key) => Ok(counter),
+            _ => Err(mismatch(false)),
+        }
     }
 
     /// [`admin`](crate::admin()), with this client's cluster, timeout and certificate.

@@ -1,16 +1,25 @@
-"""A backup is restored twice, and one clock is wrong by a day. Each time, a write must get a greater revision than before.
+"""A backup is restored twice, and the first time a clock is wrong by a day. Each time, a write must get a greater revision than
+before. A restore may refuse while clocks disagree, but must then write nothing, and succeed once its advice is followed.
 
-- With no argument, the computer that first restores is ahead. `alone` does that with clusters of one machine.
-- `slow` and `fast` have the wrong clock on a node of the first restored cluster, while another node is down.
+- `computer` has the wrong clock on the computer that restores. `alone` does that with clusters of one machine.
+- `node` has it on one node while another is down, and `two` on two nodes.
+- `slow` makes it late, and `slightly` wrong by 20 seconds, which must only delay the restore.
 - `proxy` restores through a proxy.
-
-In the control every clock is right.
+- `stolen` sends the request that a proxy may make, with a false time.
+- `old` has it on all machines of the cluster that is backed up, and restores once.
 """
 
-# passes
-# passes: slow
-# passes: slow proxy
-# passes: fast
+# passes: computer
+# passes: computer alone
+# passes: node
+# passes: node slow
+# passes: node slow proxy
+# passes: node computer
+# passes: node computer slow
+# passes: node computer slow slightly
+# passes: node stolen
+# passes: two slow
+# passes: old proxy
 
 import json
 import os
@@ -19,23 +28,15 @@ import sys
 import tempfile
 import time
 
+from clocks import ahead_by
 from partitions import Site
+from rawclient import Conn, blob, failure, varint
 from verdict import give_up, judge
 
-WRONG_CLOCK = """#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME) time->tv_sec += OFFSET;
-    return result;
-}"""
-folder = tempfile.mkdtemp()
-offset = f"-DOFFSET={-86400 if 'slow' in sys.argv else 86400}"
-subprocess.run(["cc", offset, "-shared", "-fPIC", "-xc", "-", "-o", f"{folder}/clock.so"], input=WRONG_CLOCK, text=True, check=True)
-BACKUP, KEY = f"{folder}/backup", "1/1790000000000000/claim"
-WRONG = {} if "control" in sys.argv else {"LD_PRELOAD": f"{folder}/clock.so"}
-NODES = 1 if "alone" in sys.argv else 3
+WORDS = set(sys.argv[1:])
+BACKUP, KEY, RAISE_REVISIONS = f"{tempfile.mkdtemp()}/backup", "1/1790000000000000/claim", 32
+WRONG = {} if "control" in WORDS else ahead_by((20 if "slightly" in WORDS else 86400) * (-1 if "slow" in WORDS else 1))
+NODES = 1 if "alone" in WORDS else 3
 
 
 def must(done):
@@ -48,29 +49,60 @@ def revision(site):
     return int(json.loads(must(site.cli("put", KEY, "taken", "--json")))["revision"])
 
 
+def stop_third(site):
+    site.stop(2)
+    # Its last report of its clock must have ceased to count.
+    time.sleep(3)
+
+
+def restore(site, words):
+    through = list(site.running)
+    if "proxy" in words:
+        site.running[9] = subprocess.Popen(site.command("proxy", "--listen", site.address(9)))
+        through = [9]
+        site.until(lambda: site.cli("get", KEY, at=[9]).returncode == 1, "the proxy did not serve")
+    # It waits for twelve timeouts before it refuses.
+    timeout = "--timeout=" + ("2s" if words and "slightly" not in words else "5s")
+    done = site.cli("restore", BACKUP, timeout, at=through, env=os.environ | (WRONG if "computer" in words else {}))
+    print(done.stderr)
+    advice = "machines directly" if "old" in words else "the clocks disagree"
+    if not words or "slightly" in words or done.returncode != 3 or advice not in done.stderr:
+        return must(done)
+    assert site.count(at=[0]) == 0, "a refused restore has written"
+    if "two" in words:
+        for node in 0, 1:
+            site.stop(node)
+            site.start(node)
+            site.until_well()
+    elif "node" in words:
+        site.start(2)
+        site.until_well(at=[0])
+    return must(site.cli("restore", BACKUP, at=[0] if "old" in words else through))
+
+
 with Site() as site:
-    site.found(3)
+    site.found(3, env=WRONG if "old" in WORDS else {})
     revisions = [revision(site)]
     must(site.cli("backup", BACKUP))
-# A restore leaps about a second past its backup.
-time.sleep(2)
+    if "old" not in WORDS:
+        # A restore leaps about a second past its backup.
+        time.sleep(2)
+        revisions.append(revision(site))
 
-for is_first in True, False:
+for words in [WORDS] if "old" in WORDS else [WORDS, set()]:
     with Site() as site:
-        has_wrong_node = is_first and bool({"slow", "fast"} & set(sys.argv))
-        site.start(0, env=WRONG if has_wrong_node else {})
-        site.start(*range(1, NODES))
+        wrong_nodes = 2 if "two" in words else int("node" in words)
+        site.start(*range(wrong_nodes), env=WRONG)
+        site.start(*range(wrong_nodes, NODES))
         site.until(lambda: site.cli("init").returncode == 0, "the cluster was not founded")
         site.until_well()
-        if has_wrong_node:
-            site.stop(2)
-            # Its last report of its clock must have ceased to count.
-            time.sleep(3)
-        through = list(site.running)
-        if "proxy" in sys.argv:
-            site.running[9] = subprocess.Popen(site.command("proxy", "--listen", site.address(9)))
-            through = [9]
-            site.until(lambda: site.cli("get", KEY, at=[9]).returncode == 1, "the proxy did not serve")
-        must(site.cli("restore", BACKUP, at=through, env=os.environ | (WRONG if is_first and not has_wrong_node else {})))
+        if "node" in words and not words & {"stolen", "alone"}:
+            stop_third(site)
+        restore(site, words)
+        if "stolen" in words:
+            stop_third(site)
+            request = varint(RAISE_REVISIONS) + varint(4) + bytes([0, 0, 0, 1]) + varint(0)
+            for false_time in varint(2**60), b"":
+                print("The request's failure:", failure(Conn(site.port).one(blob(10, request + false_time))))
         revisions.append(revision(site))
-judge(not revisions[0] < revisions[1] < revisions[2], f"three writes of the key got the revisions {revisions}")
+judge(revisions != sorted(set(revisions)), f"the writes of the key got the revisions {revisions}")

@@ -65,12 +65,7 @@ async fn racing_increments_lose_no_update() {
 async fn a_restore_gives_greater_revisions_although_the_new_clusters_clock_is_behind_them() {
     let (cluster, restored) = (Cluster::up(1, ""), Cluster::up(3, ""));
     let ahead = revision(&cluster, "put claim ann") + 86_400 * 1_000_000_000;
-    cluster
-        .client()
-        .await
-        .raise_revisions(b"claim", rightlink_tree::Revision(ahead), Default::default())
-        .await
-        .unwrap();
+    cluster.client().await.raise_revisions(b"claim", rightlink_tree::Revision(ahead)).await.unwrap();
     let backup = cluster.dir().join("backup");
     cluster.run(&format!("backup {}", backup.display())).succeeds();
     let lost = revision(&cluster, "put claim bob");

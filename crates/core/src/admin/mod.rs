@@ -139,13 +139,11 @@ pub enum AdminRequest {
         machine: MachineId,
         staying: Vec<MachineId>,
     },
-    /// Has later writes of `key` take revisions above `past`. It is answered with the [extent](AdminReply::Extents) for which that
-    /// then holds. Any machine will do. Needs format 9.
+    /// Has later writes of `key` take revisions above `past`, and moves its group's counter on as a write would. It is answered
+    /// with [`AdminReply::Revisions`]. Any machine will do. Needs format 9.
     RaiseRevisions {
         key: Key,
         past: Revision,
-        /// The caller's time of day. It counts as one more among the group's clocks, whose median is passed too.
-        clock: TimeOfDay,
     },
 }
 
@@ -247,6 +245,17 @@ pub enum AdminReply {
     RunDigests(Vec<u64>),
     Shards(ShardOffer),
     Audit(AuditPage),
+    Revisions(RevisionCounter),
+}
+
+/// Where a group's revisions stand.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevisionCounter {
+    /// All later writes of these keys take revisions above `last`, even after a handoff.
+    pub keys: Fences,
+    pub last: Revision,
+    /// The lower and the upper median of the members' clocks. The counter follows the lower.
+    pub clocks: [TimeOfDay; 2],
 }
 
 impl AdminRequest {

@@ -237,10 +237,10 @@ impl Machine {
             AdminRequest::Copies { level, keys } => Sequel::Reply(self.copies_over(level, &keys)?),
             AdminRequest::Extents { group, from } => Sequel::Reply(self.extents_from(group, &from)?),
             AdminRequest::Move(wish) => self.check_move(wish)?,
-            AdminRequest::RaiseRevisions { key, past, clock } => {
+            AdminRequest::RaiseRevisions { key, past } => {
                 roster.require(Format::V9, "raising revisions").map_err(invalid)?;
                 check_range(&Fences::new(&key, None))?;
-                Sequel::Search(Ask::RaiseRevisions(key, past, clock))
+                Sequel::Search(Ask::RaiseRevisions(key, past))
             }
             AdminRequest::Scatter(keys) => {
                 check_range(&keys)?;

@@ -12,7 +12,7 @@ use crate::base::overload::value_budget::Claim;
 use crate::base::places::Holder;
 use crate::recovery::{GroupRequest, Listing};
 use crate::roster::{Change, Roster};
-use crate::{ClientId, MachineId, PartyId, Time, TimeOfDay};
+use crate::{ClientId, MachineId, PartyId, Time};
 
 /// A question on its way through a replica. It passes through a dozen functions and queues, so only a pointer moves.
 pub type Query = Box<Question>;
@@ -122,7 +122,7 @@ pub enum Ask {
     /// Does the group of this receipt, which a client has presented to another, still have what it names?
     CheckReceipt(Receipt),
     /// See [`AdminRequest::RaiseRevisions`](crate::admin::AdminRequest::RaiseRevisions).
-    RaiseRevisions(Key, Revision, TimeOfDay),
+    RaiseRevisions(Key, Revision),
 }
 
 /// A [`Point`] that owns its key.

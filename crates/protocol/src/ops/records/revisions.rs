@@ -10,7 +10,7 @@ use std::time::Duration;
 use rightlink_tree::{Level, Point, Revision};
 use rightlink_wire::Outcome;
 
-use crate::admin::AdminReply;
+use crate::admin::{AdminReply, RevisionCounter};
 use crate::message::query::Ask;
 use crate::ops::{Command, Proposals};
 use crate::state::{GroupMeta, GroupState};
@@ -49,7 +49,11 @@ impl RevisionClock {
         if now >= self.due_at || is_recovery {
             self.due_at = now + ADVANCE_EVERY;
             let [earlier, later] = clocks();
-            proposals.push(&Command::AdvanceRevisions(of_time(if is_recovery { later } else { earlier })));
+            proposals.push(&Command::AdvanceRevisions(revision_at(if is_recovery {
+                later
+            } else {
+                earlier
+            })));
         }
     }
 
@@ -59,13 +63,14 @@ impl RevisionClock {
         &mut self,
         past: Revision,
         point: Point<'_>,
+        clocks: [TimeOfDay; 2],
         state: &GroupState,
         proposals: &mut Proposals,
     ) -> Option<Outcome> {
-        let past = past.min(LATEST_KNOWN);
-        if state.ledger.last_revision() >= past {
-            let extents = Vec::from_iter(state.nodes.extent(Level::LEAF, point));
-            return Some(AdminReply::Extents { extents, next: None }.into());
+        let (past, last) = (past.min(LATEST_KNOWN), state.ledger.last_revision());
+        if last >= past {
+            let keys = state.nodes.extent(Level::LEAF, point)?;
+            return Some(AdminReply::Revisions(RevisionCounter { keys, last, clocks }).into());
         }
         if self.raised_to < past {
             self.raised_to = past;
@@ -75,33 +80,19 @@ impl RevisionClock {
     }
 }
 
-/// Takes the counter to the earlier of a restore's `clock` and the `later` of the group's two. Each write takes it to the group's
-/// earlier one, so together they go by the median of all three. Returns the revision that the answer must wait for.
-pub fn pass_time_of_day(clock: TimeOfDay, later: TimeOfDay, proposals: &mut Proposals) -> Revision {
-    if clock <= later {
-        return of_time(clock);
-    }
-    // The group's clock goes on while the log is written, so a wait for it would never end.
-    proposals.push(&Command::AdvanceRevisions(of_time(later)));
-    Revision::NONE
-}
-
-fn of_time(time: TimeOfDay) -> Revision {
+/// Returns the revision that a counter has reached at this time.
+pub fn revision_at(time: TimeOfDay) -> Revision {
     Revision(time.0.saturating_mul(1000).min(LATEST))
 }
 
-fn leap(known: Revision) -> Revision {
+/// Returns a revision above those that a lost history has given out after `known`, unless its clocks took it further.
+pub fn past_lost_history(known: Revision) -> Revision {
     Revision(known.min(LATEST_KNOWN).0 + LEAP)
-}
-
-/// Returns a revision above those that a lost history has given out by `now`, if it was last seen at `known`.
-pub fn past_lost_history(known: Revision, now: TimeOfDay) -> Revision {
-    leap(known).max(of_time(now))
 }
 
 /// Skips the revisions that a lost history may have given out after `known`, if a wrong clock had taken it ahead of the time of day.
 pub fn leap_past(known: Revision, ledger: &mut GroupMeta) {
-    ledger.ext.advance_revisions(leap(known));
+    ledger.ext.advance_revisions(past_lost_history(known));
 }
 
 #[cfg(test)]
