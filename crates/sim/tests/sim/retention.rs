@@ -344,7 +344,7 @@ fn known_507_a_binary_key_of_a_users_own_design_does_not_expire() {
     assert!(stage.holds(&key).unwrap(), "a record that is no scan has expired");
 }
 
-/// Expected to fail (bug 508). The clocks are a minute ahead when the retention is set, and stay so.
+/// Expected to fail (bug 508). The clocks are a minute ahead when the retention is set, the operator's too, and stay so.
 #[test]
 #[should_panic(expected = "a record has expired early")]
 fn known_508_nothing_expires_early_although_both_clocks_are_ahead() {

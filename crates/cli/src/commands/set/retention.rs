@@ -1,19 +1,22 @@
 //! `rightlink set retention`
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
-use humantime::{format_duration, format_rfc3339_seconds};
+use humantime::format_duration;
 use rightlink_census::Census;
 use rightlink_protocol::admin::Setting;
-use rightlink_protocol::{Depots, Retention, TimeOfDay};
+use rightlink_protocol::{ClockReading, Depots, Retention, TimeOfDay};
 use rightlink_tree::Fences;
 
 use crate::confirm::{self, Consent, Selection};
 use crate::failure::{Exit, Result};
 use crate::output::note;
 use crate::target::{self, Target};
-use crate::wait;
+use crate::{wait, wall_clock};
+
+/// How far the cluster's clocks may be ahead of this computer's. It comes out of [`Retention::CLOCK_TOLERANCE`].
+const GREATEST_LEAD: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -88,14 +91,18 @@ pub async fn await_logs(target: &Target) -> Result {
 /// Shows what the retention would remove. It is anchored to the time that was shown, so the user's consent covers
 /// no jump of the clocks that comes later, not even one while the question is open.
 async fn propose(target: &Target, span: Duration, depots: Depots) -> Result<Retention> {
+    let asked_at = wall_clock::now();
     let census = Census::take(&target.fleet()?).await?;
     let unknown =
         || Exit::Refused.because("no machine that answers knows the time yet. Nothing was changed.");
-    let anchor = census.clocks().ok_or_else(unknown)?;
+    let clocks = census.clocks().ok_or_else(unknown)?;
+    let anchor = witnessed(clocks, asked_at)?;
     let retention = Retention { span, depots, anchor };
     let horizon = retention.horizon(anchor).expect("a reading agrees with itself");
-    let [now, before] =
-        [anchor.time_of_day, horizon].map(|t| format_rfc3339_seconds(UNIX_EPOCH + t.since_1970()));
+    let [now, own, before] = [clocks.time_of_day, anchor.time_of_day, horizon].map(wall_clock::show);
+    if retention.delay(clocks) >= Duration::from_secs(1) {
+        note(format!("By this computer's clock it is only {own}, and expiry will go by that."));
+    }
     note(format!(
         "By the cluster's clocks it is {now}. A retention of {} expires what is dated before {before}, and from \
          then on whatever gets that old.",
@@ -106,6 +113,19 @@ async fn propose(target: &Target, span: Duration, depots: Depots) -> Result<Rete
     }
     confirm::show(&target.client().await?, &Expired { retention: &retention, horizon }).await;
     Ok(retention)
+}
+
+/// Sets a reading of the cluster's clocks back to when it was `asked_at` by this computer's, if they are ahead of that.
+fn witnessed(clocks: ClockReading, asked_at: TimeOfDay) -> Result<ClockReading> {
+    let now = wall_clock::now();
+    if clocks.time_of_day.earlier_by(GREATEST_LEAD) > now {
+        let [theirs, own] = [clocks.time_of_day, now].map(wall_clock::show);
+        return Err(Exit::Refused.because(format!(
+            "it is {theirs} by the cluster's clocks, but {own} by this computer's, so records might expire early. Nothing \
+             was changed. Set the wrong clocks right."
+        )));
+    }
+    Ok(if clocks.time_of_day > now { ClockReading { time_of_day: asked_at, ..clocks } } else { clocks })
 }
 
 fn describe(retention: &Retention) -> String {
