@@ -321,7 +321,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [353](bug-353-index-swept-before-its-records.md) | The index lost entries whose records were still there | fixed |
 | [354](bug-354-leaves-taken-back-unindexed.md) | Leaves that a giver took back were never indexed | fixed |
 | [355](bug-355-entries-become-records.md) | Entries of the index became records | fixed |
-| [356](bug-356-blocked-index-hides-records.md) | A record that blocked the index was hidden or dropped | fixed, but for one race in format 8 |
+| [356](bug-356-blocked-index-hides-records.md) | A record that blocked the index was hidden or dropped | fixed |
 | [357](bug-357-lost-entries-forgotten.md) | A drain forgot that entries had been given up | fixed from format 9 on |
 | [358](bug-358-where-vouches-too-far.md) | A partial answer vouched for a time that the index had not reached | fixed |
 | [359](bug-359-scan-with-a-wild-time.md) | A scan that was dated in nanoseconds was left out | fixed |
@@ -478,7 +478,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [512](bug-512-range-delete-during-a-full-copy.md) | A backup can miss a range delete during its full copy | open |
 | [485](bug-485-partial-backup-through-a-proxy.md) | A partial backup through a proxy left out live ranges | fixed |
 | [507](keys-that-read-as-scans.md) | Retention takes a binary key for a scan's | open |
-| [508](bug-508-both-clocks-are-ahead.md) | A record expires early if both clocks are ahead | open |
+| [508](bug-508-both-clocks-are-ahead.md) | A record expires early if both clocks are ahead | partly fixed |
 | [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
 | [461](bug-461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |
 | [462](bug-462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | fixed |
