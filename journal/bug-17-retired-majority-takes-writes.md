@@ -29,6 +29,8 @@ No fix is possible for these, by [the arguments in the documents](../docs/design
 - **The operator's word is false:** a majority runs on behind a partition, or a machine that has run on unaware gives its word to old members that restart, or they are vouched for.
 - **No machine that the old members list has any trace of the recovery:** the survivor's disk has gone back, and its watermark has too, or the recovery ran only on machines that they do not list. That is a power cut, bit for bit.
 
+The two runs for the partition are these. In the first, the third member and all other machines are dead, and the two must answer a new client with their value (B7). In the second, those machines are only cut off, and have accepted the loss and overwritten the key. The two and their client receive the same messages in both, namely none, so they answer in both. A lease from the other machines would end the answers in the second run only by ending them in the first.
+
 `tests/known-issues/17-retired-majority-answers.py` shows the partition, and the four scripts `known-17-*` show the restarts. All are expected to fail.
 
 ## Test

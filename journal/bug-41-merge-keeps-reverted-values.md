@@ -76,3 +76,21 @@ An independent test of it showed two losses and a refusal:
 - A merge through an add-only proxy stopped at the first value that it might not replace.
 
 We mended the last two, by emptying the list at each recovery and by keeping a refused value. Then the first was found. Both attempts have now destroyed data in a way that their authors had not ruled out, whereas the bug destroys none and says so. So the code and its tests are gone, and a merge again replaces nothing.
+
+## What is left to try
+
+Nothing that cannot destroy data. A key has one value, so whatever brings the backup's back removes the survivor's. That is so whether a merge does it, or the recovery reads the backup before it serves. And for a backup that a released program has made, two runs cannot be told apart:
+
+| | First run | Second run |
+|---|---|---|
+| All three members have the key's value `a`, and disk images are taken | yes | yes |
+| `s` is written, and the survivor then stops | yes | yes |
+| The other two | restart, and keep `s` | go back to their images, and are vouched for |
+| They take writes, until their log and revisions are past the survivor's | one puts `a` again | none is of this key |
+| They are backed up and lost, and the key should end as | `a`, the last write | `s`, the last write, of which this is the last copy |
+
+The survivor's disk is the same in both, and both backups have `a` with no revision of its own. Their cursors name a place in a log that the survivor never saw. A vouch makes the term leap, but so does one that loses nothing, which the first run may have too.
+
+Backups that stored each record's revision and history could tell these two apart. That was the second attempt's idea in a costlier form: it would help no existing backup, and it would again have a merge overwrite on the strength of a proof about every way in which a survivor gets its leaves.
+
+The remedies that destroy nothing exist already. Both values survive, one in the cluster and one in the backup, and the merge exits with 1.

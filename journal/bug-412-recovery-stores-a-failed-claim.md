@@ -13,7 +13,20 @@ If the recovery must keep the write (D54), the client must not be told that it f
 That breaks D117 after one lost reply, as `rule8-retry-of-a-conditional-write` showed, where the bug takes a partition and two lost disks. It also helps nobody: the client reads the key, finds the other claim, and the recovery stores its own all the same. We did not keep it.
 A leader could do so only while a member is absent. But a deposed leader is as silent as a dead one, so each death of a leader would still leave its losing claims unknown.
 
-What is left is a second round: a conditional write takes effect only once a majority has synced that it is committed, and a recovery leaves out those of which its survivor has no such record. No read may see it earlier either, so every later entry of its group would wait for that round too.
-It needs a new format, and D54 could no longer say that a write which reached the survivor's disk is kept. We have not built it.
+## Why no protocol can fix it
 
-The scripts `known-412-*` show it in formats 8 and 9.
+Take three machines and any protocol. Stop a claim at the first moment at which some disk has its value, and cut that machine off with all that it was sending. The client retries at the other two.
+
+| | First run | Second run |
+|---|---|---|
+| Meanwhile another client claims | another key | the same key |
+| The retry must be served (D19), so it | is confirmed | fails (D116) |
+| The two other disks are lost, and the recovery must | store the claim, which is confirmed and is on its survivor's disk (D54) | not store it (D116) |
+
+The survivor has heard nothing since the cut, so its disk is the same in both, and the recovery does the same in both.
+
+That also disposes of the design that we had left untried, a second round in which a majority syncs that the claim is committed. The survivor lacks that record in both runs, so the recovery would drop the last copy of a confirmed write in the first. To stash it only moves the choice to the merge that `status` advises, which would store the failed claim again. A first round without the value moves the cut to the second round, and changes nothing else.
+
+So one of the three promises must give way. Giving up D54 was bug 452. Giving up D19 was the second attempt, which one fault is enough to show. This bug takes three.
+
+The scripts `known-412-*` are the second run, in formats 8 and 9. `rule11-claim-confirmed-by-the-next-leader` is the first, and differs from it in one key.

@@ -6,6 +6,8 @@
 
 **Why the rule stays.** A parcel may be any bytes. So each such key is exactly what a client encodes for some scan, and the two puts are the same request. No rule on the stored bytes can keep one and expire the other.
 
+**The two runs.** In one, a Rust program encodes the scan of depot 17, time 2^50 (in 2005) and parcel `0x01`, and passes those 13 bytes to `put`. In the other it builds the same bytes from a tenant, an order number and a flag. The operator then sets a retention for depot 17. The client library and every machine see the same bytes in both, and the first record must go (D61). So the second goes too.
+
 | Option | Verdict |
 |---|---|
 | Spare keys whose parcel is not text | Scans with binary ids would never expire, and a user's key that ends in text still would |
