@@ -13,6 +13,7 @@ use std::fmt::Write;
 
 use bytes::Bytes;
 use jiff::civil::Date;
+use jiff::fmt::strtime;
 use rightlink_tree::Fences;
 use rightlink_wire::{PRESENT_SECONDS, scan_fields};
 
@@ -112,16 +113,27 @@ fn is_misleading(bound: &str) -> bool {
             |format| Date::strptime(format, word).is_ok_and(|date| (2000..2100).contains(&date.year()));
         word.len() >= 8 && formats.into_iter().any(fits)
     };
-    let text = bound.trim_ascii_start().trim_start_matches('+');
+    let text = bound.trim_ascii_start().trim_start_matches(['+', '@']);
     let is_list = text.starts_with(|c: char| c.is_ascii_digit())
         && text.chars().all(|c| c.is_ascii_digit() || c.is_ascii_whitespace() || "-,.:;".contains(c));
     (is_list && !is_number(bound))
         || is_date(text)
+        || is_date_in_words(text)
         || text
             .split_once([' ', ',', ':', ';'])
             .is_some_and(|(depot, time)| is_number(depot) && is_date(time))
         || text.parse().is_ok_and(|seconds| PRESENT_SECONDS.contains(&seconds))
         || ["now", "today", "yesterday", "tomorrow"].iter().any(|word| bound.eq_ignore_ascii_case(word))
+}
+
+/// Whether the text begins as `2 Jan 2027` or `Sat Jan 2` do, and has a present-day year.
+fn is_date_in_words(text: &str) -> bool {
+    let words = || text.split([' ', ',', '-', '.']).filter(|word| !word.is_empty());
+    let fits = |formats: [&str; 2], word| formats.iter().any(|format| strtime::parse(format, word).is_ok());
+    words()
+        .find(|word| !is_number(word) && !fits(["%a", "%A"], *word))
+        .is_some_and(|word| fits(["%b", "%B"], word))
+        && words().any(|word| word.parse().is_ok_and(|year| (2000..2100).contains(&year)))
 }
 
 /// Writes `\xNN` for each byte that could not be shown, or could not stand between a shell's single quotes.
@@ -210,7 +222,8 @@ mod tests {
     fn a_time_in_any_common_form_is_no_bound() {
         let times =
             ["now", "Yesterday", "1798848000", "02012027", "17 2027-01-02T00:00:00Z", "17,2027-01-02T00:00Z"];
-        for text in times.into_iter().chain(["+18"]) {
+        let of_date = ["@1700000000", "Sat Jan  2 08:00:00 UTC 2027", "2 January 2027", "02-Jan-2027"];
+        for text in times.into_iter().chain(of_date).chain(["+18"]) {
             assert_eq!(ScanKey::parse_bound(text), Err(KeyError::Bound(text.into())));
             assert_eq!(ScanKey::parse_bound(&ScanKey::show(text.as_bytes())).unwrap(), text);
         }

@@ -2,13 +2,14 @@
 
 use rightlink_census::Census;
 use rightlink_census::diagnosis::{Copies, LostLeaves};
-use rightlink_client::{Condition, Revision};
+use rightlink_client::{Client, Condition, Revision, ScanKey};
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{self, Doubtful, Procedure};
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::Address;
 
 use super::accept_loss;
+use crate::bulk::first_key;
 use crate::confirm::{self, Consent};
 use crate::erase::{self, erase};
 use crate::failure::{Exit, Result};
@@ -87,6 +88,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
         };
     }
     let from = notation.bound(&unit.settle(&from.unwrap_or_default())?)?;
+    let typed_to = to.clone().unwrap_or_default();
     let to = to.map(|to| notation.bound(&unit.settle(&to)?)).transpose()?;
     let range = Fences::new(&from, to.as_deref());
     if range.is_empty() {
@@ -98,6 +100,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
     } else {
         erase::require_right(target, &range)?;
         let client = target.client().await?;
+        refuse_word_above_scans(&client, &range, &typed_to).await?;
         note(format!("Every record in {shown} is to be deleted."));
         confirm::show(&client, &range).await;
     }
@@ -134,6 +137,20 @@ pub async fn run(target: &Target, args: Args) -> Result {
     } else {
         erase(target, &range).await?;
         note(format!("Removed the records in {shown}."));
+    }
+    Ok(())
+}
+
+/// Refuses a range that begins with a scan and ends with plain text. Text lies above every depot, so a `null` from a script,
+/// or any slip of the hand, would empty them all.
+async fn refuse_word_above_scans(client: &Client, range: &Fences, typed: &str) -> Result {
+    let is_plain_text = range.high.key().is_some_and(|high| high[..] == *typed.as_bytes());
+    if is_plain_text && first_key(range, client).await?.is_some_and(|key| ScanKey::recognise(&key).is_some())
+    {
+        return Err(Exit::BadInput.because(format!(
+            "--to `{typed}` is plain text, which lies above the scans of every depot. Nothing was removed. Give DEPOT or \
+             DEPOT/TIME. If you mean text, write its first character as \\xNN."
+        )));
     }
     Ok(())
 }

@@ -76,6 +76,21 @@ async fn a_scan_that_meets_a_range_that_is_down_resumes_exactly_there() {
 }
 
 #[test]
+fn a_delete_of_scans_does_not_end_at_a_word_unless_that_is_escaped() {
+    let cluster = Cluster::up(1, "");
+    for key in ["18/2027-01-05T08:00:00Z/1Z9", "apple"] {
+        cluster.run(&format!("put {key} v")).succeeds();
+    }
+    for bounds in ["--from 17 --to null", "--from 17/2027-01-01 --to undefined", "--to None"] {
+        cluster.run(&format!("delete {bounds} --yes")).fails(2, "Nothing was removed");
+    }
+    cluster.run("delete --from a --to null --yes").succeeds();
+    assert_eq!(cluster.run("scan").succeeds().lines().count(), 1);
+    cluster.run(r"delete --from 17 --to \x6eull --yes").succeeds();
+    assert_eq!(cluster.run("scan").succeeds(), "");
+}
+
+#[test]
 fn a_bound_that_reads_as_a_date_or_as_depots_erases_nothing() {
     let cluster = Cluster::up(1, "");
     cluster.run("put 18/2027-01-05T08:00:00Z/1Z9 v").succeeds();
