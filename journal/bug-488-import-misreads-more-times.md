@@ -10,7 +10,7 @@ Status: fixed.
 | `02012027` and `270102` were stored in 1970 | Only dates with a full year first were questioned | The day or the month may be first, and in a file the year may have two digits |
 | `11500` by `%H%M%S` was 11:50:00 | A spreadsheet had dropped a zero, and the parser takes what digits there are | The time is written again in the format, and refused if a run of digits was shorter than that |
 
-An independent test of that fix found more of each: a format with a fraction, `-00:00`, and dates that had a short year or had lost a zero. Those are fixed too. A literal offset other than zero is still not compared with `--time-zone`.
+An independent test of that fix found more of each: a format with a fraction, `-00:00`, and dates that had a short year or had lost a zero. Those are fixed too. A literal offset other than zero was [bug 519](bug-519-literal-offset-is-ignored.md).
 
 We considered questioning every number that is no present-day time. That would refuse the exports of scanners whose clocks were never set.
 

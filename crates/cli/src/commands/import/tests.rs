@@ -396,6 +396,24 @@ fn a_literal_zone_is_utc_only_if_it_has_no_other_offset() {
 }
 
 #[test]
+fn a_literal_offset_must_be_that_of_the_time_zone() {
+    for (time, format) in [
+        ("2027-01-02 10:00:00+02:00", "%F_%T+02:00"),
+        ("2027-01-02 13:30:00 +0530", "%F_%T_+0530"),
+        ("2027-01-02 03:00:00 UTC-5", "%F_%T_UTC-5"),
+    ] {
+        let read_in = |zone: &str| {
+            value_of(format!("17,{time},1Z9,v"), &format!("--time-format {format} --time-zone {zone}"))
+        };
+        for zone in ["UTC", "Europe/Berlin"] {
+            let problem = read_in(zone).unwrap_err();
+            let (_, advised) = problem.split_once("Give --time-zone ").expect(&problem);
+            assert_eq!(read_in(advised).as_deref(), Ok("v"), "{time}");
+        }
+    }
+}
+
+#[test]
 fn digits_that_may_be_a_date_or_have_lost_a_zero_are_refused() {
     for time in [
         "02012027",

@@ -3,7 +3,7 @@
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::strtime;
 use jiff::fmt::temporal::{DateTimeParser, Pieces};
-use jiff::tz::TimeZone;
+use jiff::tz::{Offset, TimeZone};
 use rightlink_client::KeyError;
 
 use crate::time_unit::TimeUnit;
@@ -58,7 +58,7 @@ fn parse_format(format: &str) -> Result<TimeFormat, String> {
     if let Some(field) = fields.chars().find(|&field| fields.matches(field).count() > 1) {
         return Err(format!("it reads %{field} twice. The month is %m, and the minute is %M"));
     }
-    Ok(TimeFormat { text: format.into(), is_utc: names_utc(&literals) })
+    Ok(TimeFormat { text: format.into(), is_utc: names_utc(&literals), offset: literal_offset(&literals) })
 }
 
 /// Whether the text has a word or an offset that stands for UTC, and no other offset.
@@ -71,11 +71,24 @@ fn names_utc(text: &str) -> bool {
         && !text.split(['+', '-', '\u{2212}']).skip(1).any(is_offset)
 }
 
+/// Finds an offset other than zero, such as +01:00, -0530 or +1.
+fn literal_offset(text: &str) -> Option<Offset> {
+    text.match_indices(['+', '-', '\u{2212}']).find_map(|(at, sign)| {
+        let signed = text[at + sign.len()..].trim_start().chars();
+        let digits: String = signed.filter(|&c| c != ':').take_while(char::is_ascii_digit).collect();
+        let number = i32::from(digits.parse::<u16>().ok().filter(|&number| number > 0)?);
+        let minutes = if digits.len() <= 2 { number * 60 } else { number / 100 * 60 + number % 100 };
+        Offset::from_seconds(if sign == "+" { 60 } else { -60 } * minutes).ok()
+    })
+}
+
 #[derive(Clone)]
 struct TimeFormat {
     text: String,
     /// One of its literal words names UTC.
     is_utc: bool,
+    /// What its literal text seems to give as another offset.
+    offset: Option<Offset>,
 }
 
 impl TimeFormat {
@@ -162,7 +175,15 @@ impl Times {
                 "the time zone skips or repeats `{text}`. Write it with its offset from UTC"
             ));
         }
-        let exact = moment.unambiguous().ok().filter(|moment| moment.subsec_nanosecond() % 1000 == 0);
+        let moment = moment.unambiguous().ok();
+        if let Some(literal) = self.time_format.as_ref().and_then(|format| format.offset)
+            && moment.is_some_and(|moment| zone.to_offset(moment) != literal)
+        {
+            return Err(format!(
+                "`{text}` has the offset {literal}, and its time zone has another. Give --time-zone {literal}"
+            ));
+        }
+        let exact = moment.filter(|moment| moment.subsec_nanosecond() % 1000 == 0);
         let micros = exact.and_then(|moment| moment.as_microsecond().try_into().ok());
         micros.ok_or_else(|| KeyError::TimeOutOfRange(text.into()).to_string())
     }
