@@ -12,6 +12,8 @@ Status: fixed.
 An overload by many parties that each hold little has no excess, so it is refused as early as before.
 
 **Cost.** Each value of over 256 bytes costs a lookup in a map. Under a flood, a leader's queue may hold 12 MiB where it held 8. The bound on a machine's values is the same.
-A party counts once for each machine that forwards for it, so by arithmetic a flood through 32 machines at once looks like an overload by many. The callers of one proxy are one party.
+A party counts once for each machine that forwards for it, so by arithmetic a flood through 32 machines at once looks like an overload by many. That is [bug 517](bug-517-flood-through-many-machines.md).
 
-**Test.** `a_flood_of_large_values_leaves_room_at_the_leader_for_another_party`.
+**The callers of one proxy** or gateway were at first one party. Each now has a count of its own, and a modest one may pass the limit by a quarter. Giving them the same half would let a stolen proxy take all the room with invented callers.
+
+**Tests.** `a_flood_of_large_values_leaves_room_at_the_leader_for_another_party` and `a_flood_through_a_proxy_leaves_room_for_its_other_callers_and_invented_ones_leave_room_for_another_party`.

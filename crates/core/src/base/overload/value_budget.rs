@@ -53,7 +53,7 @@ impl HeldBytes {
 /// Keeps a query's value counted, for its party, its leader and for the whole machine, until it is dropped.
 #[derive(Debug)]
 pub struct Charge {
-    accounts: [HeldBytes; 3],
+    accounts: [HeldBytes; 4],
     bytes: usize,
 }
 
@@ -72,6 +72,8 @@ pub enum Claim {
 #[derive(Default)]
 pub struct LeaderBudget {
     by_holder: BTreeMap<Option<Holder>, HeldBytes>,
+    /// The same, with each caller of a proxy or a gateway apart.
+    by_sender: BTreeMap<Option<Holder>, HeldBytes>,
     modest: HeldBytes,
     excess: HeldBytes,
 }
@@ -79,18 +81,19 @@ pub struct LeaderBudget {
 impl LeaderBudget {
     /// Asks for room for so many bytes, unless that has been granted already.
     #[inline]
-    pub fn claim(&mut self, claim: &mut Claim, bytes: usize, holder: Option<Holder>, machine: &HeldBytes) {
+    pub fn claim(&mut self, claim: &mut Claim, bytes: usize, sender: Option<Holder>, machine: &HeldBytes) {
         if bytes <= PETTY_VALUE_BYTES || matches!(claim, Claim::Granted(_)) {
             return;
         }
         let own = self.modest.get() + self.excess.get();
         let is_admitted = admits(own, machine.get(), VALUE_BUDGET_BYTES)
             || (machine.get() < largest_share(VALUE_BUDGET_BYTES)
-                && self.lets_pass(holder, own, VALUE_BUDGET_BYTES));
+                && self.lets_pass(sender, own, VALUE_BUDGET_BYTES));
         *claim = if is_admitted {
-            let party = self.by_holder.entry(holder).or_default();
+            let caller = self.by_sender.entry(sender).or_default();
+            let party = self.by_holder.entry(holder_of(sender)).or_default();
             let leader = if party.get() < MODEST_PARTY_BYTES { &self.modest } else { &self.excess };
-            let accounts = [party.clone(), leader.clone(), machine.clone()];
+            let accounts = [caller.clone(), party.clone(), leader.clone(), machine.clone()];
             accounts.iter().for_each(|account| _ = account.0.fetch_add(bytes, Relaxed));
             Claim::Granted(Box::new(Charge { accounts, bytes }))
         } else {
@@ -99,16 +102,23 @@ impl LeaderBudget {
     }
 
     /// Says whether a party may add to a full place of this leader, which holds `bytes`. One that holds little may, up to half of
-    /// the `limit` more, if the place is full of other parties' excess.
-    pub fn lets_pass(&self, holder: Option<Holder>, bytes: usize, limit: usize) -> bool {
-        self.by_holder.get(&holder).is_none_or(|held| held.get() < MODEST_PARTY_BYTES)
-            && bytes < self.excess.get().min(limit) + limit / 2
+    /// the `limit` more, if the place is full of other parties' excess. A caller that holds little where its proxy holds
+    /// much gets only a quarter, since the proxy may have invented it.
+    pub fn lets_pass(&self, sender: Option<Holder>, bytes: usize, limit: usize) -> bool {
+        let is_modest = |held: Option<&HeldBytes>| held.is_none_or(|held| held.get() < MODEST_PARTY_BYTES);
+        let parts = if is_modest(self.by_holder.get(&holder_of(sender))) { 2 } else { 4 };
+        is_modest(self.by_sender.get(&sender)) && bytes < self.excess.get().min(limit) + limit / parts
     }
 
     /// Forgets the parties that hold nothing.
     pub fn tick(&mut self) {
         self.by_holder.retain(|_, held| held.get() > 0);
+        self.by_sender.retain(|_, held| held.get() > 0);
     }
+}
+
+fn holder_of(sender: Option<Holder>) -> Option<Holder> {
+    sender.map(|(machine, party)| (machine, party.split().0))
 }
 
 impl Claim {
@@ -128,6 +138,24 @@ mod tests {
     use super::*;
 
     const VALUE_BYTES: usize = 64 << 10;
+
+    /// Expected to fail (bug 517).
+    #[test]
+    #[should_panic(expected = "a flood through 32 machines")]
+    fn known_517_a_flood_through_many_machines_leaves_room_in_the_queue_for_another_party() {
+        let limit = 8 << 20;
+        let sender = |machine, client| Some((crate::MachineId(machine), crate::ClientId(client).party()));
+        for machines in [31, 32] {
+            let (mut leader, held, mut claims) = (LeaderBudget::default(), HeldBytes::default(), Vec::new());
+            for flooder in (0..400).map(|write| sender(write % machines, 1)) {
+                if held.get() < limit || leader.lets_pass(flooder, held.get(), limit) {
+                    claims.push(Claim::None);
+                    leader.claim(claims.last_mut().unwrap(), VALUE_BYTES, flooder, &held);
+                }
+            }
+            assert!(leader.lets_pass(sender(0, 2), held.get(), limit), "a flood through {machines} machines");
+        }
+    }
 
     /// Returns the claims that a new leader is granted before the first is denied.
     fn take_all(machine: &HeldBytes) -> Vec<Claim> {

@@ -283,6 +283,27 @@ fn a_flood_of_large_values_leaves_room_at_the_leader_for_another_party() {
     }
 }
 
+fn put_of_size(session: u64, bytes: usize) -> Op {
+    let id = WriteId { session: SessionId(session), number: 1, stamp: Stamp(1), settled_below: 1 };
+    Op::Write {
+        id: Some(id),
+        write: Write::Put { key: format!("{session}").into(), value: vec![7; bytes].into() },
+    }
+}
+
+#[test]
+fn a_flood_through_a_proxy_leaves_room_for_its_other_callers_and_invented_ones_leave_room_for_another_party()
+{
+    let (mut trio, proxy) = (Trio::with(Settings::default()), ClientId(9 << 48));
+    let [leader, ..] = trio.roles();
+    (1..=400).for_each(|session| _ = trio.submit_for(proxy, 1, leader, put_of_size(session, 64 << 10)));
+    let neighbour = trio.submit_for(proxy, 2, leader, put_of_size(401, 64 << 10));
+    (500..900)
+        .for_each(|caller| _ = trio.submit_for(proxy, caller, leader, put_of_size(caller.into(), 64 << 10)));
+    let stranger = trio.submit_as(OTHER_PARTY, leader, put_of_size(402, 64 << 10));
+    assert_eq!([neighbour, stranger].map(|request| trio.wait(request)), [Outcome::Written, Outcome::Written]);
+}
+
 /// Leaves of the usual size, after a range delete and a put for each of the even numbers below 1,000.
 fn after_small_range_deletes() -> (Trio, MachineId) {
     let mut trio = Trio::with(Settings::default());

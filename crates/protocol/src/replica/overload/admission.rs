@@ -80,8 +80,8 @@ impl Admission {
     /// Counts the query's value, or marks the query as one for which there is no room.
     #[inline]
     pub fn claim_value(&mut self, query: &mut Query, env: &Env) {
-        let (bytes, holder) = (query.ask.value_bytes(), query.asker.holder(env.me));
-        self.values.claim(&mut query.claim, bytes, holder, &env.load.held_by_leaders);
+        let (bytes, sender) = (query.ask.value_bytes(), query.asker.sender(env.me));
+        self.values.claim(&mut query.claim, bytes, sender, &env.load.held_by_leaders);
     }
 
     #[inline]
@@ -111,7 +111,7 @@ impl Admission {
                 }
                 let is_full = proposals.is_backlog()
                     && !self.values.lets_pass(
-                        query.asker.holder(env.me),
+                        query.asker.sender(env.me),
                         proposals.pending_bytes(),
                         env.limits.queue_bytes,
                     );
