@@ -1,6 +1,6 @@
 # Bug 45: a revoked certificate wrote whenever a node started
 
-Status: fixed by [quorums](restart-quorums.md), except at a node that the revocation cannot reach, as the fault model says. What follows is from before that.
+Status: fixed by [quorums](restart-quorums.md), except at a node that the revocation cannot reach, as the fault model says. All but [the last section](#what-is-left-now) is from before that.
 
 ## How it showed
 
@@ -85,3 +85,23 @@ The same reader proposed believing only the peers that the node has dialled. Dia
 A further reader read those two, and found no way past them. Each test failed without its rule. With TLS, a survivor of three that restarted alone still gave the right `status`, admitted a spare, and was recovered.
 The argument for what is left holds: in each case the node has seen the same as an honest caller's node, which D53 or D21 obliges it to serve, or which must be able to found a cluster. Only an empty node's metrics and health checks are a choice.
 Dialling back shows that the name answers at its host, and not that the caller is there. So a stolen key works from anywhere while the machine that it was stolen from still runs.
+
+## What is left now
+
+Two more cases have been mended.
+
+- **An empty node** can learn of a revocation from the one thing that it is given, its certificate's directory. The authority now keeps the list, and writes it there as `revoked.txt`. The node reads that when it starts. A copy that is older than a reinstatement shuts that name out of the empty node until it is copied again.
+- **A node that restarts alone** answers `status` only to admins and machines, who alone can end its wait. That costs an honest reader the report for as long as no majority is up.
+
+For each of the others there is an honest run in which the node has seen just the same.
+
+| Case | The honest run |
+|---|---|
+| An empty node whose files were copied before the revocation obeys `init` | It is the first node of a new cluster |
+| A node that restarts alone answers a revoked admin's `status` | The others are gone for good, and D53 promises that `status` gives the way back |
+| A node that runs on behind a partition serves by its old list | The others are down, and D21 promises its healthy ranges |
+| A restarted node believes a revoked machine at its own host | Of three machines, the one that knows is dead, and the other two must serve |
+
+The last proof holds only where the thief completes a majority. In a larger cluster a node could hold every peer's messages until it had the lists of a majority from their own connections. Its check of the roster takes a verdict that peers relay, so that would be a new protocol, and we have not tried it.
+
+`tests/known-issues/45-returning-node-goes-by-its-old-list.py` shows the first, second and fourth, and `fixed/45-uninformed-node-refuses-the-revoked.py` has the mended ones.

@@ -3,7 +3,11 @@
   admin     It must not obey a revoked admin's `vouch`.
   scanner   It must not take a revoked scanner's lookup on the word of a machine that has missed the revocation too.
   machine   It takes a revoked machine for a peer, since that one still answers at its address.
-  empty     It has lost its disk, and shows a revoked reader its metrics.
+  reader    It must not answer a revoked reader's `status`.
+  status    It answers a revoked admin's `status`.
+  empty     It has lost its disk, and must not show a revoked reader its metrics.
+  init      Nor may it then obey a revoked admin's `init`.
+  stale     It does, if its certificate's directory is a copy from before the revocation.
 
 In the control the nodes are up for the revocation, and restart afterwards.
 """
@@ -11,7 +15,8 @@ In the control the nodes are up for the revocation, and restart afterwards.
 # passes: admin
 # passes: scanner
 # fails always: machine
-# fails always: empty
+# fails always: status
+# fails always: stale
 # passes: admin control
 # passes: scanner control
 # passes: machine control
@@ -21,16 +26,18 @@ import os
 import shutil
 import signal
 import struct
+import subprocess
 import sys
 import time
+from contextlib import suppress
 from functools import partial
 
 from certclient import Secure, dial, issue, key
-from rawclient import Cluster, blob, failure, get, num, parse
+from rawclient import BIN, Cluster, blob, failure, get, num, parse
 from verdict import give_up, judge
 
 PORT, WAY, IS_CONTROL = 14290, sys.argv[1], "control" in sys.argv
-THIEF, VOUCH = f"127.0.0.1:{PORT + 9}", blob(10, bytes([8]))
+THIEF, STATUS, VOUCH = f"127.0.0.1:{PORT + 9}", blob(10, bytes([4])), blob(10, bytes([8]))
 
 
 def takes(request, certs):
@@ -55,22 +62,36 @@ def takes_for_peer(certs):
 
 
 def shows_metrics(certs):
-    with dial(PORT + 2, certs, "http/1.1") as s:
+    page = b""
+    with suppress(OSError), dial(PORT + 2, certs, "http/1.1") as s:
         s.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
         page = s.makefile("rb").read()
-    return b"rightlink_ready" in page if page else None
+    # HTTP gives no reason for a refusal.
+    return b"rightlink_ready" in page if page else False if takes(STATUS, certs) is False else None
+
+
+def founds(certs):
+    done = subprocess.run([BIN, "init", "--cluster", f"127.0.0.1:{PORT + 2}", "--tls", certs], capture_output=True, text=True)
+    return done.returncode == 0 or (False if "is revoked" in done.stderr else None)
 
 
 role, gets_in = {
     "admin": ("admin", partial(takes, VOUCH)),
     "scanner": ("scanner:17", partial(takes, get(key(17)))),
     "machine": ("machine", takes_for_peer),
+    "reader": ("reader", partial(takes, STATUS)),
+    "status": ("admin", partial(takes, STATUS)),
     "empty": ("reader", shows_metrics),
+    "init": ("admin", founds),
+    "stale": ("admin", founds),
 }[WAY]
 with Cluster(PORT, 5 if WAY == "scanner" else 3, secure=True) as cluster:
     admin = os.environ["RIGHTLINK_TLS"] = str(cluster.tls)
     stolen, cluster_id = issue(cluster, "stolen", role), json.loads(cluster.cli("status", "--json").stdout)["cluster"]
     hello = num(1, 1) + b"\x11" + struct.pack("<Q", int(cluster_id, 16)) + blob(6, Secure(PORT, admin).hello[6])
+    own = issue(cluster, "newcomer", "machine")
+    if WAY == "stale":
+        own = shutil.copytree(own, cluster.dir / "copy")
     unaware = [3] if WAY == "scanner" else []
     aware = [node for node in range(len(cluster.ports)) if node not in [2, *unaware]]
     if not IS_CONTROL:
@@ -93,7 +114,11 @@ with Cluster(PORT, 5 if WAY == "scanner" else 3, secure=True) as cluster:
     if WAY == "empty":
         shutil.rmtree(cluster.dir / "node-2")
     thief = cluster.spawn("node", "--dir", cluster.dir / "thief", "--listen", THIEF, "--tls", stolen)
-    cluster.cli("local", "start", "--dir", cluster.dir, "--node", 2)
+    if gets_in is founds:
+        del os.environ["RIGHTLINK_CLUSTER_ID"]
+        cluster.spawn("node", "--dir", cluster.dir / "new", "--listen", f"127.0.0.1:{PORT + 2}", "--tls", own)
+    else:
+        cluster.cli("local", "start", "--dir", cluster.dir, "--node", 2)
     verdict, deadline = None, time.time() + 30
     while verdict is None and time.time() < deadline:
         time.sleep(0.2)

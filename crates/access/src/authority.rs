@@ -19,11 +19,12 @@ use rightlink_wire::{is_host, split_list};
 use time::OffsetDateTime;
 
 use crate::certificate::{ROLE_SCHEME, check_name};
-use crate::credentials::{CERTIFICATE_FILE, KEY_FILE, TRUSTED_FILE, read};
-use crate::{AccessError, Identity};
+use crate::credentials::{CERTIFICATE_FILE, KEY_FILE, REVOKED_FILE, TRUSTED_FILE, read, read_names};
+use crate::{AccessError, Credentials, Identity, Role};
 
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
-/// This name begins with a dot, as no identity's can.
+/// These names begin with a dot, as no identity's can.
+const AUTHORITY_REVOKED_FILE: &str = ".revoked";
 const LOCK_FILE: &str = ".lock";
 /// The extension of a file that is about to replace another.
 const DRAFT: &str = "new";
@@ -138,6 +139,9 @@ impl Authority {
 
         let dir = self.dir.join(name);
         replace(&dir.join(TRUSTED_FILE), &current.trusted, PUBLIC)?;
+        if *role == Role::Machine {
+            self.copy_revoked_names(&dir)?;
+        }
         replace(&dir.join(KEY_FILE), &key.serialize_pem(), SECRET)?;
         replace(&dir.join(CERTIFICATE_FILE), &certificate.pem(), PUBLIC)?;
         Ok(dir)
@@ -146,6 +150,23 @@ impl Authority {
     /// Whether the directory still holds a certificate of this name.
     pub fn has_issued(&self, name: &str) -> bool {
         self.dir.join(name).join(CERTIFICATE_FILE).exists()
+    }
+
+    /// Lists the name as revoked, or no longer, in each machine's directory. A machine that is in no cluster goes by that.
+    pub fn set_revoked(&self, name: &str, is_revoked: bool) -> Result<(), AccessError> {
+        let (_lock, path) = (lock(&self.dir)?, self.dir.join(AUTHORITY_REVOKED_FILE));
+        let mut names = read_names(&path)?;
+        _ = if is_revoked { names.insert(name.into()) } else { names.remove(name) };
+        replace(&path, &names.into_iter().map(|name| name + "\n").collect::<String>(), PUBLIC)?;
+        let is_machine = |dir: &&PathBuf| {
+            Credentials::load(dir).is_ok_and(|holder| holder.certificate().identity.role == Role::Machine)
+        };
+        self.holders()?.iter().filter(is_machine).try_for_each(|dir| self.copy_revoked_names(dir))
+    }
+
+    fn copy_revoked_names(&self, holder: &Path) -> Result<(), AccessError> {
+        let path = self.dir.join(AUTHORITY_REVOKED_FILE);
+        if path.exists() { replace(&holder.join(REVOKED_FILE), &read(&path)?, PUBLIC) } else { Ok(()) }
     }
 
     /// Waits for the lock, and returns it with the authority as the last holder has left it.
@@ -169,14 +190,19 @@ impl Authority {
 
     /// Brings each identity's copy of `ca.pem` up to date.
     fn spread_trust(self) -> Result<Authority, AccessError> {
-        let unreadable = |error| AccessError::bad_file(&self.dir, error);
+        self.holders()?.iter().try_for_each(|dir| replace(&dir.join(TRUSTED_FILE), &self.trusted, PUBLIC))?;
+        Ok(self)
+    }
+
+    fn holders(&self) -> Result<Vec<PathBuf>, AccessError> {
+        let (unreadable, mut holders) = (|error| AccessError::bad_file(&self.dir, error), Vec::new());
         for entry in fs::read_dir(&self.dir).map_err(unreadable)? {
             let dir = entry.map_err(unreadable)?.path();
             if dir.is_dir() && dir.join(CERTIFICATE_FILE).try_exists().map_err(unreadable)? {
-                replace(&dir.join(TRUSTED_FILE), &self.trusted, PUBLIC)?;
+                holders.push(dir);
             }
         }
-        Ok(self)
+        Ok(holders)
     }
 }
 

@@ -1,5 +1,6 @@
 //! One identity's certificate and key, and the authorities that it trusts. They follow their files.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
@@ -23,6 +24,8 @@ use crate::{AccessError, Certificate, Expiry, Identity, Role, Session};
 pub(crate) const TRUSTED_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "cert.pem";
 pub(crate) const KEY_FILE: &str = "key.pem";
+/// The names that were revoked when the directory was copied, one a line. It may be absent.
+pub(crate) const REVOKED_FILE: &str = "revoked.txt";
 const REREAD_AFTER: Duration = Duration::from_millis(500);
 
 /// Clones share what has been read.
@@ -120,6 +123,11 @@ impl Credentials {
             *lock(current) = Arc::new(new);
         }
         Ok(())
+    }
+
+    /// Returns the names that the authority had revoked when the holder got its directory.
+    pub fn revoked_names(&self) -> Result<BTreeSet<String>, AccessError> {
+        read_names(&self.0.dir.join(REVOKED_FILE))
     }
 
     /// Rises whenever other files come into use.
@@ -361,6 +369,11 @@ fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>, rustls::pki_
 
 fn read_all(dir: &Path) -> Result<[String; 3], AccessError> {
     Ok([read(&dir.join(TRUSTED_FILE))?, read(&dir.join(CERTIFICATE_FILE))?, read(&dir.join(KEY_FILE))?])
+}
+
+pub(crate) fn read_names(path: &Path) -> Result<BTreeSet<String>, AccessError> {
+    let exists = path.try_exists().map_err(|error| AccessError::bad_file(path, error))?;
+    Ok(if exists { read(path)?.split_whitespace().map(String::from).collect() } else { BTreeSet::new() })
 }
 
 pub(crate) fn read(path: &Path) -> Result<String, AccessError> {

@@ -14,7 +14,7 @@ use rustls::pki_types::CertificateDer;
 
 use crate::credentials::lock;
 use crate::expiry::Expiry;
-use crate::{Certificate, Credentials, Denied, Identity, Role, Session};
+use crate::{AccessError, Certificate, Credentials, Denied, Identity, Role, Session};
 
 /// Why a request on a [provisional](Pass::is_provisional) pass is refused.
 pub const UNINFORMED: &str = "this machine is starting or waiting to join a cluster, and has yet to hear which certificates are revoked";
@@ -89,10 +89,12 @@ impl Guard {
         self.is_open.store(true, Relaxed);
     }
 
-    /// Lets in every caller, for a machine that is in no cluster and so has nobody to hear from. Their passes are
-    /// [provisional](Pass::is_provisional).
-    pub fn open_without_list(&self) {
+    /// Lets in every caller that its [credentials do not list](Credentials::revoked_names), for a machine that is in no cluster
+    /// and so has nobody to hear from. Their passes are [provisional](Pass::is_provisional).
+    pub fn open_without_list(&self) -> Result<(), AccessError> {
+        self.set_revoked(&self.credentials.revoked_names()?);
         self.is_open.store(true, Relaxed);
+        Ok(())
     }
 
     /// Keeps new callers waiting again, until [`Guard::open`].
@@ -193,8 +195,8 @@ impl Pass {
         self.trust.for_operators.load(SeqCst) && self.is_provisional()
     }
 
-    /// Whether `op` is refused because the guard's list is not sure enough for it. A proxy is no operator: it would let its own callers
-    /// through to every machine by this one's list.
+    /// Whether `op` is refused because the guard's list is not sure enough for it. Only those who can end the
+    /// machine's wait are served by a list that may be old.
     pub fn must_wait_with(&self, op: &Op) -> bool {
         use AdminRequest::{
             CancelDrain, Drain, Found, Join, Recover, Roster, Set, Status, Vouch, VouchForRoster,
@@ -204,14 +206,14 @@ impl Pass {
             return false;
         }
         let Op::Admin(request) = op else { return !for_all.load(SeqCst) };
-        let is_proxy = matches!(self.identity().role, Role::Proxy(_));
+        let is_operator = matches!(self.identity().role, Role::Admin | Role::Machine);
         let needed = match codec::decode(request) {
             Ok(Set(_) | Drain(_) | AdminRequest::DrainOnto { .. } | CancelDrain(_) | Join(_)) => {
                 for_roster_changes
             }
             // A member only says whether it is in the cluster that was to be founded.
-            Ok(Status | Roster | Found(_)) if !is_proxy => for_operators,
-            Ok(Vouch | VouchForRoster | Recover(_)) if !is_proxy => for_remedies,
+            Ok(Status | Roster | Found(_)) if is_operator => for_operators,
+            Ok(Vouch | VouchForRoster | Recover(_)) if is_operator => for_remedies,
             _ => for_all,
         };
         !needed.load(SeqCst)

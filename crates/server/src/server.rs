@@ -152,7 +152,9 @@ impl Server {
         let wait = |owner| {
             let seeds = seeds.clone();
             let guard = host.node.guard();
-            guard.iter().for_each(|guard| guard.open_without_list());
+            let opened =
+                guard.iter().try_for_each(|guard| guard.open_without_list()).map_err(io::Error::other);
+            opened.map_err(ServerError::while_trying_to("read the revoked names"))?;
             let (applicant, cluster) = (host.me.clone(), Arc::new(OnceLock::clone(&host.node.cluster)));
             let joiner = Joiner { applicant, owner, cluster, seeds, guard, driver: host.notices.clone() };
             let offer = ShardOffer {

@@ -105,7 +105,7 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
             }
         }
         Action::Revoke { name, force } => revoke(target, &dir, name, force).await?,
-        Action::Reinstate { name } => reinstate(target, name).await?,
+        Action::Reinstate { name } => reinstate(target, &dir, name).await?,
         Action::Revoked => {
             Census::take(&target.fleet()?).await?.roster.settings.revoked.iter().try_for_each(output::line)?
         }
@@ -141,13 +141,23 @@ async fn announce(target: &Target, act: Announcement) {
     }
 }
 
+/// Looks in `dir`, and beside the caller's own certificate, where `cert issue` put that.
+fn find_authorities(target: &Target, dir: &Path) -> Vec<Authority> {
+    let places = [Some(dir), target.tls_dir().and_then(Path::parent)];
+    places.into_iter().flatten().filter_map(|dir| Authority::open(dir).ok()).collect()
+}
+
+/// Brings the authorities' lists up to date. The cluster's list stands even if that fails.
+fn list_as_revoked(authorities: &[Authority], name: &str, is_revoked: bool) {
+    if let Err(error) = authorities.iter().try_for_each(|authority| authority.set_revoked(name, is_revoked)) {
+        note(format!("Machines that are in no cluster will not know of this: {error}"));
+    }
+}
+
 async fn revoke(target: &Target, dir: &Path, name: String, force: bool) -> Result {
     require_other_admin(target, &name)?;
-    // The cluster keeps no list of names, so only the authority can tell a slip from a holder. It is looked for
-    // in D, and beside the caller's own certificate, where `cert issue` put that.
-    let places = [Some(dir), target.tls_dir().and_then(Path::parent)];
-    let authorities: Vec<_> =
-        places.into_iter().flatten().filter_map(|dir| Authority::open(dir).ok()).collect();
+    // The cluster keeps no list of names, so only the authority can tell a slip from a holder.
+    let authorities = find_authorities(target, dir);
     if authorities.is_empty() {
         note(format!(
             "There is no authority in {}, so check for yourself that `{name}` is spelt right.",
@@ -160,6 +170,7 @@ async fn revoke(target: &Target, dir: &Path, name: String, force: bool) -> Resul
         )));
     }
     set::change(target, Setting::Revoke(name.clone())).await?;
+    list_as_revoked(&authorities, &name, true);
     await_write_quorum(target, &name).await.map_err(|reason| {
         Exit::Unknown
             .because(format!(
@@ -197,9 +208,10 @@ async fn await_write_quorum(target: &Target, name: &str) -> std::result::Result<
     }
 }
 
-async fn reinstate(target: &Target, name: String) -> Result {
+async fn reinstate(target: &Target, dir: &Path, name: String) -> Result {
     require_other_admin(target, &name)?;
     let before = set::change(target, Setting::Reinstate(name.clone())).await?;
+    list_as_revoked(&find_authorities(target, dir), &name, false);
     if !before.roster.settings.revoked.contains(&name) {
         return Err(
             Exit::Negative.because(format!("`{name}` was not revoked. See `rightlink cert revoked`."))

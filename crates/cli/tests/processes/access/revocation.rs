@@ -155,6 +155,7 @@ async fn a_node_without_the_list_takes_a_key_for_a_peers_only_if_it_answers_at_i
 
     cluster.local.kill(&[2]).unwrap();
     std::fs::remove_dir_all(cluster.local.data_dir(2)).unwrap();
+    std::fs::remove_file(cluster.local.authority_dir().join("node-2/revoked.txt")).unwrap();
     cluster.local.start(&[2]).unwrap();
     eventually("it listens", async || thief.connect().ok()).await;
     let refusal = greet(&thief, cluster.local.address(0)).unwrap_err().to_string();
@@ -219,6 +220,7 @@ async fn a_call_to_a_node_on_a_new_disk_is_not_carried_into_the_cluster() {
     cert(&cluster, "revoke stolen");
     cluster.local.kill(&[0, 1, 2]).unwrap();
     std::fs::remove_dir_all(cluster.local.data_dir(2)).unwrap();
+    std::fs::remove_file(cluster.local.authority_dir().join("node-2/revoked.txt")).unwrap();
     // Without the id, it would refuse every call for being in no cluster.
     let launcher = vec!["env".into(), format!("RIGHTLINK_CLUSTER_ID={}", cluster.id())];
     let hosts = vec![Host { ip: std::net::Ipv4Addr::LOCALHOST, launcher, zone: None }; 3];

@@ -1,0 +1,10 @@
+"""A node that restarts alone refuses a revoked reader, and an empty one those whom its certificate's directory lists."""
+
+# passes: reader
+# passes: empty
+# passes: init
+
+import runpy
+from pathlib import Path
+
+runpy.run_path(str(Path(__file__).parent.parent / "45-returning-node-goes-by-its-old-list.py"))
