@@ -14,6 +14,7 @@ use rightlink_wire::{
 
 use super::forecast::Forecast;
 use super::incomplete::{HEADER_BYTES, Skipped, missing_bytes};
+use super::shown_clock::{ShownClock, Undecidable};
 use crate::meter::Meter;
 use crate::net::listener::{Budget, OVER_ALLOWANCE, Share, UNIT_BYTES};
 use crate::net::naming::Unnamed;
@@ -83,6 +84,7 @@ pub struct Connection {
     future_cluster: Option<Arc<OnceLock<ClusterId>>>,
     unnamed: Option<Box<Unnamed>>,
     old_proxy: Option<Box<OldProxyWatch>>,
+    shown_clock: ShownClock,
     wants_progress: bool,
     /// When to report, if the request that is incomplete is still arriving then.
     report_at: Option<Instant>,
@@ -109,6 +111,7 @@ impl Connection {
             unnamed,
             old_proxy,
             wants_progress,
+            shown_clock: ShownClock::new(Instant::now()),
             report_at: None,
             in_flight: 0,
             typical_reply_bytes: 32 * 1024,
@@ -202,6 +205,7 @@ impl Connection {
                     .deny(&mut request)
                     .or_else(|| self.refuse_shut_out(now, &request))
                     .or_else(|| refuse_oversized(&request))
+                    .or_else(|| self.refuse_revived(now, &mut request))
                     .or_else(|| take(request, self.appetite(), meter)),
                 Err(refusal) => Some(refusal),
             };
@@ -360,6 +364,13 @@ impl Connection {
         Some(Response::plain(request.id, Outcome::failed(kind, format!("{message}. Nothing was changed."))))
     }
 
+    /// Refuses a request whose deadline a reboot may have revived.
+    fn refuse_revived(&mut self, now: Instant, request: &mut Request) -> Option<Response> {
+        let Undecidable = self.shown_clock.name_run(now, request).err()?;
+        self.ending = true;
+        Some(Response::plain(request.id, Outcome::Failed(Failure::lapsed())))
+    }
+
     /// Whether the client's certificate has been revoked, or has lapsed, since it connected.
     pub fn has_lost_rights(&self) -> bool {
         self.stream.pass().is_some_and(|pass| pass.check().is_err())
@@ -383,6 +394,7 @@ impl Connection {
     pub fn reply(&mut self, mut response: Response) {
         self.forecast.note_reply(&response.outcome, self.in_flight);
         self.in_flight -= 1;
+        self.shown_clock.note(&response, Instant::now);
         // Requests also queue in the socket, where the machine does not see them. None has waited there for longer than this.
         if let Some((_, unread_for)) = self.behind.filter(|_| !matches!(response.outcome, Outcome::Failed(_)))
         {
