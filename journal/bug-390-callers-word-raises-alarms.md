@@ -1,4 +1,4 @@
-# Bug 390: a caller's word raises alarms, and silences one (open in part)
+# Bug 390: a caller's word raised alarms, and silenced one
 
 **Found by** independent tests of the guards and of the design.
 
@@ -10,7 +10,7 @@
 A machine that is told of an unknown recovery asks the electors, as after a restart, and reports it only if no read quorum has denied it within half a second. The refusal waits for that, so whoever is refused finds the alarm raised. Members that run on after they were given up can get no such denial.
 Reporting a backup takes the new role `backup`, or an admin.
 
-**An invented receipt of an earlier or unknown term still raises the alarm of a rollback.** It looks exactly like one that was lost, and in a cluster of three only clients can show a rollback. We worked through three designs, and built none.
+**An invented receipt of an earlier or unknown term still raised the alarm of a rollback after that.** It looked exactly like one that was lost, and in a cluster of three only clients can show a rollback. We worked through three designs, and at first built none.
 
 | Design | Why not |
 |---|---|
@@ -18,7 +18,16 @@ Reporting a backup takes the new role `backup`, or an admin.
 | A signature in the spare bits of the index | There are about 23, and a request presents 32 receipts, so a caller could guess one in seconds |
 | An alarm only if a member has restarted without its mark | That is true of every cluster that has ever rebooted. With a time limit, a reader of the feed that returns late would show a real rollback in vain |
 
-**Cost.** The alarm of a missed recovery and its first refusal come half a second later, and a false one can still be raised while half the machines are away. A backup job needs a new certificate.
+**The second design works, once guesses are counted.** In format 9 a receipt's index is shifted by 22 bits, which take a SipHash of its group, hash and index. Later receipts are still greater, so released clients, plain gRPC callers and feed cursors carry the tag unchanged. A field of its own would have had 64 bits, but a rollback that only those callers saw would have raised no alarm.
+
+- The key is in the roster, and so in every image. `init` draws it, or the roster's leader after an upgrade. It comes from the operating system, since a machine's own random numbers follow from its public start.
+- A caller is given the roster without the key. A recovery hands such copies back to machines, so each remembers the last key and asks for a new edition that has it.
+- A refusal never depends on the tag. Only the alarm does, and only where the caller is known: a group that is asked about a receipt by another leaves that to the asker.
+- A caller that presents a wrong tag is not believed again by that machine's process. A stolen proxy could invent callers, so it has eight guesses. That is one chance in 500,000 for each pair of a forwarding machine and a leader's. A count for the whole machine would have let one thief silence everybody.
+
+**What the tags do not cover.** Before `upgrade finalize` there is no key, and a caller's word is taken. A receipt from before the key is refused without an alarm. Eight stolen certificates behind one proxy silence its other callers, who are still refused.
+
+**Cost.** Each answer takes a SipHash of 24 bytes, which we did not measure, and a native receipt up to six bytes more. The alarm of a missed recovery and its first refusal come half a second later, and a false one can still be raised while half the machines are away. A backup job needs a new certificate.
 
 **Tests.** `an_invented_receipt_of_the_present_term_is_refused_and_raises_no_alarm`, `an_invented_recovery_is_refused_and_raises_no_alarm` and `only_the_role_for_backups_adds_the_right_to_report_one_to_a_readers`.
-`tests/known-issues/390-callers-word-raises-an-alarm.py` shows the alarm that is left. Its case `recovery` failed before the fix.
+`tests/known-issues/fixed/390-callers-word-raises-an-alarm.py` invents receipts, and `a_caller_has_one_guess_and_silences_no_other_behind_its_proxy` guesses. `clients_that_saw_a_write_are_refused_once_it_is_rolled_back_and_the_alarm_is_raised` still has its true alarm on three machines.

@@ -2,7 +2,8 @@
 //!
 //! Both send ascending records in batches, which a group takes where it has no records yet. What is left goes in single puts.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
+use std::time::{Duration, Instant};
 
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
@@ -18,6 +19,10 @@ const WORTH_SCATTERING_BYTES: usize = 1 << 20;
 /// The writes that one client has in flight, by number and by size.
 pub const WINDOW: usize = 1024;
 const WINDOW_BYTES: usize = 4 << 20;
+/// The window begins at this size and grows while writes are answered within [`PROMPT`]. Otherwise it is halved, so that no
+/// write outlasts its deadline in the queue of a slow link.
+const FIRST_WINDOW_BYTES: usize = 16 << 10;
+const PROMPT: Duration = Duration::from_secs(1);
 /// They all go into one leaf, which grows until its split has been committed.
 const BATCHES_AT_ONCE: usize = 16;
 
@@ -113,7 +118,14 @@ pub async fn fill_all<F: Future<Output = std::result::Result<bool, Error>>>(
         Err(error @ Error::Unknown { .. }) => failure = Some(error),
         Err(error) => _ = failure.get_or_insert(error),
     };
-    send_all(batches.len(), |_| WINDOW_BYTES / BATCHES_AT_ONCE, send, ended).await;
+    send_all(
+        batches.len(),
+        FIRST_WINDOW_BYTES..=WINDOW_BYTES,
+        |_| WINDOW_BYTES / BATCHES_AT_ONCE,
+        send,
+        ended,
+    )
+    .await;
     ((0..records.len()).filter(|&index| is_left[index]).collect(), failure)
 }
 
@@ -124,7 +136,14 @@ pub async fn put_all<T, F: Future<Output = Result<T>>>(
     put: impl Fn(usize) -> F,
     ended: impl FnMut(usize, Result<T>),
 ) {
-    send_all(indexes.len(), |position| size(&records[indexes[position]]), put, ended).await
+    send_all(
+        indexes.len(),
+        FIRST_WINDOW_BYTES..=WINDOW_BYTES,
+        |position| size(&records[indexes[position]]),
+        put,
+        ended,
+    )
+    .await
 }
 
 /// Calls `send` with each number below `count`, and tells `ended` the outcomes, both in order. So sorted records arrive as at
@@ -133,18 +152,23 @@ pub async fn put_all<T, F: Future<Output = Result<T>>>(
 /// After a failure nothing more is sent, but what was sent is awaited, to learn whether it was written.
 async fn send_all<T, E, F: Future<Output = std::result::Result<T, E>>>(
     count: usize,
+    window_bytes: RangeInclusive<usize>,
     bytes_of: impl Fn(usize) -> usize,
     send: impl Fn(usize) -> F,
     mut ended: impl FnMut(usize, std::result::Result<T, E>),
 ) {
     let (mut window, mut bytes, mut sent, mut has_failed) = (FuturesOrdered::new(), 0, 0, false);
+    let (least, most) = window_bytes.into_inner();
+    let mut room = least;
     for number in 0..count {
-        while !has_failed && window.len() < WINDOW && bytes < WINDOW_BYTES && sent < count {
-            window.push_back(send(sent));
+        while !has_failed && window.len() < WINDOW && bytes < room && sent < count {
+            let began = Instant::now();
+            window.push_back(send(sent).map(move |outcome| (outcome, began.elapsed())));
             (sent, bytes) = (sent + 1, bytes + bytes_of(sent));
         }
-        let Some(outcome) = window.next().await else { return };
+        let Some((outcome, took)) = window.next().await else { return };
         bytes -= bytes_of(number);
+        room = if took < PROMPT { most.min(room + bytes_of(number)) } else { least.max(room / 2) };
         has_failed |= outcome.is_err();
         ended(number, outcome);
     }
@@ -168,7 +192,7 @@ mod tests {
             std::future::ready(if number == 1 { Err(()) } else { Ok(()) })
         };
         let ended = |number, _| events.borrow_mut().push(format!("end{number}"));
-        send_all(5, |_| WINDOW_BYTES / 2, send, ended).now_or_never().unwrap();
+        send_all(5, WINDOW_BYTES..=WINDOW_BYTES, |_| WINDOW_BYTES / 2, send, ended).now_or_never().unwrap();
         assert_eq!(events.into_inner().join(" "), "put0 put1 end0 put2 end1 end2");
     }
 

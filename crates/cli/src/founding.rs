@@ -9,7 +9,7 @@ use rightlink_census::fleet::{Reply, for_each, was_answered};
 use rightlink_client::{ClusterAddress, Error};
 use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, ShardOffer};
-use rightlink_protocol::roster::{Applicant, REPLICAS, Roster, Settings};
+use rightlink_protocol::roster::{Applicant, REPLICAS, ReceiptKey, Roster, Settings};
 use rightlink_wire::{Address, FailureKind};
 
 use crate::failure::{Exit, Failure, Result, unexpected};
@@ -69,7 +69,9 @@ pub async fn found(fleet: &Fleet, shape: Shape, patience: Duration) -> Result<Ro
     let usual = Settings::default();
     let leaf_records = shape.leaf_records.unwrap_or(usual.leaf_records);
     let settings = Settings { leaf_records, fanout: shape.fanout.unwrap_or(usual.fanout), ..usual };
-    let roster = Roster::found(ClusterId(rand::random()), settings, &with_shards(fleet, &applicants).await?);
+    let mut roster =
+        Roster::found(ClusterId(rand::random()), settings, &with_shards(fleet, &applicants).await?);
+    roster.offer_receipt_key(ReceiptKey(rand::random()), 0);
 
     // No machine becomes a member until every one has a disk that would be believed after a power cut.
     let drafts = for_each(&applicants, |applicant| draft(fleet, &applicant.address, &roster)).await;

@@ -20,8 +20,10 @@ impl Client {
     /// It waits up to the timeout for an answer that has all that was acknowledged before this call. Failing that, it returns
     /// what it has, with a `gap`.
     pub async fn where_is(&self, parcel: impl Into<Bytes>) -> Result<Whereabouts, Error> {
-        let (mut request, deadline) =
-            (Where { parcel: parcel.into(), cursor: Bytes::new() }, Instant::now() + self.timeout());
+        let (mut request, deadline) = (
+            Where { parcel: parcel.into(), cursor: Bytes::new(), max_bytes: 0 },
+            Instant::now() + self.timeout(),
+        );
         let (mut scans, mut gap) = (RowsBuilder::default(), None::<Gap>);
         loop {
             let page = self.await_whereabouts(&request, Seen::default(), deadline).await?;

@@ -18,7 +18,7 @@ pub fn draw_parcel_operation(generation: u64, value: Bytes, rng: &mut Rng) -> Op
     let time = FIRST_TIME + rng.u64(..12) * 1_000_000;
     let key = [&rng.u32(DEPOTS).to_be_bytes()[..], &time.to_be_bytes(), parcel.as_bytes()].concat().into();
     match rng.u8(..10) {
-        0..4 => Op::Where(Box::new(Where { parcel: parcel.into(), cursor: Bytes::new() })),
+        0..4 => Op::Where(Box::new(Where { parcel: parcel.into(), cursor: Bytes::new(), max_bytes: 0 })),
         4 => Op::Write { id: None, write: Write::Delete { key } },
         _ => Op::Write { id: None, write: Write::Put { key, value } },
     }

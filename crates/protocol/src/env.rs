@@ -15,6 +15,7 @@ use crate::cluster::audit::AuditTrail;
 use crate::cluster::health::Health;
 use crate::cluster::identity::alarms::Alarms;
 use crate::cluster::identity::elector::Elector;
+use crate::cluster::identity::receipt_tags::ReceiptTags;
 use crate::cluster::identity::roster_check::RosterCheck;
 use crate::cluster::identity::roster_lease::RosterLease;
 use crate::cluster::identity::rounds::Rounds;
@@ -94,6 +95,7 @@ pub struct Identity {
     pub rounds: Rounds,
     pub twins: Twins,
     pub alarms: Alarms,
+    pub receipt_tags: ReceiptTags,
     pub witness: Witness,
 }
 

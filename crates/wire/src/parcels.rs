@@ -19,6 +19,9 @@ pub struct Where {
     pub parcel: Bytes,
     /// From the page before. It is empty for the first.
     pub cursor: Bytes,
+    /// The page has no more bytes of values, unless its first value has. Zero leaves it to the machine, which tells no other.
+    #[serde(skip)]
+    pub max_bytes: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,11 +5,16 @@ use std::sync::Arc;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
+/// How many of the lowest bits of a tagged index are the tag.
+const TAG_BITS: u32 = 22;
+/// Tagged indexes begin here. No log is that long.
+const FIRST_TAGGED: u64 = 1 << 48;
+
 /// Names the committed part of a group's log from which a request was served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub group: GroupId,
-    /// The last entry that the group had applied.
+    /// Rises with the [last entry](Receipt::log_index) that the group had applied. From format 9 on it also holds a tag.
     pub index: u64,
     /// The hash of the group's history up to that entry. It changes exactly when a leader is elected.
     pub hash: u64,
@@ -18,9 +23,28 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// Returns the last entry that the group had applied.
+    #[inline]
+    pub fn log_index(&self) -> u64 {
+        self.index.checked_sub(FIRST_TAGGED).map_or(self.index, |tagged| tagged >> TAG_BITS)
+    }
+
+    /// Returns the receipt with the highest bits of `tag` in its index, where clients of every release carry them unawares.
+    #[inline]
+    pub fn with_tag(self, tag: u64) -> Receipt {
+        let rest = FIRST_TAGGED + (tag >> (u64::BITS - TAG_BITS));
+        let tagged = self.log_index().checked_mul(1 << TAG_BITS).and_then(|index| index.checked_add(rest));
+        Receipt { index: tagged.unwrap_or(self.index), ..self }
+    }
+
+    /// Whether it has a tag other than zero.
+    pub fn has_tag(&self) -> bool {
+        self.index > self.with_tag(0).index
+    }
+
     /// Whether every log that has this receipt's entries is known to have those of `other`.
     pub fn implies(&self, other: &Receipt) -> bool {
-        (self.group, self.hash) == (other.group, other.hash) && self.index >= other.index
+        (self.group, self.hash) == (other.group, other.hash) && self.log_index() >= other.log_index()
     }
 }
 

@@ -78,8 +78,11 @@ fn request() -> impl Strategy<Value = Request> {
                 *counts.get(kind).unwrap_or(&Wanted::Cuts { piece_bytes: 0 }),
             )))
         }),
-        (bytes(), bytes())
-            .prop_map(|(parcel, cursor)| Op::Where(Box::new(rightlink_wire::Where { parcel, cursor }))),
+        (bytes(), bytes()).prop_map(|(parcel, cursor)| Op::Where(Box::new(rightlink_wire::Where {
+            max_bytes: cursor.len() as u32,
+            parcel,
+            cursor
+        }))),
         scan.prop_map(Op::Scan),
         write_op(),
     ];

@@ -20,6 +20,10 @@ from ._setbacks import CallFailed, Setbacks, TooLarge
 # A machine works on 2,000 of one caller's operations at once. A full pipeline has as many again waiting there.
 MAX_OPERATIONS = 1000
 MAX_BYTES = 1 << 18
+# A batch of lookups should bring no more than this. That is a quarter of what one response can hold.
+RESPONSE_BYTES = 3 << 18
+# What an operation and its result take on the link, besides the key and the value.
+FRAMING_BYTES = 32
 PIPELINE_DEPTH = 4
 # In this last share of its time, a write that has been refused is not sent again, since the answer might come too late.
 SHARE_FOR_ANSWER = 0.25
@@ -51,20 +55,20 @@ class Outcomes(NamedTuple):
         self.errors.update((places[place], error) for place, error in later.errors.items())
 
 
-def puts_of(keys: list[bytes], values: list[bytes]) -> Iterator[Batch]:
+def puts_of(keys: list[bytes], values: list[bytes], most_bytes: Callable[[], int]) -> Iterator[Batch]:
     """Yields batches of puts. Each is built when it is asked for, and so while earlier ones are under way."""
     # All are checked before any is sent, or one record's TypeError would hide what became of the earlier ones.
     for kind in {*map(type, keys), *map(type, values)}:
         if not issubclass(kind, bytes):
             raise TypeError(f"a key or a value must be bytes, not {kind.__name__}. Nothing was changed.")
-    batch, count, room = Batch(), 0, MAX_BYTES
+    batch, count, room = Batch(), 0, most_bytes()
     add = batch.operations.add
     for key, value in zip(keys, values, strict=True):
-        size = len(key) + len(value)
+        size = len(key) + len(value) + FRAMING_BYTES
         # So a record that is too large for any request goes alone, and takes no others down with it.
         if count == MAX_OPERATIONS or (count and size > room):
             yield batch
-            batch, count, room = Batch(), 0, MAX_BYTES
+            batch, count, room = Batch(), 0, most_bytes()
             add = batch.operations.add
         put = add().put
         put.key, put.value = key, value

@@ -5,9 +5,11 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from ._batch import MAX_BYTES, RESPONSE_BYTES
 from ._binding import Binding, parse_address
 from ._io import Io
 from ._machines import Machines
+from ._pace import Pace
 from ._session import Session
 
 # Groups remember a write's id for ten minutes, and its stamp may be two minutes old.
@@ -34,6 +36,7 @@ class Handle:
         cluster_id, hosts = parse_address(addresses, cluster_id)
         self._machines = Machines(hosts, Path(tls) if tls else None, Binding(cluster_id), self._make_io())
         self._session = Session()
+        self._upload, self._download = Pace(MAX_BYTES), Pace(RESPONSE_BYTES)
         self._timeout = min(timeout, MAX_TIMEOUT_S)
 
     @property

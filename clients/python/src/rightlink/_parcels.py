@@ -7,7 +7,7 @@ from datetime import datetime
 from typing import NamedTuple
 
 from . import store_pb2 as pb
-from ._batch import required
+from ._batch import PIPELINE_DEPTH, required
 from ._checks import ReceiptCheck
 from ._errors import Refused
 from ._handle import Handle
@@ -42,8 +42,11 @@ async def where(client: Handle, parcel: str | bytes) -> Whereabouts:
     async def call(machine: Machine, patience: float) -> pb.WhereResponse:
         check, until = ReceiptCheck(machines), time.monotonic() + patience
         while True:
-            request.receipts = check.present(None)
+            # A page travels alone, so it may have the room of a whole pipeline.
+            request.receipts, request.max_bytes = check.present(None), PIPELINE_DEPTH * client._download.size
+            began = time.monotonic()
             page: pb.WhereResponse = await machine.call(machine.where, request, until - time.monotonic())
+            client._download.note(page.ByteSize() // PIPELINE_DEPTH, began)
             keys = [row.key for row in page.rows]
             if check.believes(page.receipts, (min(keys), max(keys)) if keys else None):
                 return page

@@ -12,7 +12,7 @@ from typing import NamedTuple, TypeVar
 from . import _batch
 from . import store_pb2 as pb
 from ._arguments import whole
-from ._batch import Batch, Outcomes, lookups_of, required
+from ._batch import FRAMING_BYTES, Batch, Outcomes, lookups_of, required
 from ._errors import ConditionFailed, Error, Incomplete, Invalid, Refused
 from ._handle import Handle
 from ._key import Key
@@ -20,10 +20,10 @@ from ._setbacks import Outdated
 
 AnyKey = TypeVar("AnyKey", bound=bytes)
 
-# A batch of lookups should bring no more than this. That is a quarter of what one response can hold.
-RESPONSE_BYTES = 3 << 18
 # So many of the largest values fit one response.
 LOOKUPS_AT_ONCE = 48
+# Until a call has seen a value, it takes each to be this large.
+FIRST_LOOKUP_BYTES = 512
 # Puts that a machine had no memory for are sent again, so many at a time.
 MODEST_PUTS = 125
 
@@ -88,29 +88,39 @@ async def get_many(client: Handle, keys: Iterable[bytes]) -> list[bytes | None]:
 
     async def read(some: list[bytes]) -> list[bytes | None]:
         nonlocal largest
+        began = time.monotonic()
         found = values_of(await _batch.shrink_if_too_large(partial(_read, client), lookups_of(some), LOOKUPS_AT_ONCE))
-        largest = max(largest, max(map(len, filter(None, found)), default=0))
+        largest = max(largest, max(map(len, filter(None, found)), default=0) + len(some[0]) + FRAMING_BYTES)
+        client._download.note(len(some) * largest, began)
         return found
 
     def later_keys() -> Iterator[list[bytes]]:
-        while some := list(islice(unread, min(_batch.MAX_OPERATIONS, RESPONSE_BYTES // largest))):
+        while some := list(islice(unread, min(_batch.MAX_OPERATIONS, max(1, client._download.size // largest)))):
             yield some
 
     # The first batch goes alone, and shows how large the values are.
-    values = await read(first) if (first := list(islice(unread, LOOKUPS_AT_ONCE))) else []
+    first = list(islice(unread, min(LOOKUPS_AT_ONCE, client._download.size // FIRST_LOOKUP_BYTES)))
+    values = await read(first) if first else []
     return values + list(chain(*await client._machines.io.pipeline(map(read, later_keys()), _batch.PIPELINE_DEPTH)))
 
 
 async def put_many(client: Handle, records: Mapping[AnyKey, bytes]) -> None:
     """Much faster than one at a time, but not atomic: `Incomplete` names the writes that failed."""
+    pace, is_unserved = client._upload, False
 
     async def write(batch: Batch) -> list[tuple[Key, Error]]:
+        nonlocal is_unserved
+        began, size = time.monotonic(), batch.ByteSize() + len(batch.operations) * FRAMING_BYTES
         _, errors = await _batch.shrink_if_too_large(partial(_write, client), batch, MODEST_PUTS)
+        # A refusal takes as long for a small batch as for a large one, and says nothing of the link.
+        is_unserved = any(type(error) is Refused for error in errors.values())
+        if not is_unserved:
+            pace.note(size, began)
         return [(Key.of(batch.operations[place].put.key), errors[place]) for place in sorted(errors)]
 
     if not hasattr(records, "values"):
         raise TypeError(f"records must map keys to values, so give `dict(records)` and not a {type(records).__name__}")
-    batches = _batch.puts_of(list(records), list(records.values()))
+    batches = _batch.puts_of(list(records), list(records.values()), lambda: pace.most_bytes if is_unserved else pace.size)
     if failures := dict(chain(*await client._machines.io.pipeline(map(write, batches), _batch.PIPELINE_DEPTH))):
         raise Incomplete(failures)
 

@@ -336,16 +336,18 @@ class ExportResponse(_message.Message):
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., is_opening: bool = ..., cursor: _Optional[bytes] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class WhereRequest(_message.Message):
-    __slots__ = ("parcel", "cursor", "accepts_gap", "receipts")
+    __slots__ = ("parcel", "cursor", "accepts_gap", "max_bytes", "receipts")
     PARCEL_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_GAP_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     parcel: bytes
     cursor: bytes
     accepts_gap: bool
+    max_bytes: int
     receipts: bytes
-    def __init__(self, parcel: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., accepts_gap: bool = ..., receipts: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, parcel: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., accepts_gap: bool = ..., max_bytes: _Optional[int] = ..., receipts: _Optional[bytes] = ...) -> None: ...
 
 class WhereResponse(_message.Message):
     __slots__ = ("rows", "cursor", "gap", "receipts")

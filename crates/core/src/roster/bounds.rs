@@ -45,6 +45,7 @@ impl Change {
             | Change::Incarnations(_)
             | Change::Vouched(..)
             | Change::RebuildIndex(_)
+            | Change::OfferReceiptKey { .. }
             | Change::Electorate(_) => Ok(()),
         }
     }

@@ -11,8 +11,8 @@ use super::identity::electorate::ElectorateChange;
 use super::identity::{findings, loss};
 use super::planner::Move;
 use super::{
-    Applicant, Finding, IndexBuild, Loss, Room, Roster, RosterExt, RunId, Stage, drain, growth, planner,
-    repair,
+    Applicant, Finding, IndexBuild, Loss, ReceiptKey, Room, Roster, RosterExt, RunId, Stage, drain, growth,
+    planner, repair,
 };
 use crate::admin::AdminReply;
 use crate::base::identity::history::Ending;
@@ -90,6 +90,11 @@ pub enum Change {
     },
     /// From the leader of a group which knows that this build of the parcel index has lost entries. Needs format 9.
     RebuildIndex(IndexBuild),
+    /// From a machine whose copy of that edition has no key for receipts. Needs format 9.
+    OfferReceiptKey {
+        key: ReceiptKey,
+        lacked_in: u64,
+    },
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -207,6 +212,10 @@ impl Roster {
             }
             Change::NoteBackup { .. } => {}
             Change::RebuildIndex(build) => self.rebuild_parcel_index(build),
+            Change::OfferReceiptKey { key, lacked_in } => {
+                self.require(Format::V9, "a key for receipts")?;
+                self.offer_receipt_key(key, lacked_in)
+            }
             Change::Activate(format) => self.activate(format)?,
         }
         Ok(())

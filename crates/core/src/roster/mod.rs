@@ -62,6 +62,8 @@ pub use self::identity::findings::{Finding, Ranges, Survivors};
 use self::identity::loss::Recoveries;
 pub use self::identity::loss::{Lineage, Loss, Recovery, RecoveryNumber, RunId};
 use self::identity::origin::Origin;
+pub use self::identity::receipt_key::ReceiptKey;
+use self::identity::receipt_key::ReceiptKeyEntry;
 pub use self::parcel_index::IndexBuild;
 pub use self::repair::Outage;
 pub use self::shards::MAX_SHARDS;
@@ -118,6 +120,7 @@ extension! {
         61 => parcel_index: IndexBuild,
         /// How often the retention has changed since the cluster reached format 9.
         62 => pub retention_changes: u64,
+        90 => receipt_key: ReceiptKeyEntry,
     }
 }
 

@@ -8,8 +8,10 @@ use super::{receipts, scan};
 
 pub async fn find(caller: &Caller, request: WhereRequest) -> Result<WhereResponse, Failure> {
     let accepts_gap = request.accepts_gap;
-    let (seen, request) =
-        (receipts::decode(&request.receipts)?, Where { parcel: request.parcel, cursor: request.cursor });
+    let (seen, request) = (
+        receipts::decode(&request.receipts)?,
+        Where { parcel: request.parcel, cursor: request.cursor, max_bytes: request.max_bytes },
+    );
     let client = caller.admit(&mut Op::Where(Box::new(request.clone())))?;
     let page = match accepts_gap {
         true => client.where_page_at_once(&request, seen).await?,

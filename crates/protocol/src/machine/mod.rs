@@ -176,6 +176,7 @@ impl Machine {
                 rounds: Default::default(),
                 twins: Default::default(),
                 alarms: Default::default(),
+                receipt_tags: Default::default(),
                 witness: Witness::new(receipts),
             },
             load: env::Load {

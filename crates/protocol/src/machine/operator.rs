@@ -160,7 +160,7 @@ impl Machine {
         }
         self.unless_withdrawn(request.is_for_fork())?;
         Ok(match request {
-            AdminRequest::Roster => own_roster(),
+            AdminRequest::Roster => Sequel::Reply(AdminReply::Roster(Box::new(roster.without_receipt_key()))),
             AdminRequest::Naming(_) => {
                 return Err(invalid("only a server knows what its callers have named"));
             }

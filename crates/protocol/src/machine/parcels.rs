@@ -15,7 +15,6 @@ use rightlink_wire::{
     ENTRIES_UNREAD, Failure, FailureKind, Gap, Op, Outcome, Receipt, Scan, Seen, Where, Whereabouts,
 };
 
-use crate::ClientId;
 use crate::base::codec;
 use crate::base::coverage::Coverage;
 use crate::base::identity::history::Prefix;
@@ -26,6 +25,7 @@ use crate::ops::index::entry::{self, Position};
 use crate::replica::identity::receipts::report_rollback;
 use crate::roster::{IndexBuild, RecoveryNumber, Stage, is_roster_group};
 use crate::routing::{LookupId, Owner};
+use crate::{ClientId, PartyId};
 
 /// The lookups under way ask at most so many groups between them.
 const MAX_QUESTIONS: usize = 8192;
@@ -43,6 +43,7 @@ pub struct ParcelLookups {
 
 struct Lookup {
     asker: (ClientId, u64),
+    party: PartyId,
     request: Where,
     seen: Seen,
     build: IndexBuild,
@@ -74,7 +75,14 @@ const OF_BACKLOG: u16 = u16::MAX;
 const OF_ENTRIES: u16 = u16::MAX - 1;
 
 impl ParcelLookups {
-    pub fn begin(&mut self, asker: (ClientId, u64), request: Where, seen: Seen, env: &mut Env) {
+    pub fn begin(
+        &mut self,
+        asker: (ClientId, u64),
+        party: PartyId,
+        request: Where,
+        seen: Seen,
+        env: &mut Env,
+    ) {
         let build = env.roster.parcel_index();
         if !build.is_on() && !request.parcel.is_empty() {
             let reason =
@@ -93,7 +101,7 @@ impl ParcelLookups {
         }
         let is_lost = |receipt: &&Receipt| env.roster.has_retired_without(receipt.group, Prefix::of(receipt));
         if let Some(lost) = seen.receipts().iter().find(is_lost) {
-            let refusal = report_rollback(lost.group, env);
+            let refusal = report_rollback(Some((env.me, party)), &seen, lost.group, env);
             return env.reply(asker.0, asker.1, refusal);
         }
         self.last.0 += 1;
@@ -108,6 +116,7 @@ impl ParcelLookups {
         let (coverage, silence, candidates, found, next_page, gap) = Default::default();
         let lookup = Lookup {
             asker,
+            party,
             request,
             seen,
             build,
@@ -186,7 +195,8 @@ impl ParcelLookups {
         }
         lookup.awaited += asks.len();
         self.wanted.extend(
-            asks.into_iter().map(|(search, ask)| (Owner::Lookup(id, search), ask, lookup.seen.clone())),
+            asks.into_iter()
+                .map(|(search, ask)| (Owner::Lookup(id, search, lookup.party), ask, lookup.seen.clone())),
         );
         self.active.insert(id, lookup);
         env.wake_at(env.now);
@@ -270,7 +280,7 @@ impl Lookup {
             let gap = self.note_gap(String::new(), Revision::NONE);
             gap.reason = if gap.is_blocked { std::mem::take(&mut gap.reason) } else { reason };
         }
-        let Where { parcel, cursor } = &self.request;
+        let Where { parcel, cursor, .. } = &self.request;
         (!parcel.is_empty())
             .then(|| self.read_entries(entry::at(parcel, cursor).into()))
             .into_iter()
@@ -317,7 +327,11 @@ impl Lookup {
             Outcome::Value(value) => self.found.extend(value.map(|value| (position, value))),
             failure => _ = self.note_gap(reason_of(&failure), Revision::NONE),
         }
-        while self.found.values().map(Bytes::len).sum::<usize>() > BYTES_A_PAGE {
+        let most = match self.request.max_bytes {
+            0 => BYTES_A_PAGE,
+            asked => BYTES_A_PAGE.min(asked as usize),
+        };
+        while self.found.len() > 1 && self.found.values().map(Bytes::len).sum::<usize>() > most {
             self.next_page = self.found.pop_last().map(|(position, _)| position);
         }
     }

@@ -66,7 +66,8 @@ impl Machine {
         };
 
         if let Op::Where(request) = op {
-            return self.parcels.begin((client, id), *request, seen, &mut self.env);
+            let party = client.party().with_caller(caller.and_then(|caller| caller.number));
+            return self.parcels.begin((client, id), party, *request, seen, &mut self.env);
         }
 
         // A caller that could use up a machine's write ids would have other callers' writes taken for repeats.
@@ -150,7 +151,7 @@ impl Machine {
                     let response = self.response_after_search(id, finished);
                     self.env.replies.push((client, response));
                 }
-                Owner::Lookup(id, search) => {
+                Owner::Lookup(id, search, _) => {
                     match self.parcels.end_if_fruitless(id, search, &mut finished.outcome) {
                         Some((client, id)) => {
                             let response = self.response_after_search(id, finished);

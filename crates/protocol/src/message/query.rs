@@ -36,10 +36,10 @@ pub enum Origin {
     Search { machine: MachineId, ticket: Ticket, followed: Option<Box<Fact>>, party: Author },
 }
 
-/// Whose write a search carries, among the callers of the search's machine.
+/// Whose write or receipts a search carries, among the callers of the search's machine.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Author {
-    /// It carries no write.
+    /// It carries neither.
     Nobody,
     /// Format 7 does not say by which way the write came.
     Party(PartyId),

@@ -44,7 +44,7 @@ pub enum Owner {
     Client(ClientId, u64, Option<Caller>),
     InternalQuery(GroupId, InternalQueryId),
     /// A lookup of a parcel, and which of its searches this is.
-    Lookup(LookupId, u16),
+    Lookup(LookupId, u16, crate::PartyId),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -138,6 +138,10 @@ impl Member {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         machine.handle_format(disk.format());
         machine.handle_cores(cores);
+        let mut key = [0; 16];
+        let drawn = getrandom::fill(&mut key).map_err(|error| std::io::Error::other(error.to_string()));
+        drawn.map_err(ServerError::while_trying_to("draw a random key"))?;
+        machine.offer_receipt_key(rightlink_protocol::roster::ReceiptKey(key));
         machine.declare_zone(host.me.zone.clone());
         machine.want_shards(node.shards);
         node.naming.learn(machine.roster().requires_cluster_id());

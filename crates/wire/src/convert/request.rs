@@ -144,6 +144,7 @@ fn op_to_proto(op: Op) -> ProtoOp {
         Op::Where(request) => ProtoOp::FindParcel(Box::new(proto::FindParcel {
             parcel: request.parcel,
             cursor: request.cursor,
+            max_bytes: request.max_bytes,
         })),
         Op::Locate { key } => ProtoOp::Locate(key),
         Op::Admin(request) => ProtoOp::Admin(request),
@@ -183,9 +184,11 @@ fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bool) -> Opti
         ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
         ProtoOp::Changes(changes) => Op::Changes(Box::new((*changes).into())),
         ProtoOp::Summary(request) => Op::Summary(Box::new(summary::from_proto(*request)?)),
-        ProtoOp::FindParcel(request) => {
-            Op::Where(Box::new(Where { parcel: request.parcel, cursor: request.cursor }))
-        }
+        ProtoOp::FindParcel(request) => Op::Where(Box::new(Where {
+            parcel: request.parcel,
+            cursor: request.cursor,
+            max_bytes: request.max_bytes,
+        })),
         ProtoOp::Locate(key) => Op::Locate { key },
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,

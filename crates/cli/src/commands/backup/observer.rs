@@ -62,7 +62,7 @@ impl Survey {
             *most = replica.applied.0.max(*most);
         }
         if let Some(Receipt { group, .. }) =
-            receipts.iter().find(|it| applied.get(&it.group) < Some(&it.index))
+            receipts.iter().find(|it| applied.get(&it.group) < Some(&it.log_index()))
         {
             return Err(Exit::Refused
                 .because(format!("no up-to-date member of group {group} answers at its own address.")));

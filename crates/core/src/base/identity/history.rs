@@ -41,7 +41,7 @@ pub struct Signature(u64);
 impl Prefix {
     /// Returns the prefix that a receipt names.
     pub fn of(receipt: &Receipt) -> Prefix {
-        Prefix { index: Index(receipt.index), hash: receipt.hash }
+        Prefix { index: Index(receipt.log_index()), hash: receipt.hash }
     }
 
     /// Returns the receipt for this prefix of the log of `group`, which must be committed.

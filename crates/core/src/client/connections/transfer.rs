@@ -61,10 +61,10 @@ impl Transfer {
         (self.arriving, self.slow_at) = (None, None);
     }
 
-    /// Makes the scan ask for no more than the link carries in good time.
-    pub fn fit(&self, scan: &mut Scan) {
-        if let Some(limit) = self.page_bytes.filter(|&limit| scan.max_bytes == 0 || limit < scan.max_bytes) {
-            scan.max_bytes = limit;
+    /// Makes a request for a page ask for no more than the link carries in good time.
+    pub fn fit(&self, max_bytes: &mut u32) {
+        if let Some(limit) = self.page_bytes.filter(|&limit| *max_bytes == 0 || limit < *max_bytes) {
+            *max_bytes = limit;
         }
     }
 }

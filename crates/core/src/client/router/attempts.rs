@@ -173,13 +173,18 @@ impl<T> Router<T> {
             }
             Op::Scan(scan) => {
                 let mut scan = scan.clone();
-                self.connections.transfer(peer).fit(&mut scan);
+                self.connections.transfer(peer).fit(&mut scan.max_bytes);
                 Op::Scan(scan)
             }
             Op::Changes(changes) => {
                 let mut changes = changes.clone();
-                self.connections.transfer(peer).fit(&mut changes.scan);
+                self.connections.transfer(peer).fit(&mut changes.scan.max_bytes);
                 Op::Changes(changes)
+            }
+            Op::Where(request) => {
+                let mut request = request.clone();
+                self.connections.transfer(peer).fit(&mut request.max_bytes);
+                Op::Where(request)
             }
             op => op.clone(),
         };
@@ -214,7 +219,7 @@ impl<T> Router<T> {
         (operation.group, operation.leader) = route.unzip();
         let time_left = operation.time_for_attempt(now);
         let caller = match &operation.purpose {
-            Purpose::Caller(tag) if writes => (self.caller_of)(tag),
+            Purpose::Caller(tag) if writes || !seen.receipts().is_empty() => (self.caller_of)(tag),
             _ => None,
         };
         let deadline = match relayed {

@@ -7,4 +7,5 @@ pub(crate) mod era;
 pub(crate) mod findings;
 pub mod loss;
 pub(crate) mod origin;
+pub(crate) mod receipt_key;
 mod remains;

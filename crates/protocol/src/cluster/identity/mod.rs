@@ -2,6 +2,7 @@
 
 pub(crate) mod alarms;
 pub(crate) mod elector;
+pub(crate) mod receipt_tags;
 pub(crate) mod roster_check;
 pub(crate) mod roster_lease;
 pub(crate) mod rounds;

@@ -9,6 +9,7 @@ use rightlink_tree::GroupId;
 use super::electorate::ElectorateUpkeep;
 use super::farewell::{Departure, Herald};
 use crate::base::condition::Condition;
+use crate::cluster::identity::receipt_tags::ReceiptTags;
 use crate::env::Env;
 use crate::machine::Machine;
 use crate::machine::overload::surplus::Surplus;
@@ -17,7 +18,7 @@ use crate::message::Message;
 use crate::message::query::LeaderStatus;
 use crate::persist::LogRecord;
 use crate::replica::Replica;
-use crate::roster::{Change, Description, Room, Roster, RosterDelta, Stage};
+use crate::roster::{Change, Description, ReceiptKey, Room, Roster, RosterDelta, Stage};
 use crate::state::Nodes;
 use crate::{MachineId, Moment, Start, Time};
 
@@ -57,6 +58,10 @@ impl RosterSync {
             self.abandon_stillborn(replicas, env);
             abandon_unfounded(replicas, env);
             report_incarnations(replicas, env);
+            ReceiptTags::tick(
+                replicas.get(env.roster.home()).is_some_and(|home| home.core().is_current()),
+                env,
+            );
             self.electorate.tick(replicas, env);
             self.herald.tick(replicas, env);
             self.departure.tick(replicas, env);
@@ -178,6 +183,11 @@ fn report_incarnations(replicas: &Replicas, env: &mut Env) {
 }
 
 impl Machine {
+    /// Takes a secret random key, which becomes that of the cluster's receipts if it has none when this machine leads its roster.
+    pub fn offer_receipt_key(&mut self, key: ReceiptKey) {
+        self.env.identity.receipt_tags.spare_key = Some(key);
+    }
+
     /// Finds out whether the roster changed while this machine was down.
     pub fn confirm_roster(&mut self) {
         self.upkeep.wants_confirmation = true;

@@ -76,7 +76,7 @@ impl Core {
     /// Answers [`Ask::CheckReceipt`] for a receipt that this confirmed leader has, with the last index that is as good.
     /// Nothing of the present term can have been lost.
     pub(crate) fn vouch_for(&self, receipt: &Receipt) -> Outcome {
-        let kept_up_to = if self.leads_term_of(receipt) { u64::MAX } else { receipt.index };
+        let kept_up_to = if self.leads_term_of(receipt) { u64::MAX } else { receipt.log_index() };
         Outcome::Admin(codec::encode(&kept_up_to).into())
     }
 
@@ -105,16 +105,16 @@ impl ForeignReceipts {
         }
         let mut is_silent = false;
         if let Some(check) = self.check_of(receipt) {
-            if receipt.index <= check.kept_up_to {
+            if receipt.log_index() <= check.kept_up_to {
                 return Verdict::Serve;
             }
-            if check.lost_from.is_some_and(|lost| receipt.index >= lost) {
+            if check.lost_from.is_some_and(|lost| receipt.log_index() >= lost) {
                 return Verdict::RolledBack(receipt.group);
             }
             if check.question.is_none() && check.unanswered_at.is_none_or(|at| env.now - at >= ASK_AGAIN) {
                 let id = InternalQueryId(env.rng.u64(..));
                 env.errands.push(InternalQuery { group: own, id, ask: Ask::CheckReceipt(*receipt) });
-                check.question = Some(Question { id, index: receipt.index, is_stale: false });
+                check.question = Some(Question { id, index: receipt.log_index(), is_stale: false });
             }
             is_silent = check.unanswered_at.is_some_and(|at| env.now - at < 2 * ASK_AGAIN);
         }

@@ -11,13 +11,13 @@
 use rightlink_tree::GroupId;
 use rightlink_wire::{Failure, FailureKind, Outcome, Receipt, Seen};
 
-use crate::Index;
 use crate::base::identity::history::Prefix;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::query::{Answer, Query};
 use crate::replica::Core;
 use crate::roster::RecoveryNumber;
+use crate::{Index, MachineId, PartyId};
 
 impl Core {
     /// Returns the receipt for an answer that is made from the present state. A group that is sealed to retire gives none,
@@ -27,6 +27,7 @@ impl Core {
         let group = self.state.group();
         (env.has_receipts() && !self.state.ledger.handoffs.is_sealed())
             .then(|| self.consensus.applied_prefix().receipt(group, self.recovery_to_tell(env).into()))
+            .map(|receipt| env.identity.receipt_tags.tag(receipt, &env.roster))
     }
 
     /// Returns the latest recovery that every live group must have logged, given that this group serves some key.
@@ -56,7 +57,8 @@ impl Core {
     pub(crate) fn lacks_receipt(&self, seen: &Seen) -> bool {
         let is_covered = |receipt: &Receipt| {
             self.consensus.compare(Prefix::of(receipt)).is_covered()
-                || (planted!(ReceiptIgnoresHistory) && Index(receipt.index) <= self.consensus.last().index)
+                || (planted!(ReceiptIgnoresHistory)
+                    && Index(receipt.log_index()) <= self.consensus.last().index)
         };
         seen.receipts().iter().any(|receipt| receipt.group == self.state.group() && !is_covered(receipt))
     }
@@ -76,16 +78,23 @@ pub fn refuse_for_own_receipt(query: Query, core: &Core, env: &mut Env) {
     env.answer(query, Answer::failed(FailureKind::Invalid, reason));
 }
 
-/// Refuses a request whose receipt a confirmed leader of `group` lacks, and raises the alarm.
+/// Refuses a request whose receipt a confirmed leader of `group` lacks.
 pub fn refuse_as_rolled_back(query: Query, group: GroupId, env: &mut Env) {
-    let outcome = report_rollback(group, env);
+    let outcome = report_rollback(query.asker.sender(env.me), &query.seen, group, env);
     env.answer(query, Answer::Done { outcome, found: None });
 }
 
-/// Raises the alarm for a client's receipt that `group` lacks, and returns the refusal.
-pub fn report_rollback(group: GroupId, env: &mut Env) -> Outcome {
+/// Raises the alarm for a client's receipt that `group` lacks, unless it was invented, and returns the refusal.
+pub fn report_rollback(
+    sender: Option<(MachineId, PartyId)>,
+    seen: &Seen,
+    group: GroupId,
+    env: &mut Env,
+) -> Outcome {
     env.counters.refusals += 1;
-    env.identity.alarms.raise_rollback(group, env.now);
+    if env.identity.receipt_tags.believes(sender, seen, group, &env.roster) {
+        env.identity.alarms.raise_rollback(group, env.now);
+    }
     let reason =
         format!("group {group} has been rolled back: it lacks changes that it had confirmed to this client");
     // A machine's status counts its failures by kind, and tools of format 7 do not know this one.

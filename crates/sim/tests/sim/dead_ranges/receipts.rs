@@ -40,7 +40,7 @@ fn a_receipt_for_an_entry_that_is_yet_to_come_refuses_nobody_once_that_has_come(
     // An invented receipt may raise the alarm.
     cluster.world.exceed_fault_model();
     let given = cluster.receipt_for_a_write(0)?;
-    let invented = cluster.present_to_third_group(Receipt { index: given.index + 5, ..given });
+    let invented = cluster.present_to_third_group(Receipt { index: given.log_index() + 5, ..given });
     cluster.world.wait(invented)?;
 
     (0..5).try_for_each(|_| cluster.receipt_for_a_write(0).map(drop))?;

@@ -1,10 +1,12 @@
-"""Over a link of 256 kbit/s, Python's `put_many` fails. So does its `where` through a proxy, for a parcel with many large scans.
+"""Over a link of 256 kbit/s, `import` must succeed, and so must Python's `put_many`, `get_many`, and `where` through a proxy.
 
 The controls have a link of 100 Mbit/s.
 """
 
-# fails always: put_many
-# fails sometimes: where
+# passes: put_many
+# passes: get_many
+# passes: where
+# passes: import
 # passes: put_many control
 # passes: where control
 
@@ -23,8 +25,9 @@ RATE = "100mbit" if "control" in sys.argv else "256kbit"
 with Site() as site:
     site.found(1)
     records = {Key(17, time, "P"): bytes(1000) for time in range(600)}
-    if "where" in sys.argv:
+    if {"where", "get_many"} & set(sys.argv):
         Client(site.address(0), timeout=60).put_many(records)
+    if "where" in sys.argv:
         site.cli("set", "parcel-index", "on")
         subprocess.Popen([BIN, "proxy", "--listen", PROXY, "--cluster", site.address(0)], stderr=subprocess.DEVNULL)
         site.until(lambda: site.cli("where", "P", "--cluster", PROXY).returncode == 0, "the proxy does not serve")
@@ -33,7 +36,12 @@ with Site() as site:
     failure = None
     try:
         if "where" in sys.argv:
-            Client(PROXY).where("P")
+            assert dict(Client(PROXY).where("P").scans) == records
+        elif "get_many" in sys.argv:
+            assert Client(site.address(0)).get_many(records) == list(records.values())
+        elif "import" in sys.argv:
+            done = site.cli("import", input="".join(f"17,{1_800_000_000_000_000 + time},P,{'v' * 100}\n" for time in range(20_000)))
+            failure = done.stderr if done.returncode else None
         else:
             Client(site.address(0)).put_many(records)
     except Error as error:

@@ -1,0 +1,112 @@
+//! Tagging the receipts that this machine gives, and judging whether one that a group lacks was ever given.
+//!
+//! A refusal never depends on a tag. Only the alarm does. A receipt has room for a short tag, so each caller gets one guess:
+//! once it has presented a wrong tag, its word counts for nothing here.
+
+use std::collections::BTreeMap;
+
+use rightlink_tree::GroupId;
+use rightlink_wire::{Receipt, Seen};
+
+use crate::base::places::Holder;
+use crate::env::Env;
+use crate::roster::{Change, ReceiptKey, Roster};
+use crate::{Format, MachineId, PartyId};
+
+/// A proxy could invent callers, so none of its callers is believed once so many have presented a wrong tag.
+const FORGERS_OF_A_PROXY: usize = 8;
+
+#[derive(Default)]
+pub struct ReceiptTags {
+    /// The key of the last roster that had one. A recovery hands out rosters that have none.
+    last_key: Option<ReceiptKey>,
+    /// The driver's random key, for a cluster that has yet to have one.
+    pub spare_key: Option<ReceiptKey>,
+    forgers: BTreeMap<Holder, Vec<PartyId>>,
+}
+
+impl ReceiptTags {
+    /// Returns the receipt as a client is given it. Without a key it still has the tagged form, so that a later one is greater.
+    #[inline]
+    pub fn tag(&self, receipt: Receipt, roster: &Roster) -> Receipt {
+        match self.key(roster) {
+            Some(key) => key.tag(receipt),
+            None if roster.format() >= Format::V9 => receipt.with_tag(0),
+            None => receipt,
+        }
+    }
+
+    /// Says whether the cluster has given all these receipts of `group`. Without a key it must take the sender's word.
+    /// A query without a sender is another group's question, and that group judges its caller itself.
+    pub fn believes(
+        &mut self,
+        sender: Option<(MachineId, PartyId)>,
+        seen: &Seen,
+        group: GroupId,
+        roster: &Roster,
+    ) -> bool {
+        let Some(key) = self.key(roster) else { return true };
+        let Some((machine, caller)) = sender else { return false };
+        let forgers = self.forgers.entry((machine, caller.split().0)).or_default();
+        if forgers.contains(&caller) || forgers.len() >= FORGERS_OF_A_PROXY {
+            return false;
+        }
+        let mut of_group = seen.receipts().iter().filter(|receipt| receipt.group == group);
+        let Some(unproven) = of_group.find(|&&receipt| key.tag(receipt) != receipt) else { return true };
+        // One without a tag is no guess. It may have been given before the cluster had a key.
+        if unproven.has_tag() {
+            forgers.push(caller);
+        }
+        false
+    }
+
+    /// Has the roster take a key if it has none, or send its key again if this machine's copy has come without it.
+    pub fn tick(leads_roster: bool, env: &mut Env) {
+        let (tags, roster) = (&mut env.identity.receipt_tags, &env.roster);
+        tags.last_key = tags.key(roster);
+        if roster.receipt_key().is_none()
+            && (leads_roster || roster.is_receipt_key_withheld())
+            && roster.format() >= Format::V9
+            && roster.recovery().is_none()
+            && !roster.is_unfinished_fork()
+            && let Some(key) = tags.last_key.or(tags.spare_key)
+        {
+            env.hand_in(Change::OfferReceiptKey { key, lacked_in: roster.edition });
+        }
+    }
+
+    #[inline]
+    fn key(&self, roster: &Roster) -> Option<ReceiptKey> {
+        roster.receipt_key().or(self.last_key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_wire::CallerNumber;
+
+    use super::*;
+    use crate::roster::Applicant;
+    use crate::{ClientId, ClusterId, Start};
+
+    #[test]
+    fn a_caller_has_one_guess_and_silences_no_other_behind_its_proxy() {
+        let founder = Applicant { address: "a:1".into(), zone: String::new(), start: Start(1) };
+        let mut roster = Roster::found(ClusterId(1), Default::default(), &[founder]);
+        roster.offer_receipt_key(ReceiptKey([7; 16]), 0);
+        assert_eq!(roster.without_receipt_key().receipt_key(), None);
+        let mut tags = ReceiptTags::default();
+        let plain = Receipt { group: GroupId(1), index: 9, hash: 5, recovery: 0 };
+        let given = tags.tag(plain, &roster);
+        let mut believes = |caller, receipts: &[Receipt]| {
+            let sender = (MachineId(1), ClientId(7 << 48).party().with_caller(CallerNumber::new(caller)));
+            tags.believes(Some(sender), &Seen::new(0, receipts.into()), plain.group, &roster)
+        };
+        let forged = Receipt { hash: 6, ..given };
+        assert!(!believes(1, &[plain]) && believes(1, &[given]));
+        assert!(!believes(1, &[given, forged]) && !believes(1, &[given]));
+        assert!(believes(2, &[given]));
+        (3..20).for_each(|invented_caller| assert!(!believes(invented_caller, &[forged])));
+        assert!(!believes(20, &[given]));
+    }
+}
