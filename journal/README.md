@@ -345,7 +345,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [433](bug-433-first-put-after-a-recovery.md) | The first put of a client that was idle through a recovery ended as unknown | fixed |
 | [434](bug-434-paused-proxy-revives-a-deadline.md) | A paused proxy revived a deadline that had passed | fixed |
 | [5](bug-05-moved-keys.md) | A client that saw a write was served the older value once the key had moved | partly fixed |
-| [390](bug-390-callers-word-raises-alarms.md) | A caller's word raised alarms, and silenced one | partly fixed |
+| [390](bug-390-callers-word-raises-alarms.md) | A caller's word raised alarms, and silenced one | fixed in format 9 |
 | [392](bug-392-flipped-bit-between-machines.md) | Without TLS, a flipped bit was stored | fixed |
 | [431](bug-431-loopback-is-taken-for-a-trial.md) | On loopback, any cluster served a caller that named none | fixed |
 | [395](bug-395-index-sweep-stalls-requests.md) | Retention of a sealed index failed other depots' requests | fixed |
@@ -490,10 +490,14 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [488](bug-488-import-misreads-more-times.md) | `import` misread more literal zones and dates | fixed |
 | [489](bug-489-damage-hides-a-response.md) | A flipped bit could hide a whole response from the Python client | fixed |
 | [513](bug-513-idle-feed-reports-a-delete.md) | An idle feed reports a delete in the index's range | open |
-| [490](bug-490-slow-link-fails-large-calls.md) | Large calls fail over a slow link | open |
 | [478](bug-478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | fixed |
 | [515](bug-515-prune-ends-at-a-broken-connection.md) | A prune ended at one broken connection to S3 | fixed |
+| [490](bug-490-slow-link-fails-large-calls.md) | Large calls failed over a slow link | fixed |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |
 | [501](bug-501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
 | [510](bug-510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |
 | [511](bug-511-summaries-fill-the-trail.md) | Summaries could leave the audit trail no room for entries | fixed |
+| [516](bug-516-repeated-command-has-one-entry.md) | A command that is repeated under its old number has one audit entry | open |
+| [517](bug-517-flood-through-many-machines.md) | A flood through many machines gets others' writes refused | open |
+| [518](bug-518-delete-to-a-word.md) | `delete --to null` emptied every later depot | fixed |
+| [519](bug-519-literal-offset-is-ignored.md) | `import` ignored a literal offset in a time's format | fixed |

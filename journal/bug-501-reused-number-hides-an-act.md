@@ -18,6 +18,6 @@ So the clients no longer number their range deletes. An operator's command is a 
 **Rejected.** Adding the session to the key, as the report suggested, leaves the first two ways open. A hash of the whole id would let a caller search for a collision.
 
 **Cost.** Each step waits for a sync on two disks, and takes two entries of the trail where it took one. Before format 9 the replicas record no steps, so each step is listed. So is a later step that is sent again under a new id.
-A command that is repeated for ten minutes with nothing against it in between, such as a hold or a vouch, still has one entry. So has a repeat at a machine that has yet to hear of the act in between.
+A command that is repeated for ten minutes with nothing against it in between, such as a hold or a vouch, still has one entry. So has a repeat at a machine that has yet to hear of the act in between. That is [bug 516](bug-516-repeated-command-has-one-entry.md).
 
 **Tests.** `each_delete_that_erases_again_is_listed_whatever_numbers_it_reuses`, `a_command_that_was_undone_covers_no_repeat`, and those of `core/src/audit/mod.rs`.
