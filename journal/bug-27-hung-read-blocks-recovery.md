@@ -65,6 +65,7 @@ Two recoveries that used to finish now wait for the operator: one with a hung re
 ## What is left
 
 There are at most 1,024 threads besides the sixteen. So once 1,040 reads hang, no other is begun. `known_27_a_sound_page_is_read_while_all_threads_hang`, in `disk/src/store/readers.rs`, shows that with a lower limit, and its twin with one read fewer passes. They did the same with the real limit.
+`tests/known-issues/27-a-thousand-hung-reads.py` shows it on a real process in 50 s, and its control with 100 hung reads passes.
 A group with other members loses nothing by it, and a recovery stops until the node is restarted.
 
 We tried having no limit. The test then passed, and so did one with 8,000 hung reads, which took 8,006 threads and 55 MB more than 1,040 did. But a machine may ask for any number of pages, so a device that stalls as a whole would
