@@ -1,6 +1,6 @@
 # Bug 514: a group of the index is copied slowly after a burst
 
-Status: open. One cause is fixed, and we have not shown that it was the only one.
+Status: partly fixed. A group of small leaves is still copied slowly.
 
 **Found by** the audit's story `parcels-in-motion`, with seed 902.
 
@@ -15,8 +15,12 @@ A snapshot is written from a copy-on-write view, but read ahead the pages of the
 **Cost.** A poll that waits for a page sorts up to 256 references.
 
 **Tests.** `a_view_shows_the_nodes_as_they_were_however_they_change_meanwhile` checks that the nodes ahead are those that will be visited, and fails if it is given the live ones.
-`tests/known-issues/514-index-group-is-copied-slowly.py` times such a drain without the story's faults. It has yet to exceed its limit of 15 s on any program. In one run each of development builds, the drain took 12 s without the fix and 4 s with it, for 27 and 18 MiB.
+A timed drain after a burst never exceeded its limit of 15 s on any program. In one run each of development builds, it took 12 s without the fix and 4 s with it, for 27 and 18 MiB.
+
+**What the operator is told.** `status`, the console and `drain` cut the sum of the passes down to the group's size, and so called a copy complete throughout every pass after the first. They now count each further pass as another whole group, which is the most that it can be: "40 MiB of 64 MiB copied". `a_copy_that_fetches_changed_leaves_again_is_not_called_complete` checks that.
 
 **Wrong guesses.** We suspected the new proof of a newcomer's disk, the new measure of spare memory, and the throttle.
 
-**What is left.** The story held with the fix, but most runs without it ended their drains in time too. A group whose leaves all change is still fetched up to three times, and a copy to a machine that is being drained still runs to its end.
+**What is left.** A copy reads two pages at a time, however small they are, so that clients' reads never queue behind many. With leaves of 32 records and 1 ms for each read, a group moved at 0.7 MiB/s at rest, and at 0.4 MiB/s under 3,000 inserts a second. We made no attempt to speed that up.
+`tests/known-issues/514-index-group-is-copied-slowly.py` replaces the timed drain and has its limit. With 3 ms for each read, its drain took 27 s.
+A group whose leaves all change is still fetched up to three times, and a copy to a machine that is being drained still runs to its end.

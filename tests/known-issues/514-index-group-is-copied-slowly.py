@@ -1,24 +1,28 @@
-"""The leader of a group of the parcel index is drained after a burst of inserts. Its 50 MiB or so must move within 15 s.
+"""A machine with a group of the parcel index is drained. Its 15 MiB or so must move within 15 s.
 
-That is under a tenth of the least rate that the throttle allows. It has no control, since a starved computer would fail that too.
+The leaves are small, and each read of a disk takes 3 ms. There is no control, since a starved computer would fail that too.
 """
 
-# fails sometimes
+# fails always
 
 import json
 import time
 
-from rawclient import Cluster
+from memory import MeasuredSite
 from verdict import judge
 
-BURST = "--rate 60000 --connections 4 --clients 2000 --duration 12s --value-bytes 16 --mix 100/0/0".split()
 
-with Cluster(14700, 6, "--cache-mb", 64, "--leaf-records", 32) as cluster:
-    cluster.cli("set", "parcel-index", "on", check=True)
-    cluster.cli("bench", *BURST)
-    place = cluster.cli("locate", "--json", "--hex", "ff" * 8 + "57", "--timeout", "30s", check=True)
-    leaver = json.loads(place.stdout)["leader"] or cluster.addresses[0]
+class SlowSite(MeasuredSite):
+    def start(self, disk, join=None):
+        super().start(disk, join, READ_MS="3")
+
+
+with SlowSite(cache_mb=1, library="slow-reads.c", machines="abcd") as site:
+    site.found(None, "--leaf-records", 32)
+    site.cli("bench", "--preload", 150_000, "--value-bytes", 16, "--duration", "0s", "--timeout", "60s", check=True)
+    site.cli("set", "parcel-index", "on", "--timeout", "60s", check=True)
+    place = site.cli("locate", "--json", "--hex", "ff" * 8 + "57", "--timeout", "30s", check=True)
     began = time.monotonic()
-    print(cluster.cli("drain", leaver, check=True).stderr)
+    print(site.cli("drain", json.loads(place.stdout)["leader"] or site.address["a"], check=True).stderr)
     seconds = time.monotonic() - began
 judge(seconds > 15, f"the drain took {seconds:.0f} s")

@@ -121,11 +121,19 @@ impl<'a> Group<'a> {
         leader.repair.silences.iter().find(|(silent, _)| *silent == member).map(|&(_, span)| span)
     }
 
-    /// How many bytes its new members have, of how many that they need.
+    /// How many bytes its new members have fetched, of how many that they may need. The leaves that change during a copy are
+    /// fetched again, and each such pass may be as large as the group.
     pub fn copied(&self) -> (u64, u64) {
-        let arrivals = self.replicas.iter().filter(|(machine, _)| self.entry.arriving().contains(machine));
-        let held =
-            arrivals.map(|(_, replica)| (replica.bytes + replica.repair.fetched_bytes).min(self.bytes()));
-        (held.sum(), self.bytes() * self.entry.arriving().len() as u64)
+        let size = self.bytes();
+        let progress = |member: &MachineId| match self.replicas.iter().find(|(machine, _)| machine == member)
+        {
+            Some((_, replica)) if replica.repair.fetched_bytes > 0 => {
+                let fetched = replica.bytes + replica.repair.fetched_bytes;
+                (fetched, fetched.next_multiple_of(size.max(1)))
+            }
+            Some((_, replica)) => (replica.bytes.min(size), size),
+            None => (0, size),
+        };
+        self.entry.arriving().iter().map(progress).fold((0, 0), |sum, part| (sum.0 + part.0, sum.1 + part.1))
     }
 }

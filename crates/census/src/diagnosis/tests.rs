@@ -422,3 +422,17 @@ fn groups_that_have_stopped_for_one_cause_share_a_line() {
         [format!("{shared} Their keys: {}.", keys(1, 24)), format!("{own} Its keys: {}.", keys(24, 25))]
     );
 }
+
+/// Bug 514.
+#[test]
+fn a_copy_that_fetches_changed_leaves_again_is_not_called_complete() {
+    for (fetched, said) in [(8, "8.00 MiB of 32.00 MiB copied"), (40, "40.00 MiB of 64.00 MiB copied")] {
+        let mut census = progress([(9, 32), (9, 32), (0, 0)]);
+        let entry = census.roster.groups.get_mut(&GroupId(1)).unwrap();
+        entry.reseating.get_or_insert_default().arriving.push(MEMBERS[2]);
+        let Some(Presence::Up(newcomer)) = census.machines.get_mut(&MEMBERS[2]) else { unreachable!() };
+        newcomer.replicas[0].repair.fetched_bytes = fetched << 20;
+        let lines = activities(&census).join("\n");
+        assert!(lines.contains(said), "{lines}");
+    }
+}

@@ -37,7 +37,10 @@ impl Remainder {
         Remainder {
             machines: leaving.iter().filter(|machine| census.machines.contains_key(machine)).count(),
             groups: groups.len(),
-            bytes: groups.iter().map(|group| group.bytes().saturating_sub(group.copied().0)).sum(),
+            bytes: groups
+                .iter()
+                .map(|group| group.bytes().max(group.copied().1).saturating_sub(group.copied().0))
+                .sum(),
         }
     }
 
