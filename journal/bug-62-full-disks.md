@@ -139,3 +139,16 @@ We know of no wrong answer that it gives. But the rule is what keeps a restored 
 A full follower that had missed more than fits dropped its replica, and an empty one caught up in its place. It did so only if both other voters were proven, had room, had applied its whole log, and were an eighth smaller. The case that always failed then passed.
 
 An independent test of that change showed worse. Nothing reserved the freed room, so another program or the copy of another group took it, and the follower stayed empty for good. One power cut then stopped the group until a `vouch`, in five runs of five, where the earlier code served. Another attempt must keep those blocks until the copy ends, and have the leader forget what that member had acknowledged.
+
+## Range deletes that free nothing
+
+An independent test suspected that empty range deletes use up the reserve. On three full disks of 48 MiB, about 800 of them, each within one leaf, took the whole ballast. The store then waited for good, and the delete of every record was refused.
+
+The last megabyte took any range delete. One that only cuts a leaf adds rows, and frees nothing while no leaf may be rewritten. The machine could also use all of the ballast but that megabyte, although a 32nd of the pages is held for the checkpoint that frees them all.
+
+- In the last megabyte of a majority, a leader refuses a range delete that lies within one of its extents and removes no whole leaf (`admission::may_free_room`). `tests/known-issues/fixed/62-empty-range-deletes-use-up-the-reserve.py` fails without that.
+- The disk leaves that 32nd out of the room that it reports, up to half of what the ballast has beyond its least size. `everything_can_be_deleted_after_the_machine_has_used_all_the_room_that_it_may` is stuck without that.
+
+The cost is that single deletes and small range deletes are refused sooner.
+
+A lone full follower still takes every range delete, since one that refused would fall behind, and might never learn of the delete that frees it. The audit trail also takes room for each request that it records.

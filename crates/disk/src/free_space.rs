@@ -82,9 +82,11 @@ impl Room {
         self.ballast.is_short() || (self.unreserved_bytes() < unsaved_bytes && self.is_full())
     }
 
-    /// Returns all the room that the store can get.
+    /// Returns the room that the machine may plan to use. That leaves out what the index needs to record that pages are free.
     pub fn store_bytes(&self) -> u64 {
-        self.index_bytes().saturating_add(self.kept_bytes.load(Ordering::Relaxed))
+        let most = self.wanted_ballast_bytes().saturating_sub(2 * STORE_RESERVE_BYTES) / 2;
+        let withheld = self.freeing_bytes().min(most) / MIB * MIB;
+        self.index_bytes().saturating_sub(withheld).saturating_add(self.kept_bytes.load(Ordering::Relaxed))
     }
 
     /// Returns the room that the index can get.
@@ -147,11 +149,20 @@ impl Room {
     /// Keeps the ballast large enough for a checkpoint. That has pages for what the log holds, and if it frees every
     /// page, an entry in the index for each.
     pub fn keep_ballast(&self) {
-        let [pages, log, reserve] = [&self.page_bytes, &self.log_bytes, &self.reserve_bytes]
-            .map(|bytes| bytes.load(Ordering::Relaxed));
-        let wanted = (2 * STORE_RESERVE_BYTES + (pages / 32 + log) / MIB * MIB).min(reserve / 2);
         // A start opens the store before it knows the log's length, and another program would take what it gave back.
-        self.ballast.keep(wanted, log > 0);
+        let knows_log = self.log_bytes.load(Ordering::Relaxed) > 0;
+        self.ballast.keep(self.wanted_ballast_bytes(), knows_log);
+    }
+
+    fn wanted_ballast_bytes(&self) -> u64 {
+        let [log, reserve] =
+            [&self.log_bytes, &self.reserve_bytes].map(|bytes| bytes.load(Ordering::Relaxed));
+        (2 * STORE_RESERVE_BYTES + (self.freeing_bytes() + log) / MIB * MIB).min(reserve / 2)
+    }
+
+    /// Returns the room in the index that it may take to free every page.
+    fn freeing_bytes(&self) -> u64 {
+        self.page_bytes.load(Ordering::Relaxed) / 32
     }
 }
 

@@ -69,6 +69,25 @@ fn the_machine_hears_that_the_store_is_down_to_its_reserve_though_the_log_has_ro
     assert!(log_bytes > LOG_RESERVE_BYTES && store_bytes < STORE_RESERVE_BYTES, "{log_bytes} {store_bytes}");
 }
 
+/// Bug 62: the machine was let use all but a megabyte, however many rows a delete would have to remove.
+#[test]
+fn everything_can_be_deleted_after_the_machine_has_used_all_the_room_that_it_may() {
+    const PAGES: u64 = 11_000;
+    let fs = MemoryFs::new(8 * DISK_BYTES, 0);
+    let (open, _) = Rig::on(&fs).open();
+    let rows = |value: Option<Vec<u8>>| (0..7000).map(|row| (noise(row, 90).into(), value.clone())).collect();
+    open.store(adding(0..PAGES));
+    open.store(StoreWrite { rows: rows(Some(Vec::new())), ..StoreWrite::default() });
+    let mut seq = 0;
+    while open.log_room.get().is_none_or(|(.., store_bytes)| store_bytes > STORE_RESERVE_BYTES) {
+        seq += 1;
+        fs.leave_free(0);
+        open.append(seq, batch(seq));
+        open.store(covering(seq, adding(PAGES + 10 * seq..PAGES + 10 * seq + 10)));
+    }
+    open.store(StoreWrite { rows: rows(None), ..removing(0..PAGES) });
+}
+
 #[test]
 fn freed_pages_count_as_room_where_holes_cannot_be_punched() {
     let fs = MemoryFs::new(DISK_BYTES, 0);

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use rightlink_tree::{Level, Point};
+use rightlink_tree::{Fences, Level, Point};
 use rightlink_wire::{FailureKind, Op, Write};
 
 use super::background;
@@ -22,6 +22,7 @@ use crate::recovery::GroupRequest;
 use crate::replica::Core;
 use crate::replica::raft::membership;
 use crate::replica::reads::read_index::ReadIndex;
+use crate::state::{Node, Nodes};
 use crate::{NO_ROOM_FOR_SESSIONS, Term, Time, VALUE_BUDGET_BYTES, ops};
 
 /// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
@@ -167,10 +168,10 @@ impl Admission {
             Some((FailureKind::DiskFull, "the disks of the key's group are full"))
         } else if needs_room && !self.all_have_memory {
             Some((FailureKind::DiskFull, MEMORY_FULL))
-        } else if !self.majority_can_store && !matches!(write, Write::Clear { .. }) {
+        } else if !self.majority_can_store && !may_free_room(write, &core.state.nodes) {
             Some((
                 FailureKind::DiskFull,
-                "the disks of the key's group are too full for anything but range deletes",
+                "the disks of the key's group are too full for anything but the delete of a large range",
             ))
         } else if core.has_stalled() {
             Some((FailureKind::Unavailable, STALLED))
@@ -296,6 +297,23 @@ pub fn store_takes(append: &RaftMessage, core: &Core, env: &Env) -> bool {
     !(has_records || has_tombstones)
         || is_awaited
         || (is_wanted && env.storage.log.room.store_takes(append.command_bytes()))
+}
+
+/// Whether this is a range delete that may remove a whole leaf, here or in another group. One that only cuts leaves takes room for
+/// their parts, and frees none until those are written again.
+fn may_free_room(write: &Write, nodes: &Nodes) -> bool {
+    let Write::Clear { from, to } = write else { return false };
+    let range = Fences::new(from, to.as_deref());
+    let is_inside = |extent: Fences| extent.low < range.low && range.high <= extent.high;
+    let is_freed = |node: &Node| {
+        let (keys, has_records) = (node.fences(), node.leaf().is_some_and(|leaf| leaf.size().bytes > 0));
+        has_records && range.low <= keys.low && keys.high <= range.high
+    };
+    // It leaves at most three leaves in the place of those that it overlaps.
+    let mut leaves = nodes.overlapping(Level::LEAF, &range);
+    !nodes.extent(Level::LEAF, Point::At(from)).is_some_and(is_inside)
+        || leaves.by_ref().take(3).any(is_freed)
+        || leaves.next().is_some()
 }
 
 /// Whether the key's leaf may be beyond repair. A put needs no page, so the leaf would take it. But the record could
