@@ -32,10 +32,10 @@ const PROBE_BYTES: usize = 16 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How much a flood of large values can add between two looks.
 const FLOOD_BYTES: usize = 96 << 20;
-/// With less than that left to touch ahead, the process's size is read so many times for each look. A bulk load can take all that
-/// is left between two looks, so a process that is seen to grow is measured at once.
-const GLANCES_A_LOOK: u32 = 10;
-/// The process returns its gaps when it has grown this far beyond what was touched ahead, which is half of the way to its bound.
+/// With less than that left, the process's size is read this often. A bulk load can take all that is left between two looks, so
+/// a process that is seen to grow is measured at once.
+const GLANCE_EVERY: Duration = Duration::from_millis(10);
+/// The process returns its gaps when it has grown this far beyond its usual size, which is half of the way to its bound.
 /// That breaks up huge pages, so an ordinary load should not come to it.
 const PURGE_BEYOND_BYTES: usize = 28 << 20;
 /// A process that is smaller than this is far from any bound, and is spared the cost of asking its heap.
@@ -54,57 +54,41 @@ static OPTIONS: &c_char =
 /// Zero once it has been taken.
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
 /// A small node has no thread to measure it. Whoever takes a reading does that, once it is due.
-static SMALL_NODE: Mutex<Option<(Gauge, Instant)>> = Mutex::new(None);
+static SMALL_NODE: Mutex<Option<Watcher>> = Mutex::new(None);
 
 /// A huge page for each of the allocator's few busy regions would be most of a small node's memory.
-pub fn keep_small() {
+pub fn keep_small(usual_bytes: usize) {
     // Without this it only takes more.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
-    *SMALL_NODE.lock().expect("no holder panics") = Some((Gauge::default(), Instant::now()));
+    *SMALL_NODE.lock().expect("no holder panics") = Some(Watcher::new(usual_bytes));
 }
 
 /// Costs about 30 MiB at once, so it is not for one of many small nodes.
 ///
-/// Memory is touched ahead only until the process holds `up_to_bytes`. In a heap that is full of gaps, the probe alone
+/// Memory is touched ahead only until the process holds `usual_bytes`. In a heap that is full of gaps, the probe alone
 /// would make it grow.
-pub fn keep_warm(up_to_bytes: usize) {
+pub fn keep_warm(usual_bytes: usize) {
     // SAFETY: the setting is an `ssize_t`, and -1 is never.
     let _ = unsafe { raw::write(b"arena.0.dirty_decay_ms\0", -1isize) };
     // The first requests come sooner than the thread below would be ready for them.
     warm_next();
     // A node works without this thread, only less evenly.
     let _ = thread::Builder::new().name("memory".into()).spawn(move || {
-        let (mut gauge, mut glimpsed) = (Gauge::default(), 0);
+        let mut watcher = Watcher::new(usual_bytes);
         loop {
-            if gauge.peak + PROBE_BYTES <= up_to_bytes {
+            if Instant::now() >= watcher.look_at && watcher.gauge.peak + PROBE_BYTES <= usual_bytes {
                 warm_next();
             }
-            if gauge.peak + FLOOD_BYTES <= up_to_bytes {
-                thread::sleep(LOOK_EVERY);
-            } else {
-                for _ in 0..GLANCES_A_LOOK {
-                    let resident = resident_bytes().unwrap_or(0);
-                    if resident > up_to_bytes.saturating_add(PURGE_BEYOND_BYTES) {
-                        purge();
-                    }
-                    if resident >= std::mem::replace(&mut glimpsed, resident) + HUGE_PAGE {
-                        gauge.measure();
-                    }
-                    thread::sleep(LOOK_EVERY / GLANCES_A_LOOK);
-                }
-            }
-            gauge.measure();
+            watcher.poll();
+            thread::sleep(watcher.glance_at.saturating_duration_since(Instant::now()));
         }
     });
 }
 
 /// What the process has in use, if that has been measured since the last call. Measuring takes the heap's locks.
 pub fn take_reading() -> Option<usize> {
-    if let Some((gauge, due)) = &mut *SMALL_NODE.lock().expect("no holder panics")
-        && Instant::now() >= *due
-    {
-        *due = Instant::now() + LOOK_EVERY;
-        gauge.measure();
+    if let Some(watcher) = &mut *SMALL_NODE.lock().expect("no holder panics") {
+        watcher.poll();
     }
     (IN_USE.load(Ordering::Relaxed) > 0).then(|| IN_USE.swap(0, Ordering::Relaxed)).filter(|&bytes| bytes > 0)
 }
@@ -123,6 +107,41 @@ fn purge() {
 /// The pages of the heap that hold a block.
 fn active_bytes() -> Option<usize> {
     epoch::advance().and_then(|_| stats::active::read()).ok()
+}
+
+/// Measures the process, and returns its gaps to the system when it nears its bound.
+struct Watcher {
+    gauge: Gauge,
+    usual_bytes: usize,
+    /// The size of the process at the last glance.
+    resident_bytes: usize,
+    glance_at: Instant,
+    look_at: Instant,
+}
+
+impl Watcher {
+    fn new(usual_bytes: usize) -> Watcher {
+        let now = Instant::now();
+        Watcher { gauge: Gauge::default(), usual_bytes, resident_bytes: 0, glance_at: now, look_at: now }
+    }
+
+    fn poll(&mut self) {
+        let now = Instant::now();
+        if now < self.glance_at {
+            return;
+        }
+        let resident = resident_bytes().unwrap_or(0);
+        if resident > self.usual_bytes.saturating_add(PURGE_BEYOND_BYTES) {
+            purge();
+        }
+        let has_grown = resident >= std::mem::replace(&mut self.resident_bytes, resident) + HUGE_PAGE;
+        if has_grown || now >= self.look_at {
+            self.gauge.measure();
+            self.look_at = now + LOOK_EVERY;
+        }
+        let is_near = resident + FLOOD_BYTES > self.usual_bytes;
+        self.glance_at = if is_near { Instant::now() + GLANCE_EVERY } else { self.look_at };
+    }
 }
 
 /// Resident memory seldom falls, so it does not show what has been freed. The heap's own count does, but it misses the

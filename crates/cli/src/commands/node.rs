@@ -116,12 +116,11 @@ pub fn run(
         .transpose()
         .map_err(at_start)?;
     options.web = Some(gateway(&options, host_names(&console_hosts)?, require_cluster_id));
+    let usual_bytes = options.cache_mb.saturating_add(WARM_BEYOND_CACHE_MB).saturating_mul(1 << 20);
     if options.is_small() {
-        crate::memory::keep_small();
+        crate::memory::keep_small(usual_bytes);
     } else {
-        crate::memory::keep_warm(
-            options.cache_mb.saturating_add(WARM_BEYOND_CACHE_MB).saturating_mul(1 << 20),
-        );
+        crate::memory::keep_warm(usual_bytes);
     }
     rightlink_server::run(options, if log_json { LogFormat::Json } else { LogFormat::Text })
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))

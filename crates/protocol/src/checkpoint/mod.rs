@@ -359,9 +359,10 @@ impl Checkpoints {
             / self.share
     }
 
-    /// Notes how far the store is behind, with so many nodes changed and not yet gathered.
+    /// Notes how far the log and the store are behind, with so many nodes changed and not yet gathered.
     pub fn note_backlog(&self, changed_nodes: usize, env: &mut Env) {
         env.storage.pages.gathered_rows = self.pending.rows.len() + changed_nodes;
+        env.storage.cache.handle_unsynced(env.storage.log.unsynced_bytes());
     }
 
     /// `awaited` says that a replica can do nothing until the next checkpoint.
@@ -420,6 +421,7 @@ impl Checkpoints {
         env.storage.log.replay_bytes() > limit
             || env.storage.pages.gathered_rows > BACKLOG_CHECKPOINTS * Checkpoints::most_rows(env)
             || env.storage.log.unsynced_bytes() > (limit / 2).min(MAX_UNSYNCED_BYTES)
+            || env.storage.cache.is_overcommitted()
             // Pages wait for the store in memory, at the cache's expense for as long as it has any to spare.
             || (env.storage.cache.is_squeezed() && env.storage.pages.unstored_bytes() > limit)
     }

@@ -114,6 +114,11 @@ impl Proposals {
         self.bytes > self.queue_bytes
     }
 
+    /// Sets how much may be pending before it counts as a backlog.
+    pub fn limit_queue(&mut self, bytes: usize) {
+        self.queue_bytes = bytes;
+    }
+
     /// Proposes what has gathered. Commands go on gathering while `window` entries are in flight, so the busier a
     /// group, the larger its batches.
     pub fn flush(&mut self, window: usize, consensus: &mut Consensus, log: &mut Log) {

@@ -473,3 +473,50 @@ fn a_leader_with_no_memory_to_spare_serves_older_changes_from_its_disk() {
         assert_eq!(page.records.iter().next().map(|record| record.key), Some(&b"0000/00"[..]));
     }
 }
+
+/// With this much in use, 40 MiB can still be had before the margin below the bound.
+const NEARLY_ALL_BYTES: usize = 160 * MIB;
+
+/// Bug 481: each group could bring 8 MiB between two readings, and each entry is copied several times.
+#[test]
+fn a_follower_takes_only_the_entries_for_whose_copies_it_has_memory() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, slow, other] = trio.roles();
+    trio.machine_mut(slow).handle_memory(NEARLY_ALL_BYTES);
+    trio.disk(slow).is_stalled = true;
+    assert_eq!(fill(&mut trio, leader, 0, 14), 14);
+    let unsynced = trio.machine(slow).env.storage.log.unsynced_bytes();
+    assert!((4 * MIB..6 * MIB).contains(&unsynced), "{unsynced} bytes wait for the disk");
+
+    trio.machine_mut(slow).handle_memory(BOUND_BYTES);
+    trio.suspend(other);
+    trio.disk(slow).is_stalled = false;
+    trio.run_ms(500);
+    assert_eq!(fill(&mut trio, leader, 14, 8), 8);
+}
+
+/// Bug 481.
+#[test]
+fn a_leader_queues_only_the_entries_for_whose_copies_it_has_memory() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, ..] = trio.roles();
+    trio.machine_mut(leader).handle_memory(BOUND_BYTES);
+    assert_eq!(fill(&mut trio, leader, 0, 1), 1);
+    let requests: Vec<_> = (1..=8 * 16).map(|n| trio.submit(leader, numbered_put(n, &VALUE))).collect();
+    let taken = requests.into_iter().filter(|&request| trio.wait(request) == Outcome::Written).count();
+    assert!((24..48).contains(&taken), "{taken} values were taken at once");
+}
+
+/// Bug 481: each group kept 8 MiB on every member.
+#[test]
+fn a_follower_with_no_memory_to_spare_keeps_no_log_for_a_member_that_lags() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, follower, absent] = trio.roles();
+    trio.suspend(absent);
+    assert_eq!(fill(&mut trio, leader, 0, 6), 6);
+    let base = |trio: &Trio, id| trio.machine(id).replicas.get(GROUP).unwrap().core().consensus.base().index;
+    [leader, follower].into_iter().for_each(|id| trio.machine_mut(id).handle_memory(BOUND_BYTES));
+    trio.run_ms(200);
+    let needed = trio.last_logged(absent).index;
+    assert!(base(&trio, leader) <= needed && base(&trio, follower) > needed);
+}

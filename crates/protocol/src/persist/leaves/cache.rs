@@ -17,6 +17,11 @@ const OVERHEAD_BYTES: usize = 200 << 20;
 /// Writes are held back this far before the machine runs out of memory that the cache can give up. What it has accepted
 /// by then still grows, as entries become leaves and pages, and few of those fit the gaps left by evicted leaves.
 const RESERVE_BYTES: usize = 64 << 20;
+/// An entry that has just been accepted may come to take so many times its size. It is copied into the log's batch and frame, into
+/// its leaf, and several times into a checkpoint that finds it unapplied.
+const COPIES_TO_COME: usize = 8;
+/// However short of memory a machine is, so much may wait for its log.
+const LEAST_UNSYNCED_BYTES: usize = 2 << 20;
 /// The cache keeps at least one part in so many. With less, the machine would only read the same leaves again.
 const LEAST_SHARE: usize = 4;
 /// Bounds a poll's work when the limit has just fallen, or when every leaf in the queue has a second chance.
@@ -44,9 +49,9 @@ pub struct Cache {
     /// As the operator set it, for all the node's shards together.
     node_size: usize,
     shards: usize,
-    limit: usize,
-    /// How much more the other uses of memory could take if the cache gave up all that it can.
-    spare_bytes: usize,
+    /// All the memory besides the cache, by the last reading. It is `None` if the driver takes no readings.
+    measured_bytes: Option<usize>,
+    unsynced_bytes: usize,
     admitted_since_trim: usize,
     metadata_bytes: usize,
     /// That of the node's other shards together, if the driver tells it.
@@ -61,8 +66,8 @@ impl Cache {
             bytes: 0,
             node_size: size,
             shards: 1,
-            limit: size,
-            spare_bytes: usize::MAX,
+            measured_bytes: None,
+            unsynced_bytes: 0,
             admitted_since_trim: 0,
             metadata_bytes: 0,
             metadata_bytes_elsewhere: None,
@@ -76,7 +81,6 @@ impl Cache {
     /// Makes this the cache of one of so many shards, and returns that shard's part of the `node`'s limits.
     pub fn divide(&mut self, shards: usize, node: Limits) -> Limits {
         self.shards = shards;
-        self.limit = self.limit.min(self.size());
         node.for_shard(shards, |bytes| self.buffer_of(bytes))
     }
 
@@ -101,19 +105,52 @@ impl Cache {
 
     /// `in_use` is this shard's part of the memory of the process, its cache included.
     pub fn handle_memory(&mut self, in_use: usize) {
-        let (others, least) = (in_use.saturating_sub(self.bytes), self.size() / LEAST_SHARE);
-        self.limit = self.size().saturating_sub(others.saturating_sub(self.overhead())).max(least);
-        self.spare_bytes = (self.size() + self.overhead()).saturating_sub(others + least);
+        self.measured_bytes = Some(in_use.saturating_sub(self.bytes));
+    }
+
+    /// Takes the size of the log that is not synced yet.
+    pub fn handle_unsynced(&mut self, bytes: usize) {
+        self.unsynced_bytes = bytes;
+    }
+
+    /// Adds entries that the log will get at the end of this turn.
+    pub fn add_unsynced(&mut self, bytes: usize) {
+        self.unsynced_bytes += bytes;
+    }
+
+    /// Whether the entries that are not synced yet will need more memory than there is.
+    pub fn is_overcommitted(&self) -> bool {
+        self.unsynced_bytes > LEAST_UNSYNCED_BYTES && self.is_exhausted()
+    }
+
+    /// Returns the sum of all other uses of memory: what was measured, and what the entries that have been accepted will add.
+    fn other_bytes(&self) -> Option<usize> {
+        self.measured_bytes.map(|measured| measured + COPIES_TO_COME * self.unsynced_bytes)
+    }
+
+    fn limit(&self) -> usize {
+        self.size().min(self.spare_bytes().saturating_add(self.size() / LEAST_SHARE))
+    }
+
+    /// Returns how much more the other uses of memory could take if the cache gave up all that it can.
+    pub fn spare_bytes(&self) -> usize {
+        let most = self.overhead() + self.size() - self.size() / LEAST_SHARE;
+        self.other_bytes().map_or(usize::MAX, |others| most.saturating_sub(others))
+    }
+
+    /// Returns how much of a queue of entries there is memory for, which is at least a quarter of its usual `bytes`.
+    pub fn queue_of(&self, bytes: usize) -> usize {
+        (self.spare_bytes() / COPIES_TO_COME).clamp(bytes / 4, bytes)
     }
 
     /// Whether other uses of memory are within `RESERVE_BYTES` of all that the cache can leave them.
     pub fn is_squeezed(&self) -> bool {
-        self.spare_bytes <= RESERVE_BYTES / self.shards
+        self.spare_bytes() <= RESERVE_BYTES / self.shards
     }
 
     /// Whether other uses of memory have taken all that the cache can leave them.
     pub fn is_exhausted(&self) -> bool {
-        self.spare_bytes == 0
+        self.spare_bytes() == 0
     }
 
     /// The memory that writes may fill while they wait for the disk, if the cache gives way to them.
@@ -186,7 +223,7 @@ impl Cache {
     /// Calls `evict` on some of the oldest leaves, unless all fit. It returns the memory of one that stays.
     pub fn trim(&mut self, mut evict: impl FnMut(GroupId, &Key) -> Option<usize>) {
         for _ in 0..VISITS_A_TRIM + VISITS_AN_ADMISSION * self.admitted_since_trim {
-            if self.bytes <= self.limit {
+            if self.bytes <= self.limit() {
                 break;
             }
             let (holder, low, bytes) = self.queue.pop_front().expect("the bytes belong to entries");

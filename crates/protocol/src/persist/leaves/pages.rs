@@ -577,15 +577,20 @@ impl Pages {
         }
     }
 
-    /// Drops all but the newest of the pages that are at hand. A second of reading can leave a hundred megabytes of them.
-    pub fn shed_unclaimed(&mut self) {
+    /// Drops the oldest of the pages that are at hand, until they take no more than the machine has to spare. A second of reading
+    /// can leave a hundred megabytes of them.
+    pub fn shed_unclaimed(&mut self, spare_bytes: usize) {
+        let most_bytes = spare_bytes.max(LEAST_UNCLAIMED_BYTES);
+        if self.arrived.values().map(|(page, _)| page.memory()).sum::<usize>() <= most_bytes {
+            return;
+        }
         // Whoever is waiting for the others may not have had a turn yet.
         let unclaimed = self.arrived.iter().filter(|(_, (_, at))| *at < self.ticked_at);
         let mut by_age = Vec::from_iter(unclaimed.map(|(&id, (page, at))| (*at, id, page.memory())));
         by_age.sort_unstable();
         let mut kept_bytes = 0;
         for (_, id, bytes) in by_age.into_iter().rev() {
-            if kept_bytes >= LEAST_UNCLAIMED_BYTES {
+            if kept_bytes >= most_bytes {
                 self.arrived.remove(&id);
             }
             kept_bytes += bytes;
@@ -721,7 +726,10 @@ mod tests {
         let at = |millis| Time::ZERO + Duration::from_millis(millis);
         (1..=900).for_each(|id| _ = pages.handle_read(at(id), PageId(id), Some(page.clone())));
         pages.tick(at(600));
-        pages.shed_unclaimed();
+        pages.shed_unclaimed(32 << 20);
+        assert_eq!(pages.request((200..=900).map(PageId)), Ok(()));
+        assert!(pages.request([PageId(1)].into_iter()).is_err());
+        pages.shed_unclaimed(0);
         assert_eq!(pages.request((550..=900).map(PageId)), Ok(()));
         assert!((1..450).all(|id| pages.request([PageId(id)].into_iter()).is_err()));
     }
