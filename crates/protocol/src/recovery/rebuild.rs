@@ -10,7 +10,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, RangeSet, 
 use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, unexpected};
-use super::salvage::{Salvage, SalvagedLeaf, Source};
+use super::salvage::{Salvage, SalvagedLeaf, Source, TIME_TO_REREAD};
 use super::{
     Adoption, Contents, Fenced, GroupRequest, Listing, NewNode, Progress, RecoveryReply, RecoveryRequest,
 };
@@ -46,6 +46,8 @@ struct Tally {
     records: u64,
     /// The runs of leaves that were adopted, with the versions that they had.
     adopted: Vec<(Fences, Version)>,
+    /// During the first reading, the keys that are left to the second.
+    to_reread: Option<RangeSet>,
     unreadable: RangeSet,
     /// The keys for which no leaf was found. They are gaps until the roster knows of them.
     unfound: RangeSet,
@@ -81,11 +83,9 @@ impl Rebuild<'_> {
         self.link.tell(Progress::AtRisk(at_risk.clone())).await;
         self.note(Finding::AtRisk(Ranges::covering(at_risk))).await?;
         let mut tally = Tally::default();
-        for gap in gaps(below.values()) {
-            if let Err(obstacle) = self.fill_with_leaves(&gap, &below, sources, &mut tally).await {
-                _ = self.keep_progress(&tally, &below).await;
-                return Err(obstacle);
-            }
+        if let Err(obstacle) = self.fill_gaps_among_leaves(&below, sources, &mut tally).await {
+            _ = self.keep_progress(&tally, &below).await;
+            return Err(obstacle);
         }
         self.announce_adopted(&tally).await;
         self.fill_with_nothing(tally.unfound.iter().collect(), &below).await?;
@@ -140,6 +140,30 @@ impl Rebuild<'_> {
         Ok(extents)
     }
 
+    /// Reads all the gaps, and a while later those leaves again that could not be read. So it waits once, however many they are.
+    async fn fill_gaps_among_leaves(
+        &self,
+        extents: &Extents,
+        sources: &[Source],
+        tally: &mut Tally,
+    ) -> Attempt<()> {
+        let fill = async |gaps: Vec<Fences>, tally: &mut Tally| -> Attempt<()> {
+            for gap in gaps {
+                self.fill_with_leaves(&gap, extents, sources, tally).await?;
+            }
+            Ok(())
+        };
+        tally.to_reread = Some(RangeSet::default());
+        let first = fill(gaps(extents.values()), tally).await;
+        let rest = Vec::from_iter(tally.to_reread.take().unwrap_or_default().iter());
+        let due_at = self.link.now() + TIME_TO_REREAD;
+        while !rest.is_empty() && self.link.now() < due_at {
+            self.link.wait().await;
+        }
+        // Even if a source has failed, since the reads of these leaves may be what has stalled it.
+        first.and(fill(rest, tally).await)
+    }
+
     /// Fills a gap among the leaves, but for the keys that have no leaf, or whose latest cannot be read and is not given up.
     async fn fill_with_leaves(
         &self,
@@ -157,7 +181,14 @@ impl Rebuild<'_> {
                     end => break end.map(drop),
                 };
             let is_damaged = !unreadable_in.is_empty();
-            let is_passed_over = is_damaged && !self.gives_up(&fences, unreadable_in, tally).await?;
+            let is_passed_over = match &mut tally.to_reread {
+                _ if !is_damaged => false,
+                Some(keys) => {
+                    keys.insert(&fences);
+                    true
+                }
+                None => !self.gives_up(&fences, unreadable_in, tally).await?,
+            };
             if !is_found && !is_passed_over {
                 if is_damaged && salvage.read_sound_parts(&fences).await {
                     continue;

@@ -179,8 +179,6 @@ impl<'a> Salvage<'a> {
 
     /// Reads until every source has a piece at hand, or has no more.
     async fn read_on(&mut self, rest: &Fences) -> Attempt<()> {
-        // It runs from the first answer that names a leaf, before which a stalled disk may have kept the run waiting.
-        let mut deadline = None;
         loop {
             let (mut readers, mut calls) = (Vec::new(), Vec::new());
             for reader in self.readers.iter_mut().filter(|reader| reader.pieces.is_empty()) {
@@ -192,26 +190,15 @@ impl<'a> Salvage<'a> {
             if calls.is_empty() {
                 return Ok(());
             }
-            let (is_patient, mut must_reread) = (deadline.is_none_or(|at| self.link.now() < at), false);
             for (reader, reply) in readers.into_iter().zip(self.link.insist(&calls).await?) {
                 let AdminReply::Recovery(RecoveryReply::Remnants { remnants, unreadable, next }) = reply
                 else {
                     return unexpected();
                 };
-                if is_patient && !unreadable.is_empty() {
-                    must_reread = true;
-                    continue;
-                }
                 let mut pieces: Vec<_> = remnants.into_iter().map(Piece::Read).collect();
                 pieces.extend(unreadable.into_iter().map(Piece::Unreadable));
                 pieces.sort_by(|one, other| one.fences().low.cmp(&other.fences().low));
                 (reader.pieces, reader.next) = (pieces.into(), next);
-            }
-            if must_reread {
-                deadline.get_or_insert(self.link.now() + TIME_TO_REREAD);
-                self.link.wait().await;
-            } else {
-                deadline = None;
             }
         }
     }
