@@ -344,7 +344,7 @@ impl Replicas {
         let is_wanted = self.iter().any(|replica| {
             needs_roll_call(replica) && needs_owners(replica, env) && replica.is_dismissed(env)
         });
-        let all_are_led = self.roll_call.tick(is_wanted, |_| true, env);
+        let all_are_led = self.roll_call.tick(is_wanted && env.roster.recovery().is_none(), |_| true, env);
         let mut doomed = Vec::new();
         for (&group, replica) in &mut self.by_group {
             let is_dismissed = replica.is_dismissed(env);

@@ -346,6 +346,45 @@ fn a_read_that_hangs_holds_up_only_its_own_leaf() -> Result {
 }
 
 #[test]
+fn a_run_waits_once_for_damaged_leaves_however_many_there_are() -> Result {
+    let mut world = cluster(3)?;
+    put(RECORDS..1200, &mut world)?;
+    MEMBERS[..2].iter().try_for_each(|&machine| restart_after(Injury::Wipe, machine, &mut world))?;
+    restart_after(Injury::DamagePages(0.2), SURVIVOR, &mut world)?;
+    for gives_up in [false, true] {
+        let (mut command, began) = (Command::advised(&mut world)?, world.now());
+        assert_eq!(command.finish(&mut world)?.is_ok(), gives_up);
+        let is_named = |told: &&Progress| matches!(told, Progress::Unreadable(_) | Progress::GivenUp(_));
+        let (leaves, took) = (command.told.iter().filter(is_named).count(), world.now() - began);
+        assert!(leaves >= 40 && took < 20 * SECOND, "{leaves} leaves took {took:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn new_computers_count_toward_finishing_a_recovery_that_has_been_recorded() -> Result {
+    let mut world = cluster(7)?;
+    for &machine in &MEMBERS[..2] {
+        world.inject(Fault::Crash(machine, Crash::PowerCut))?;
+        world.inject(Fault::Injure(machine, Injury::Wipe))?;
+        world.inject(Fault::Injure(machine, Injury::LoseWatermark))?;
+    }
+    MEMBERS[..2].iter().try_for_each(|&machine| world.inject(Fault::Restart(machine)))?;
+    restart_after(Injury::DamagePages(0.5), SURVIVOR, &mut world)?;
+    world.run_for(5 * SECOND)?;
+    assert!(matches!(Command::advised(&mut world)?.finish(&mut world)?, Err(Failure::Unfinished(_))));
+    world.run_for(20 * SECOND)?;
+    world.inject(Fault::Crash(MachineId(7), Crash::Kill))?;
+    world.run_for(10 * SECOND)?;
+    let said = problems(&world.status(World::run_for)?).join("\n");
+    assert!(!said.contains("rightlink fork"), "{said}");
+    assert_eq!(Command::advised(&mut world)?.finish(&mut world)?, Ok(()));
+    let (found, absent) = found_and_absent(RECORDS, &mut world)?;
+    assert!(found > 0 && found + absent == RECORDS, "{found} and {absent}");
+    Ok(())
+}
+
+#[test]
 fn no_leaf_is_given_up_while_the_survivor_serves_no_read() -> Result {
     let mut world = sole_survivor()?;
     restart_after(Injury::StallOnceHung(0), SURVIVOR, &mut world)?;

@@ -87,6 +87,16 @@ impl Roster {
         read.iter().all(|(group, position)| salvaged(group).is_some_and(|noted| noted <= *position))
     }
 
+    /// Whether a write quorum is known to have synced the removal of every lost group. A run notes its salvage only after that.
+    pub fn has_recorded_losses(&self) -> bool {
+        self.recovery().is_none_or(|recovery| {
+            !self.is_claim()
+                && !self.is_unfinished_fork()
+                && !recovery.lost.is_empty()
+                && recovery.lost.iter().all(|&group| self.recoveries.remains.was_read(group))
+        })
+    }
+
     /// The machines that are not in the cluster and have not erased their disks, because they may have the last copy
     /// of some records. They were drained, or a recovery overlooked them.
     pub fn keepers(&self) -> &BTreeMap<MachineId, Address> {

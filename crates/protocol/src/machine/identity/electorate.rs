@@ -45,7 +45,7 @@ impl ElectorateUpkeep {
         let (me, roster) = (env.me, env.roster.clone());
         let is_own =
             |entry: &GroupEntry| entry.holders().any(|holder| roster.first_shard_of(holder) == Some(me));
-        self.roll_call.tick(replaces, is_own, env)
+        self.roll_call.tick(replaces && roster.has_recorded_losses(), is_own, env)
     }
 
     fn next_step(&mut self, env: &mut Env) -> Option<ElectorateChange> {

@@ -36,10 +36,9 @@ struct Round {
 }
 
 impl RollCall {
-    /// Asks around for as long as it `is_wanted`. Returns whether every group that `matters` has lately shown a leader, and no
-    /// keys wait for a recovery.
+    /// Asks around for as long as it `is_wanted`. Returns whether every group that `matters` has lately shown a leader.
     pub fn tick(&mut self, is_wanted: bool, matters: impl Fn(&GroupEntry) -> bool, env: &mut Env) -> bool {
-        if !is_wanted || env.roster.recovery().is_some() {
+        if !is_wanted {
             self.round = None;
             return false;
         }
