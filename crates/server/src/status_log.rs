@@ -26,7 +26,8 @@ impl Chronicle {
             return;
         }
         if machine.stands_aside() && !self.stood_aside {
-            error!(event = "stood_aside", "this machine has stood aside. {RIVAL_HISTORIES}");
+            let told_by = machine.told_to_stand_aside_by().map(tracing::field::display);
+            error!(event = "stood_aside", told_by, "this machine has stood aside. {RIVAL_HISTORIES}");
         }
         let before = std::mem::replace(self, Chronicle::new(now, machine)).before;
         let after = &self.before;

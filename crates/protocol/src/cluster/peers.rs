@@ -57,8 +57,6 @@ struct Peer {
     /// The number that another start must echo to be considered.
     challenge: Option<u64>,
     contender: Option<Contender>,
-    /// The process of that machine that was heard last. It may never have been challenged.
-    last_heard: Option<Start>,
     /// When any process of that machine was last heard, in running time.
     heard_at: Option<Time>,
     /// The same, in this machine's own time.
@@ -106,7 +104,7 @@ pub struct Verdict {
 impl Peers {
     pub fn hear(&mut self, now: Time, from: MachineId, start: Start, slack: Duration) {
         let peer = self.by_id.entry(from).or_default();
-        (peer.spoke_at, peer.last_heard) = (now, Some(start));
+        peer.spoke_at = now;
         let now = self.lateness.running_time(now);
         if peer.start == Some(start) {
             peer.answered_at = Some(now);
@@ -234,16 +232,6 @@ impl Peers {
 
     pub fn start_of(&self, machine: MachineId) -> Option<Start> {
         self.by_id.get(&machine)?.start
-    }
-
-    /// Notes this process of `machine` as heard, unless another has been.
-    pub fn note_first_start(&mut self, machine: MachineId, start: Start) {
-        self.by_id.entry(machine).or_default().last_heard.get_or_insert(start);
-    }
-
-    /// Whether this is the present start of `machine`, or the one that was heard last.
-    pub fn has_heard(&self, machine: MachineId, start: Start) -> bool {
-        self.by_id.get(&machine).is_some_and(|peer| [peer.start, peer.last_heard].contains(&Some(start)))
     }
 
     /// Whether this is the present start of some peer.

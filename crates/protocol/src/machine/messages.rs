@@ -35,10 +35,7 @@ impl Machine {
     pub fn handle_envelope(&mut self, now: Time, envelope: Envelope) {
         self.env.set_time(now);
         if self.stands_aside() || self.is_leaving() {
-            if !envelope.messages.iter().any(|message| matches!(message, Message::StandAside)) {
-                self.answer_while_aside(envelope.from, envelope.from_start);
-            }
-            return;
+            return self.answer_while_aside(&envelope);
         }
         if !self.env.roster.knows_run(envelope.lineage_head) {
             return self.handle_stranger(envelope);

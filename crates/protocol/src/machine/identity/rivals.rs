@@ -2,8 +2,8 @@
 //!
 //! If the rosters of two machines have [forked](crate::roster::Ancestry), each may hold acknowledged writes that the other
 //! lacks, and only an operator can choose. So both *stand aside*: until it is restarted, such a machine takes no part and
-//! refuses every request. It tells its node's other shards, and every process that it had heard, to do the same. Gossip
-//! connects all machines, so neither history is served.
+//! refuses every request. It tells its node's other shards, and every process that calls it, to do the same. Gossip
+//! connects all machines, so neither history is served until an operator has stopped all that stand aside.
 //!
 //! Two histories may have given one number to different machines. So every challenge comes after its sender's [`Descent`],
 //! and a rival does not echo it. No process is thus taken for a twin, or heard by any replica, before the rosters are compared.
@@ -16,7 +16,7 @@
 
 use std::time::Duration;
 
-use rightlink_wire::{FailureKind, Outcome};
+use rightlink_wire::{Address, FailureKind, Outcome};
 
 use crate::base::raft::Payload;
 use crate::cluster::gossip::Gossiper;
@@ -38,16 +38,14 @@ pub const RIVAL_HISTORIES: &str = "Most machines were restored from images and s
 
 /// The least time between two requests to compare lineages.
 const COMPARE_EVERY: Duration = Duration::from_millis(50);
-/// A machine may stand aside as soon as it starts. A peer that it first hears within this time was running by then.
-const TIME_TO_MEET: Duration = Duration::from_secs(2);
 
 /// A machine's state in these meetings.
 #[derive(Default)]
 pub struct Rivals {
     may_compare_at: Time,
     pub stands_aside: bool,
-    /// When it stood aside because two histories had met, in running time. All others must then do so too.
-    met_at: Option<Time>,
+    /// The machine that showed it another history, or told it of one. All others must then stand aside too.
+    told_by: Option<MachineId>,
 }
 
 /// The answer to any request. It makes a client try another machine.
@@ -69,6 +67,12 @@ impl Machine {
     /// Whether this machine has met a rival history, and so serves nothing until it is restarted.
     pub fn stands_aside(&self) -> bool {
         self.rivals.stands_aside
+    }
+
+    /// Returns the address of the machine from which this one learned of two histories, if the roster has it.
+    pub fn told_to_stand_aside_by(&self) -> Option<&Address> {
+        let (teller, roster) = (self.rivals.told_by?, &self.env.roster);
+        roster.address_of(teller).or_else(|| roster.untold.get(&teller))
     }
 
     /// Stands aside if this machine takes itself for the whole cluster, and has never admitted `caller`. Nobody else could
@@ -162,25 +166,29 @@ impl Machine {
         self.env.peers.send_to_start(rival, start, Message::StandAside);
         if !self.env.roster.has_overlooked_machine(rival) {
             self.rivals.stands_aside = true;
-            self.rivals.met_at = Some(self.env.peers.lateness.running_time(self.env.now));
+            self.rivals.told_by = Some(rival);
         }
     }
 
-    /// Answers a process that has yet to stand aside. One that has started since may be of the side that an operator has chosen.
-    pub(crate) fn answer_while_aside(&mut self, from: MachineId, start: Start) {
-        let Some(met_at) = self.rivals.met_at else { return };
-        let peers = &mut self.env.peers;
-        if peers.lateness.running_time(self.env.now) < met_at + TIME_TO_MEET {
-            peers.note_first_start(from, start);
+    /// Tells a caller to stand aside, unless it has. It does not matter when that process started: a restart may follow a
+    /// crash, and is no sign that an operator has chosen its history.
+    pub(crate) fn answer_while_aside(&mut self, envelope: &Envelope) {
+        if self.rivals.told_by.is_none() {
+            return;
         }
-        if peers.has_heard(from, start) {
-            peers.send_to_start(from, start, Message::StandAside);
+        for message in &envelope.messages {
+            match message {
+                Message::StandAside => return,
+                Message::Gossip(gossip) => gossip.keep_address(envelope.from, &mut self.env),
+                _ => {}
+            }
         }
+        self.env.peers.send_to_start(envelope.from, envelope.from_start, Message::StandAside);
     }
 
     /// Has the node's other shards stand aside with this one, which may never have heard them.
     pub(crate) fn stop_other_shards(&mut self) {
-        if self.rivals.met_at.is_some() {
+        if self.rivals.told_by.is_some() {
             let Env { me, roster, peers, .. } = &mut self.env;
             for shard in roster.shards_of(*me).filter(|shard| shard != me) {
                 peers.send(shard, Message::StandAside);

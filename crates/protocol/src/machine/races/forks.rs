@@ -393,6 +393,10 @@ fn a_roster_of_another_history_neither_spreads_nor_is_replaced() {
         assert_eq!(ALL.map(|id| trio.machine(id).stands_aside()), [true; 3]);
         OTHERS.into_iter().for_each(|id| trio.restart(id));
         trio.run_ms(3000);
+        assert_eq!(ALL.map(|id| trio.machine(id).stands_aside()), [true; 3]);
+        trio.suspend(FORKED);
+        OTHERS.into_iter().for_each(|id| trio.restart(id));
+        trio.run_ms(3000);
         assert_eq!(ALL.map(|id| trio.machine(id).stands_aside()), [true, false, false]);
         set_repair_after(&mut trio, OTHERS[0], 7);
         trio.run_ms(1000);
@@ -412,6 +416,26 @@ fn a_machine_that_stands_aside_at_its_start_tells_those_that_it_had_yet_to_hear(
     trio.hold(move |packet| packet.from == first);
     trio.run_ms(1000);
     assert!(trio.machine(second).stands_aside());
+}
+
+/// Neither of the two that meet has ever heard the third process, which may even start after the meeting (bug 454).
+#[test]
+fn a_machine_that_was_cut_off_when_the_histories_met_stands_aside_however_late_it_calls() {
+    for restarts in [false, true] {
+        let ((mut trio, later), [first, second]) = (with_roster_gone_back(40), OTHERS);
+        trio.run_ms(3000);
+        trio.hold(move |packet| packet.involves(second));
+        *trio.disk(FORKED) = later;
+        [FORKED, first].into_iter().for_each(|id| trio.restart(id));
+        trio.run_ms(20_000);
+        assert_eq!(ALL.map(|id| trio.machine(id).stands_aside()), [true, true, false]);
+        if restarts {
+            trio.restart(second);
+        }
+        trio.hold(|_| false);
+        trio.run_ms(3000);
+        assert!(trio.machine(second).stands_aside());
+    }
 }
 
 /// Both histories gave the same number to a newcomer. No gossip comes in time to show the fork (bug 498).
@@ -473,6 +497,28 @@ fn the_claims_of_another_history_fence_nobody() {
         assert_eq!(ALL.map(|id| trio.machine(id).eviction()), [None; 3]);
         assert_eq!((trio.call(OTHERS[0], get()), trio.proof(FORKED)), (found("right"), ProofStatus::Forked));
     }
+}
+
+/// The later disk has applied nothing that the images lack, so only its claims differ (bug 499).
+#[test]
+fn the_claims_of_a_later_disk_whose_log_shows_no_fork_fence_nobody() {
+    let mut trio = with_leaves();
+    trio.run_ms(SETTLE_MS);
+    let images = OTHERS.map(|id| trio.disk(id).clone());
+    trio.hold(|packet| packet.is(Kind::Append));
+    cut_power(&mut trio, &ALL);
+    trio.suspend(FORKED);
+    trio.hold(|_| false);
+    OTHERS.into_iter().zip(images).for_each(|(id, image)| *trio.disk(id) = image);
+    cut_power(&mut trio, &OTHERS);
+    OTHERS.into_iter().for_each(|id| drop(trio.ask(id, &AdminRequest::Vouch).unwrap()));
+    trio.run_ms(1500);
+    trio.write(OTHERS[0], "right");
+    trio.restart(FORKED);
+    trio.machine_mut(FORKED).env.roster = trio.machine(OTHERS[0]).env.roster.clone();
+    trio.run_ms(3000);
+    assert_eq!(ALL.map(|id| trio.machine(id).eviction()), [None; 3]);
+    assert_eq!((trio.call(OTHERS[0], get()), trio.proof(FORKED)), (found("right"), ProofStatus::Forked));
 }
 
 #[test]
