@@ -102,7 +102,7 @@ impl Term {
     }
 
     /// Returns how many such leaps have led to this term.
-    pub(crate) fn leaps(self) -> u64 {
+    pub fn leaps(self) -> u64 {
         self.0 / Term::PER_LEAP
     }
 

@@ -69,6 +69,8 @@ extension! {
         79 => pub lags_in_layouts: bool,
         /// It [needs a pause](crate::replica::overload::background) in the entries of the parcel index.
         94 => pub needs_pause: bool,
+        /// How often its log has gone on by an operator's word, or zero if it has lost data.
+        99 => pub leaps_logged: u64,
     }
 }
 

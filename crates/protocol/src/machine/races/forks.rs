@@ -521,6 +521,60 @@ fn the_claims_of_a_later_disk_whose_log_shows_no_fork_fence_nobody() {
     assert_eq!((trio.call(OTHERS[0], get()), trio.proof(FORKED)), (found("right"), ProofStatus::Forked));
 }
 
+/// The image has had no majority in this group, but may have the only copy of what its other groups took (bug 499).
+#[test]
+fn an_image_that_has_logged_nothing_since_it_was_vouched_for_runs_on_when_a_later_disk_returns() {
+    let (mut trio, [restored, absent]) = (with_leaves(), OTHERS);
+    let image = trio.disk(restored).clone();
+    cut_power(&mut trio, &ALL);
+    let leader = await_leader(&mut trio);
+    trio.write(leader, "right");
+    [FORKED, absent].into_iter().for_each(|id| trio.suspend(id));
+    *trio.disk(restored) = image;
+    cut_power(&mut trio, &[restored]);
+    trio.ask(restored, &AdminRequest::Vouch).unwrap();
+    trio.run_until(|trio| trio.proof(restored) == ProofStatus::Proven);
+    [FORKED, absent].into_iter().for_each(|id| trio.restart(id));
+    trio.run_ms(3000);
+    assert_eq!(trio.machine(restored).eviction(), None);
+    demand_true_copy(&mut trio, restored);
+}
+
+/// No leader is left to tell it. Only a replica that is kept can be saved, and no loss is accepted before that (bug 499).
+#[test]
+fn a_later_disk_is_kept_beside_the_last_member_of_a_history_that_was_vouched_for() {
+    let (mut trio, [restored, emptied]) = (with_later_claims(5), OTHERS);
+    trio.disk(emptied).restore(Disk::default());
+    for id in [FORKED, emptied] {
+        trio.restart(id);
+        trio.machine_mut(id).env.roster = trio.machine(restored).env.roster.clone();
+    }
+    // The empty disk takes the later claims first.
+    trio.suspend(restored);
+    trio.run_ms(1000);
+    trio.resume(restored);
+    trio.run_ms(3000);
+    assert_eq!((trio.machine(restored).eviction(), trio.proof(FORKED)), (None, ProofStatus::Forked));
+
+    let machine = trio.machine_mut(FORKED);
+    machine.replicas.drop_replica(GROUP, &mut machine.env);
+    trio.run_ms(3000);
+    assert_eq!(trio.proof(emptied), ProofStatus::MajorityForgot { forgetful: true });
+}
+
+#[test]
+fn a_later_disk_is_kept_if_the_history_that_was_vouched_for_loses_power_as_it_returns() {
+    let mut trio = with_later_claims(5);
+    let roster = trio.machine(OTHERS[0]).env.roster.clone();
+    for id in ALL {
+        trio.disk(id).reboot();
+        trio.restart(id);
+        trio.machine_mut(id).env.roster = roster.clone();
+    }
+    trio.run_ms(3000);
+    assert_eq!(ALL.map(|id| trio.proof(id) == ProofStatus::Forked), [true, false, false]);
+}
+
 #[test]
 fn rosters_fork_when_images_are_vouched_for() {
     let mut trio = with_later_claims(5);

@@ -12,6 +12,7 @@
 
 use std::time::Duration;
 
+use crate::Index;
 use crate::base::identity::history::Comparison;
 use crate::env::Env;
 use crate::message::heartbeat::ReplicaHeartbeat;
@@ -32,6 +33,10 @@ impl ReplicaHeartbeat {
     pub(crate) fn shows_fork(&self, core: &Core) -> bool {
         core.consensus.has_forked_from(self.applied)
             || self.refutes.is_some_and(|prefix| core.consensus.has_applied(prefix))
+    }
+
+    fn shows_chosen_fork(&self, core: &Core) -> bool {
+        self.ext.leaps_logged > core.consensus.last().term.leaps() && self.shows_fork(core)
     }
 }
 
@@ -59,6 +64,24 @@ impl Replica {
         if leader.applied == consensus.applied_prefix() {
             self.core.kept_at = None;
         } else if is_leaderless && self.has_forked_from_leader(env) {
+            self.keep(env);
+        }
+    }
+
+    /// Whether a mate with another history has gone on by an operator's word, which chose that history.
+    pub(crate) fn is_passed_over(&self, env: &Env) -> bool {
+        let mates = self.mates(env).into_iter();
+        mates
+            .filter_map(|mate| self.core.mates.live(mate, env))
+            .any(|mate| mate.shows_chosen_fork(&self.core))
+    }
+
+    /// Records the finding by the pulse of such a mate, which may have no majority to lead.
+    pub(crate) fn compare_with_vouched(&mut self, mate: &ReplicaHeartbeat, env: &mut Env) {
+        if mate.shows_chosen_fork(&self.core)
+            && self.core.consensus.leader().is_none()
+            && !self.is_forgetful()
+        {
             self.keep(env);
         }
     }
@@ -91,11 +114,23 @@ impl Replica {
     /// Whether any replica that is in touch has another history, even if nobody leads.
     pub fn has_forked_mate(&self, env: &Env) -> bool {
         let mates = self.mates(env).into_iter();
-        mates.filter_map(|mate| self.core.mates.live(mate, env)).any(|mate| mate.shows_fork(&self.core))
+        // An empty replica may have another history's claims, but it has none of its entries.
+        self.core.consensus.applied().index >= Index::FOUNDING
+            && mates
+                .filter_map(|mate| self.core.mates.live(mate, env))
+                .any(|mate| mate.shows_fork(&self.core))
     }
 
     /// Whether this replica must be dropped, so that an empty one can take its place.
     pub fn needs_rebuilding(&self, env: &Env) -> bool {
-        self.is_forgetful() && !self.is_halted && self.proxy.is_idle() && self.has_forked_from_leader(env)
+        let has_only_foreign_claims = || {
+            self.core.consensus.last().index < Index::FOUNDING
+                && !self.may_hold_records()
+                && self.is_passed_over(env)
+        };
+        self.is_forgetful()
+            && !self.is_halted
+            && self.proxy.is_idle()
+            && (self.has_forked_from_leader(env) || has_only_foreign_claims())
     }
 }

@@ -24,6 +24,10 @@
 //!
 //! The claims of [another history](super::fork) say nothing about the processes of this one. So two replicas exchange
 //! heartbeats before maps, and if those show a fork, each takes only a claim that the other's present process has made.
+//!
+//! Two histories may also differ in their claims alone. No voter that has recorded a claim forgets it, unless it goes back to
+//! an image and is vouched for. So a replica whose log has [leapt](crate::Term::after_leap) takes a map for another history's
+//! if that comes from before the leap, and has unknown claims for a majority, by processes that are gone.
 
 use std::collections::BTreeMap;
 
@@ -63,13 +67,25 @@ pub struct Incarnations {
     unsynced: Option<LogSeq>,
     /// The machines that are to be sent the map at the next poll, and whether each one's history has just been compared.
     owed_to: BTreeMap<MachineId, bool>,
+    /// The digests that differ, of mates whose terms are from before a leap of this log.
+    before_leap: BTreeMap<MachineId, IncarnationDigest>,
+    /// Those of them that stand for the claims of another history. They are judged again whenever the map changes.
+    foreign: BTreeMap<MachineId, IncarnationDigest>,
 }
 
 impl Incarnations {
     /// `is_inherited` says that this process follows the one that last held the machine's incarnation.
     pub fn new(map: IncarnationMap, is_inherited: bool) -> Incarnations {
         let tenure = if is_inherited { Tenure::Held } else { Tenure::Unclaimed };
-        Incarnations { digest: map.digest(), map, tenure, unsynced: None, owed_to: BTreeMap::new() }
+        Incarnations {
+            digest: map.digest(),
+            map,
+            tenure,
+            unsynced: None,
+            owed_to: BTreeMap::new(),
+            before_leap: BTreeMap::new(),
+            foreign: BTreeMap::new(),
+        }
     }
 
     pub fn digest(&self) -> IncarnationDigest {
@@ -116,6 +132,11 @@ impl Incarnations {
         digest == self.digest || planted!(HeedReplacedProcess)
     }
 
+    /// Whether a map with this digest has been found to be another history's.
+    pub fn is_foreign(&self, digest: IncarnationDigest) -> bool {
+        self.foreign.values().any(|&foreign| foreign == digest)
+    }
+
     fn owe(&mut self, machines: impl IntoIterator<Item = MachineId>) {
         for machine in machines {
             self.owed_to.entry(machine).or_default();
@@ -149,6 +170,7 @@ impl Incarnations {
         let raised = self.map.merge(other);
         if !raised.is_empty() {
             self.digest = self.map.digest();
+            self.foreign.clear();
             let record = LogRecord::Incarnations { group, map: self.map.clone() };
             self.unsynced = Some(consensus.record(&record, &mut env.storage.log));
             env.moments |= Moment::IncarnationRecorded;
@@ -165,7 +187,13 @@ impl Replica {
         standing: ReplicaHeartbeat,
         env: &mut Env,
     ) {
-        if !self.keeps_claims_from(&standing) {
+        if self.core.consensus.last().term.has_leapt_since(standing.term) {
+            self.core.incarnations.before_leap.insert(from, standing.incarnations);
+        } else {
+            self.core.incarnations.before_leap.remove(&from);
+            self.core.incarnations.foreign.retain(|_, digest| *digest != standing.incarnations);
+        }
+        if !self.keeps_claims_from(&standing, env) {
             if self.is_apart_from(from, env) {
                 // The replica that differed has been emptied since.
                 self.core.mates.forget(from);
@@ -174,6 +202,7 @@ impl Replica {
             return;
         }
         self.handle_link_closed(from, env);
+        self.compare_with_vouched(&standing, env);
         self.core.mates.hear(from, ReplicaHeartbeat { ability: RejoinPhase::Asking, ..standing }, env.now);
         if standing.leads {
             self.compare_with_leader(&standing, env);
@@ -182,18 +211,37 @@ impl Replica {
     }
 
     /// Whether the sender has another history, or is empty and would pass a kept replica's claims on to the group.
-    fn keeps_claims_from(&self, standing: &ReplicaHeartbeat) -> bool {
-        standing.shows_fork(&self.core) || (self.is_kept() && standing.applied.index < Index::FOUNDING)
+    fn keeps_claims_from(&self, standing: &ReplicaHeartbeat, env: &Env) -> bool {
+        standing.shows_fork(&self.core)
+            || self.core.incarnations.is_foreign(standing.incarnations)
+            || (standing.applied.index < Index::FOUNDING && (self.is_kept() || self.is_passed_over(env)))
     }
 
     /// Whether that is so by the last heartbeat of `machine`.
     fn is_apart_from(&self, machine: MachineId, env: &Env) -> bool {
-        self.core.mates.live(machine, env).is_some_and(|mate| self.keeps_claims_from(mate))
+        self.core.mates.live(machine, env).is_some_and(|mate| self.keeps_claims_from(mate, env))
+    }
+
+    /// Whether the map is from before a leap of this log, and would fence a majority for processes that are gone. A single
+    /// such claim may be that of an abandoned replacement, and the group outlives it.
+    fn has_foreign_claims(&self, from: MachineId, map: &IncarnationMap, env: &Env) -> bool {
+        if self.core.incarnations.before_leap.get(&from) != Some(&map.digest()) {
+            return false;
+        }
+        let raised = self.core.incarnations.to_save().merge(map);
+        self.core.consensus.membership().has_majority(|voter| {
+            raised.contains(&voter)
+                && env.peers.start_of(voter).and_then(|start| map.claim_by(voter, start)).is_none()
+        })
     }
 
     /// Takes another replica's map.
     pub(crate) fn handle_incarnations(&mut self, from: MachineId, map: &IncarnationMap, env: &mut Env) {
-        if self.is_apart_from(from, env) {
+        let is_foreign = self.has_foreign_claims(from, map, env);
+        if is_foreign {
+            self.core.incarnations.foreign.insert(from, map.digest());
+        }
+        if is_foreign || self.is_apart_from(from, env) {
             if let Some(claim) = env.peers.start_of(from).and_then(|start| map.claim_by(from, start)) {
                 self.merge_incarnations(from, &claim, env);
             }
@@ -234,7 +282,10 @@ impl Replica {
 
     /// Another process has claimed this machine's place, and may have promised things that this disk knows nothing of.
     fn give_up_incarnation(&mut self, witness: MachineId, env: &mut Env) {
-        let (group, took_part) = (self.core.state.group(), self.proof.ability() > RejoinPhase::Asking);
+        let (group, consensus) = (self.core.state.group(), &self.core.consensus);
+        // A replica that has logged nothing since an operator's word is a mere image, as it would have been without the word.
+        let is_only_vouched_for = consensus.term().has_leapt_since(consensus.last().term);
+        let took_part = self.proof.ability() > RejoinPhase::Asking && !is_only_vouched_for;
         self.core.incarnations.tenure = Tenure::Unclaimed;
         let batch = self.admit_loss(env);
         if took_part {

@@ -26,7 +26,10 @@ impl ReplicaHeartbeat {
     ) -> ReplicaHeartbeat {
         let consensus = &core.consensus;
         let counts_you = consensus.membership().includes(mate);
-        let theirs = core.mates.standings.get(&mate).map(|(standing, _)| standing.applied);
+        let theirs = core.mates.standings.get(&mate).map(|(standing, _)| standing);
+        let is_other_history = |theirs: &&ReplicaHeartbeat| {
+            consensus.has_forked_from(theirs.applied) || core.incarnations.is_foreign(theirs.incarnations)
+        };
         ReplicaHeartbeat {
             group: core.state.group(),
             incarnations: core.incarnations.digest(),
@@ -36,7 +39,7 @@ impl ReplicaHeartbeat {
             committed: consensus.committed(),
             applied: consensus.applied_prefix(),
             bytes: core.state.nodes.total().bytes as u64,
-            refutes: theirs.filter(|&prefix| consensus.has_forked_from(prefix)),
+            refutes: theirs.filter(is_other_history).map(|theirs| theirs.applied),
             condition: env.health.condition(env.now),
             is_prompt: env.health.is_prompt(env.now),
             disk_slow: env.health.is_disk_slow(),
