@@ -228,6 +228,20 @@ impl Electorate {
         (is_due && has_quorum(Quorum::Read, &self.electors)).then_some(laggards)
     }
 
+    /// Returns the fewest laggards of an earlier list that format 8 would excuse as this change completes, because another of
+    /// that list leaves. The completion must name them in place of its own laggards. If it has any, they include these.
+    pub fn laggards_to_repeat(&self, has_synced: impl Fn(MachineId, ElectorId) -> bool) -> Option<Electors> {
+        let next = self.next.as_ref()?;
+        let awaited =
+            self.laggards.iter().filter(|some| !some.iter().any(|(&machine, &id)| has_synced(machine, id)));
+        let rests = awaited.filter_map(|laggards| {
+            let mut rest = laggards.clone();
+            rest.retain(|machine, id| next.get(machine) == Some(id));
+            (1..laggards.len()).contains(&rest.len()).then_some(rest)
+        });
+        rests.min_by_key(Electors::len)
+    }
+
     /// Leaves out the lists if they are the same in that edition, so that a delta of the roster stays small.
     pub(crate) fn omit_lists_known_in(&mut self, edition: u64) {
         if self.changed_in <= edition {

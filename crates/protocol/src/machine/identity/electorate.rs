@@ -13,7 +13,7 @@ use crate::machine::replicas::Replicas;
 use crate::persist::LogRecord;
 use crate::roster::{Change, ElectorateChange, Epoch, GroupEntry, Quorum};
 use crate::storage::WatermarkPlace;
-use crate::{Moment, Time};
+use crate::{Format, Moment, Time};
 
 /// A change waits this long for a write quorum of the old list, and for a majority before it is given a newer list.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -60,7 +60,9 @@ impl ElectorateUpkeep {
             let has_synced = env.identity.rounds.has_synced(epoch, roster);
             if let Some(laggards) = electorate.completion(&has_synced, has_waited) {
                 env.moments |= Moment::ElectorateChanged;
-                return Some(ElectorateChange::Complete(epoch, laggards));
+                let repeated =
+                    electorate.laggards_to_repeat(&has_synced).filter(|_| roster.format() < Format::V9);
+                return Some(ElectorateChange::Complete(epoch, repeated.unwrap_or(laggards)));
             }
             if let Some((machine, _)) = electorate.laggards().find(|&(machine, id)| has_synced(machine, id)) {
                 return Some(ElectorateChange::CaughtUp(epoch, machine));
