@@ -309,7 +309,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | partly fixed |
 | [497](bug-497-standing-aside-does-not-spread.md) | Standing aside did not reach every shard and machine | fixed |
 | [498](bug-498-later-machine-taken-for-a-twin.md) | A machine of the later history was taken for a twin | fixed |
-| [499](bug-499-later-disk-fences-restored-machines.md) | A returning later disk fenced the restored machines | partly fixed |
+| [499](bug-499-later-disk-fences-restored-machines.md) | A returning later disk fenced the restored machines | fixed |
 | [483](bug-483-drained-machine-with-another-history.md) | A drained machine kept the last copy, and `status` said that all was well | fixed |
 | [484](bug-484-steps-for-two-histories.md) | The steps for two histories could not back up the later one | fixed |
 | [492](bug-492-drain-misses-its-cancellation.md) | A waiting `drain` did not notice that it was cancelled | fixed |

@@ -3,7 +3,7 @@
 An independent test of replication drained a dead machine of seven, while two more died. It accepted the loss of their group. The three then started behind a partition beside one image, passed their restart check, and served an old value.
 
 Four had stored the change of the electorate, so the three were its laggards, and no write quorum should have existed until one of them had caught up. The drained one counted as caught up.
-It is now only struck from the laggards, and the others are still waited for. The leader does that when it completes the change, which works in format 8. For a machine that was a laggard before its drain, it needs format 9.
+It is now only struck from the laggards, and the others are still waited for. The leader does that when it completes the change, which works in format 8.
 
 The four that return cannot tell this from a run in which the other three have died, so the only remedy is to refuse the recovery. That is the cost: such a cluster must bring a laggard back, or fork.
 
@@ -24,10 +24,15 @@ We also thought of enrolling a computer once its replicas are proven, but the fi
 
 The cost is that a computer without its watermark no longer counts toward the recovery of its own group. A cluster of five that loses two whole computers of a group must fork, even if new ones take their addresses, as it always had to while those addresses were silent.
 
+## Before `upgrade finalize`
+
+In format 8, removing a machine that was a laggard already excused the others, and we had put that down to the frozen effects of its log entries. But the entry that drops the list can also add one, so the leader now names the remaining laggards again (`Electorate::laggards_to_repeat`).
+In `quorum-drained-laggard-excuses-no-other-in-format-8`, a revocation was confirmed before that. The cost is the same wait as in format 9.
+
 ## What is left
 
 The wait ends once every laggard has been drained or replaced. Otherwise a cluster of three could never again revoke a name after replacing a dead machine.
 Those laggards and one image still pass their restart check, since to them it is a power cut in which the other machines have died. `known-322-drained-laggard-and-an-image-miss-a-revocation` shows that, and is expected to fail.
 They serve no group, because each of theirs went on with a member that they cannot reach (`quorum-drained-laggard-and-an-image-serve-nothing`).
 
-In format 8, removing a machine that was a laggard already still excuses the others, since the effects of its log entries are frozen. With three laggards or more, two of the others can be members of a lost group.
+Before `upgrade finalize`, a removal still excuses the other laggards if the roster's leader runs `ddb46317`. An entry also names only one list. If two changes of the electors have left different laggards, only the smaller list is kept, and the wait ends once those are removed.

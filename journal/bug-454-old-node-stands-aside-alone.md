@@ -12,6 +12,18 @@ The test is the case `03-roster-of-another-history` with `old`. A side served in
 A second independent test found that it still showed if a *restored* machine ran `ddb46317`. The later machine stood aside with the first rival that it met, before it had heard the others, and that rival told nobody. A machine that has stood aside now also tells each peer that it first hears in the next two seconds.
 Comparing the times at which the processes started was rejected, since that would rest on their wall clocks. The test is `a_machine_that_stands_aside_at_its_start_tells_those_that_it_had_yet_to_hear`.
 
+## The timer
+
+A third independent test paused the other restored machines for four seconds, and they served on. That needed no old machine if the one that met the later disk had just restarted, since it had then heard nobody.
+
+The timer guessed whether a process had started before the meeting, because a later start was taken for an operator's choice. That premise was wrong: a supervisor restarts nodes too. A machine that stands aside now tells every process that calls it, and the timer and the record of which process was heard last are gone.
+Gossip calls every listed machine, even a missing one, and the roster's leader calls those that were drained, so a pause or a cut of any length ends with a call.
+
+The cost is that a rolling restart no longer ends the refusal, and that one forgotten node stops the chosen side again. The runbook already said to stop all nodes, and the log now names the machine that gave the order. No format changed.
+
+The tests are `a_machine_that_was_cut_off_when_the_histories_met_stands_aside_however_late_it_calls` and the case `454-older-history-outlasts-a-pause`. Both failed before the fix.
+`a_roster_of_another_history_neither_spreads_nor_is_replaced` demanded service from a side that restarted beside a running rival. It now demands a refusal there, and the same service once the rival has stopped.
+
 ## What is left
 
-An independent test showed it with one restored machine of `ddb46317`, if the other restored machines were paused for longer than those two seconds. It needs no old machine if the one that meets the later disk has restarted during a cut. We have tried no fix, and CI has no test of it.
+If both machines of the first meeting run `ddb46317`, the younger stands aside and sends nothing more. To an upgraded machine that has not heard it, that looks like a hung process, beside which it must serve. The case `454-two-old-machines-tell-nobody` shows it, and is expected to fail.

@@ -13,6 +13,23 @@ No format changed. An exchange of maps can take one more round trip. A kept repl
 
 The tests are `the_claims_of_another_history_fence_nobody`, `rosters_fork_when_images_are_vouched_for`, and the case `484-steps-for-two-histories` with `power-cut`.
 
-## What is left
+## Groups in which no fork shows
 
-An independent test of the fix showed the bug on seven machines, in eight runs of eight, where only a data group had gone back and the rosters never forked. Both restored machines exited as replaced. No record was lost once they were started again and `status` was obeyed. If one of them also lost its disk, the advised `--accept-loss` exited with 3. We have tried no fix, and CI has no test of it.
+An independent test of that fix showed the bug on seven machines, in eight runs of eight, where only a data group had gone back. Both restored machines exited as replaced. If one of them also lost its disk, the advised `--accept-loss` exited with 3. There were three causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| In their other groups the images had logged nothing, so they were merely behind. They rightly took the later claims, but `vouch` had made them count as taking part, so the whole process exited | A replica whose term has leapt, and whose log has not, admits its loss and runs on, as it would have without the word | `an_image_that_has_logged_nothing_since_it_was_vouched_for_runs_on_when_a_later_disk_returns` |
+| The later disk may have claims and no applied entry of its own. The images were then fenced even in a group in which they had taken writes. We found this by reading | A map from before a leap is another history's if it fences a majority, for processes that are gone | `the_claims_of_a_later_disk_whose_log_shows_no_fork_fence_nobody` |
+| Only a leader could tell the later replica that it was to be kept. Without one it could not be saved, and no loss is accepted beside two histories | A heartbeat says how often the sender's log has leapt, and a replica that has forked from a log with more leaps is kept. An empty replica that has taken its claims is rebuilt | `a_later_disk_is_kept_beside_the_last_member_of_a_history_that_was_vouched_for` |
+
+The three tests failed before the fix. On seven real nodes nobody now exits, and obeying `status` ends with every record, also with a lost disk or a power cut as the later disk returns.
+
+Three attempts failed.
+
+- Taking any unknown claim from before a leap for another history broke `rule12-abandoned-claim`. One abandoned replacement then left a sound replica waiting for an operator.
+- Keeping the later replica only beside a proven mate left the group stuck on real nodes if all had lost power, since nobody was proven. Its term would not do either, because a word for the later disk raises that too.
+- Leaving an empty replica with the later claims made `status` wait for it for ever, and omit its group from `--accept-loss`.
+
+The cost is a tagged field in the heartbeats of groups that have leapt, which earlier releases skip. Groups in which the images took no write still need `--accept-loss`, since two of their three disks have lost data.
+If the later disk has a claim for only one of the images and no entry that differs, that machine still exits, and catches up at its next start. That is the abandoned replacement of [bug 63](bug-63-refusal-after-a-clean-stop.md), bit for bit.

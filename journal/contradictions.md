@@ -10,6 +10,7 @@ Where the code does not keep the stronger promise, both texts stay, since a weak
 | The alert `ExpiryStopped` | It pages, as the runbook now says |
 | The packages | CI unpacks the `.deb`, and does not install it |
 | The list of open bugs | The table of known issues no longer claims to have them all. [Bug 101](bug-101-no-rolling-upgrade.md), which was in no list, is now among the limits |
+| Bringing a machine back | It is safe for the cluster to which the machine belongs. One that a [fork](fork.md) left behind has the old id, and can serve callers that still name that. It cannot be fenced: to a majority that returns, a fork made while it was off looks like the death of the survivors. `rule11-fork-with-two-spares` shows that it serves no client of the new cluster, and both places in the runbook now say the same |
 | One bad line in a long pipe (D12) | It imports nothing, since the fix of [bug 421](bug-421-long-pipe-is-imported-unvalidated.md) |
 
 Three promises were rewritten. B18 now has the customer's words. D38 protected readable records by a refusal, whereas the command goes ahead and keeps them.
@@ -34,7 +35,6 @@ It also has a second exception: while expiry has stopped, a put whose key has ex
 | D118: revisions rise, whatever the clocks say | After a restore or a recovery they pass the time of day, and the last known revision by 2^30. Wrong clocks can leave both below a lost one, which [no fix can rule out](bug-456-restoring-computers-clock.md) |
 | Groups remember a write's id for ten minutes | A machine that is short of room for sessions forgets it after two and a half, and the retry ends as unknown (`ops/records/write.rs`) |
 | The changelog of `ddb46317`: two members that were stopped cleanly serve, whatever became of the third | They wait after a reboot, or without a majority of all machines, as [the fault model](../docs/fault-model.md#what-is-refused) says |
-| The runbook: bringing a machine back is always safe | Machines that a [fork](fork.md) left behind can serve the old cluster |
 | D43: zones of any sizes | [Bug 70](bug-100-one-machine-takes-all.md) |
 | D95: the bound on memory | Bug 152, and [the other limits](../docs/limits.md#bounds) |
 | D105: no restarted machine obeys a revoked name | [Bug 45](bug-45-revoked-caller-at-start.md) |

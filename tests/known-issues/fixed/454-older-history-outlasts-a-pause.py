@@ -19,7 +19,7 @@ A_PROGRAM: str = os.environ["PREVIOUS_PROGRAM"] if "old" in sys.argv else BIN
 with Site(watermarks=True) as site:
 
     def start(machine: str) -> None:
-        site.program = A_PROGRAM if machine == "a" else BIN
+        site.program = A_PROGRAM if machine in ("ac" if "both" in sys.argv else "a") else BIN
         site.start(machine)
 
     def save(machine: str, name: str) -> None:
