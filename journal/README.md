@@ -473,9 +473,9 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [493](bug-493-last-copy-counts-as-no-records.md) | `status` said that a last copy had about 0 records | fixed |
 | [500](bug-500-restart-stashes-deleted-records.md) | A survivor's restart stashed deleted records, and the advised merge brought them back | fixed |
 | [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
-| [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | partly fixed |
-| [476](bug-476-horizon-goes-back.md) | An increment dropped expired scans after a clock went back | partly fixed |
-| [512](bug-512-range-delete-during-a-full-copy.md) | A backup can miss a range delete during its full copy | open |
+| [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | fixed |
+| [476](bug-476-horizon-goes-back.md) | An increment dropped expired scans after a clock went back | fixed from format 9 on |
+| [512](bug-512-range-delete-during-a-full-copy.md) | A backup can miss a range delete during its full copy | fixed |
 | [485](bug-485-partial-backup-through-a-proxy.md) | A partial backup through a proxy left out live ranges | fixed |
 | [507](keys-that-read-as-scans.md) | Retention takes a binary key for a scan's | open |
 | [520](bug-520-recovery-waits-at-each-damaged-place.md) | A recovery waited three seconds at each damaged place | fixed |
@@ -491,7 +491,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [487](bug-487-wild-time-has-no-depot.md) | `count --by depot` left out a scan with a wild time | fixed |
 | [488](bug-488-import-misreads-more-times.md) | `import` misread more literal zones and dates | fixed |
 | [489](bug-489-damage-hides-a-response.md) | A flipped bit could hide a whole response from the Python client | fixed |
-| [513](bug-513-idle-feed-reports-a-delete.md) | An idle feed reports a delete in the index's range | open |
+| [513](bug-513-idle-feed-reports-a-delete.md) | An idle feed reports a delete in the index's range | fixed |
 | [478](bug-478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | fixed |
 | [515](bug-515-prune-ends-at-a-broken-connection.md) | A prune ended at one broken connection to S3 | fixed |
 | [490](bug-490-slow-link-fails-large-calls.md) | Large calls failed over a slow link | fixed |

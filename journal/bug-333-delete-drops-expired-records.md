@@ -20,4 +20,4 @@ The two tests of retention in `backup_losses`. They fail with `ddb46317`.
 
 ## Cost
 
-A scan stays in the backup if it is deleted singly, and would have expired before the next increment. That is part of [bug 341](bug-341-corrected-scan-expires.md).
+Before format 9, a scan stays in the backup if it is deleted singly, and would have expired before the next increment. That is part of [bug 341](bug-341-corrected-scan-expires.md).

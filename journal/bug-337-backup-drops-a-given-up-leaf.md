@@ -20,4 +20,4 @@ The backup finds the act in the audit trail, and spares what it had of those key
 
 ## Cost
 
-A key that was deleted in that leaf since the last increment stays too. With `--doubtful keep`, the older values that the cluster then serves are new writes, and reach the backup's later points.
+Before format 9, a key that was deleted in that leaf since the last increment stays too. With `--doubtful keep`, the older values that the cluster then serves are new writes, and reach the backup's later points.

@@ -12,9 +12,9 @@ The correction leaves the cluster before any backup has read it.
 
 ## Fix
 
-Only the claim is fixed. Each point notes how far retention may have got, and every command says that older scans are as the last increment before their expiry found them.
+For a correction, only the claim is fixed. Each point notes how far retention may have got, and every command says that older scans are as the last increment before their expiry found them.
 
-A range delete is obeyed since the fix of [bug 437](bug-437-refused-range-delete.md), because the trail has its effect. Puts and single deletes are too many for that.
+Deletes of ranges and of single keys are obeyed from format 9 on, because [each group notes its latest](why-a-record-went.md). Puts are too many for that, and a note of a value would outlast its retention.
 
 We found no way to have the value, and built none of these:
 
@@ -28,7 +28,7 @@ It must keep a wrong value in one of them, or drop a right one, which is bug 333
 
 ## Test
 
-`backup_losses::a_point_does_not_claim_the_writes_of_scans_that_may_have_expired`. It fails with `ddb46317`. The case `341` of the known issues shows the old value.
+`backup_losses::a_point_does_not_claim_the_writes_of_scans_that_may_have_expired`. It fails with `ddb46317`. `a_scan_that_is_deleted_just_before_or_after_its_expiry_leaves_the_backup` is for deletes. The case `341` of the known issues shows the old value.
 
 ## Cost
 

@@ -12,13 +12,13 @@ The backup took the trail's entry, which is a request, for the cause of any late
 
 ## Fix
 
-A leader adds an entry to the trail for each step that it has committed, with exactly that step's keys. Only those remove a spared record. See [the design](why-a-record-went.md).
+A leader adds an entry to the trail for each step that it has committed, with exactly that step's keys. Only those removed a spared record. The feed has since taken that over. See [the design](why-a-record-went.md).
 
 We thought of asking instead that the feed has replaced the whole range, with no record left. But an expired range merges into a busy leaf, where any delete gives that picture.
 
 ## Test
 
-The case `437` of the fixed issues, and `each_committed_step_of_a_range_delete_is_obeyed_once_and_no_request_is`.
+The case `437` of the fixed issues.
 
 ## Cost
 

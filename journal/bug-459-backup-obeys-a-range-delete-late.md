@@ -1,6 +1,6 @@
 # Bug 459: a following backup obeyed a range delete late
 
-Status: partly fixed. It was never released.
+Status: fixed. It was never released.
 
 **Found by** an independent test of the fixes of backups, imports and the feed.
 
@@ -9,7 +9,7 @@ Status: partly fixed. It was never released.
 **Cause.** A link obeyed a step of a range delete whenever it first saw the step's entry in the audit trail, and then erased the spared records of all earlier links. A step that found no key among small leaves did not show in the feed, so the follower read its entry only at a later look.
 A range delete just before a full copy, or during one, was obeyed late in the same way.
 
-**Fix.** The entry has the step's revision. A link obeys it only for the keys at which its own cursor has passed that revision, and neither the last link's cursor nor the full copy had. That replaces the limit of a minute, and the list of steps that had been obeyed.
+**The first fix,** which [is gone](#the-second-fix). The entry has the step's revision. A link obeys it only for the keys at which its own cursor has passed that revision, and neither the last link's cursor nor the full copy had. That replaces the limit of a minute, and the list of steps that had been obeyed.
 Since a step now has one chance, it always shows in the feed, and every replica records it as it applies it. Its entry is filed under its depot, so that a flood in one depot folds no entries of another.
 
 **Cost.** A full copy asks for the feed's place once more, when it ends. A step that finds nothing has its leaf sent to readers again.
@@ -31,8 +31,12 @@ An independent test of the fix found four ways in which a step missed its one ch
 We did not fall back on the first cursor where the last is missing. A range delete during the copy would then take later scans from the backup. Nor can the copied records' revisions serve, since scans do not return them.
 What remains is [bug 512](bug-512-range-delete-during-a-full-copy.md).
 
-The tests are `tests/known-issues/fixed/459-outage-hides-a-range-delete-from-a-backup.py`, `backup_overlaps::a_later_range_delete_is_obeyed_although_its_keys_were_down_as_the_full_copy_ended` and, in the trail's module, `old_steps_of_range_deletes_are_folded_before_the_latest_of_a_busy_depot`.
+The tests are `tests/known-issues/fixed/459-outage-hides-a-range-delete-from-a-backup.py`, `backup_overlaps::a_later_range_delete_is_obeyed_although_its_keys_were_down_as_the_full_copy_ended` and, in `state/removals.rs`, `old_range_deletes_go_before_the_latest_of_a_busy_depot`.
 
-## What is left
+## The second fix
 
-An independent test of the fix showed two more ways in which deleted scans that have expired stay in a backup. The one machine that the backup reaches has just been filled by a snapshot, and has yet to get the trail's entry. Or 2,500 range deletes with long bounds in two other depots displace the entry, since neither depot has half of the trail. We have tried no fix, and CI has no test of it.
+Another independent test showed two more ways. The one machine that the backup reached had just been filled by a snapshot, and had yet to get the trail's entry. Or 2,500 range deletes with long bounds in two other depots displaced the entry, since neither depot had half of the trail.
+
+All six had one cause: the trail is read at another time than the page, from other machines, and is no part of a group's state. Now [each page reports its own range deletes](why-a-record-went.md), and a backup takes none from the trail. That also has the costs.
+
+The tests are `backup_losses::a_flood_of_range_deletes_in_three_depots_hides_none_of_a_fourth_from_a_backup`, and the variant `proxy` of `459-outage-hides-a-range-delete-from-a-backup.py`, in which the backup reaches no trail at all.

@@ -1,6 +1,6 @@
 # Bug 476: an increment dropped expired scans after a clock went back
 
-Status: partly fixed.
+Status: fixed from format 9 on.
 
 **Found by** an independent check of recorded requests.
 
@@ -8,11 +8,12 @@ Status: partly fixed.
 
 **Cause.** The backup worked out the horizon as expiry does, by the earlier of two clocks. That can go back.
 
-**Fix.** For the retention in force, the backup goes by the latest of the cluster's clock, the machines' wall clocks and its own. A wall clock counts for at most five minutes more than the cluster's clock.
+**Fix.** From format 9 on, [the feed reports which keys have expired](why-a-record-went.md), and the backup consults no clock.
 
-**Cost.** While expiry is delayed or stopped, a scan that is overdue and is deleted by its key may stay in the backup.
+Before that, for the retention in force, the backup goes by the latest of the cluster's clock, the machines' wall clocks and its own. A wall clock counts for at most five minutes more than the cluster's clock.
 
-**What is left.** The horizon still goes back if all those clocks do, or if the retention is set again or lifted between a clock's step back and the next increment.
-An exact fix would log the cluster's clock with each expiry, so that no restart takes it back behind one, and would count a retention with a new anchor as ended. It needs format 9, and was not built.
+**Cost.** Before format 9, while expiry is delayed or stopped, a scan that is overdue and is deleted by its key may stay in the backup.
 
-**Test.** `what_has_expired_stays_spared_when_either_clock_goes_back` and `known_476_*` in `backup/observer/tests.rs`.
+**What is left.** Until `upgrade finalize`, the horizon still goes back if all those clocks do, or if the retention is set again or lifted between a clock's step back and the next increment. An expiry of format 8 leaves no trace, and its effects are frozen.
+
+**Test.** `backup_losses::expired_records_stay_in_a_backup_although_the_retention_is_set_again_by_a_clock_that_went_back`. For format 8, `what_has_expired_stays_spared_when_either_clock_goes_back` and `known_476_*` in `backup/observer/tests.rs`.

@@ -1,6 +1,6 @@
 # Bug 512: a backup can miss a range delete during its full copy
 
-Status: open. It is a cost of the fix of [bug 459](bug-459-backup-obeys-a-range-delete-late.md), which lost scans.
+Status: fixed. It was never released, and was a cost of the first fix of [bug 459](bug-459-backup-obeys-a-range-delete-late.md), which lost scans.
 
 **Found by** an independent test of that fix.
 
@@ -10,4 +10,10 @@ Status: open. It is a cost of the fix of [bug 459](bug-459-backup-obeys-a-range-
 
 **What we tried.** At first every step during the copy was missed. Noting a place for each part left only these cases. Closing them needs the revisions of the copied records, which scans do not return and parts do not store.
 
-**Test.** `a_range_delete_during_a_full_copy_takes_the_scans_that_were_copied_before_it` in `crates/cli/tests/processes/backup_overlaps.rs` passes, and `known_512_*` there is expected to fail.
+**Fix.** The full copy reads pages of the feed in place of scans. Each says the revision of the last delete among its keys, as of the moment at which it was read. A part stores those in its appendix, and the finished copy's cursor skips to them. So the first link is told of exactly the later deletes.
+
+Storing every page's own place would be as exact, but would add about 100 MB to the manifest of four billion records. Only pages that had a delete need one.
+
+**Cost.** Each record of a full copy crosses the network with 8 more bytes, and a leader reads a segment whole for it.
+
+**Test.** `a_range_delete_takes_the_scans_that_an_interrupted_run_had_copied` in `backup_overlaps.rs`, and the three before it.

@@ -68,6 +68,32 @@ pub struct ChangePage {
     pub next_revision: Revision,
     pub group: GroupId,
     pub epoch: Epoch,
+    /// A group gives these from format 9 on. Between machines they travel beside the page.
+    #[serde(skip)]
+    pub removals: Option<Removals>,
+}
+
+/// Why records of a page's keys have gone since the reader last saw those. It is for a reader that keeps what has expired.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removals {
+    /// Users have deleted these keys, whether they had records or not. After thousands of later deletes, one may be left out.
+    pub deleted: Vec<Fences>,
+    /// Records with dates may have expired here, and none has anywhere else.
+    pub expired: Vec<Fences>,
+    /// The same holds of leaves that were given up.
+    pub given_up: Vec<Fences>,
+    /// Whether the page's replaced ranges count among `deleted`.
+    pub replaces_only_deleted: bool,
+    /// For a reader that had seen nothing, the revision of the last delete among the keys.
+    pub last_delete: Revision,
+    /// How often the parcel index has been turned on or off.
+    pub index_switches: u32,
+}
+
+impl Removals {
+    pub fn ranges(&self) -> impl Iterator<Item = &Fences> {
+        self.deleted.iter().chain(&self.expired).chain(&self.given_up)
+    }
 }
 
 impl ChangePage {
@@ -81,6 +107,11 @@ impl ChangePage {
         Fences::new(&asked.low, self.end.as_deref().or(asked.high.key().map(|high| &high[..])))
     }
 
+    /// Whether its keys are those that the parcel index has taken, and in which users can have no record.
+    pub fn is_reserved(&self) -> bool {
+        self.next_revision == Revision::NONE
+    }
+
     /// Whether nothing has changed.
     pub fn is_empty(&self) -> bool {
         self.replaced.is_empty() && self.records.is_empty()
@@ -88,8 +119,8 @@ impl ChangePage {
 
     /// Returns the size of its records and of its ranges' bounds.
     pub fn bytes(&self) -> usize {
-        self.records.bytes()
-            + self.replaced.iter().flat_map(Fences::bounds).map(|key| key.len()).sum::<usize>()
+        let ranges = self.replaced.iter().chain(self.removals.iter().flat_map(Removals::ranges));
+        self.records.bytes() + ranges.flat_map(Fences::bounds).map(|key| key.len()).sum::<usize>()
     }
 }
 

@@ -26,7 +26,7 @@ mod version;
 pub use address::{host_of, is_host, node_address, parse_address, shard_address, split_list, split_shard};
 pub use attribution::{Attribution, Author};
 pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
-pub use changes::{ChangePage, Changes, Epoch};
+pub use changes::{ChangePage, Changes, Epoch, Removals};
 pub use checksum::Framing;
 pub use conditional::{Condition, Conditional};
 pub use error::WireError;

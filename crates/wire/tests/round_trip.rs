@@ -153,6 +153,14 @@ fn outcome() -> impl Strategy<Value = Outcome> {
             records.push(rightlink_tree::Record { key: &key, value: Some(b"v"), revision: Revision(n / 2) });
             let epoch = rightlink_wire::Epoch { cluster: !n, recovery: 2 };
             Outcome::Changes(Box::new(rightlink_wire::ChangePage {
+                removals: Some(rightlink_wire::Removals {
+                    deleted: vec![Fences::new(b"a", Some(b"b"))],
+                    expired: vec![Fences::new(b"c", None)],
+                    given_up: vec![Fences::all()],
+                    replaces_only_deleted: true,
+                    last_delete: Revision(7),
+                    index_switches: 3,
+                }),
                 replaced,
                 records,
                 end,

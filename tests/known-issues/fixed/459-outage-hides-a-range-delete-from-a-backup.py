@@ -1,11 +1,12 @@
 """A range delete must take scans from a backup although they are old enough to expire, whatever was down before.
 
 With `start`, the cluster has no majority as the full copy begins. With `stale`, one increment reads the feed through a proxy, and
-reaches only a machine that is cut off from its peers.
+reaches only a machine that is cut off from its peers. With `proxy`, the increments reach no machine at all.
 """
 
 # passes: start
 # passes: stale
+# passes: proxy
 
 import os
 import re
@@ -39,12 +40,17 @@ with Site() as site:
         give_up("the scans were not saved")
     must("set", "retention", "1h", "--depots", "17", "--yes")
     site.until(lambda: site.count() == 0, "the scans did not expire")
-    if "stale" in sys.argv:
+    if "start" not in sys.argv:
         proxy = site.command("proxy", "--listen", site.address(PROXY), at=[0, 1])
         subprocess.Popen(proxy, stderr=subprocess.DEVNULL, group=5000 + PROXY)
         must("backup", place, "--incremental", at=[PROXY])
         site.cut([2], [0, 1, PROXY])
     must("delete", "--from", 17, "--to", 18, "--yes", at=[0, 1])
+    if "proxy" in sys.argv:
+        site.cut([OPERATOR], [0, 1, 2])
+        if (done := site.cli("backup", place, "--incremental", at=[PROXY])).returncode:
+            judge(True, done.stderr)
+        site.heal()
     if "stale" in sys.argv:
         site.cut([OPERATOR], [0, 1])
         print(site.cli("backup", place, "--incremental", at=[PROXY]).stderr)

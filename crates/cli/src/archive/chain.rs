@@ -12,12 +12,13 @@
 use std::collections::BTreeSet;
 use std::time::SystemTime;
 
+use rightlink_protocol::TimeOfDay;
 use rightlink_tree::{Fences, Key};
 use serde::{Deserialize, Serialize};
 
-use super::file::{self, CHAIN, Flaw};
+use super::file::{self, CHAIN, Flaw, Unused};
 use super::names::{self, LATEST, Name};
-use super::removals::{Causes, Watch};
+use super::removals::{Causes, Reported, Watch};
 use super::store::Clash;
 use super::view::Instant;
 use super::{Archive, Listed, Manifest, Origin};
@@ -49,17 +50,17 @@ pub struct Link {
     pub causes: Causes,
     #[serde(skip)]
     pub watch: Option<Watch>,
-    /// The place in the change feed at which the full copy ended, until `cursor` has passed it for all keys.
+    /// It has this once the feed reports the removals of all its keys.
     #[serde(skip)]
-    pub copied_to: Option<Vec<u8>>,
+    pub reported: Option<Reported>,
 }
 
 impl Link {
     /// Returns a finished full copy as link 0. One that cannot be continued has no cursor.
     fn of(Manifest { origin, parts, start }: Manifest) -> Link {
-        let (cursor, ended, watch, copied_to) = start
+        let (cursor, ended, watch, reported) = start
             .map_or((Vec::new(), origin.began, None, None), |start| {
-                (start.cursor, start.ended, start.watch, start.copied_to)
+                (start.cursor, start.ended, start.watch, start.reported)
             });
         Link {
             origin,
@@ -70,12 +71,22 @@ impl Link {
             parts: parts.into_iter().flatten().map(|entry| Listed { link: 0, entry }).collect(),
             causes: Causes::default(),
             watch,
-            copied_to,
+            reported,
         }
     }
 
+    /// See [`Watch::expired_before`].
+    pub fn expired_before(&self) -> Option<TimeOfDay> {
+        let watched = self.watch.as_ref().and_then(|watch| watch.expired_before);
+        watched.max(self.reported.as_ref().and_then(|reported| reported.expired_before))
+    }
+
     pub(super) fn seal(&self, archive: &Archive) -> (Vec<u8>, u128) {
-        file::seal(CHAIN, &(self, &self.causes, &self.watch, &self.copied_to), archive.cipher.as_ref())
+        file::seal(
+            CHAIN,
+            &(self, &self.causes, &self.watch, Unused::None, &self.reported),
+            archive.cipher.as_ref(),
+        )
     }
 }
 
@@ -258,10 +269,11 @@ impl Chain {
 
     pub(super) fn try_read(&self, name: Name) -> std::result::Result<Link, Flaw> {
         let file = self.archive.read(&name.to_string())?;
-        let (link, (causes, watch, copied_to)): (Link, _) = file.decode_with_appendix(CHAIN)?;
+        let (link, (causes, watch, _, reported)): (Link, (_, _, Unused, _)) =
+            file.decode_with_appendix(CHAIN)?;
         let is_other_base = matches!(name, Name::Base { checksum, .. } if checksum != file.checksum);
         let is_ours = link.origin == self.base.origin && link.number == name.link() && !is_other_base;
-        is_ours.then_some(Link { causes, watch, copied_to, ..link }).ok_or(Flaw::Swapped)
+        is_ours.then_some(Link { causes, watch, reported, ..link }).ok_or(Flaw::Swapped)
     }
 
     pub(super) fn flawed(&self, name: Name, flaw: &Flaw) -> Failure {

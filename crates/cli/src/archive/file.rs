@@ -38,6 +38,9 @@ pub enum Flaw {
     Unencrypted,
 }
 
+/// A field of an appendix that is no longer used, and keeps its place.
+pub type Unused = Option<Vec<u8>>;
+
 /// A file whose checksum is right, decrypted if need be.
 pub struct Unsealed {
     pub format: u32,
@@ -58,10 +61,9 @@ impl Unsealed {
     ) -> Result<(T, A), Flaw> {
         let mut rest = Some(self.value()).filter(|_| format == self.format).ok_or(Flaw::Swapped)?;
         let value = codec::decode_next(&mut rest).map_err(|_| Flaw::Damaged)?;
-        Ok((
-            value,
-            if rest.is_empty() { A::default() } else { codec::decode(rest).map_err(|_| Flaw::Damaged)? },
-        ))
+        // With one more zero, an `Option` at the end of the appendix may be absent.
+        let appendix = if rest.is_empty() { Ok(A::default()) } else { codec::decode(&[rest, &[0]].concat()) };
+        Ok((value, appendix.map_err(|_| Flaw::Damaged)?))
     }
 
     fn value(&self) -> &[u8] {

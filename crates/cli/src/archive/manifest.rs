@@ -8,7 +8,7 @@ use rightlink_protocol::ClusterId;
 use rightlink_tree::{Fences, High, Key};
 use serde::{Deserialize, Serialize};
 
-use super::removals::Watch;
+use super::removals::{Reported, Watch};
 use crate::output::count;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub struct Manifest {
 pub struct Start {
     /// All keys, or those of one share.
     pub keys: Fences,
-    /// The place in the change feed before the backup read anything.
+    /// The place in the change feed before the backup read anything. In a finished one, it is past the deletes that the parts show.
     pub cursor: Vec<u8>,
     /// When this manifest was written.
     pub ended: SystemTime,
@@ -36,9 +36,8 @@ pub struct Start {
     pub division: Option<u128>,
     #[serde(skip)]
     pub watch: Option<Watch>,
-    /// The place in the change feed after the backup had read everything.
     #[serde(skip)]
-    pub copied_to: Option<Vec<u8>>,
+    pub reported: Option<Reported>,
 }
 
 impl Manifest {

@@ -1,7 +1,7 @@
 //! The records between two fences, which are written and read as one piece.
 
 use bytes::Bytes;
-use rightlink_tree::{Fences, Rows};
+use rightlink_tree::{Fences, Revision, Rows};
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Origin};
@@ -15,6 +15,15 @@ pub struct Part {
     pub fences: Fences,
     /// As the scan returned them.
     pub pages: Vec<Rows>,
+}
+
+/// How a part of the full copy stands to the change feed. It is the appendix of the part's file, so it outlasts an interrupted run.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Reading {
+    /// Whether the feed reports every removal of its records.
+    pub is_reported: bool,
+    /// Pages that were read after a delete among their keys, each with the revision that follows the last of those.
+    pub after_deletes: Vec<(Fences, Revision)>,
 }
 
 /// A part as it is in its file.

@@ -9,7 +9,7 @@ use rightlink_tree::{Fences, High};
 
 use super::chain::{Chain, Link};
 use super::layers::divide_records;
-use super::removals::{Causes, range_set};
+use super::removals::{Causes, Reported, range_set};
 use super::view::{Backup, Stack};
 use super::{Archive, PART_BYTES, Part};
 use crate::crew::Crew;
@@ -57,7 +57,8 @@ fn merge(chain: &Chain, links: &[Link], crew: &Crew) -> Result<Link> {
     let mut parts = parts.concat();
     parts.sort_by(|a, b| a.entry.fences.low.cmp(&b.entry.fences.low));
     let causes = Causes { spared: range_set(spared.iter().flatten()).iter().collect(), ..Causes::default() };
-    Ok(Link { parts, replaced: Vec::new(), causes, ..last.clone() })
+    let reported = last.reported.clone().map(|reported| Reported { expired: Vec::new(), ..reported });
+    Ok(Link { parts, replaced: Vec::new(), causes, reported, ..last.clone() })
 }
 
 /// Divides a part that has grown to twice the usual size into parts that cover the same keys.

@@ -1,6 +1,6 @@
 //! Which of a backup's records are gone. Only a user's delete removes one.
 //!
-//! The feed says what is left in a range, and not why the rest went. So a link also says where the cluster may have lost records
+//! A link says what is left in each range that the feed has replaced. It also says where the cluster may have lost records
 //! by itself. What earlier links have there is *spared*: it stays although the cluster lacks it, now and in later links, until a delete
 //! names its key. A record that is written again afterwards is like any other.
 
@@ -32,7 +32,20 @@ pub struct Expired {
     pub horizon: TimeOfDay,
 }
 
-/// What a backup knew of its cluster when it made a link, so that it can tell what has happened since.
+/// What the feed has reported of expiry, as it does from format 9 on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Reported {
+    /// The dated records that earlier links have in these ranges are spared.
+    pub expired: Vec<Fences>,
+    /// So are those in these ranges. But that matters only once a link replaces or writes a key there, and only that link says
+    /// it. Otherwise a restore would have to go through a range for each depot in every link.
+    pub postponed: Vec<Fences>,
+    /// See [`Watch::expired_before`].
+    pub expired_before: Option<TimeOfDay>,
+}
+
+/// What a backup knew of its cluster when it made a link, so that it can tell what has happened since. It keeps one only until
+/// the feed reports that.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Watch {
     pub recoveries: u16,
@@ -78,16 +91,20 @@ struct Step {
     erased: RangeSet,
     spared: RangeSet,
     expired: Vec<Expired>,
+    /// See [`Reported::expired`].
+    expired_in: RangeSet,
     replaced: RangeSet,
 }
 
 impl Step {
-    fn new(link: u64, Link { replaced, causes, .. }: &Link) -> Step {
+    fn new(link: u64, Link { replaced, causes, reported, .. }: &Link) -> Step {
+        let single_keys = replaced.iter().filter(|range| reported.is_none() && is_one_key(range));
         Step {
             link,
-            erased: range_set(replaced.iter().filter(|range| is_one_key(range)).chain(&causes.erased)),
+            erased: range_set(single_keys.chain(&causes.erased)),
             spared: range_set(&causes.spared),
             expired: causes.expired.clone(),
+            expired_in: range_set(reported.iter().flat_map(|reported| &reported.expired)),
             replaced: range_set(replaced),
         }
     }
@@ -99,7 +116,8 @@ impl Step {
     fn may_spare(&self, keys: &Fences) -> bool {
         let expired =
             self.expired.iter().filter_map(|by| by.retention.expired_range_from(&keys.low, by.horizon));
-        self.spared.overlapping(keys).chain(expired).any(|range| range.overlaps(keys))
+        let named = self.spared.overlapping(keys).chain(self.expired_in.overlapping(keys));
+        named.chain(expired).any(|range| range.overlaps(keys))
     }
 }
 
@@ -137,6 +155,10 @@ impl Removals {
             for range in step.spared.overlapping(keys) {
                 spared.extend(take(&mut in_cluster, places(&range), |_| true));
             }
+            for range in step.expired_in.overlapping(keys) {
+                let is_dated = |&place: &usize| TimeOfDay::of_key(records[place].0).is_some();
+                spared.extend(take(&mut in_cluster, places(&range), is_dated));
+            }
             for Expired { retention, horizon } in &step.expired {
                 let mut from = 0;
                 while let Some(&next) = in_cluster.range(from..).next()
@@ -147,7 +169,7 @@ impl Removals {
                     spared.extend(take(&mut in_cluster, places(&range), has_expired));
                 }
             }
-            for range in step.replaced.overlapping(keys) {
+            for range in step.replaced.overlapping(keys).chain(step.erased.overlapping(keys)) {
                 take(&mut in_cluster, places(&range), |_| true);
             }
             for range in step.erased.overlapping(keys) {

@@ -213,10 +213,7 @@ pub struct Claim {
 
 impl Claim {
     pub fn of(link: &Link) -> Claim {
-        Claim {
-            point: link.point,
-            expired_before: link.watch.as_ref().and_then(|watch| watch.expired_before),
-        }
+        Claim { point: link.point, expired_before: link.expired_before() }
     }
 
     /// Returns what holds of two shares together.

@@ -37,6 +37,10 @@ impl Site {
         self.cluster.local_command("up").succeeds();
     }
 
+    fn fleet(&self) -> Fleet {
+        Fleet::new(vec![self.cluster.local.address(0).to_string().into()], Duration::from_secs(30), None)
+    }
+
     async fn expire_all_but(&self, records: usize) {
         self.cluster.run("set retention 1h --depots 1-2 --yes").succeeds();
         eventually("they have expired", async || {
@@ -97,16 +101,26 @@ async fn a_finished_range_delete_explains_no_later_removal() {
 
 #[tokio::test]
 async fn a_flood_of_range_deletes_in_one_depot_hides_none_of_another_from_a_backup() {
+    delete_before_a_flood(1).await;
+}
+
+#[tokio::test]
+async fn a_flood_of_range_deletes_in_three_depots_hides_none_of_a_fourth_from_a_backup() {
+    delete_before_a_flood(3).await;
+}
+
+async fn delete_before_a_flood(depots: u32) {
     let old = scans_aged(2, 5);
     let mut site = Site::new(records_of(&[&old])).await;
     site.expire_all_but(0).await;
     let client = site.cluster.client().await;
     client.clear(old[5].clone(), Some(old[9].clone())).await.unwrap();
     site.saved.retain(|key, _| !old[5..9].contains(key));
-    // With such long bounds, 2,000 entries fill the trail.
-    let bound = |time| ScanKey::new(9, time, "P".repeat(1000)).encode();
-    for _ in 0..100 {
-        let clears = (0..25).map(|_| client.clear(bound(1), Some(bound(2))));
+    // With such long bounds, 2,000 notes fill the room of a group.
+    let bound =
+        |n: u32, time| ScanKey::new(9 + n % depots, u64::from(2 * n + time), "P".repeat(1000)).encode();
+    for round in 0..100 {
+        let clears = (25 * round..25 * round + 25).map(|n| client.clear(bound(n, 0), Some(bound(n, 1))));
         futures::future::try_join_all(clears).await.unwrap();
     }
     site.assert_saved().await;
@@ -133,8 +147,7 @@ async fn records_stay_in_a_backup_although_their_retention_was_set_and_lifted_be
 async fn a_scan_that_a_retention_has_left_is_deleted_like_any_other() {
     let old = [1, 2].map(|depot| scans_aged(depot, 5));
     let mut site = Site::new(records_of(&[&old[0], &old[1], &scans_aged(1, 0)])).await;
-    let fleet =
-        Fleet::new(vec![site.cluster.local.address(0).to_string().into()], Duration::from_secs(30), None);
+    let fleet = site.fleet();
     // Its anchor disagrees with the clocks, so it removes nothing, like one that is lifted before its first pass.
     let mut anchor = Census::take(&fleet).await.unwrap().clocks().unwrap();
     anchor.time_of_day = anchor.time_of_day.earlier_by(2 * Retention::CLOCK_TOLERANCE);
@@ -150,6 +163,60 @@ async fn a_scan_that_a_retention_has_left_is_deleted_like_any_other() {
     site.assert_saved().await;
 }
 
+/// Bug 476.
+#[tokio::test]
+async fn expired_records_stay_in_a_backup_although_the_retention_is_set_again_by_a_clock_that_went_back() {
+    let (recent, old) = (scans_aged(1, 0), scans_aged(2, 5));
+    let mut site = Site::new(records_of(&[&recent, &old])).await;
+    site.expire_all_but(recent.len()).await;
+    let fleet = site.fleet();
+    let mut anchor = Census::take(&fleet).await.unwrap().clocks().unwrap();
+    anchor.time_of_day = anchor.time_of_day.earlier_by(Duration::from_secs(10 * 3600));
+    let retention = Retention { span: Duration::from_secs(3600), depots: "1-2".parse().unwrap(), anchor };
+    fleet.ask_any(AdminRequest::Set(Setting::Retention(Some(retention)))).await.unwrap();
+    site.delete(&recent[0]).await;
+    site.assert_saved().await;
+}
+
+/// Bug 341.
+#[tokio::test]
+async fn a_scan_that_is_deleted_just_before_or_after_its_expiry_leaves_the_backup() {
+    let old = scans_aged(2, 5);
+    let mut site = Site::new(records_of(&[&old])).await;
+    site.delete(&old[3]).await;
+    site.expire_all_but(0).await;
+    site.assert_saved().await;
+    site.delete(&old[7]).await;
+    site.assert_saved().await;
+}
+
+#[tokio::test]
+async fn a_backup_keeps_what_expired_before_and_after_finalize_and_then_obeys_deletes_of_it() {
+    let (cluster, target) = (Cluster::of_release(release::FORMAT_8), Cluster::up(1, ""));
+    cluster.run("set retention off").succeeds();
+    cluster.run("delete --from 0 --yes").succeeds();
+    let (recent, old, older) = (scans_aged(2, 0), scans_aged(2, 5), scans_aged(2, 50));
+    let client = cluster.client().await;
+    put_all(&client, &records_of(&[&recent, &old, &older])).await;
+    let (saved, path) = (all_records(&cluster).await, format!("{}/backup", target.dir().display()));
+    cluster.run(&format!("backup {path}")).succeeds();
+    let mut site = Site { cluster, saved, target, path };
+
+    site.cluster.run("set retention 20h --depots 1-2 --yes").succeeds();
+    let left = site.saved.len() - older.len();
+    eventually("they have expired", async || (all_records(&site.cluster).await.len() == left).then_some(()))
+        .await;
+    site.cluster.run("upgrade finalize --yes").succeeds();
+    site.assert_saved().await;
+    site.expire_all_but(left - old.len()).await;
+    for key in [&recent[0], &older[3], &old[3]] {
+        client.delete(key.clone()).await.unwrap();
+        client.clear(recent[9].clone(), Some(recent[10].clone())).await.unwrap();
+        site.saved.retain(|saved, _| saved != key && *saved != recent[9]);
+        site.assert_saved().await;
+    }
+}
+
 #[tokio::test]
 async fn a_point_does_not_claim_the_writes_of_scans_that_may_have_expired() {
     let old = scans_aged(2, 5);
@@ -160,7 +227,7 @@ async fn a_point_does_not_claim_the_writes_of_scans_that_may_have_expired() {
     for said in [site.assert_saved().await, rightlink(&format!("backup {} --verify", site.path)).succeeds()] {
         let (_, horizon) = said.split_once("The exception is scans dated before ").expect(&said);
         let age = humantime::parse_rfc3339(&horizon[..20]).unwrap().elapsed().unwrap();
-        assert!((59..70).contains(&(age.as_secs() / 60)), "{said}");
+        assert!((299..310).contains(&(age.as_secs() / 60)), "{said}");
     }
 }
 

@@ -197,10 +197,8 @@ async fn a_range_delete_during_a_full_copy_takes_the_scans_that_were_copied_befo
     delete_what_was_copied(false).await;
 }
 
-/// Expected to fail (bug 512). A part does not say where the feed stood when it was read.
 #[tokio::test]
-#[should_panic(expected = "the deleted scan is still there")]
-async fn known_512_a_range_delete_takes_the_scans_that_an_interrupted_run_had_copied() {
+async fn a_range_delete_takes_the_scans_that_an_interrupted_run_had_copied() {
     delete_what_was_copied(true).await;
 }
 

@@ -96,3 +96,23 @@ fn an_unfinished_line_in_the_output_file_is_removed_before_the_next_run_prints()
     std::fs::write(&log, format!("{whole}put\tb\tsec")).unwrap();
     assert_eq!(changes(), format!("{whole}put\tb\tsecond\n"));
 }
+
+#[test]
+fn the_range_of_the_index_is_emptied_once_for_each_time_that_the_index_is_turned_on() {
+    let cluster = Cluster::up(1, "");
+    let changes =
+        || cluster.run(&format!("changes --cursor {}", cluster.dir().join("cursor").display())).succeeds();
+    let turn_on = || {
+        cluster.run("set parcel-index on").succeeds();
+        cluster.run("where P --timeout 60s").succeeds();
+    };
+    cluster.run("put 17/1/P scanned").succeeds();
+    turn_on();
+    assert!(changes().contains("scanned"));
+    assert_eq!(changes(), "");
+    // An interrupted run could now print a user's key of that range, which is deleted again before the next.
+    cluster.run("set parcel-index off").succeeds();
+    turn_on();
+    assert!(changes().starts_with("replace"));
+    assert_eq!(changes(), "");
+}

@@ -39,8 +39,8 @@ pub enum Act {
     },
     /// Since format 9.
     Hold(Chore, Duration),
-    /// This is no request, but the effect of one: a step of a range delete has emptied these keys, at this revision. It is there
-    /// for backups, which may hold records that the cluster no longer had. It needs format 9.
+    /// This is no request, but the effect of one: a step of a range delete has emptied these keys, at this revision. It tells
+    /// which requests are the steps of one range delete. It needs format 9.
     Erased(Fences, Revision),
 }
 
@@ -170,11 +170,6 @@ impl Act {
     /// Says whether somebody has asked for it. All others tell of effects, and are not listed.
     pub fn is_request(&self) -> bool {
         ![ERASED, RESTORED].contains(&self.name())
-    }
-
-    /// Says whether this is a step of a range delete, or a summary of such steps.
-    pub fn is_erasure(&self) -> bool {
-        self.name() == ERASED
     }
 
     /// Returns the keys that the act may change, if it names any.

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use rightlink_tree::{Fences, first_bytes};
+use rightlink_tree::{Fences, Key, first_bytes};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,11 @@ impl Retention {
     pub fn has_expired(&self, key: &[u8], horizon: TimeOfDay) -> bool {
         TimeOfDay::of_key(key).is_some_and(|time| (EARLIEST_DATE..horizon).contains(&time))
             && self.depots.run_around(key).is_some()
+    }
+
+    /// Returns a key below all that can expire in the depot of `key`, and above those that are dated too early for that.
+    pub fn first_to_expire(key: &[u8]) -> Key {
+        [&first_bytes::<4>(key)[..], &EARLIEST_DATE.0.to_be_bytes()].concat()[..].into()
     }
 
     /// Returns the first range that ends after `key` and in which every dated key has expired. Each depot has one.

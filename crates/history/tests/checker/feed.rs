@@ -10,6 +10,7 @@ fn at(invoked: u64) -> Timing {
 
 fn page(replaced: &[&str], records: &[(&str, &str, u64)]) -> ChangePage {
     let mut page = ChangePage {
+        removals: None,
         replaced: replaced
             .iter()
             .map(|key| Fences::new(key.as_bytes(), Some(&[key.as_bytes(), &[0]].concat())))

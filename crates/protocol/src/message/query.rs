@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Point, Revision, prefetch};
-use rightlink_wire::{Caller, Failure, FailureKind, Op, Outcome, Receipt, Seen, Via, WriteId};
+use rightlink_wire::{
+    Caller, ChangePage, Failure, FailureKind, Op, Outcome, Receipt, Removals, Seen, Via, WriteId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::index::IndexAsk;
@@ -155,6 +157,13 @@ pub enum Answer {
         outcome: Outcome,
         found: Option<Box<Found>>,
         receipt: Receipt,
+    },
+    /// The same, for a page of the feed that has its removals. It needs format 9.
+    Explained {
+        page: Box<ChangePage>,
+        removals: Box<Removals>,
+        found: Option<Box<Found>>,
+        receipt: Option<Receipt>,
     },
 }
 
@@ -312,9 +321,13 @@ impl Answer {
     /// Returns the answer to a query that has been served, with its receipt if it has one.
     #[inline]
     pub fn served(outcome: Outcome, found: Option<Box<Found>>, receipt: Option<Receipt>) -> Answer {
-        match receipt {
-            Some(receipt) => Answer::Served { outcome, found, receipt },
-            None => Answer::Done { outcome, found },
+        match (outcome, receipt) {
+            (Outcome::Changes(mut page), _) if page.removals.is_some() => {
+                let removals = page.removals.take().expect("it has them").into();
+                Answer::Explained { page, removals, found, receipt }
+            }
+            (outcome, Some(receipt)) => Answer::Served { outcome, found, receipt },
+            (outcome, None) => Answer::Done { outcome, found },
         }
     }
 
@@ -322,6 +335,10 @@ impl Answer {
     pub fn take_receipt(self) -> (Answer, Option<Receipt>) {
         match self {
             Answer::Served { outcome, found, receipt } => (Answer::Done { outcome, found }, Some(receipt)),
+            Answer::Explained { mut page, removals, found, receipt } => {
+                page.removals = Some(*removals);
+                (Answer::Done { outcome: Outcome::Changes(page), found }, receipt)
+            }
             answer => (answer, None),
         }
     }

@@ -170,7 +170,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Split(split) => split.apply(at, &mut state.nodes),
         Command::Merge(merge) => merge.apply(at, &mut state.nodes),
         Command::SealSegment(seal) => seal.apply(at, &mut state.nodes),
-        Command::Expire(expiry) => expiry.apply(at, &mut state.nodes),
+        Command::Expire(expiry) => expire::apply(expiry, at, state),
         Command::Cut(key) => split::cut(&key, at, &mut state.nodes),
         Command::Post(facts) => post::take(facts, at, &mut state.nodes),
         Command::Relink(fact) => post::relink(&fact, at, &mut state.nodes),

@@ -11,6 +11,7 @@ use crate::message::query::{Answer, Ask, Found, Origin, Query};
 use crate::ops::identity::recover;
 use crate::ops::index::hide::{self, Hidden};
 use crate::ops::records::read::{Miss, Reader};
+use crate::ops::records::removals;
 use crate::ops::records::tail::Tail;
 use crate::ops::records::{changes, logged, summary};
 use crate::ops::{Command, WriteEffect};
@@ -125,16 +126,24 @@ pub fn changes(
     let source = changes::Source::of(state, &env.roster);
     let hidden = state.ledger.ext.indexed.build.is_on().then(|| hide::changes(request, source)).flatten();
     let (request, end) = match &hidden {
+        Some(Hidden::Answered(Outcome::Changes(page))) => {
+            let mut page = page.clone();
+            removals::explain(&mut page, request, false, &state.ledger);
+            return Ok(Outcome::Changes(page));
+        }
         Some(Hidden::Answered(outcome)) => return Ok(outcome.clone()),
         Some(Hidden::Narrowed(narrowed)) => (narrowed, narrowed.scan.to.clone()),
         None => (request, None),
     };
-    let mut outcome = match tail.read(request, source, &state.nodes, env.now) {
+    let recent = tail.read(request, source, &state.nodes, env.now);
+    let is_from_tail = recent.is_some();
+    let mut outcome = match recent {
         Some(page) => Outcome::Changes(Box::new(page)),
         None => changes::read(request, source, patient, &mut Reader::of(state, env))?,
     };
     if let Outcome::Changes(page) = &mut outcome {
         page.end = page.end.take().or(end);
+        removals::explain(page, request, is_from_tail, &state.ledger);
     }
     Ok(outcome)
 }

@@ -9,6 +9,7 @@ mod incoming;
 mod index;
 pub(crate) mod leaves;
 mod progress;
+mod removals;
 mod sessions;
 mod staged;
 
@@ -27,6 +28,7 @@ pub use self::leaves::node::{
 pub use self::leaves::nodes::{NodeKey, Nodes};
 pub use self::leaves::view::{Source, View};
 pub use self::progress::Progress;
+pub use self::removals::{Cause, RemovalNotes};
 pub use self::sessions::{Attempt, Ending, Growth, Revoked, Scope, Sessions, Verdict, WriteDigest};
 pub use self::staged::{Phase, Staged, Staging};
 use crate::base::extension::extension;
@@ -79,6 +81,7 @@ extension! {
         /// The latest build of the parcel index that is known here to have lost entries. Only another can bring them back.
         61 => pub entries_lost_in: IndexBuild,
         50 => pub givers: Givers,
+        70 => pub removals: RemovalNotes,
     }
 }
 
@@ -98,6 +101,14 @@ impl GroupMeta {
     pub fn next_revision(&mut self) -> Revision {
         self.ext.advance_revisions(self.last_revision().next());
         self.ext.last_revision
+    }
+
+    /// Notes why the change that has just taken a revision may have removed records of these keys. It does nothing before format 9.
+    pub fn note_removal(&mut self, cause: Cause, keys: &Fences) {
+        if self.format() >= Format::V9 {
+            let revision = self.last_revision();
+            self.ext.removals.note(cause, keys, revision);
+        }
     }
 }
 

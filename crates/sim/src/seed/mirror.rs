@@ -1,7 +1,7 @@
 //! A reader of the change feed, who keeps a copy of every record. The history judges the copy as it grows, and
 //! it must end up as what a scan finds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_history::{FeedCopy, Timing};
@@ -28,6 +28,8 @@ pub struct Mirror {
     requests: usize,
     pages: usize,
     copy: FeedCopy,
+    /// The keys of the copy that were reported as expired. There is no telling once a page has had no removals.
+    expired: Option<BTreeSet<Key>>,
     tally: Tally,
 }
 
@@ -46,7 +48,7 @@ impl Default for Mirror {
     fn default() -> Mirror {
         let (client, calls, requests, pages, copy, tally) = Default::default();
         let poller = Poller::new(Cursor::new(b"", None), Until::Dropped);
-        Mirror { poller, client, calls, requests, pages, copy, tally }
+        Mirror { poller, client, calls, requests, pages, copy, expired: Some(BTreeSet::new()), tally }
     }
 }
 
@@ -140,7 +142,8 @@ impl Mirror {
         }
         let (copy, history) = (self.copy.records(), world.history());
         let is_wrong = |&key: &&Key| {
-            let has_expired = !after.contains_key(key) && history.may_expire(key);
+            let was_reported = self.expired.as_ref().is_none_or(|expired| expired.contains(key));
+            let has_expired = !after.contains_key(key) && history.may_expire(key) && was_reported;
             before.get(key) == after.get(key) && copy.get(key) != after.get(key) && !has_expired
         };
         match copy.keys().chain(after.keys()).find(is_wrong) {
@@ -156,6 +159,13 @@ impl Mirror {
         sent_at: Time,
         world: &mut World,
     ) -> Result<(), Violation> {
+        self.expired = self.expired.take().zip(page.removals.as_ref()).map(|(mut expired, removals)| {
+            let held = self.copy.records().keys();
+            expired
+                .extend(held.filter(|key| removals.expired.iter().any(|range| range.contains(key))).cloned());
+            page.entries().for_each(|(key, ..)| _ = expired.remove(&Key::from(key)));
+            expired
+        });
         self.copy.apply(page).map_err(|problem| Broken::History.by(problem))?;
         self.tally.records += page.records.len();
         self.pages += 1;

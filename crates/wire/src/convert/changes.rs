@@ -3,7 +3,7 @@
 use rightlink_tree::{GroupId, Records, Revision};
 
 use super::response::{fences_from_proto, fences_to_proto};
-use crate::{ChangePage, Changes, Epoch, Scan, WireError, proto};
+use crate::{ChangePage, Changes, Epoch, Removals, Scan, WireError, proto};
 
 impl From<Changes> for proto::Changes {
     fn from(Changes { scan, since, steps, cluster }: Changes) -> proto::Changes {
@@ -36,6 +36,7 @@ impl From<ChangePage> for proto::ChangePage {
             group: page.group.0,
             cluster: page.epoch.cluster,
             recovery: page.epoch.recovery,
+            removals: page.removals.map(Into::into),
         }
     }
 }
@@ -51,6 +52,33 @@ impl TryFrom<proto::ChangePage> for ChangePage {
             next_revision: Revision(page.next_revision),
             group: GroupId(page.group),
             epoch: Epoch { cluster: page.cluster, recovery: page.recovery },
+            removals: page.removals.map(Into::into),
         })
+    }
+}
+
+impl From<Removals> for proto::Removals {
+    fn from(removals: Removals) -> proto::Removals {
+        proto::Removals {
+            deleted: removals.deleted.iter().map(fences_to_proto).collect(),
+            expired: removals.expired.iter().map(fences_to_proto).collect(),
+            given_up: removals.given_up.iter().map(fences_to_proto).collect(),
+            replaces_only_deleted: removals.replaces_only_deleted,
+            last_delete: removals.last_delete.0,
+            index_switches: removals.index_switches,
+        }
+    }
+}
+
+impl From<proto::Removals> for Removals {
+    fn from(removals: proto::Removals) -> Removals {
+        Removals {
+            deleted: removals.deleted.into_iter().map(fences_from_proto).collect(),
+            expired: removals.expired.into_iter().map(fences_from_proto).collect(),
+            given_up: removals.given_up.into_iter().map(fences_from_proto).collect(),
+            replaces_only_deleted: removals.replaces_only_deleted,
+            last_delete: Revision(removals.last_delete),
+            index_switches: removals.index_switches,
+        }
     }
 }

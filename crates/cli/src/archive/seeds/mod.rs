@@ -74,7 +74,7 @@ impl Site<'_> {
             ended: origin.began,
             division: None,
             watch: None,
-            copied_to: None,
+            reported: None,
         });
         let begun = match archive.manifest()? {
             Some(begun) => begun,

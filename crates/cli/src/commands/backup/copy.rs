@@ -4,14 +4,16 @@ use std::sync::{Mutex, MutexGuard};
 
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, Page, Scan, Until, Update};
-use rightlink_tree::{Fences, High, Key, Point, RangeSet};
+use rightlink_tree::{Fences, High, Key, Point, RangeSet, Revision, RowsBuilder};
 
-use super::erasures::decode;
-use crate::archive::{Archive, Entry, Origin, PART_BYTES, Part};
+use crate::archive::{Archive, Entry, Origin, PART_BYTES, Part, Reading};
 use crate::crew::Crew;
 use crate::divide::{self, Extents};
 use crate::failure::Result;
 use crate::progress::Progress;
+
+/// A part of the full copy that is in the archive.
+pub type Copied = (Entry, Reading);
 
 /// What the workers of one backup share.
 pub struct Copier<'a> {
@@ -21,8 +23,8 @@ pub struct Copier<'a> {
     pub progress: Progress,
     /// It is set only if refused keys may be left out.
     pub served: Option<&'a Served>,
-    /// The feed's place just after each part was read. It is set only if the backup can be continued.
-    pub places: Option<Mutex<Vec<Vec<u8>>>>,
+    /// Whether the cluster has a change feed. Unlike a scan, that says which deletes came before each page.
+    pub has_feed: bool,
 }
 
 /// Which keys each group had when the cluster was last asked. Only those of a group that is down are left out unasked.
@@ -56,13 +58,12 @@ impl Served {
 
 impl Copier<'_> {
     /// Writes as many parts as the range turns out to need. Keys that are left out are covered by no part.
-    pub async fn copy(&self, client: &Client, range: &Fences) -> Result<Vec<Entry>> {
+    pub async fn copy(&self, client: &Client, range: &Fences) -> Result<Vec<Copied>> {
         let (mut entries, mut rest) = (Vec::new(), range.clone());
         loop {
-            let (part, next) = self.read_part(client, &rest).await?;
+            let (part, reading, next) = self.read_part(client, &rest).await?;
             if !part.fences.is_empty() {
-                self.note_place(client, &part.fences).await;
-                entries.push(self.archive.write_part(0, &part)?.entry);
+                entries.push((self.archive.write_copied_part(&part, &reading)?, reading));
             }
             match next {
                 High::Key(next) if range.contains(&next) => rest.low = next,
@@ -73,34 +74,20 @@ impl Copier<'_> {
         Ok(entries)
     }
 
-    /// Notes where the changes of these keys have got to. A range delete beyond that is later than all that was read.
-    async fn note_place(&self, client: &Client, keys: &Fences) {
-        if let Some(places) = &self.places
-            && let Ok(place) = client.present_cursor(&keys.low, keys.high.key().map(|high| &high[..])).await
-        {
-            places.lock().expect("nothing panics while it holds the lock").push(place);
-        }
-    }
-
-    /// Returns the cursor that was taken at the end of the copy, with its own place for each part that has one.
-    pub fn copied_to(self, at_end: &[u8]) -> Result<Vec<u8>> {
-        let mut cursor = decode(at_end)?;
-        for place in
-            self.places.unwrap_or_default().into_inner().expect("nothing panics while it holds the lock")
-        {
-            cursor.adopt_places(&decode(&place)?);
-        }
-        Ok(cursor.encode())
-    }
-
     /// Reads a part from the low end of the range, and returns it with the key at which the next part begins.
     /// The part's high key is the scan's cursor, so a part never claims a key that was not read.
-    async fn read_part(&self, client: &Client, range: &Fences) -> Result<(Part, High)> {
+    async fn read_part(&self, client: &Client, range: &Fences) -> Result<(Part, Reading, High)> {
         let (mut scan, mut pages, mut bytes) = (Scan::of(range), Vec::new(), 0);
+        let mut reading = Reading { is_reported: true, after_deletes: Vec::new() };
         let (high, next) = loop {
-            let Some(page) = self.read_page(client, &scan).await? else {
+            let Some((page, last_delete)) = self.read_page(client, &scan).await? else {
                 break (High::Key(scan.from[..].into()), self.end_of_gap(client, &scan.from).await);
             };
+            reading.is_reported &= last_delete.is_some();
+            if let Some(revision) = last_delete.filter(|&revision| revision > Revision::NONE) {
+                let keys = Fences::new(&scan.from, page.cursor.as_deref().or(scan.to.as_deref()));
+                reading.after_deletes.push((keys, revision.next()));
+            }
             self.progress.advance(0, page.rows.len() as u64);
             bytes += page.rows.packed_len();
             pages.extend(Some(page.rows).filter(|rows| !rows.is_empty()));
@@ -110,12 +97,19 @@ impl Copier<'_> {
                 None => break (range.high.clone(), range.high.clone()),
             }
         };
-        Ok((Part { origin: self.origin, fences: Fences { low: range.low.clone(), high }, pages }, next))
+        Ok((
+            Part { origin: self.origin, fences: Fences { low: range.low.clone(), high }, pages },
+            reading,
+            next,
+        ))
     }
 
     /// Returns `None` if the cluster refuses the page and its keys may be left out.
-    async fn read_page(&self, client: &Client, scan: &Scan) -> Result<Option<Page>> {
-        let request = async || client.scan_page(scan.clone()).await;
+    async fn read_page(&self, client: &Client, scan: &Scan) -> Result<Option<(Page, Option<Revision>)>> {
+        let request = async || match self.has_feed {
+            true => read_from_feed(client, scan).await,
+            false => Ok((client.scan_page(scan.clone()).await?, None)),
+        };
         let Some(served) = &self.served else { return self.crew.insist(request).await.map(Some) };
         // A group that served a moment ago is waited for. One that was down already is asked once.
         let answer = match served.covers(&scan.from) {
@@ -154,6 +148,23 @@ impl Copier<'_> {
             None => next_of(&down),
         };
         end.min(next_of(&served))
+    }
+}
+
+/// Returns a page of this scan, and the revision of the last delete among its keys if its group reports that.
+async fn read_from_feed(
+    client: &Client,
+    scan: &Scan,
+) -> std::result::Result<(Page, Option<Revision>), Error> {
+    let mut feed = client.changes(&scan.from, scan.to.as_deref(), None, Until::CaughtUp)?;
+    match feed.next_update().await?.expect("the range is not empty") {
+        Update::HeldBack { error, .. } => Err(error),
+        Update::Page(page) => {
+            let mut rows = RowsBuilder::default();
+            page.entries().for_each(|(key, value, _)| rows.push(key, value));
+            let last_delete = page.removals.map(|removals| removals.last_delete.min(page.next_revision));
+            Ok((Page { rows: rows.finish(), cursor: page.end }, last_delete))
+        }
     }
 }
 

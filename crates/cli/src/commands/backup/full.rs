@@ -13,13 +13,13 @@ use rightlink_protocol::Format;
 use rightlink_tree::{Fences, Key};
 
 use super::contents;
-use super::copy::{Copier, Served};
+use super::copy::{Copied, Copier, Served};
 use super::follow::INTERVAL;
-use super::links::explain;
-use super::observer::Survey;
-use crate::archive::removals::Watch;
+use super::links::{decode, explain};
+use super::observer::{Survey, time_of_day};
+use crate::archive::removals::{Reported, Watch};
 use crate::archive::shares::Slot;
-use crate::archive::{Archive, Entry, Manifest, Origin, Start, gaps_within};
+use crate::archive::{Archive, Entry, Manifest, Origin, Reading, Start, gaps_within};
 use crate::crew::Crew;
 use crate::divide;
 use crate::failure::{Exit, Failure, Result};
@@ -108,7 +108,7 @@ impl FullCopy<'_> {
             ended: origin.began,
             division,
             watch,
-            copied_to: None,
+            reported: None,
         });
         match archive.write_manifest(&Manifest { origin, parts: None, start })? {
             begun if begun.origin == origin => Ok(begun),
@@ -118,7 +118,7 @@ impl FullCopy<'_> {
 
     /// Returns the present place in the change feed, and what is known of the cluster just before it.
     fn present(&self, origin: Origin) -> Result<(Vec<u8>, Option<Watch>)> {
-        let survey = block_on(async { Survey::take(&self.target.fleet()?, self.census, &[]).await });
+        let survey = block_on(async { Survey::take(&self.target.fleet()?, self.census).await });
         Ok((self.present_cursor(origin)?, survey.ok().map(|survey| survey.watch())))
     }
 
@@ -135,21 +135,25 @@ impl FullCopy<'_> {
         if archive.manifest()?.is_none_or(|found| found.origin != origin) {
             return Err(Exit::BadInput.because(format!("{} no longer holds the {origin}.", archive.show())));
         }
-        let (mut parts, mut unused) = salvage(archive, origin, crew)?;
+        let (kept, mut unused) = salvage(archive, origin, crew)?;
+        let (mut parts, mut readings): (Vec<_>, Vec<_>) = kept.into_iter().unzip();
         let ranges = divide::divide(gaps_within(&parts, keys), cuts);
         let progress = Progress::begin("Copying", ranges.len() as u64);
         let has_cursor = manifest.start.as_ref().is_some_and(|start| !start.cursor.is_empty());
-        let copier =
-            Copier { archive, origin, crew, progress, served, places: has_cursor.then(Default::default) };
-        parts.extend(crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat());
+        let copier = Copier { archive, origin, crew, progress, served, has_feed: has_cursor };
+        for (part, reading) in
+            crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat()
+        {
+            parts.push(part);
+            readings.push(reading);
+        }
+        drop(copier);
         parts.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
         assert!(
             served.is_some() || gaps_within(&parts, keys).is_empty(),
             "only a partial backup leaves keys out"
         );
-        let can_go_on = has_cursor && gaps_within(&parts, keys).is_empty();
-        let copied_to = can_go_on.then(|| copier.copied_to(&self.present_cursor(origin)?)).transpose()?;
-        let start = manifest.start.map(|start| Start { ended: SystemTime::now(), copied_to, ..start });
+        let start = manifest.start.map(|start| conclude(start, &readings, origin)).transpose()?;
         let parts = archive
             .write_manifest(&Manifest { origin, parts: Some(parts), start })?
             .parts
@@ -162,6 +166,25 @@ impl FullCopy<'_> {
         }
         Ok(parts)
     }
+}
+
+/// Returns how a backup goes on whose parts were read in this way, and that ends now.
+fn conclude(mut start: Start, readings: &[Reading], origin: Origin) -> Result<Start> {
+    start.ended = SystemTime::now();
+    if start.cursor.is_empty() {
+        return Ok(start);
+    }
+    // The first link must not obey a delete that came before a page was read. The page may have later records.
+    let mut cursor = decode(&start.cursor)?;
+    for (keys, since) in readings.iter().flat_map(|reading| &reading.after_deletes) {
+        cursor.skip_to(keys, *since);
+    }
+    start.cursor = cursor.encode();
+    if readings.iter().all(|reading| reading.is_reported) {
+        let expired_before = origin.retention.map(|span| time_of_day(start.ended).earlier_by(span));
+        (start.watch, start.reported) = (None, Some(Reported { expired_before, ..Reported::default() }));
+    }
+    Ok(start)
 }
 
 fn advise(failure: Failure, partial: bool) -> Failure {
@@ -177,15 +200,16 @@ fn advise(failure: Failure, partial: bool) -> Failure {
 
 /// Returns what earlier runs left that can be kept, in key order, and the checksums of their other parts. Each file is read
 /// again rather than trusted.
-fn salvage(archive: &Archive, origin: Origin, crew: &Crew) -> Result<(Vec<Entry>, BTreeSet<u128>)> {
+fn salvage(archive: &Archive, origin: Origin, crew: &Crew) -> Result<(Vec<Copied>, BTreeSet<u128>)> {
     let present = archive.parts_present()?;
     if present.is_empty() {
         return Ok(Default::default());
     }
     let progress = Progress::begin("Checking earlier work", present.len() as u64);
     let read = crew.work_offline(&present, |&checksum| {
-        let part = archive.part_unless_damaged(checksum)?.map(|part| (part.origin, part.entry(checksum)));
-        progress.advance(1, part.as_ref().map_or(0, |(_, entry)| entry.records));
+        let part = archive.part_unless_damaged(checksum)?;
+        let part = part.map(|(part, reading)| (part.origin, (part.entry(checksum), reading)));
+        progress.advance(1, part.as_ref().map_or(0, |(_, (entry, _))| entry.records));
         Ok((checksum, part))
     })?;
     let (mut sound, mut unused) = (Vec::new(), BTreeSet::new());
@@ -197,16 +221,16 @@ fn salvage(archive: &Archive, origin: Origin, crew: &Crew) -> Result<(Vec<Entry>
             None => _ = unused.insert(checksum),
         }
     }
-    sound.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
-    let mut kept: Vec<Entry> = Vec::new();
-    for entry in sound {
+    sound.sort_by(|(a, _), (b, _)| a.fences.low.cmp(&b.fences.low));
+    let mut kept: Vec<Copied> = Vec::new();
+    for (entry, reading) in sound {
         // A part that once read as damaged, and was copied again, may read well now.
         match kept.last() {
-            Some(last) if last.fences.overlaps(&entry.fences) => _ = unused.insert(entry.checksum),
-            _ => kept.push(entry),
+            Some((last, _)) if last.fences.overlaps(&entry.fences) => _ = unused.insert(entry.checksum),
+            _ => kept.push((entry, reading)),
         }
     }
     drop(progress);
-    note(format!("Kept {}.", contents(&kept)));
+    note(format!("Kept {}.", contents(&Vec::from_iter(kept.iter().map(|(entry, _)| entry.clone())))));
     Ok((kept, unused))
 }

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, Feed, ScanKey, Until, Update};
-use rightlink_wire::{ChangePage, Receipt};
+use rightlink_protocol::client::feed::Cursor;
+use rightlink_wire::ChangePage;
 
-use super::erasures::Window;
 use super::follow::INTERVAL;
 use super::observer::{News, Observer};
-use super::survivors;
+use super::{reported, survivors};
 use crate::archive::Archive;
 use crate::archive::Origin;
 use crate::archive::chain::{Link, Point};
@@ -31,6 +31,7 @@ const LINK_BYTES: usize = 128 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const ACCEPTED_LOSS: &str =
     "the cluster has accepted a loss since, and the backup may have writes that it lacks";
+const UNREPORTED: &str = "a proxy of an earlier release does not pass on why records have gone. Upgrade it.";
 
 /// The keys and values that have been stored.
 #[derive(Clone, Copy, Default)]
@@ -65,6 +66,8 @@ pub struct Linker<'a> {
     was_whole: bool,
     /// Whether this pass has [set its cursor back](survivors), and has stored no link yet.
     is_rewound: bool,
+    /// Whether every page of this pass has reported its removals.
+    is_all_reported: bool,
     observer: Observer,
     added: Added,
     pub fleet: Fleet,
@@ -94,6 +97,7 @@ impl<'a> Linker<'a> {
                 is_outdated: false,
                 was_whole: false,
                 is_rewound: false,
+                is_all_reported: false,
                 observer,
                 added: Added::default(),
                 fleet,
@@ -150,11 +154,11 @@ impl<'a> Linker<'a> {
         progress: Option<&Progress>,
     ) -> std::result::Result<Pass, Stop> {
         self.take_place()?;
-        self.look(None).await?;
+        self.look(false).await?;
         let (mut cursor, was_whole) = (self.tip.link.cursor.clone(), std::mem::take(&mut self.was_whole));
         // It takes every range to be up, and must not keep the others from being saved while one is down.
         let lapsed = self.observer.lapsed().filter(|&(_, by)| was_whole && Instant::now() >= by);
-        self.is_rewound = lapsed.is_some();
+        (self.is_rewound, self.is_all_reported) = (lapsed.is_some(), true);
         if let Some((lapsed, _)) = lapsed {
             match survivors::rewind(&cursor, lapsed, client, self.target).await {
                 Ok(rewound) => cursor = rewound,
@@ -180,9 +184,15 @@ impl<'a> Linker<'a> {
                     continue;
                 }
             };
+            self.is_all_reported &= page.removals.is_some();
+            if !self.is_all_reported && self.tip.link.reported.is_some() {
+                return Ok(Pass::Refused(Exit::Refused.because(UNREPORTED)));
+            }
             progress.iter().for_each(|progress| progress.advance(0, page.records.len() as u64));
             (bytes, has_read) = (bytes + page.bytes(), true);
-            pages.extend(Some(page).filter(|page| !page.is_empty()));
+            pages.extend(Some(page).filter(|page| {
+                !page.is_empty() || page.removals.iter().any(|it| it.ranges().next().is_some())
+            }));
             if bytes >= LINK_BYTES {
                 match self.store(std::mem::take(&mut pages), &feed, None).await? {
                     Some(end) => return Ok(end),
@@ -219,8 +229,8 @@ impl<'a> Linker<'a> {
     }
 
     /// See [`Observer::look`]. It returns how the pass ends, if the pages that have been read cannot be stored.
-    async fn look(&mut self, to_explain: Option<&[Receipt]>) -> std::result::Result<Option<Pass>, Stop> {
-        match self.observer.look(self.target, &mut self.fleet, to_explain).await {
+    async fn look(&mut self, is_needed: bool) -> std::result::Result<Option<Pass>, Stop> {
+        match self.observer.look(self.target, &mut self.fleet, is_needed).await {
             Ok(News::None) => Ok(None),
             Ok(News::OfLosses) => Ok(Some(Pass::Outdated)),
             Ok(News::OfRecovery) => Err(Stop::ForGood(cannot_continue(self.origin(), ACCEPTED_LOSS))),
@@ -240,14 +250,9 @@ impl<'a> Linker<'a> {
         complete_to: Option<SystemTime>,
     ) -> std::result::Result<Option<Pass>, Stop> {
         let Link { origin, number, point, .. } = self.tip.link;
-        let replaced = Vec::from_iter(pages.iter_mut().flat_map(|page| page.replaced.drain(..)));
-        let unexplained = range_set(replaced.iter().filter(|range| !is_one_key(range)));
-        let cursor = feed.cursor();
-        let window = Window::new(&self.tip.link, &cursor).map_err(Stop::ForGood)?;
-        let ranges = unexplained.iter().filter_map(|keys| keys.intersect(window.until.range()));
-        let receipts = Vec::from_iter(ranges.flat_map(|keys| window.until.receipts_of(&keys)));
-        let to_explain = unexplained.iter().next().map(|_| &receipts[..]);
-        if let Some(end) = self.look(to_explain).await? {
+        let of_users = pages.iter().filter(|page| !page.is_reserved()).flat_map(|page| &page.replaced);
+        let unexplained = range_set(of_users.filter(|range| !is_one_key(range)));
+        if let Some(end) = self.look(unexplained.iter().next().is_some()).await? {
             return Ok(Some(end));
         }
         let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
@@ -255,17 +260,20 @@ impl<'a> Linker<'a> {
         if std::mem::take(&mut self.is_rewound) {
             self.observer.handle_rewind();
         }
-        let causes = self.observer.explain(&unexplained, &window, point.ended);
+        let mut causes = self.observer.explain(&unexplained, point.ended);
+        reported::add_causes(&mut causes, &pages);
+        let is_reported = self.tip.link.reported.is_some()
+            || complete_to.is_some() && self.is_all_reported && self.observer.relieve();
         let link = Link {
             origin,
             number: number + 1,
             point,
-            cursor,
-            replaced,
+            cursor: feed.cursor(),
+            reported: is_reported.then(|| reported::expiry_after(&self.tip.link, &pages, point.ended)),
+            replaced: pages.iter_mut().flat_map(|page| page.replaced.drain(..)).collect(),
             parts: Vec::new(),
             causes,
             watch: self.observer.watch.clone(),
-            copied_to: self.tip.link.copied_to.clone().filter(|_| complete_to.is_none()),
         };
         pages.sort_by(|a, b| a.entries().next().cmp(&b.entries().next()));
         let records = pages.iter().flat_map(ChangePage::entries).map(|(key, value, _)| (key, value));
@@ -281,6 +289,10 @@ impl<'a> Linker<'a> {
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
         Ok(None)
     }
+}
+
+pub fn decode(cursor: &[u8]) -> Result<Cursor> {
+    Cursor::decode(cursor).map_err(|damaged| Exit::BadInput.because(format!("{damaged}.")))
 }
 
 /// Puts an error of the feed into words. The feed's own advice, to discard one's copy, is wrong for a backup.

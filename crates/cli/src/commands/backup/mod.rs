@@ -1,12 +1,12 @@
 //! `rightlink backup`
 
 mod copy;
-mod erasures;
 mod follow;
 mod full;
 mod links;
 mod observer;
 mod report;
+mod reported;
 mod survivors;
 
 use indicatif::HumanBytes;

@@ -1,10 +1,9 @@
-//! Finding out why records have left the cluster, which the change feed does not say.
+//! Finding out where records may have left the cluster by themselves, which the change feed does not say before format 9.
 //!
 //! The roster and the audit trail do. An act is in the trail before it begins, so a look at them after some pages were read
-//! finds every act that those pages show. But such an act may have failed. So a request is only ever a reason to spare a record,
-//! and it takes a committed effect to remove one. See [`removals`](crate::archive::removals) for what a backup does with that.
+//! finds every act that those pages show. But such an act may have failed, so it is only ever a reason to spare a record.
+//! See [`removals`](crate::archive::removals) for what a backup does with that.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::audit::Trail;
@@ -13,10 +12,9 @@ use rightlink_protocol::admin::Setting;
 use rightlink_protocol::audit::{Act, AuditEntry};
 use rightlink_protocol::roster::RecoveryNumber;
 use rightlink_protocol::{ClockReading, Format, Retention, TimeOfDay};
-use rightlink_tree::{Fences, GroupId, RangeSet, Revision};
-use rightlink_wire::{Receipt, Stamp};
+use rightlink_tree::{Fences, GroupId, RangeSet};
+use rightlink_wire::Stamp;
 
-use super::erasures::Window;
 use crate::archive::Origin;
 use crate::archive::chain::Link;
 use crate::archive::removals::{Causes, Expired, Watch, range_set};
@@ -39,12 +37,10 @@ pub struct Survey {
     expired: Option<Expired>,
     /// The oldest first.
     entries: Vec<AuditEntry>,
-    erased: Vec<(Fences, Revision)>,
 }
 
 impl Survey {
-    /// Fails unless, for each of these receipts, it reads the trail of a machine that had applied as much by the census.
-    pub async fn take(fleet: &Fleet, census: &Census, receipts: &[Receipt]) -> Result<Survey> {
+    pub async fn take(fleet: &Fleet, census: &Census) -> Result<Survey> {
         let trail =
             Trail::read(fleet, census.addresses(census.up().map(|status| status.machine)), u32::MAX).await;
         let Some(now) = census.clocks() else {
@@ -53,19 +49,6 @@ impl Survey {
         let is_unread = |machine| trail.unread.iter().any(|(address, _)| *address == census.address(machine));
         if census.up().all(|status| is_unread(status.machine)) {
             return Err(Crew::failure(trail.unread[0].1.clone()));
-        }
-        let mut applied = BTreeMap::new();
-        for replica in
-            census.up().filter(|status| !is_unread(status.machine)).flat_map(|status| &status.replicas)
-        {
-            let most = applied.entry(replica.group).or_insert(0);
-            *most = replica.applied.0.max(*most);
-        }
-        if let Some(Receipt { group, .. }) =
-            receipts.iter().find(|it| applied.get(&it.group) < Some(&it.log_index()))
-        {
-            return Err(Exit::Refused
-                .because(format!("no up-to-date member of group {group} answers at its own address.")));
         }
         let roster = &census.roster;
         let readings = census.up().filter_map(|status| {
@@ -81,7 +64,6 @@ impl Survey {
             retention_changes: (roster.format() >= Format::V9).then_some(roster.ext.retention_changes),
             expired,
             entries: trail.entries,
-            erased: trail.effects.into_iter().filter_map(erasure).collect(),
         })
     }
 
@@ -126,10 +108,6 @@ impl Survey {
     }
 }
 
-fn erasure(entry: AuditEntry) -> Option<(Fences, Revision)> {
-    if let Act::Erased(keys, revision) = entry.act { Some((keys, revision)) } else { None }
-}
-
 /// Returns the keys whose leaves this entry gave up.
 fn given_up(entry: &AuditEntry) -> Option<&Fences> {
     entry.act.keys().filter(|_| entry.act.name() == Act::GiveUp(GroupId(0), Fences::all()).name())
@@ -143,7 +121,7 @@ fn retention_set(entry: &AuditEntry) -> Option<Option<&Retention>> {
     }
 }
 
-fn time_of_day(time: SystemTime) -> TimeOfDay {
+pub fn time_of_day(time: SystemTime) -> TimeOfDay {
     TimeOfDay(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64)
 }
 
@@ -189,8 +167,9 @@ pub struct Observer {
     /// The roster's edition at the last look.
     edition: Option<u64>,
     expired: Option<Expired>,
-    /// The steps of range deletes that the last look found.
-    erased: Vec<(Fences, Revision)>,
+    /// Whether the feed has come to report every removal. The retention then counts as ended, and the watch ends when nothing
+    /// is left to tell of it.
+    is_relieved: bool,
     /// See [`Watch::lapsed_by`]. This is by our own clock, and is known after a look.
     lapsed_by: Option<Instant>,
     /// What the next link has to tell of.
@@ -205,21 +184,17 @@ impl Observer {
             since: time_of_day(link.point.complete_to),
             edition: None,
             expired: None,
-            erased: Vec::new(),
+            is_relieved: link.reported.is_some(),
             lapsed_by: None,
             untold: Causes::default(),
         }
     }
 
-    /// Looks at the cluster, if its roster has changed or there are pages `to_explain`, which have these receipts. It fails only in
-    /// the latter case. It also points `fleet` at the machines that the cluster has now.
-    pub async fn look(
-        &mut self,
-        target: &Target,
-        fleet: &mut Fleet,
-        to_explain: Option<&[Receipt]>,
-    ) -> Result<News> {
-        let is_needed = to_explain.is_some();
+    /// Looks at the cluster, if its roster has changed or that `is_needed` to explain some pages. It fails only in the latter case.
+    /// It also points `fleet` at the machines that the cluster has now.
+    pub async fn look(&mut self, target: &Target, fleet: &mut Fleet, is_needed: bool) -> Result<News> {
+        let is_watching = !self.is_relieved || self.watch.is_some();
+        let is_needed = is_needed && is_watching;
         if !is_needed && !fleet.any_roster().await.is_ok_and(|roster| Some(roster.edition) > self.edition) {
             return Ok(News::None);
         }
@@ -228,15 +203,29 @@ impl Observer {
             let named = target.fleet()?;
             let seeds = [named.seeds(), &census.addresses(census.roster.machines.keys().copied())].concat();
             *fleet = named.through(seeds);
-            Survey::take(fleet, &census, to_explain.unwrap_or_default()).await
+            if !is_watching {
+                self.edition = Some(census.roster.edition);
+                return Ok(News::None);
+            }
+            Ok(self.absorb(Survey::take(fleet, &census).await?))
         };
         match survey.await {
             Err(_) if !is_needed => Ok(News::None),
-            survey => survey.map(|survey| self.absorb(survey)),
+            news => news,
         }
     }
 
-    fn absorb(&mut self, survey: Survey) -> News {
+    /// Notes that a whole pass has read only from groups that report their removals. Says whether links can rely on that.
+    pub fn relieve(&mut self) -> bool {
+        // Without a watch, a link would claim that nothing is left to tell of the time before.
+        if !self.is_relieved && self.watch.is_some() {
+            (self.is_relieved, self.edition) = (true, None);
+        }
+        self.is_relieved
+    }
+
+    fn absorb(&mut self, mut survey: Survey) -> News {
+        survey.expired.take_if(|_| self.is_relieved);
         let watch = self.watch.get_or_insert_with(|| survey.first_watch(self.origin, self.since));
         if survey.recoveries > watch.recoveries {
             return News::OfRecovery;
@@ -250,7 +239,7 @@ impl Observer {
         }
         let left = Duration::from_millis(watch.lapsed_by.0.saturating_sub(survey.now.elapsed.0));
         self.lapsed_by = Some(Instant::now() + left);
-        (self.edition, self.expired, self.erased) = (Some(survey.edition), survey.expired, survey.erased);
+        (self.edition, self.expired) = (Some(survey.edition), survey.expired);
         if has_losses { News::OfLosses } else { News::None }
     }
 
@@ -266,16 +255,15 @@ impl Observer {
 
     /// Returns why records have left these ranges, which the feed has replaced as a whole, for a link that ends now. If there are
     /// any, a look must have found no news since their pages were read.
-    pub fn explain(&mut self, replaced: &RangeSet, window: &Window, now: SystemTime) -> Causes {
+    pub fn explain(&mut self, replaced: &RangeSet, now: SystemTime) -> Causes {
         let Some(watch) = &mut self.watch else { return Causes::default() };
         let (mut causes, mut giving_up) = (std::mem::take(&mut self.untold), range_set(&watch.giving_up));
         for range in replaced.iter() {
             causes.spared.extend(giving_up.overlapping(&range).filter_map(|keys| keys.intersect(&range)));
             giving_up.remove(&range);
         }
-        causes.erased.extend(self.erased.iter().flat_map(|(keys, revision)| window.keys_at(keys, *revision)));
         let possible = watch.lapsed.iter().chain(&self.expired);
-        if replaced.iter().next().is_some() || !causes.erased.is_empty() {
+        if replaced.iter().next().is_some() {
             causes.expired.extend(possible.clone().cloned());
         }
         let by_our_clock =
@@ -283,6 +271,7 @@ impl Observer {
         let horizons = possible.chain(&causes.expired).map(|expired| expired.horizon).chain(by_our_clock);
         (watch.giving_up, watch.expired_before) =
             (giving_up.iter().collect(), horizons.max().max(watch.expired_before));
+        self.watch.take_if(|watch| self.is_relieved && self.edition.is_some() && watch.lapsed.is_empty());
         causes
     }
 }

@@ -6,7 +6,7 @@
 use rightlink_client::Client;
 use rightlink_tree::{Fences, High};
 
-use super::erasures::decode;
+use super::links::decode;
 use crate::archive::removals::Expired;
 use crate::bulk::first_key;
 use crate::commands::set::retention::await_logs;

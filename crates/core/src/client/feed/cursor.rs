@@ -21,6 +21,8 @@ pub struct Cursor {
     epoch: Option<Epoch>,
     /// These tile the range, and are listed by their first keys.
     pieces: BTreeMap<Key, Piece>,
+    /// What the last page of the parcel index's range said of how often that index has been turned on or off.
+    index_switches: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +41,12 @@ pub struct DamagedCursor;
 impl Cursor {
     /// Returns the cursor of a reader that has seen nothing of the keys in `[from, to)`.
     pub fn new(from: &[u8], to: Option<&[u8]>) -> Cursor {
-        Cursor { range: Fences::new(from, to), epoch: None, pieces: [(from.into(), Piece::default())].into() }
+        Cursor {
+            range: Fences::new(from, to),
+            epoch: None,
+            pieces: [(from.into(), Piece::default())].into(),
+            index_switches: 0,
+        }
     }
 
     /// Returns a cursor with which a feed sends nothing, and only finds where each key's changes have got to.
@@ -64,21 +71,24 @@ impl Cursor {
 
     /// Forgets what the reader has seen of these keys, so that it is sent all their records again.
     pub fn rewind(&mut self, keys: &Fences) {
-        self.set_since(keys, Revision::NONE);
+        self.change_since(keys, |_| Revision::NONE);
     }
 
-    /// Takes the [places](Cursor::places) of `other`, and keeps its own receipts.
-    pub fn adopt_places(&mut self, other: &Cursor) {
-        other.places(&other.range).for_each(|(keys, since)| self.set_since(&keys, since));
+    /// Notes that the reader has seen every change of these keys before `since` by other means.
+    pub fn skip_to(&mut self, keys: &Fences, since: Revision) {
+        self.change_since(keys, |own| own.max(since));
     }
 
-    fn set_since(&mut self, keys: &Fences, since: Revision) {
+    fn change_since(&mut self, keys: &Fences, change: impl Fn(Revision) -> Revision) {
+        if self.divide(keys).iter().all(|(_, piece)| change(piece.since) == piece.since) {
+            return;
+        }
         let Some(keys) = keys.intersect(&self.range) else { return };
         for bound in keys.bounds().filter(|bound| self.range.contains(bound)) {
             self.pieces.insert(bound.clone(), self.piece_at(bound));
         }
         let pieces = self.pieces.range_mut::<Key, _>(&keys.low..).take_while(|(low, _)| keys.contains(low));
-        pieces.for_each(|(_, piece)| piece.since = since);
+        pieces.for_each(|(_, piece)| piece.since = change(piece.since));
     }
 
     pub fn range(&self) -> &Fences {
@@ -90,45 +100,36 @@ impl Cursor {
         self.pieces.values().map(|piece| piece.since).max().unwrap_or_default()
     }
 
-    /// Returns the pieces of these keys that the reader has read, each with the least revision that it has yet to see there.
-    pub fn places(&self, keys: &Fences) -> impl Iterator<Item = (Fences, Revision)> {
-        self.divide(keys).into_iter().filter(|&(_, since)| since > Revision::OF_FORMAT_7)
-    }
-
-    /// Returns the pieces of these keys that have no [place](Cursor::places).
-    pub fn unread(&self, keys: &Fences) -> Vec<Fences> {
-        let pieces = self.divide(keys).into_iter();
-        pieces.filter(|&(_, since)| since <= Revision::OF_FORMAT_7).map(|(keys, _)| keys).collect()
-    }
-
-    fn divide(&self, keys: &Fences) -> Vec<(Fences, Revision)> {
+    fn divide(&self, keys: &Fences) -> Vec<(Fences, Piece)> {
         let Some(keys) = keys.intersect(&self.range) else { return Vec::new() };
         let first = self.piece_at(&keys.low);
         let pieces = [(&keys.low, &first)].into_iter().chain(self.pieces_inside(&keys));
         let highs =
             self.pieces_inside(&keys).map(|(low, _)| High::Key(low.clone())).chain([keys.high.clone()]);
-        pieces
-            .zip(highs)
-            .map(|((low, piece), high)| (Fences { low: low.clone(), high }, piece.since))
-            .collect()
+        pieces.zip(highs).map(|((low, piece), high)| (Fences { low: low.clone(), high }, *piece)).collect()
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let fields = (&self.range, self.epoch, &self.pieces);
         let mut bytes = postcard::to_extend(&fields, MAGIC.to_vec()).expect("it is keys and numbers");
+        // Earlier releases pass over this, and write none.
+        if self.index_switches > 0 {
+            bytes.extend(self.index_switches.to_be_bytes());
+        }
         bytes.extend(xxh3_64(&bytes).to_be_bytes());
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Cursor, DamagedCursor> {
-        let (range, epoch, pieces): (Fences, _, BTreeMap<Key, Piece>) = bytes
+        let ((range, epoch, pieces), rest): ((Fences, _, BTreeMap<Key, Piece>), _) = bytes
             .split_last_chunk()
             .filter(|(contents, checksum)| xxh3_64(contents).to_be_bytes() == **checksum)
-            .and_then(|(contents, _)| postcard::from_bytes(contents.strip_prefix(MAGIC)?).ok())
+            .and_then(|(contents, _)| postcard::take_from_bytes(contents.strip_prefix(MAGIC)?).ok())
             .ok_or(DamagedCursor)?;
         let tiles =
             pieces.keys().next() == Some(&range.low) && pieces.keys().skip(1).all(|low| range.contains(low));
-        tiles.then_some(Cursor { range, epoch, pieces }).ok_or(DamagedCursor)
+        let index_switches = rest.first_chunk().copied().map_or(0, u32::from_be_bytes);
+        tiles.then_some(Cursor { range, epoch, pieces, index_switches }).ok_or(DamagedCursor)
     }
 
     /// Returns the most pieces that decoding these bytes can make. Each takes at least three of them.
@@ -141,14 +142,19 @@ impl Cursor {
 
     /// Adds to what `page` replaces those of its keys of which this cursor has seen nothing. A group reports no delete among
     /// them, but a reader that goes on from a stored cursor may have applied more than that says.
+    ///
+    /// It cannot have in the parcel index's range, if it has emptied that, and the index has been on ever since.
     pub fn replace_unseen(&self, asked: &Fences, page: &mut ChangePage) {
+        let stays_empty = page.is_reserved() && index_switches_of(page) == self.index_switches;
+        let is_unseen =
+            |piece: &Piece| piece.since == Revision::NONE && !(stays_empty && piece.receipt.is_some());
         let pieces = self.divide(&page.covered(asked)).into_iter();
-        page.replaced.extend(pieces.filter(|&(_, since)| since == Revision::NONE).map(|(keys, _)| keys));
+        page.replaced.extend(pieces.filter(|(_, piece)| is_unseen(piece)).map(|(keys, _)| keys));
         page.replaced.sort_by(|left, right| left.low.cmp(&right.low));
     }
 
     /// Returns the receipts of the last pages that covered these keys, which must begin in the cursor's range.
-    pub fn receipts_of(&self, keys: &Fences) -> Vec<Receipt> {
+    fn receipts_of(&self, keys: &Fences) -> Vec<Receipt> {
         let pieces = self.pieces_inside(keys).map(|(_, &piece)| piece).chain([self.piece_at(&keys.low)]);
         pieces.filter_map(|piece| piece.receipt).collect()
     }
@@ -188,6 +194,12 @@ impl Cursor {
 
     /// Notes that `page` has covered these keys. They become one piece, which keeps the cursor from growing.
     pub(super) fn advance(&mut self, keys: &Fences, page: &ChangePage, receipt: Option<Receipt>) {
+        if page.is_reserved() && index_switches_of(page) != self.index_switches {
+            self.index_switches = index_switches_of(page);
+            // The rest of the index's range must be emptied again too.
+            let emptied = self.pieces.values_mut().filter(|piece| piece.since == Revision::NONE);
+            emptied.for_each(|piece| piece.receipt = None);
+        }
         if let Some(high) = keys.high.key().filter(|high| self.range.contains(high)) {
             self.pieces.insert(high.clone(), self.piece_at(high));
         }
@@ -211,4 +223,9 @@ impl Cursor {
         let later = self.pieces.range::<Key, _>((Bound::Excluded(&keys.low), Bound::Unbounded));
         later.take_while(|(low, _)| keys.high.is_above(low))
     }
+}
+
+/// Before format 9 a page does not say, and the index counts as having stayed on.
+fn index_switches_of(page: &ChangePage) -> u32 {
+    page.removals.as_ref().map_or(0, |removals| removals.index_switches)
 }

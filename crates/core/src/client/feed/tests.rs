@@ -9,6 +9,7 @@ use super::*;
 fn page(end: Option<Bytes>, next_revision: u64) -> ChangePage {
     let (next_revision, epoch) = (Revision(next_revision), Epoch { cluster: 1, recovery: 1 });
     ChangePage {
+        removals: None,
         replaced: Vec::new(),
         records: Records::default(),
         end,

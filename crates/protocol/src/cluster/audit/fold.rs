@@ -18,11 +18,6 @@ const MAX_DEPTH: usize = 8;
 
 /// Returns a summary of the oldest entries of a shelf's busiest author. The entries come oldest first, each with its weight.
 pub fn busiest(mut entries: Vec<(&AuditEntry, usize)>) -> Option<AuditEntry> {
-    // Backups need the latest steps of range deletes, so the oldest go first unless one depot has half of them all.
-    let flood_bytes = match entries.first()?.0.act.is_erasure() {
-        true => FOLD_BYTES.max(entries.iter().map(|(_, weight)| weight).sum::<usize>() / 2),
-        false => FOLD_BYTES,
-    };
     let mut depth = 1;
     while depth < MAX_DEPTH {
         let mut bytes_by_name = BTreeMap::<&str, usize>::new();
@@ -31,7 +26,7 @@ pub fn busiest(mut entries: Vec<(&AuditEntry, usize)>) -> Option<AuditEntry> {
                 *bytes_by_name.entry(name).or_default() += weight;
             }
         }
-        let floods = bytes_by_name.into_iter().filter(|&(_, bytes)| bytes >= flood_bytes);
+        let floods = bytes_by_name.into_iter().filter(|&(_, bytes)| bytes >= FOLD_BYTES);
         let Some((name, _)) = floods.max_by_key(|&(_, bytes)| bytes) else { break };
         entries.retain(|(entry, _)| entry.author.names().nth(depth) == Some(name));
         depth += 1;

@@ -254,20 +254,6 @@ mod tests {
     }
 
     #[test]
-    fn old_steps_of_range_deletes_are_folded_before_the_latest_of_a_busy_depot() {
-        let step = |tick, depot: u64| AuditEntry {
-            author: Author::new(&depot.to_string(), None).through(""),
-            ..entry(tick, "", Act::Erased(Fences::all(), rightlink_tree::Revision(tick)))
-        };
-        let mut trail = AuditTrail::default();
-        (0..20_000).for_each(|tick| trail.insert(step(tick, tick % 400)));
-        let latest = Vec::from_iter((20_000..22_000).map(|tick| step(tick, 500)));
-        latest.iter().for_each(|entry| trail.insert(entry.clone()));
-        assert!(trail.entries().any(is_summary));
-        assert!(trail.entries().rev().take(latest.len()).eq(latest.iter().rev()));
-    }
-
-    #[test]
     fn a_command_that_was_undone_covers_no_repeat() {
         let drain =
             |tick| AuditEntry { request: Some((7, 0)), ..entry(tick, "ann", Act::Drain("m1:1".into())) };

@@ -26,7 +26,7 @@ use crate::recovery::{
     overhead,
 };
 use crate::roster::{IndexBuild, RecoveryNumber};
-use crate::state::{Body, Duties, GroupMeta, GroupState, Leaf, Node, Nodes, Staged, read_ahead_by};
+use crate::state::{Body, Cause, Duties, GroupMeta, GroupState, Leaf, Node, Nodes, Staged, read_ahead_by};
 use crate::{Format, Index, Moment};
 
 /// With the longest keys, so many facts take about 256 KiB.
@@ -166,7 +166,9 @@ pub fn revert(mut reversion: Reversion, at: Index, state: &mut GroupState) -> Ap
         split::half_split(&key, std::slice::from_ref(cut), at, nodes);
     }
     let Node { header, duties, leaving, .. } = nodes.remove(&key);
-    nodes.insert(Node { duties, leaving, ..build(header, Contents::Records(reversion.records), at, ledger) });
+    let reverted = build(header, Contents::Records(reversion.records), at, ledger);
+    ledger.note_removal(Cause::GiveUp, reverted.fences());
+    nodes.insert(Node { duties, leaving, ..reverted });
     Applied::Done(AdminReply::Done.into())
 }
 

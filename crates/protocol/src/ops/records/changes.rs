@@ -42,6 +42,7 @@ impl Source {
             next_revision,
             group,
             epoch,
+            removals: None,
         }
     }
 }

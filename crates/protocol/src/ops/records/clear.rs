@@ -6,7 +6,7 @@ use rightlink_wire::Outcome;
 use super::logged;
 use crate::ops::Applied;
 use crate::ops::tree::split;
-use crate::state::{Attempt, Body, Duties, Ending, Erasure, GroupState, Leaf, Node, Nodes, Verdict};
+use crate::state::{Attempt, Body, Cause, Duties, Ending, Erasure, GroupState, Leaf, Node, Nodes, Verdict};
 use crate::{Format, Index, Limits};
 
 pub fn apply(
@@ -42,6 +42,7 @@ pub fn step(
     if verdict == Verdict::New {
         let revision = state.ledger.next_revision();
         remove(&mut state.nodes, revision);
+        state.ledger.note_removal(Cause::RangeDelete, keys);
         if state.ledger.format() >= Format::V9 {
             state.erasures.push(Erasure { keys: keys.clone(), revision, stamp: attempt.id.stamp });
         }

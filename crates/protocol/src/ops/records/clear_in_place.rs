@@ -75,10 +75,6 @@ impl ClearInPlace {
             bytes += key.len() + 1;
             keys.push(key.into());
         }
-        // A backup may hold records here that have expired, so even a step that finds none must show in the feed.
-        if keys.is_empty() {
-            keys.push(range.low);
-        }
         Some(ClearInPlace { is_last: fences.high == range.high, fences, keys })
     }
 }

@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, Level, Point, Record, Records, Revision};
+use rightlink_wire::INDEX_START;
 use serde::{Deserialize, Serialize};
 
 use super::{clear, write};
@@ -18,8 +19,8 @@ use crate::env::Env;
 use crate::ops::tree::split::Split;
 use crate::ops::{Applied, Command, Proposals};
 use crate::persist::Unread;
-use crate::state::{Leaf, Node, Nodes};
-use crate::{Index, Moment, Retention, Time, TimeOfDay};
+use crate::state::{Cause, GroupState, Leaf, Node, Nodes};
+use crate::{Format, Index, Moment, Retention, Time, TimeOfDay};
 
 const PASSES_A_RETENTION: u32 = 32;
 const SHORTEST_PERIOD: Duration = Duration::from_millis(200);
@@ -39,7 +40,38 @@ pub enum Expiry {
     Keys(Vec<Key>),
 }
 
+/// Applies an expiry, and from format 9 on notes it for backups.
+pub fn apply(expiry: Expiry, at: Index, state: &mut GroupState) -> Applied {
+    let reach = expiry.reach(&state.nodes);
+    let applied = expiry.apply(at, &mut state.nodes);
+    if state.ledger.format() >= Format::V9 && !matches!(applied, Applied::Nothing) && !reach.is_empty() {
+        state.ledger.next_revision();
+        reach.iter().for_each(|keys| state.ledger.note_removal(Cause::Expiry, keys));
+    }
+    applied
+}
+
 impl Expiry {
+    /// Returns its keys, with the older ones of their depots and extents. So one note replaces the last.
+    fn reach(&self, nodes: &Nodes) -> Vec<Fences> {
+        let with_older = |keys: &Fences| {
+            let extent = nodes.extent(Level::LEAF, Point::At(&keys.low))?;
+            let low = Retention::first_to_expire(&keys.low).max(extent.low).min(keys.low.clone());
+            Some(Fences { low, high: keys.high.clone() })
+        };
+        match self {
+            Expiry::Range(keys) => Vec::from_iter(with_older(keys)),
+            Expiry::Keys(keys) => {
+                // The parcel index removes its entries by this command too.
+                let records = keys.iter().rev().filter(|key| &key[..] < INDEX_START);
+                let each = records.filter_map(|key| with_older(&Fences::new(key, Some(&Key::after(key)))));
+                let mut ranges = Vec::from_iter(each);
+                ranges.dedup_by(|earlier, later| later.encloses(earlier));
+                ranges
+            }
+        }
+    }
+
     pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
         match self {
             Expiry::Range(fences) => {

@@ -11,6 +11,7 @@ pub mod fill;
 pub mod hearsay;
 pub mod logged;
 pub mod read;
+pub mod removals;
 pub mod revisions;
 pub mod revocations;
 pub mod summary;

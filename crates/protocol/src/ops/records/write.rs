@@ -1,6 +1,6 @@
 //! Puts and deletes.
 
-use rightlink_tree::{LeafRevisions, Level, Point, Record, Revision};
+use rightlink_tree::{Fences, Key, LeafRevisions, Level, Point, Record, Revision};
 use rightlink_wire::{Outcome, Stamp};
 
 use super::logged;
@@ -8,7 +8,7 @@ use crate::base::dated::TimeOfDay;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::ops::{Applied, Command, Proposals};
-use crate::state::{Attempt, Body, Ending, GroupState, Node, Sessions, Verdict};
+use crate::state::{Attempt, Body, Cause, Ending, GroupState, Node, Sessions, Verdict};
 use crate::{Index, Limits, Moment, Time};
 
 const SWEEPS_A_SESSION_LIFE: u32 = 60;
@@ -39,6 +39,9 @@ pub fn apply(
     if let (Verdict::New, Some(change)) = (&verdict, change) {
         let revision = state.ledger.next_revision();
         leaf.edit(at, |leaf| change_leaf(change, revision, leaf));
+        if change.value.is_none() {
+            state.ledger.note_removal(Cause::Delete, &Fences::new(key, Some(&Key::after(key))));
+        }
     }
     logged::answer(attempt, key, verdict, ending, state)
 }

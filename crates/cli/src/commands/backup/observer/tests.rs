@@ -1,5 +1,4 @@
 use rightlink_protocol::audit::EntryId;
-use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::{ClusterId, Start};
 use rightlink_wire::Author;
 
@@ -30,8 +29,8 @@ fn setting(second: u64, retention: Option<Retention>) -> AuditEntry {
 
 /// Returns that of a cluster in format 8, whose retention is off.
 fn survey(second: u64, entries: Vec<AuditEntry>) -> Survey {
-    let (now, erased) = (clocks(second), Vec::new());
-    Survey { edition: second, recoveries: 0, now, retention_changes: None, expired: None, entries, erased }
+    let now = clocks(second);
+    Survey { edition: second, recoveries: 0, now, retention_changes: None, expired: None, entries }
 }
 
 /// Returns that of a backup which began on day 10, and to which an earlier release added on day 20.
@@ -43,7 +42,7 @@ fn observer(retention: Option<Duration>) -> Observer {
         since: clocks(20 * DAY).time_of_day,
         edition: None,
         expired: None,
-        erased: Vec::new(),
+        is_relieved: false,
         lapsed_by: None,
         untold: Causes::default(),
     }
@@ -51,8 +50,7 @@ fn observer(retention: Option<Duration>) -> Observer {
 
 fn horizons(mut observer: Observer, entries: Vec<AuditEntry>) -> Vec<TimeOfDay> {
     observer.absorb(survey(21 * DAY, entries));
-    let window = Window { after: Vec::new(), until: Cursor::new(&[], None) };
-    let causes = observer.explain(&range_set([&Fences::all()]), &window, SystemTime::UNIX_EPOCH);
+    let causes = observer.explain(&range_set([&Fences::all()]), SystemTime::UNIX_EPOCH);
     causes.expired.iter().map(|expired| expired.horizon).collect()
 }
 
@@ -71,21 +69,6 @@ fn the_end_of_a_retention_does_not_depend_on_the_wall_clock_of_the_machine_that_
     let lifted = AuditEntry { time: clocks(12 * DAY).time_of_day, ..setting(15 * DAY, None) };
     let entries = vec![lifted, setting(13 * DAY, Some(retention(1, 13 * DAY)))];
     assert_eq!(horizons(observer(None), entries), [clocks(14 * DAY + 60).time_of_day]);
-}
-
-#[test]
-fn each_committed_step_of_a_range_delete_is_obeyed_once_and_no_request_is() {
-    let (mut observer, now, keys) = (observer(None), 21 * DAY, Fences::new(&[1], Some(&[2])));
-    let request = AuditEntry { act: Act::Erase(Fences::all()), ..setting(now, None) };
-    observer.absorb(Survey { erased: vec![(keys.clone(), Revision(7))], ..survey(now, vec![request]) });
-    let mut obeyed = |after: &[Cursor], until: &Cursor| {
-        let window = Window { after: after.to_vec(), until: until.clone() };
-        observer.explain(&range_set([&Fences::all()]), &window, SystemTime::UNIX_EPOCH).erased
-    };
-    let (unread, past) = (Cursor::new(&[], None), Cursor::past_all(&[], None));
-    assert_eq!(obeyed(&[], &unread), []);
-    assert_eq!(obeyed(&[], &past), [keys]);
-    assert_eq!(obeyed(std::slice::from_ref(&past), &past), []);
 }
 
 /// Bug 476.

@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::ops::Applied;
 use crate::ops::index::{self, Handed};
 use crate::roster::IndexBuild;
-use crate::state::{Body, Givers, GroupState, Leaf, Node, NodeImage, Outgoing, Sessions, read_ahead};
+use crate::state::{Body, Cause, Givers, GroupState, Leaf, Node, NodeImage, Outgoing, Sessions, read_ahead};
 use crate::transfer::{Piece, Sender};
 use crate::{Format, Index, Moment};
 
@@ -36,6 +36,8 @@ pub enum PayloadItem {
     EntriesLost(IndexBuild),
     /// The histories through which the leaves have come. It needs format 9.
     Givers(Givers),
+    /// Why records of the run have gone. It needs format 9.
+    Removals(Vec<(Cause, Fences, Revision)>),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -103,6 +105,8 @@ impl PayloadCursor {
                         let givers =
                             state.ledger.ext.givers.passed_on_by(state.group(), log.applied_ending());
                         push(sender, state, &PayloadItem::Givers(givers));
+                        let removals = state.ledger.ext.removals.passed_on(&forwarding.fences);
+                        push(sender, state, &PayloadItem::Removals(removals));
                     }
                     let end = match Handed::of(handoff, &state.ledger) {
                         Some(handed) => PayloadItem::EndWithIndex(forwarding.clone(), handed),
@@ -150,6 +154,9 @@ pub fn take_piece(
             PayloadItem::EntriesLost(build) => ledger.ext.note_lost_entries(build),
             PayloadItem::Givers(_) if planted!(ForgetGiversOnMove) => {}
             PayloadItem::Givers(givers) => ledger.ext.givers.merge(givers),
+            PayloadItem::Removals(notes) => notes
+                .iter()
+                .for_each(|(cause, keys, revision)| ledger.ext.removals.note(*cause, keys, *revision)),
             PayloadItem::Node(node) => payload.nodes.push(node),
             PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
             // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.

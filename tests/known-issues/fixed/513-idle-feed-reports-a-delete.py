@@ -1,6 +1,6 @@
 """With the parcel index on, a feed prints a `replace` although nothing has changed. The control has no index."""
 
-# fails always
+# passes
 # passes: control
 
 import sys

@@ -1,0 +1,71 @@
+//! Telling a reader of the feed why records have gone, from the group's [notes](RemovalNotes).
+
+use rightlink_tree::{Fences, High, Revision};
+use rightlink_wire::{ChangePage, Changes, Removals};
+
+use crate::Format;
+use crate::state::{Cause, GroupMeta, RemovalNotes};
+
+/// The ranges of each cause may add about this part to a page's size.
+const SHARE_OF_A_PAGE: usize = 8;
+
+/// Adds its removals to a page that has just been read, and ends it earlier if they are too many. One that `is_from_tail`
+/// replaces just the keys that were deleted.
+pub fn explain(page: &mut ChangePage, request: &Changes, is_from_tail: bool, ledger: &GroupMeta) {
+    if ledger.format() < Format::V9 {
+        return;
+    }
+    let (notes, whole) =
+        (&ledger.ext.removals, page.covered(&Fences::new(&request.scan.from, request.scan.to.as_deref())));
+    let mut keys = whole.clone();
+    let causes = [Cause::RangeDelete, Cause::Delete, Cause::Expiry, Cause::GiveUp].map(|cause| match cause {
+        Cause::RangeDelete | Cause::Delete if is_from_tail => Vec::new(),
+        _ => unseen(cause, &mut keys, request, notes),
+    });
+    let clip =
+        |ranges: &Vec<Fences>| Vec::from_iter(ranges.iter().filter_map(|range| range.intersect(&keys)));
+    if keys != whole {
+        (page.replaced, page.records) = (clip(&page.replaced), page.records.clip(&keys));
+        page.end = keys.high.key().cloned().map(Into::into);
+    }
+    let [ranges, single_keys, expired, given_up] = causes.each_ref().map(clip);
+    let of_users =
+        [Cause::RangeDelete, Cause::Delete].into_iter().filter(|_| request.since == Revision::NONE);
+    let last_delete =
+        of_users.flat_map(|cause| notes.within(cause, &keys)).map(|(_, revision)| revision).max();
+    page.removals = Some(Removals {
+        deleted: [ranges, single_keys].concat(),
+        expired,
+        given_up,
+        replaces_only_deleted: is_from_tail,
+        last_delete: last_delete.unwrap_or_default(),
+        index_switches: ledger.ext.indexed.build.switches,
+    });
+}
+
+/// Returns the ranges of this cause that the reader has yet to see among `keys`, which it narrows if need be. A reader that has seen
+/// nothing has nothing to remove.
+fn unseen(cause: Cause, keys: &mut Fences, request: &Changes, notes: &RemovalNotes) -> Vec<Fences> {
+    let (mut ranges, mut bytes, mut next) = (Vec::new(), 0, Some(keys.low.clone()));
+    while let Some(low) = next.filter(|low| keys.contains(low)) {
+        let (since, step_end) = request.since_at(&low);
+        next = step_end.key().cloned();
+        let step = Fences { low, high: step_end.min(keys.high.clone()) };
+        if since == Revision::NONE {
+            continue;
+        }
+        if notes.presumed_until(cause) >= Some(since) {
+            ranges.push(step);
+            continue;
+        }
+        for (range, _) in notes.since(cause, &step, since) {
+            if bytes > request.scan.byte_limit() / SHARE_OF_A_PAGE {
+                keys.high = High::Key(range.low);
+                return ranges;
+            }
+            bytes += range.bounds().map(|key| key.len()).sum::<usize>();
+            ranges.push(range);
+        }
+    }
+    ranges
+}

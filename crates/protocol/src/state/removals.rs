@@ -1,0 +1,242 @@
+//! Where a group's records have gone, and why. A leaf knows only that it has lost some.
+//!
+//! A backup keeps what the cluster removes by itself, and drops what users delete. So each log entry that removes records notes
+//! its keys and its revision here, under its cause. Handoffs carry the notes, and [the feed](crate::ops::records::removals) gives
+//! a reader those that it has yet to see.
+//!
+//! The cluster does not know its readers, so old notes go only to make room. That can make a backup keep a record, but never lose one.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use rightlink_tree::{Fences, High, Key, Revision, first_bytes};
+use serde::{Deserialize, Serialize};
+
+/// Of each cause, a group keeps at most so many notes that begin in one depot.
+const NOTES_A_DEPOT: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cause {
+    RangeDelete,
+    /// These are kept apart, so that they displace no range delete.
+    Delete,
+    /// Only keys with dates have gone.
+    Expiry,
+    /// An operator has given up a leaf that could not be read.
+    GiveUp,
+}
+
+impl Cause {
+    /// Returns how many bytes of notes a group keeps.
+    fn room(self) -> usize {
+        match self {
+            Cause::RangeDelete => 4 << 20,
+            Cause::Delete => 256 << 10,
+            Cause::Expiry | Cause::GiveUp => 512 << 10,
+        }
+    }
+}
+
+/// See the [module](self). It is empty before format 9.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RemovalNotes(BTreeMap<Cause, Notes>);
+
+/// The last revision at which one cause may have removed each key.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Notes {
+    /// The ranges do not overlap.
+    by_low: BTreeMap<Key, (High, Revision)>,
+    /// The greatest revision of a note that was dropped.
+    forgotten: Revision,
+    /// The size of the notes when they were last trimmed, and of those that have come since.
+    kept_bytes: usize,
+    added_bytes: usize,
+}
+
+impl RemovalNotes {
+    pub fn note(&mut self, cause: Cause, keys: &Fences, revision: Revision) {
+        let notes = self.0.entry(cause).or_default();
+        notes.raise(keys, revision);
+        if notes.added_bytes > (notes.kept_bytes / 8).max(32 << 10) {
+            notes.trim(cause.room());
+        }
+    }
+
+    /// Returns the ranges among `keys` in which this cause has removed records, in ascending order, each with its last revision.
+    pub fn within<'a>(&'a self, cause: Cause, keys: &'a Fences) -> impl Iterator<Item = (Fences, Revision)> {
+        self.since(cause, keys, Revision::NONE)
+    }
+
+    /// Returns those of the [ranges](RemovalNotes::within) that have at least this revision.
+    pub fn since<'a>(
+        &'a self,
+        cause: Cause,
+        keys: &'a Fences,
+        least: Revision,
+    ) -> impl Iterator<Item = (Fences, Revision)> {
+        self.0.get(&cause).into_iter().flat_map(move |notes| notes.since(keys, least))
+    }
+
+    /// Returns a revision up to which this cause counts as having removed any key, because its notes are incomplete. A user's
+    /// delete is never presumed.
+    pub fn presumed_until(&self, cause: Cause) -> Option<Revision> {
+        let notes = self.0.get(&cause).filter(|_| matches!(cause, Cause::Expiry | Cause::GiveUp))?;
+        Some(notes.forgotten).filter(|&revision| revision > Revision::NONE)
+    }
+
+    /// Returns what the next home of these keys must note.
+    pub fn passed_on(&self, keys: &Fences) -> Vec<(Cause, Fences, Revision)> {
+        let of_cause = |&cause: &Cause| {
+            let presumed = self.presumed_until(cause).map(|revision| (keys.clone(), revision));
+            presumed
+                .into_iter()
+                .chain(self.within(cause, keys))
+                .map(move |(keys, revision)| (cause, keys, revision))
+        };
+        self.0.keys().flat_map(of_cause).collect()
+    }
+}
+
+impl Notes {
+    fn overlapping<'a>(&'a self, keys: &'a Fences) -> impl Iterator<Item = (&'a Key, &'a (High, Revision))> {
+        let first = self.by_low.range::<Key, _>(..=&keys.low).next_back();
+        let later = self.by_low.range::<Key, _>((Bound::Excluded(&keys.low), Bound::Unbounded));
+        let all = first.filter(|(_, (high, _))| high.is_above(&keys.low)).into_iter().chain(later);
+        all.take_while(|(low, _)| keys.high.is_above(low))
+    }
+
+    fn since<'a>(&'a self, keys: &'a Fences, least: Revision) -> impl Iterator<Item = (Fences, Revision)> {
+        let recent = self.overlapping(keys).filter(move |(_, (_, revision))| *revision >= least);
+        recent.map(owned).filter_map(|(range, revision)| Some((range.intersect(keys)?, revision)))
+    }
+
+    /// Gives this revision to those of `keys` that have no greater one.
+    fn raise(&mut self, keys: &Fences, revision: Revision) {
+        let mut rest = Some(keys.clone());
+        for (old, was) in self.overlapping(keys).map(owned).collect::<Vec<_>>() {
+            if was < revision {
+                self.by_low.remove(&old.low);
+                old.without(keys).for_each(|part| self.insert(part, was));
+                continue;
+            }
+            for part in rest.take().iter().flat_map(|rest| rest.without(&old)) {
+                if part.low < old.low { self.insert(part, revision) } else { rest = Some(part) }
+            }
+        }
+        rest.into_iter().for_each(|rest| self.insert(rest, revision));
+    }
+
+    fn insert(&mut self, keys: Fences, revision: Revision) {
+        self.added_bytes += bytes_of(&keys.low, &keys.high);
+        self.by_low.insert(keys.low, (keys.high, revision));
+    }
+
+    /// Gives half of the `room` to the newest notes, and shares the rest evenly between the depots. So neither old notes nor
+    /// a flood in other depots displace the latest of a depot.
+    fn trim(&mut self, room: usize) {
+        let mut notes =
+            Vec::from_iter(self.by_low.iter().enumerate().map(|(place, (low, (high, revision)))| {
+                (Reverse(*revision), place, first_bytes::<4>(low), bytes_of(low, high))
+            }));
+        notes.sort_unstable();
+        let (mut by_depot, mut newer_bytes, mut claims) = (BTreeMap::new(), 0, Vec::new());
+        for (_, place, depot, bytes) in notes {
+            let (count, share) = by_depot.entry(depot).or_insert((0, 0));
+            (*count, newer_bytes) = (*count + 1, newer_bytes + bytes);
+            if *count <= NOTES_A_DEPOT {
+                *share += if newer_bytes > room / 2 { bytes } else { 0 };
+                claims.push((*share, place, bytes));
+            }
+        }
+        claims.sort_by_key(|&(share, ..)| share);
+        let mut stays = vec![false; self.by_low.len()];
+        (self.kept_bytes, self.added_bytes) = (0, 0);
+        for (_, place, bytes) in claims {
+            if self.kept_bytes + bytes > room {
+                break;
+            }
+            (stays[place], self.kept_bytes) = (true, self.kept_bytes + bytes);
+        }
+        let mut stays = stays.into_iter();
+        self.by_low.retain(|_, (_, revision)| {
+            let stays = stays.next() == Some(true);
+            self.forgotten = self.forgotten.max(if stays { Revision::NONE } else { *revision });
+            stays
+        });
+    }
+}
+
+fn owned((low, (high, revision)): (&Key, &(High, Revision))) -> (Fences, Revision) {
+    (Fences { low: low.clone(), high: high.clone() }, *revision)
+}
+
+/// Returns about the size of a note in a checkpoint.
+fn bytes_of(low: &Key, high: &High) -> usize {
+    low.len() + high.key().map_or(0, |high| high.len()) + 12
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn range(depot: u32, time: u64, parcel_bytes: usize) -> Fences {
+        let key = [&depot.to_be_bytes()[..], &time.to_be_bytes(), &vec![b'P'; parcel_bytes]].concat();
+        Fences::new(&key, Some(&Key::after(&key)))
+    }
+
+    fn count_in(depot: u32, notes: &RemovalNotes) -> usize {
+        let keys = Fences::new(&depot.to_be_bytes(), Some(&(depot + 1).to_be_bytes()));
+        notes.within(Cause::RangeDelete, &keys).count()
+    }
+
+    #[test]
+    fn each_key_has_the_greatest_revision_that_was_noted_for_it_in_whatever_order() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..300 {
+            let (mut notes, mut expected) = (RemovalNotes::default(), [None; 24]);
+            for _ in 0..12 {
+                let (low, revision) = (rng.u8(..23), Revision(rng.u64(1..9)));
+                let high = rng.u8(low + 1..24);
+                notes.note(Cause::Delete, &Fences::new(&[low], Some(&[high])), revision);
+                expected[low.into()..high.into()].iter_mut().for_each(|it| *it = Some(revision).max(*it));
+            }
+            for (key, expected) in (0..).zip(expected) {
+                let keys = Fences::new(&[key], Some(&[key + 1]));
+                assert!(notes.within(Cause::Delete, &keys).eq(expected.map(|it| (keys.clone(), it))));
+            }
+        }
+    }
+
+    #[test]
+    fn a_flood_in_any_number_of_depots_displaces_no_range_delete_of_another() {
+        for depots in [1, 2, 3, 50, 5_000] {
+            let mut notes = RemovalNotes::default();
+            (1..=20).for_each(|n| notes.note(Cause::RangeDelete, &range(9_000, n, 1), Revision(n)));
+            for n in 100..10_000 {
+                notes.note(Cause::RangeDelete, &range(n as u32 % depots, n, 1_000), Revision(n));
+            }
+            assert_eq!(count_in(9_000, &notes), 20, "{depots} depots");
+            assert!(crate::codec::encoded_len(&notes) < 5 << 20);
+        }
+    }
+
+    #[test]
+    fn old_range_deletes_go_before_the_latest_of_a_busy_depot() {
+        let mut notes = RemovalNotes::default();
+        (1..20_000).for_each(|n| notes.note(Cause::RangeDelete, &range(n as u32 % 400, n, 200), Revision(n)));
+        (20_000..24_000).for_each(|n| notes.note(Cause::RangeDelete, &range(500, n, 200), Revision(n)));
+        assert_eq!(count_in(500, &notes), 4_000);
+        assert!(count_in(7, &notes) < 50);
+    }
+
+    #[test]
+    fn an_expiry_that_is_forgotten_is_presumed_also_by_the_next_home_and_a_delete_is_not() {
+        let (mut notes, oldest) = (RemovalNotes::default(), range(1, 1, 1));
+        for cause in [Cause::Delete, Cause::Expiry] {
+            (1..10_000).for_each(|n| notes.note(cause, &range(1, n, 1), Revision(n)));
+        }
+        let [(Cause::Expiry, keys, revision)] = &notes.passed_on(&oldest)[..] else { panic!() };
+        assert!(*keys == oldest && (1..6_000).contains(&revision.0));
+    }
+}
