@@ -129,6 +129,7 @@ def test_the_next_write_shuts_out_those_that_were_cancelled(shared: Cluster) -> 
         async with client_of(shared) as own:
             for machine in own._machines._all:
                 machine.batch = partial(note, batch=machine.batch)
+            own._upload.size = own._upload.most_bytes
             many = asyncio.create_task(own.put_many(records))
             with pytest.raises(asyncio.CancelledError):
                 await many
