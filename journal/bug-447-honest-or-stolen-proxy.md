@@ -1,6 +1,6 @@
 # Bug 447: a group cannot always tell an honest proxy from a stolen one
 
-Status: open
+Status: open, but for a write's first attempt
 
 **Found by** the author of the fix of [bug 435](bug-435-retry-off-a-proxy-ends-as-unknown.md), by reading. In each case an honest proxy and a thief can send the same requests, and D72 and D83 demand opposite answers.
 
@@ -11,6 +11,10 @@ Status: open
 
 **Tried.** The fix of [bug 381](bug-381-proxy-swallows-later-writes.md) called both unknown, and the loss of a proxy then failed ordinary puts.
 
-**Not tried.** Clients could sign their writes, or name the proxies to which they have handed each. Either changes both protocols, and helps no released client.
+**Fixed for a first attempt.** The Rust and Python clients mark a write that they have not sent before, and each proxy or gateway keeps the mark only on its own first attempt. No honest proxy on another way can have made such a write, so its digest does not confirm it. A slow first attempt can be overtaken by its own retry, so the router does not give up when it is doubted then.
+Our first version left Python to retry the doubted write, and its retry was confirmed. It now stops there.
+The mark costs three bytes in each write. Before format 9 the mark is lost where one machine forwards to another.
 
-**Test.** `tests/known-issues/447-honest-or-stolen-proxy.py` shows both cases.
+**What is left** is a foreseen write whose first attempt is lost or refused, or whose client marks none, and the second case. Clients could sign each write, which a thief cannot foresee. We have not tried that, since it costs a signature for each write and helps no released client.
+
+**Test.** `tests/known-issues/447-honest-or-stolen-proxy.py` shows both cases. `fixed/447-foreseen-first-attempt.py`, `test_a_first_attempt_that_a_thief_has_foreseen_and_undone_is_not_confirmed` and `only_a_writes_first_attempt_says_that_it_is_the_first` have the fix.

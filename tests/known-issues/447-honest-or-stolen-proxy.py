@@ -2,6 +2,7 @@
 
   foreseen  A stolen proxy, which is not revoked, has sent the very put that the scanner will, and has deleted the key.
             The scanner's put must not be confirmed and missing. In the control the thief's stamp is another.
+  first N   The same, but the scanner says that this is its first attempt, to machine N of three.
   unmet     An honest proxy has passed on a put-if-absent that found a record, which is then deleted.
             The retry must get the first answer. In the control the record stays.
 """
@@ -16,7 +17,7 @@ import struct
 import sys
 
 from certclient import Secure, issue, key, locate, write_id
-from rawclient import Cluster, blob, delete, failure, get, parse, put
+from rawclient import Cluster, blob, delete, failure, get, num, parse, put
 from verdict import give_up, judge
 
 PORT, SESSION, KEY, IS_CONTROL = 14210, 7, key(17, 1), "control" in sys.argv
@@ -29,12 +30,14 @@ def must(caller: Secure, request: bytes) -> None:
         give_up(f"a write failed: {refusal}")
 
 
-with Cluster(PORT, 1, secure=True) as cluster:
+IS_FIRST = sys.argv[1] == "first"
+
+with Cluster(PORT, 3 if IS_FIRST else 1, secure=True) as cluster:
     proxy = Secure(PORT, issue(cluster, "proxy-17a", "proxy:17"))
-    scanner = Secure(PORT, issue(cluster, "gate-4", "scanner:17"))
+    scanner = Secure(PORT + (int(sys.argv[2]) if IS_FIRST else 0), issue(cluster, "gate-4", "scanner:17"))
     stamp = proxy.one(locate(KEY))[2]
-    own_id = blob(3, write_id(SESSION, 1, stamp))
-    if "foreseen" in sys.argv:
+    own_id = blob(3, write_id(SESSION, 1, stamp)) + num(43, IS_FIRST)
+    if "foreseen" in sys.argv or IS_FIRST:
         must(proxy, blob(3, write_id(PASSED_ON, 1, stamp + IS_CONTROL)) + put(KEY, b"scanned"))
         must(proxy, delete(KEY))
         refusal = failure(scanner.one(own_id + put(KEY, b"scanned")))

@@ -147,3 +147,18 @@ def test_refusals_cost_no_sessions(secured: Cluster) -> None:
             proxies[time % 2].refusals_to_make = 1
             client.put(Key(17, time, "refused"), b"")
     assert len({session for proxy in proxies for session, _ in proxy.ids}) == 1
+
+
+def test_a_first_attempt_that_a_thief_has_foreseen_and_undone_is_not_confirmed(secured: Cluster) -> None:
+    thief, key = Proxy(secured, "prophet", forges=False), Key(17, 1, "foreseen")
+    with scanner_of(secured, thief.address, secured.addresses[0]) as client:
+        client.put(Key(17, 0, "foreseen"), b"scanned")
+        [(session, number)], (stamp, _) = thief.ids, client._session._stamp
+        session = int.from_bytes(hashlib.sha256(session.to_bytes(8, "big") + b"gate").digest()[:8], "big")
+        id = pb.WriteId(session=session, number=number + 1, stamp=stamp)
+        thief._machine.call("Put", key=key, value=b"scanned", id=id, wants_revision=True)
+        thief._machine.call("Delete", key=key)
+        client._machines.leave(client._machines.current)
+        client._timeout = 2
+        with pytest.raises(OutcomeUnknown):
+            client.put(key, b"scanned")

@@ -47,9 +47,16 @@ impl Identity {
     /// Returns the origin of a write that this caller has sent, with the origin that it has `claimed`. A proxy is added to the
     /// write's way. A client's claim is dropped, or it could pose as many callers, and use up the share of the proxy that it calls.
     pub fn origin_of_write(&self, claimed: Option<Caller>) -> Option<Caller> {
-        let Role::Proxy(grant) = &self.role else { return claimed.filter(|_| self.role.serves_clients()) };
-        let Caller { number, via } = claimed.unwrap_or_default();
-        Some(Caller { number, via: via.through(proxy_id(&self.name), grant.depots.is_some()) })
+        let Caller { number, via, is_first_attempt } = claimed.unwrap_or_default();
+        let Role::Proxy(grant) = &self.role else {
+            let own = is_first_attempt.then(|| Caller { is_first_attempt, ..Caller::default() });
+            return if self.role.serves_clients() { claimed } else { own };
+        };
+        Some(Caller {
+            number,
+            is_first_attempt,
+            via: via.through(proxy_id(&self.name), grant.depots.is_some()),
+        })
     }
 
     /// Returns the author of a request that this caller has sent from `address`. Only one that serves clients may name

@@ -68,6 +68,7 @@ pub struct Client {
     /// See [`Client::outwaiting_writes`].
     outwaits_writes: bool,
     not_after: Option<Reading>,
+    is_first_attempt: bool,
     tls: Option<Credentials>,
     binding: Binding,
     principal: Option<Arc<dyn Principal>>,
@@ -102,6 +103,7 @@ impl Client {
             patience: Duration::ZERO,
             outwaits_writes: false,
             not_after: None,
+            is_first_attempt: false,
             tls,
             binding,
             principal: None,
@@ -144,6 +146,12 @@ impl Client {
     #[doc(hidden)]
     pub fn with_deadline(&self, not_after: Reading) -> Client {
         Client { not_after: Some(not_after), ..self.clone() }
+    }
+
+    /// Says whether the author of the writes that it passes on is sending them for the first time.
+    #[doc(hidden)]
+    pub fn for_first_attempts(self, is_first_attempt: bool) -> Client {
+        Client { is_first_attempt, ..self }
     }
 
     /// A clone whose calls wait their turn only among themselves.
@@ -347,7 +355,16 @@ impl Client {
         let change = (writes && self.outwaits_writes).then(|| Change::begin((deadline + grace).into_std()));
         let is_halted = matches!(change, Some(None));
         let (principal, not_after, change) = (self.principal.clone(), self.not_after, change.flatten());
-        let caller = Caller { reply, lane: self.lane, principal, seen, wants_failure, not_after, change };
+        let caller = Caller {
+            reply,
+            lane: self.lane,
+            principal,
+            seen,
+            wants_failure,
+            not_after,
+            is_first_attempt: self.is_first_attempt,
+            change,
+        };
         let is_sent = !is_halted && self.calls.send(Call { op, deadline, grace, caller }).is_ok();
         let Client { outwaits_writes, timeout, .. } = *self;
         let receipt_log = self.receipt_log.clone();

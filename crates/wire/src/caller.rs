@@ -13,6 +13,8 @@ pub struct Caller {
     /// It only divides the sender's own share of what a leader reserves for sessions.
     pub number: Option<CallerNumber>,
     pub via: Via,
+    /// Its author has sent it by no other way, so no honest proxy off this one can have made it yet.
+    pub is_first_attempt: bool,
 }
 
 /// Says who, besides its author, could have chosen a write's id.

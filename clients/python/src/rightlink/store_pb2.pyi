@@ -146,12 +146,14 @@ class WriteId(_message.Message):
     def __init__(self, session: _Optional[int] = ..., number: _Optional[int] = ..., stamp: _Optional[int] = ..., settled_below: _Optional[int] = ...) -> None: ...
 
 class Deadline(_message.Message):
-    __slots__ = ("not_after", "run")
+    __slots__ = ("not_after", "run", "is_first_attempt")
     NOT_AFTER_FIELD_NUMBER: _ClassVar[int]
     RUN_FIELD_NUMBER: _ClassVar[int]
+    IS_FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     not_after: int
     run: int
-    def __init__(self, not_after: _Optional[int] = ..., run: _Optional[int] = ...) -> None: ...
+    is_first_attempt: bool
+    def __init__(self, not_after: _Optional[int] = ..., run: _Optional[int] = ..., is_first_attempt: bool = ...) -> None: ...
 
 class GetStampRequest(_message.Message):
     __slots__ = ("key",)

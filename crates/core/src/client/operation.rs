@@ -138,6 +138,8 @@ pub struct Operation<T> {
     pub op: Op,
     /// It is a write that came with an id, from a session that is not this client's.
     pub has_foreign_id: bool,
+    /// The requests in which the write was first sent, and last.
+    pub written_in: Option<(u64, u64)>,
     /// The machine to try first, for an operation that has no key to route it by.
     pub first_choice: Option<Peer>,
     pub submitted: Time,
@@ -195,6 +197,7 @@ impl<T> Operation<T> {
             is_hedging: false,
             latest: None,
             hops: 0,
+            written_in: None,
             root_restarts: 0,
             group: None,
             leader: None,

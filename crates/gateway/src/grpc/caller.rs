@@ -67,9 +67,10 @@ impl Caller {
     ) -> Result<impl Future<Output = Result<OperationResult, Failure>> + use<>, Failure> {
         let client = self.admit(&mut op)?;
         let call = match deadline {
-            Some(Deadline { not_after, run }) => {
-                client.with_deadline(Reading { stamp: Stamp(not_after), run: Run(run) }).pass_on(op, seen)
-            }
+            Some(Deadline { not_after, run, is_first_attempt }) => client
+                .with_deadline(Reading { stamp: Stamp(not_after), run: Run(run) })
+                .for_first_attempts(is_first_attempt)
+                .pass_on(op, seen),
             None => client.pass_on(op, seen),
         };
         let failure = if deadline.is_some() { Failure::of_dated_write } else { Failure::from };

@@ -46,6 +46,8 @@ pub enum Author {
     /// Format 7 does not say by which way the write came.
     Party(PartyId),
     PartyVia(PartyId, Via),
+    /// The same, for a write that has been sent by no other way. Needs format 9.
+    FirstAttempt(PartyId, Via),
 }
 
 impl Question {
@@ -66,9 +68,11 @@ impl Origin {
             Origin::Client { client, caller, .. } => {
                 Some((me, client.party().with_caller(caller.and_then(|caller| caller.number))))
             }
-            Origin::Search { machine, party: Author::Party(party) | Author::PartyVia(party, _), .. } => {
-                Some((machine, party))
-            }
+            Origin::Search {
+                machine,
+                party: Author::Party(party) | Author::PartyVia(party, _) | Author::FirstAttempt(party, _),
+                ..
+            } => Some((machine, party)),
             Origin::Search { .. } => None,
         }
     }
@@ -79,12 +83,20 @@ impl Origin {
         self.sender(me).map(|(machine, party)| (machine, party.split().0))
     }
 
+    /// Whether the asker says that it has sent its write by no other way.
+    pub fn is_first_attempt(&self) -> bool {
+        match self {
+            Origin::Client { caller, .. } => caller.is_some_and(|caller| caller.is_first_attempt),
+            Origin::Search { party, .. } => matches!(party, Author::FirstAttempt(..)),
+        }
+    }
+
     /// Returns the way by which the asker's write has come.
     #[inline]
     pub fn via(&self) -> Via {
         match *self {
             Origin::Client { caller, .. } => caller.unwrap_or_default().via,
-            Origin::Search { party: Author::PartyVia(_, via), .. } => via,
+            Origin::Search { party: Author::PartyVia(_, via) | Author::FirstAttempt(_, via), .. } => via,
             Origin::Search { .. } => Via::UNKNOWN,
         }
     }

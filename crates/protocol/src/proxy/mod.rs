@@ -174,10 +174,10 @@ impl Proxy {
         let Request { id, op, caller, time_left, validity, seen, .. } = request;
         // The proxy's own gateway has named its caller already, by the number that the same door gave it.
         // A range delete names none, which tells the machine that its caller's right to erase was checked.
-        let Caller { number, via } = caller.unwrap_or_default();
+        let Caller { number, via, is_first_attempt } = caller.unwrap_or_default();
         let number = number.or(client.party_number());
         let party = number.map_or(0, |number| number.get());
-        let caller = Some(Caller { number: number.filter(|_| !op.deletes_range()), via });
+        let caller = Some(Caller { number: number.filter(|_| !op.deletes_range()), via, is_first_attempt });
         let bytes = client::value_bytes(&op);
         if matches!(op, Op::Ping)
             && self.patrons.contains_key(&client)

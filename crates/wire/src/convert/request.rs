@@ -31,7 +31,7 @@ impl Request {
             _ => None,
         };
         let group = self.group.map(|group| group.0);
-        let Caller { number, via } = self.caller.unwrap_or_default();
+        let Caller { number, via, is_first_attempt } = self.caller.unwrap_or_default();
         let wants_revision = match &self.op {
             Op::Write { write, .. } => write.wants_revision(),
             op => matches!(op, Op::Lookup { .. }),
@@ -46,6 +46,7 @@ impl Request {
                 caller: number.map_or(0, |number| number.get().into()),
                 proxies: via.proxies.iter().map(|proxy| u32::from_le_bytes(proxy.0)).collect(),
                 is_confined: via.is_confined,
+                is_first_attempt,
                 wants_revision,
                 time_left_ms: self.time_left_ms(),
                 not_after: self.validity.not_after.map(|stamp| stamp.0),
@@ -87,6 +88,7 @@ impl Request {
             caller,
             proxies,
             is_confined,
+            is_first_attempt,
             wants_revision,
             time_left_ms,
             not_after,
@@ -103,7 +105,7 @@ impl Request {
         let time_left = (time_left_ms > 0).then(|| Duration::from_millis(time_left_ms.into()));
         let number = u16::try_from(caller).ok().and_then(CallerNumber::new);
         let proxies = proxies.into_iter().map(|proxy| ProxyId(proxy.to_le_bytes())).collect();
-        let caller = Some(Caller { number, via: Via { proxies, is_confined } })
+        let caller = Some(Caller { number, via: Via { proxies, is_confined }, is_first_attempt })
             .filter(|caller| *caller != Caller::default());
         let seen = receipt::seen_from_proto(recovery, &receipts);
         let validity = Validity {

@@ -27,6 +27,7 @@ const CALLER: u64 = number_key(14);
 const RECOVERY: u64 = number_key(25);
 const NOT_AFTER: u64 = number_key(40);
 const RUN: u64 = fixed_key(42);
+const IS_FIRST_ATTEMPT: u64 = number_key(43);
 
 const STAMP: u64 = number_key(2);
 const WRITTEN: u64 = bytes_key(6);
@@ -50,6 +51,7 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
     let recovery = fields.optional(RECOVERY, Reader::small)?.unwrap_or(0);
     let not_after = fields.optional(NOT_AFTER, Reader::number)?.map(Stamp);
     let run = Run(fields.optional(RUN, Reader::fixed)?.unwrap_or(0));
+    let is_first_attempt = fields.number_or_zero(IS_FIRST_ATTEMPT)? != 0;
     fields.end()?;
 
     let mut fields = Reader::new(body);
@@ -75,7 +77,11 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
         id,
         group,
         any_replica,
-        caller: caller.map(|number| Caller { number: Some(number), via: Via::DIRECT }),
+        caller: (caller.is_some() || is_first_attempt).then_some(Caller {
+            number: caller,
+            via: Via::DIRECT,
+            is_first_attempt,
+        }),
         time_left: time_left.map(|millis| Duration::from_millis(millis.into())),
         seen: Seen::new(recovery, Vec::new()),
         validity: Validity { not_after, run, ticket: None, attribution: None },
@@ -109,7 +115,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
     else {
         return false;
     };
-    let Caller { number: caller, via } = caller.unwrap_or_default();
+    let Caller { number: caller, via, is_first_attempt } = caller.unwrap_or_default();
     if !seen.receipts().is_empty() || via != Via::DIRECT {
         return false;
     }
@@ -146,6 +152,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         fields.unless_zero(RECOVERY, seen.recovery.into());
         not_after.iter().for_each(|stamp| fields.number(NOT_AFTER, stamp.0));
         fields.fixed_unless_zero(RUN, run.0);
+        fields.unless_zero(IS_FIRST_ATTEMPT, is_first_attempt.into());
     });
     true
 }
@@ -276,8 +283,11 @@ mod tests {
                 id,
                 group: group.map(|group| GroupId(group as u32)),
                 any_replica,
-                caller: CallerNumber::new(caller as u16)
-                    .map(|number| Caller { number: Some(number), via: Via::DIRECT }),
+                caller: CallerNumber::new(caller as u16).map(|number| Caller {
+                    number: Some(number),
+                    via: Via::DIRECT,
+                    is_first_attempt: any_replica,
+                }),
                 time_left: millis.map(|millis| Duration::from_millis(1 + millis % (1 << 31))),
                 seen: Seen::new(recovery as u16, Vec::new()),
                 validity: Validity {

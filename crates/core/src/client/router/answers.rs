@@ -221,6 +221,12 @@ impl<T> Router<T> {
             }
             failure.kind = FailureKind::Busy;
         }
+        // The first attempt may have been doubted only because a later one has overtaken it.
+        if failure.kind == FailureKind::Forgotten
+            && operation.written_in.is_some_and(|(first, last)| attempt.request == first && first != last)
+        {
+            failure.kind = FailureKind::Unknown;
+        }
         if failure.kind == FailureKind::Overloaded {
             self.handle_overload(now, slot);
         }

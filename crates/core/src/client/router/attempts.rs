@@ -218,10 +218,19 @@ impl<T> Router<T> {
         self.connections.sent(now, peer, request, operation.deadline, slot);
         (operation.group, operation.leader) = route.unzip();
         let time_left = operation.time_for_attempt(now);
-        let caller = match &operation.purpose {
+        let mut caller = match &operation.purpose {
             Purpose::Caller(tag) if writes || !seen.receipts().is_empty() => (self.caller_of)(tag),
             _ => None,
         };
+        if writes {
+            let first = operation.written_in.map_or(request, |(first, _)| first);
+            operation.written_in = Some((first, request));
+            if first != request {
+                caller.iter_mut().for_each(|caller| caller.is_first_attempt = false);
+            } else if !operation.has_foreign_id {
+                caller.get_or_insert_default().is_first_attempt = true;
+            }
+        }
         let deadline = match relayed {
             _ if !writes => None,
             Some(given) => Some(self.clocks.restate(now, given, (peer, group))),

@@ -117,6 +117,16 @@ fn a_late_answer_to_the_first_attempt_completes_the_write() {
 }
 
 #[test]
+fn only_a_writes_first_attempt_says_that_it_is_the_first() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Fails(FailureKind::Unknown, 1);
+    world.run(put("a"));
+    let writes = world.sent.iter().filter(|sent| matches!(sent.request.op, Op::Write { .. }));
+    let marks = Vec::from_iter(writes.map(|sent| sent.request.caller.unwrap_or_default().is_first_attempt));
+    assert!(marks.len() > 1 && marks[0] && !marks[1..].contains(&true), "{marks:?}");
+}
+
+#[test]
 fn final_failures_are_not_retried() {
     for kind in [FailureKind::DiskFull, FailureKind::Invalid, FailureKind::Forgotten] {
         let mut world = World::warm(3);

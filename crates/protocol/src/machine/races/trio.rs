@@ -351,7 +351,7 @@ impl Trio {
     pub fn call_via(&mut self, via: Via, to: MachineId, op: Op) -> Outcome {
         let request = self.send_request(
             ClientId(1),
-            Some(Caller { number: None, via }),
+            Some(Caller { via, ..Caller::default() }),
             to,
             op,
             None,

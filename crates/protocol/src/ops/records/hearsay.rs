@@ -3,7 +3,8 @@
 //! A proxy passes ids on as they come, so a stolen one can use up a client's next ids for writes of its own. If such an id then
 //! arrives by another way, the group cannot tell that from an honest retry, and must not apply the write (Rule 8). But it need not
 //! believe the proxy either. The leader confirms the write only if the group has its [digest], or the records are as it would
-//! have left them. Otherwise it says that its outcome is unknown.
+//! have left them. Otherwise it says that its outcome is unknown. A digest does not do for a write that its author is sending for
+//! the first time, since only a thief can have made that earlier.
 
 use std::time::Duration;
 
@@ -38,7 +39,7 @@ impl Hearsay {
             let Ask::Op(Op::Write { write, .. }) = &query.ask else { unreachable!("only writes have ids") };
             let is_true = if has_stray_cursor(write, &outcome) {
                 Ok(false)
-            } else if was_applied(&query, write, &outcome, state) {
+            } else if !query.asker.is_first_attempt() && was_applied(&query, write, &outcome, state) {
                 Ok(true)
             } else {
                 is_borne_out(write, &outcome, &mut Reader::of(state, env))
