@@ -12,5 +12,5 @@ It costs ten bytes in each write and each response, and sometimes one more round
 
 See `a_deadline_from_before_a_restart_of_all_nodes_has_lapsed`.
 
-The history checker now knows the rule (`crates/history/src/late.rs`), and every seed, script and torture run is held to it. The seeds of `late_writes.rs` and torture's `latecomers` hold writes back through restarts of all machines.
+The history checker now knows the rule (`crates/history/src/late.rs`), and every seed, script and torture run is held to it. The seeds of `late_writes.rs` and torture's `latecomers` hold writes back through restarts of all machines. With the check of the run taken out, seed 2 of `late_writes.rs` fails by that rule.
 Ending a lapsed write's interval with the later write would not have done, since it could then still be placed just after that one.

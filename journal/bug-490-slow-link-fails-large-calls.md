@@ -1,6 +1,6 @@
 # Bug 490: large calls failed over a slow link
 
-Status: fixed.
+Status: fixed, but for one very large value.
 
 **Found by** an independent test of the clients and connectors.
 
@@ -14,4 +14,4 @@ A refusal is slow too, and would have had a dead range refuse a large `put_many`
 
 **Cost.** A new Python client takes about seven round trips to reach full batches, and each stretch of an import four. A cluster that takes over half a second to answer also gets small batches. We did not measure either. One value is never divided, so the link must still carry the largest in about a second.
 
-**Test.** `tests/known-issues/fixed/490-slow-link-fails-large-calls.py`.
+**Test.** `tests/known-issues/fixed/490-slow-link-fails-large-calls.py`. `490-largest-value-on-a-slow-link.py` shows what is left. A longer wait for the ping would mend that, and slow every failover.

@@ -37,5 +37,6 @@ It also has a second exception: while expiry has stopped, a put whose key has ex
 | The changelog of `ddb46317`: two members that were stopped cleanly serve, whatever became of the third | They wait after a reboot, or without a majority of all machines, as [the fault model](../docs/fault-model.md#what-is-refused) says |
 | D43: zones of any sizes | [Bug 70](bug-100-one-machine-takes-all.md) |
 | D95: the bound on memory | Bug 152, and [the other limits](../docs/limits.md#bounds) |
+| D102: receipts raise no false alarm | [Bug 390](bug-390-callers-word-raises-alarms.md), before format 9 |
 | D105: no restarted machine obeys a revoked name | [Bug 45](bug-45-revoked-caller-at-start.md) |
 | The guide: a client that saw a lost write is refused | [Bug 5](bug-05-moved-keys.md), and a group whose loss was accepted is not checked |

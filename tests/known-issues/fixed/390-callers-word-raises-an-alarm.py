@@ -33,14 +33,15 @@ def restart(site):
 
 
 with Site(PORT) as site:
-    if "upgraded" in sys.argv:
+    if {"upgraded", "unfinalized"} & set(sys.argv):
         site.start(0, program=PREVIOUS)
         site.until(lambda: subprocess.run([PREVIOUS, *site.command("init")[1:]]).returncode == 0, "nothing was founded")
         restart(site)
-        site.until(lambda: site.cli("upgrade", "finalize", "--yes").returncode == 0, "the upgrade was not finalized")
-        site.until(lambda: all(divmod(parse(fetch_receipt())[2], 1 << TAG_BITS)), "receipts have no tags")
     else:
         site.found(1)
+    if "upgraded" in sys.argv:
+        site.until(lambda: site.cli("upgrade", "finalize", "--yes").returncode == 0, "the upgrade was not finalized")
+        site.until(lambda: all(divmod(parse(fetch_receipt())[2], 1 << TAG_BITS)), "receipts have no tags")
     site.cli("put", "key", "value")
     receipt, invention = fetch_receipt(), b"" if "control" in sys.argv else b"\x19invented"
     if "index" in sys.argv:

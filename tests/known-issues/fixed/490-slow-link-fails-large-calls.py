@@ -39,6 +39,8 @@ with Site() as site:
             assert dict(Client(PROXY).where("P").scans) == records
         elif "get_many" in sys.argv:
             assert Client(site.address(0)).get_many(records) == list(records.values())
+        elif "largest" in sys.argv:
+            Client(site.address(0)).put(b"key", bytes(64 << 10))
         elif "import" in sys.argv:
             done = site.cli("import", input="".join(f"17,{1_800_000_000_000_000 + time},P,{'v' * 100}\n" for time in range(20_000)))
             failure = done.stderr if done.returncode else None
