@@ -480,6 +480,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [507](keys-that-read-as-scans.md) | Retention takes a binary key for a scan's | open |
 | [520](bug-520-recovery-waits-at-each-damaged-place.md) | A recovery waited three seconds at each damaged place | fixed |
 | [521](bug-521-open-recovery-enrols-nobody.md) | Only a fork could finish a recovery, with six of seven machines up | fixed |
+| [524](bug-524-stale-group-hides-anothers-records.md) | A scan missed a key that was put after the parcel index was turned off | fixed |
 | [508](bug-508-both-clocks-are-ahead.md) | A record expires early if both clocks are ahead | partly fixed |
 | [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
 | [461](bug-461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |

@@ -162,8 +162,15 @@ impl Machine {
                     }
                 };
                 let asker = Origin::Search { machine: from, ticket, followed, party };
-                let query =
-                    Query::new(Question { asker, ask, arrived: env.now, deadline, claim: Claim::None, seen });
+                let query = Query::new(Question {
+                    asker,
+                    ask,
+                    arrived: env.now,
+                    deadline,
+                    claim: Claim::None,
+                    seen,
+                    is_narrowed: false,
+                });
                 match self.replicas.get_mut(group) {
                     Some(replica) => replica.handle_query(query, env),
                     None => env.answer(query, Answer::NotLeader(LeaderStatus::NoMajority)),

@@ -127,6 +127,7 @@ impl Machine {
                 ask: Ask::Roster(change),
                 seen: Default::default(),
                 arrived: env.now,
+                is_narrowed: false,
                 deadline,
                 claim: Claim::None,
             });

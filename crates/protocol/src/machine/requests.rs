@@ -86,6 +86,7 @@ impl Machine {
                 asker: Origin::Client { client, id, caller, knows_route },
                 ask: Ask::Op(op),
                 arrived: now,
+                is_narrowed: false,
                 deadline,
                 claim: Claim::None,
                 seen,

@@ -28,6 +28,8 @@ pub struct Question {
     pub claim: Claim,
     /// What its client has presented.
     pub seen: Seen,
+    /// Whether it is a range delete that was asked to reach into the parcel index's range, and now ends before that.
+    pub is_narrowed: bool,
 }
 
 #[derive(Debug)]

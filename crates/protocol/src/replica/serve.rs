@@ -89,11 +89,16 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
         return recover::list(listing, false, state, env).map_err(Miss::Unread);
     }
     let Ask::Op(op) = &query.ask else { return Err(Miss::Elsewhere) };
-    match state.ledger.ext.indexed.build.is_on().then(|| hide::read(op)).flatten() {
-        None => read_op(op, patient, state, env),
-        Some(Hidden::Narrowed(op)) => read_op(&op, patient, state, env),
-        Some(Hidden::Answered(outcome)) => Ok(outcome),
-    }
+    let Some(hidden) = state.ledger.ext.indexed.build.is_on().then(|| hide::read(op)).flatten() else {
+        return read_op(op, patient, state, env);
+    };
+    let extent =
+        op.point().and_then(|point| state.nodes.extent(Level::LEAF, point)).ok_or(Miss::Elsewhere)?;
+    let outcome = match hidden {
+        Hidden::Narrowed(op) => read_op(&op, patient, state, env)?,
+        Hidden::Answered(outcome) => outcome,
+    };
+    Ok(hide::lead_on(outcome, op, &extent))
 }
 
 #[inline]
@@ -124,7 +129,11 @@ pub fn changes(
         return Ok(Outcome::failed(FailureKind::Busy, "the group has yet to move to format 8"));
     }
     let source = changes::Source::of(state, &env.roster);
-    let hidden = state.ledger.ext.indexed.build.is_on().then(|| hide::changes(request, source)).flatten();
+    let mut hidden = None;
+    if state.ledger.ext.indexed.build.is_on() {
+        let extent = state.nodes.extent(Level::LEAF, Point::At(&request.scan.from)).ok_or(Miss::Elsewhere)?;
+        hidden = hide::changes(request, source, &extent);
+    }
     let (request, end) = match &hidden {
         Some(Hidden::Answered(Outcome::Changes(page))) => {
             let mut page = page.clone();

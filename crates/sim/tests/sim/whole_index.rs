@@ -9,16 +9,19 @@ use rightlink_protocol::{Format, Limits, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::seed::count_all;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Injury, Party, Setup, World};
-use rightlink_tree::{GroupId, Level};
-use rightlink_wire::{INDEX_START, Op, Outcome, Where, Whereabouts, Write};
+use rightlink_tree::{Fences, GroupId, Level, Revision};
+use rightlink_wire::{
+    Changes, Grouping, INDEX_START, Op, Outcome, Scan, Summary, Wanted, Where, Whereabouts, Write,
+};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
 const SCANS: usize = 20;
-/// The first group and the roster are on the machines 1 to 3. These are on 4 to 6, and on 7 to 9.
+/// The first group and the roster are on the machines 1 to 3. `MIDDLE` is on 4 to 6, and the others are on 7 to 9.
 const MIDDLE: GroupId = GroupId(7);
+const LEFT: GroupId = GroupId(13);
 const LAST: GroupId = GroupId(18);
 const USERS_KEY: &[u8] = &[0xff; 9];
 
@@ -48,6 +51,17 @@ impl Stage {
 
     fn call(&mut self, op: Op) -> Result<Outcome> {
         Ok(self.world.call(self.client, op, 10 * SECOND)?.result.expect("it is served"))
+    }
+
+    /// Asks with a new client on each side of a partition, until one is served.
+    fn call_any(&mut self, op: Op) -> Result<Outcome> {
+        for group in [FIRST_GROUP, LEFT, MIDDLE] {
+            let client = self.world.add_client(ClientKind::Smart(self.members(group)));
+            if let Ok(outcome) = self.world.call(client, op.clone(), 5 * SECOND)?.result {
+                return Ok(outcome);
+            }
+        }
+        panic!("nobody serves {op:?}")
     }
 
     fn put(&mut self, key: &[u8]) -> Result {
@@ -290,19 +304,87 @@ fn a_range_delete_removes_a_record_that_was_put_as_the_index_began() -> Result {
     Ok(())
 }
 
+/// Returns a cluster in which the index's range begins in `LEFT` and ends in `MIDDLE`, and a key of that last part.
+fn divided(format: Format) -> Result<(Stage, Bytes)> {
+    let mut stage = Stage::new(Setup { format, ..Setup::default() })?;
+    let keys: Vec<_> = (0..8).map(|number| Bytes::from([USERS_KEY, &[number]].concat())).collect();
+    keys.iter().try_for_each(|key| stage.put(key))?;
+    stage.move_leaves(&keys[7], 0, MIDDLE)?;
+    stage.move_leaves(INDEX_START, 0, LEFT)?;
+    // Otherwise the emptied leaves would come together again.
+    stage.world.hold(Chore::Moves, HOUR);
+    stage.clear_from(USERS_KEY)?;
+    Ok((stage, keys[7].clone()))
+}
+
+/// Bug 524.
+#[test]
+fn a_group_that_still_has_the_index_on_hides_no_record_of_another() -> Result {
+    for (format, stale) in [Format::V8, Format::NEWEST].into_iter().flat_map(|it| [(it, LEFT), (it, MIDDLE)])
+    {
+        let (mut stage, last) = divided(format)?;
+        let key = if stale == LEFT { last } else { INDEX_START.into() };
+        let records = count_all(&mut stage.world)?;
+        stage.set(Setting::ParcelIndex(true))?;
+        stage.demand_whole_answer()?;
+        let members = stage.members(stale);
+        let (inside, outside) = stage
+            .world
+            .machines()
+            .into_iter()
+            .map(Party::Machine)
+            .partition(|party| members.iter().any(|&it| *party == Party::Machine(it)));
+        stage.world.inject(Fault::Cut(inside, outside))?;
+        stage.set(Setting::ParcelIndex(false))?;
+        stage.put(&key)?;
+
+        let whole = Scan::of(&Fences::new(b"z", None));
+        for reverse in [false, true] {
+            let (mut scan, mut rows) = (Scan { reverse, ..whole.clone() }, 0);
+            loop {
+                let Outcome::Page(page) = stage.call_any(Op::Scan(scan.clone()))? else { panic!() };
+                rows += page.rows.iter().count();
+                let Some(cursor) = page.cursor else { break };
+                scan.resume(cursor);
+            }
+            assert_eq!(rows, 9, "{format} {stale} {reverse}");
+        }
+        let (mut next, mut counted) = (Some(whole.from.clone()), 0);
+        while let Some(from) = next {
+            let request = Summary { from, to: None, wanted: Wanted::Counts(Grouping::Total) };
+            let Outcome::Summary(page) = stage.call_any(Op::Summary(request.into()))? else { panic!() };
+            (counted, next) = (counted + page.counts.iter().map(|it| it.1).sum::<u64>(), page.end);
+        }
+        let (mut next, mut fed) = (Some(whole.from.clone()), 0);
+        while let Some(from) = next {
+            let request = Changes {
+                scan: Scan { from, ..whole.clone() },
+                since: Revision::NONE,
+                steps: Vec::new(),
+                cluster: None,
+            };
+            let Outcome::Changes(page) = stage.call_any(Op::Changes(request.into()))? else { panic!() };
+            (fed, next) = (fed + page.entries().count(), page.end);
+        }
+        assert_eq!((counted, fed), (9, 9));
+        let mut next = Some(whole.from);
+        while let Some(from) = next {
+            let op = Op::Write { id: None, write: Write::Clear { from, to: None } };
+            let Outcome::Cleared { cursor } = stage.call_any(op)? else { panic!() };
+            next = cursor;
+        }
+        stage.world.heal();
+        stage.world.run_for(3 * SECOND)?;
+        assert_eq!(count_all(&mut stage.world)?, records - 8);
+    }
+    Ok(())
+}
+
 /// `MIDDLE` is sent the put after a group to its left has begun to look whether the index's range is empty.
 fn delete_a_late_put(format: Format) -> Result<Stage> {
-    let mut stage = Stage::new(Setup { format, ..Setup::default() })?;
-    // These keys split the index's range, so that each of the two groups has a part.
-    let keys: Vec<_> = (0..8).map(|number| Bytes::from([USERS_KEY, &[number]].concat())).collect();
-    let late = &keys[7];
-    keys.iter().try_for_each(|key| stage.put(key))?;
-    stage.move_leaves(late, 0, MIDDLE)?;
-    let left = GroupId(13);
-    stage.move_leaves(INDEX_START, 0, left)?;
-    stage.clear_from(USERS_KEY)?;
+    let (mut stage, ref late) = divided(format)?;
     // Only the two leaders stay in touch. They are not neighbours in the overlay, so the roster does not pass between them.
-    let link = [MIDDLE, left].map(|group| stage.world.leader_of(group).expect("it serves"));
+    let link = [MIDDLE, LEFT].map(|group| stage.world.leader_of(group).expect("it serves"));
     let (inside, mut outside) = (stage.members(MIDDLE), stage.world.machines());
     outside.retain(|machine| !inside.contains(machine));
     for one in inside {

@@ -1,11 +1,16 @@
 //! Keeping users' operations out of the index's range. To them it is empty, and cannot be written.
+//!
+//! Each group turns the index off in its own time, and takes puts there from then on. So a group speaks only for its own `extent`,
+//! and sends a walk on to the next.
 
 use bytes::Bytes;
-use rightlink_tree::{Fences, Revision};
+use rightlink_tree::{Fences, Level, Point, Revision};
 use rightlink_wire::{Changes, FailureKind, INDEX_START, Op, Outcome, Page, Scan, Summary, Write};
 
 use super::entry;
+use crate::message::query::{Ask, Query};
 use crate::ops::records::changes::Source;
+use crate::state::Nodes;
 
 /// What becomes of a read that reaches into the range.
 pub enum Hidden<T> {
@@ -26,14 +31,35 @@ fn start() -> Option<Bytes> {
     Some(Bytes::from_static(INDEX_START))
 }
 
+/// Returns where a walk up to `to` goes on after the extent.
+fn after(extent: &Fences, to: &Option<Bytes>) -> Option<Bytes> {
+    let next = Bytes::from(extent.high.key()?.clone());
+    to.as_ref().is_none_or(|to| next < to).then_some(next)
+}
+
+/// Gives the outcome of a read that was [`Hidden`] a cursor for the keys beyond the extent, unless it has an earlier one.
+pub fn lead_on(mut outcome: Outcome, op: &Op, extent: &Fences) -> Outcome {
+    match (&mut outcome, op) {
+        (Outcome::Page(page), Op::Scan(scan)) if scan.reverse => {
+            page.cursor = Some(extent.low.clone().into()).max(start()).filter(|low| scan.from < low);
+        }
+        (Outcome::Page(page), Op::Scan(scan)) if page.cursor.is_none() => {
+            page.cursor = after(extent, &scan.to)
+        }
+        (Outcome::Summary(page), Op::Summary(summary)) if page.end.is_none() => {
+            page.end = after(extent, &summary.to)
+        }
+        _ => {}
+    }
+    outcome
+}
+
 /// Returns `None` for a read that stays outside the range.
 pub fn read(op: &Op) -> Option<Hidden<Op>> {
     Some(match op {
         Op::Get { key } | Op::Lookup { key } if is_reserved(key) => Hidden::Answered(Outcome::Value(None)),
-        Op::Scan(scan) if is_reserved(&scan.from) => Hidden::Answered(Outcome::Page(Page::default())),
-        Op::Scan(scan) if reaches_in(&scan.to) && scan.reverse => {
-            let cursor = start().filter(|start| scan.from < start);
-            Hidden::Answered(Outcome::Page(Page { cursor, ..Page::default() }))
+        Op::Scan(scan) if is_reserved(&scan.from) || (reaches_in(&scan.to) && scan.reverse) => {
+            Hidden::Answered(Outcome::Page(Page::default()))
         }
         Op::Scan(scan) if reaches_in(&scan.to) => {
             Hidden::Narrowed(Op::Scan(Scan { to: start(), ..scan.clone() }))
@@ -50,15 +76,17 @@ pub fn read(op: &Op) -> Option<Hidden<Op>> {
 
 /// Does the same for a feed. The page of a request that is narrowed must end at [`INDEX_START`] at the latest.
 ///
-/// This group cannot speak for the revisions of all the range, which is the users' again once the index is off. So a reader is
-/// told, once, to empty it, and then to ask for all that it holds.
-pub fn changes(request: &Changes, source: Source) -> Option<Hidden<Changes>> {
+/// The range is the users' again once the index is off. So a reader is told, once, to empty it, and then to ask for all that
+/// it holds.
+pub fn changes(request: &Changes, source: Source, extent: &Fences) -> Option<Hidden<Changes>> {
     if is_reserved(&request.scan.from) {
         let has_seen =
             request.since > Revision::NONE || request.steps.iter().any(|(_, since)| *since > Revision::NONE);
         let mut page = source.empty_page();
         page.next_revision = Revision::NONE;
-        page.replaced.extend(has_seen.then(|| Fences::new(&request.scan.from, request.scan.to.as_deref())));
+        page.end = after(extent, &request.scan.to);
+        let keys = page.covered(&Fences::new(&request.scan.from, request.scan.to.as_deref()));
+        page.replaced.extend(has_seen.then_some(keys));
         return Some(Hidden::Answered(Outcome::Changes(Box::new(page))));
     }
     let mut narrowed = reaches_in(&request.scan.to).then(|| request.clone())?;
@@ -76,13 +104,32 @@ pub fn is_for_range(write: &Write) -> bool {
     }
 }
 
-/// Returns the answer to a write that must not be made. A range delete is narrowed instead.
-pub fn write(write: &mut Write) -> Option<Outcome> {
+/// Ends a step of a range delete where the range begins. That is done while the index is off too, if it has ever been on, since
+/// a repeated step is given the outcome of the first.
+pub fn narrow_clear(query: &mut Query) {
+    if let Ask::Op(Op::Write { write: Write::Clear { from, to }, .. }) = &mut query.ask
+        && !is_reserved(from)
+        && reaches_in(to)
+    {
+        (*to, query.is_narrowed) = (start(), true);
+    }
+}
+
+/// Has a range delete go on in the range, once the steps that were narrowed are done.
+pub fn resume_clear(query: &Query, outcome: &mut Outcome) {
+    if let Outcome::Cleared { cursor: cursor @ None } = outcome
+        && query.is_narrowed
+    {
+        *cursor = start();
+    }
+}
+
+/// Returns the answer to a write that must not be made.
+pub fn write(write: &Write, nodes: &Nodes) -> Option<Outcome> {
     match write {
-        Write::Clear { from, .. } if is_reserved(from) => Some(Outcome::Cleared { cursor: None }),
-        Write::Clear { to, .. } => {
-            *to = if reaches_in(to) { start() } else { to.take() };
-            None
+        Write::Clear { from, to } => {
+            let extent = nodes.extent(Level::LEAF, Point::At(from)).filter(|_| is_reserved(from))?;
+            Some(Outcome::Cleared { cursor: after(&extent, to) })
         }
         // Its sender then puts the rows one by one.
         Write::Fill(_) => is_for_range(write).then_some(Outcome::Kept),

@@ -1,5 +1,4 @@
-//! Before a group turns the index on, its leader scans the index's range for users' records, in whichever group they are. A
-//! group that hides its own part of the range also ends every scan and range delete there, and so would hide those.
+//! Before a group turns the index on, its leader scans the index's range for users' records, in whichever group they are.
 //!
 //! From format 9 on, a group answers that scan only when it has logged its [reservation](IndexBuild::reservation). So a part
 //! that was found vacant stays so. Format 8 has [another rule](super::late_puts) for that.
