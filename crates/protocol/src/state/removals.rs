@@ -31,9 +31,8 @@ impl Cause {
     /// Returns how many bytes of notes a group keeps.
     fn room(self) -> usize {
         match self {
-            Cause::RangeDelete => 4 << 20,
-            Cause::Delete => 256 << 10,
-            Cause::Expiry | Cause::GiveUp => 512 << 10,
+            Cause::RangeDelete | Cause::Expiry => 4 << 20,
+            Cause::Delete | Cause::GiveUp => 256 << 10,
         }
     }
 }
@@ -87,14 +86,16 @@ impl RemovalNotes {
 
     /// Returns what the next home of these keys must note.
     pub fn passed_on(&self, keys: &Fences) -> Vec<(Cause, Fences, Revision)> {
-        let of_cause = |&cause: &Cause| {
-            let presumed = self.presumed_until(cause).map(|revision| (keys.clone(), revision));
-            presumed
-                .into_iter()
-                .chain(self.within(cause, keys))
-                .map(move |(keys, revision)| (cause, keys, revision))
-        };
-        self.0.keys().flat_map(of_cause).collect()
+        let mut passed = Vec::new();
+        for (&cause, notes) in &self.0 {
+            passed.extend(self.presumed_until(cause).map(|revision| (cause, keys.clone(), revision)));
+            for (range, revision) in notes.overlapping(keys).map(owned) {
+                // An expiry goes whole, so that it replaces the receiver's last one of that depot.
+                let range = if cause == Cause::Expiry { Some(range) } else { range.intersect(keys) };
+                passed.extend(range.map(|range| (cause, range, revision)));
+            }
+        }
+        passed
     }
 }
 
@@ -228,6 +229,20 @@ mod tests {
         (20_000..24_000).for_each(|n| notes.note(Cause::RangeDelete, &range(500, n, 200), Revision(n)));
         assert_eq!(count_in(500, &notes), 4_000);
         assert!(count_in(7, &notes) < 50);
+    }
+
+    #[test]
+    fn the_expiries_of_a_depot_take_one_note_however_its_keys_move() {
+        let (mut giver, mut receiver) = (RemovalNotes::default(), RemovalNotes::default());
+        for (time, depot) in (1..4).flat_map(|time| (0..40_000).map(move |depot| (time, depot))) {
+            let since = |first| Fences { low: range(depot, first, 0).low, ..range(depot, time, 1) };
+            giver.note(Cause::Expiry, &since(0), Revision(time));
+            for (cause, keys, revision) in giver.passed_on(&since(time)) {
+                receiver.note(cause, &keys, revision);
+            }
+        }
+        assert_eq!(receiver.within(Cause::Expiry, &Fences::all()).count(), 40_000);
+        assert_eq!(receiver.presumed_until(Cause::Expiry), None);
     }
 
     #[test]

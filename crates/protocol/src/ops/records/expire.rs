@@ -42,7 +42,7 @@ pub enum Expiry {
 
 /// Applies an expiry, and from format 9 on notes it for backups.
 pub fn apply(expiry: Expiry, at: Index, state: &mut GroupState) -> Applied {
-    let reach = expiry.reach(&state.nodes);
+    let reach = expiry.reach();
     let applied = expiry.apply(at, &mut state.nodes);
     if state.ledger.format() >= Format::V9 && !matches!(applied, Applied::Nothing) && !reach.is_empty() {
         state.ledger.next_revision();
@@ -52,19 +52,16 @@ pub fn apply(expiry: Expiry, at: Index, state: &mut GroupState) -> Applied {
 }
 
 impl Expiry {
-    /// Returns its keys, with the older ones of their depots and extents. So one note replaces the last.
-    fn reach(&self, nodes: &Nodes) -> Vec<Fences> {
-        let with_older = |keys: &Fences| {
-            let extent = nodes.extent(Level::LEAF, Point::At(&keys.low))?;
-            let low = Retention::first_to_expire(&keys.low).max(extent.low).min(keys.low.clone());
-            Some(Fences { low, high: keys.high.clone() })
-        };
+    /// Returns its keys, with all the older ones of their depots. So a group needs only one note for each depot.
+    fn reach(&self) -> Vec<Fences> {
+        let with_older =
+            |keys: Fences| Fences { low: Retention::first_to_expire(&keys.low).min(keys.low), ..keys };
         match self {
-            Expiry::Range(keys) => Vec::from_iter(with_older(keys)),
+            Expiry::Range(keys) => vec![with_older(keys.clone())],
             Expiry::Keys(keys) => {
                 // The parcel index removes its entries by this command too.
                 let records = keys.iter().rev().filter(|key| &key[..] < INDEX_START);
-                let each = records.filter_map(|key| with_older(&Fences::new(key, Some(&Key::after(key)))));
+                let each = records.map(|key| with_older(Fences::new(key, Some(&Key::after(key)))));
                 let mut ranges = Vec::from_iter(each);
                 ranges.dedup_by(|earlier, later| later.encloses(earlier));
                 ranges
