@@ -496,6 +496,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [478](bug-478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | fixed |
 | [515](bug-515-prune-ends-at-a-broken-connection.md) | A prune ended at one broken connection to S3 | fixed |
 | [490](bug-490-slow-link-fails-large-calls.md) | Large calls failed over a slow link | fixed, but for one very large value |
+| [522](bug-522-shards-hide-a-range-delete.md) | With shards, an increment missed a range delete | fixed |
+| [523](bug-523-lifted-retention-hides-deletes.md) | After a retention was lifted, deletes of some live scans missed the backup | fixed |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |
 | [501](bug-501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
 | [510](bug-510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |

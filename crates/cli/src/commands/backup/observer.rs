@@ -304,7 +304,13 @@ fn note_retentions(watch: &mut Watch, survey: &Survey) -> bool {
     let asked = last_setting.filter(|&(_, retention)| is_current(retention));
     let end = asked.map_or(latest, |(time, _)| later(time, LAG_OF_A_SETTING).min(latest));
     let all = in_force.into_iter().filter_map(|(retention, _)| retention).chain(&previous);
-    watch.lapsed.extend(all.filter(|&it| !is_current(Some(it))).map(|it| expired_by(it, end)));
+    for retention in all.filter(|&it| !is_current(Some(it))) {
+        // Links may have spared beyond the cluster's clock, and all of that must be read again.
+        let [least, most] =
+            [end, later(end, Retention::CLOCK_TOLERANCE)].map(|end| expired_by(retention, end));
+        let horizon = watch.expired_before.unwrap_or_default().clamp(least.horizon, most.horizon);
+        watch.lapsed.push(Expired { horizon, ..least });
+    }
     watch.lapsed_by = watch.lapsed_by.max(end);
     true
 }

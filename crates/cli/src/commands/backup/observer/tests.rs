@@ -71,6 +71,18 @@ fn the_end_of_a_retention_does_not_depend_on_the_wall_clock_of_the_machine_that_
     assert_eq!(horizons(observer(None), entries), [clocks(14 * DAY + 60).time_of_day]);
 }
 
+/// Bug 523.
+#[test]
+fn all_that_links_have_spared_is_read_again_when_the_retention_ends() {
+    let (mut observer, now) = (observer(None), 21 * DAY);
+    let ahead = ClockReading { elapsed: clocks(now).elapsed, ..clocks(now + 200) };
+    let spared = furthest(&retention(1, 0), [ahead]);
+    observer.absorb(Survey { expired: Some(spared.clone()), ..survey(now, Vec::new()) });
+    observer.explain(&range_set([&Fences::all()]), SystemTime::UNIX_EPOCH);
+    observer.absorb(survey(now + 1, Vec::new()));
+    assert_eq!(observer.lapsed().unwrap().0[0].horizon, spared.horizon);
+}
+
 /// Bug 476.
 #[test]
 fn what_has_expired_stays_spared_when_either_clock_goes_back() {
