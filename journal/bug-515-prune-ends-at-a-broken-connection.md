@@ -4,9 +4,9 @@ Status: fixed.
 
 **Found by** an independent test of backups in S3, as a lead.
 
-**How it showed.** A prune failed when the store closed the connection of one delete, or cut one listing short. The backup was unharmed, and kept some useless files until the next prune.
+**How it showed.** A prune failed when the store cut short its answer to one delete or one listing. The backup was unharmed, and kept some useless files until the next prune.
 
-**Cause.** The library sends a delete as a POST, which it does not take to be safe to repeat. Nor does it repeat a listing whose answer has begun.
+**Cause.** The library repeats neither once its answer has begun. We had guessed that a connection which closes before any answer would do it too, but that it does repeat.
 
 **Fix.** Both now get the five attempts that a conditional write had. A late delete is harmless, since a file is removed only once it is useless for ever.
 

@@ -27,8 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const SILENCE: Duration = Duration::from_secs(30);
 /// The library does not tell how far an upload has got, so each is also given the time that it takes at this rate.
 const LEAST_BYTES_A_SECOND: u64 = 8 << 10;
-/// How often a request is sent that the library gives up at once. It does so with a conditional write that meets another, with
-/// that or a delete whose connection breaks, and with a listing that is cut short.
+/// How often a request is sent that the library gives up at once. It does so with a conditional write that meets another or whose
+/// connection breaks, and with a delete or a listing whose answer is cut short.
 const ATTEMPTS: u32 = 5;
 const PAUSE: Duration = Duration::from_millis(200);
 

@@ -111,7 +111,7 @@ impl MockBucket {
             Some((Fault::Reset, _)) => return Ok(()),
             Some((Fault::Status(status), _)) => (status, Vec::new()),
             held => {
-                while held.as_ref().is_some_and(|(_, trap)| trap.strong_count() > 0) {
+                while !is_cut_short && held.as_ref().is_some_and(|(_, trap)| trap.strong_count() > 0) {
                     std::thread::sleep(Duration::from_millis(5));
                 }
                 let name = path.splitn(3, '/').nth(2).unwrap_or_default();
