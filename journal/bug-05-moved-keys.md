@@ -12,16 +12,28 @@
 - Only a group that is down, or whose search has failed, is passed over. Its receipts are then judged by the ending of its log, which each handoff of leaves carries in format 9, together with those of the groups before it.
 - For each group, a client keeps one range that encloses all the keys which that group has served it without a route. It presents the receipts of the groups whose ranges have the request's keys, the latest first, up to the 16 that a request takes. That covers evicted routes, proxies, `where` and Python.
 
+**Dates.** That left two cases, which we had thought needed a longer receipt, or a new field in every answer.
+
+- The former group is down, and the lost receipt is of a term that was lost whole, beyond the ending that was carried. It looked like a receipt of a term after the handoff, for which a dead group must not stop a healthy range.
+- More than 13 to 15 groups may have had the key. Presenting them all would cost each cold read 38 round trips in a cluster of 600 groups.
+
+In format 9, the upper half of a receipt's hash is now a date, so a receipt still has 22 bytes. A group cannot go back without new incarnations or a leap. A leader that finds either raises the date before its first handoff, and the receiver takes it on (`state/givers.rs`).
+A receipt with an earlier date than the handoff must lie within the carried ending. A client notes up to which date each group's receipts have been accepted, and repeats a read until none that may matter is behind its answer. So it pays those round trips once for each new date.
+
+We considered dating the history's own hash, which would have changed the first entry of every term. We also considered raising the date at each election after a reboot, which would have made every idle group log a change after a power cut.
+
 **What is left.**
 
-- A former group that is down, if the lost receipt is of a term that was lost whole, and lies beyond the ending that was carried. Two runs look alike to the new group. In one, the former group elects a leader, serves the write, goes back, gives the range away and dies. In the other it gives the range away, elects a leader, serves another key and dies.
-  The caller presents the same receipt in both, and in the second a dead group must not stop a healthy range. A time in the receipt would tell them apart, but gRPC callers were promised 22 bytes. `known-05-dead-group-has-lost-a-whole-term` shows it, and is expected to fail.
-- A former group that is down, before `upgrade finalize`, or beyond the 64 givers and four terms that a group keeps.
-- A client for which more than 13 to 15 groups may have had the key. Presenting them all would cost each cold read 38 round trips in a cluster of 600 groups. A better way would be one number that rises whenever a member restarts without its mark, travels with handoffs, and makes a client have all its receipts checked once.
-  It needs a new field in every answer and a new request, and was not built.
+- Both cases, before `upgrade finalize`, since a handoff of format 8 can carry nothing more. `known-05-dead-former-group-in-format-8` shows the first, and is expected to fail.
+- A write for which more than 13 to 15 groups have yet to be checked, since it cannot be made again. A Rust client that learns a route also remembers only 15 former groups for it.
+- A former group that is down, and is beyond the 64 givers and four terms that a group keeps.
+- A clock that gives the restored group no later a date than its lost history had, or than the client had already checked.
 
 **Cost.** A request that presents the receipt of a group in an election waits for that election. If the group has just died it waits for up to half a second, and if it neither answers nor counts as down, for up to 1.2 seconds. It was 250 ms.
 A handoff of leaves, and a group's checkpoint, grow by up to about 3 KiB. A scattered read without a route presents up to 16 receipts, where Python presented three. We have not measured that in a large cluster.
+A receipt of format 9 has 32 bits of the history's hash, so one lost receipt in four billion is accepted. A new date costs its group one entry, and each client one repeated read at each group that takes it on.
 
 **Tests.** `receipts-former-group-is-silent` was the known issue's test, and fails with the planted bug `ForgetGiversOnMove`. The others are `receipts-former-group-is-electing`, `receipts-scan-that-was-found-by-parcel-moves`,
 `a_receipt_follows_a_range_whose_route_has_been_evicted` and `test_a_groups_receipt_is_presented_for_its_former_keys_however_many_others_have_answered`.
+`receipts-dead-group-has-lost-a-whole-term` was expected to fail until there were dates, and `receipts-dead-group-has-had-a-later-term` is the harmless run.
+Each client has a test that `a_read_presents_the_receipts_of_any_number_of_former_groups_once_for_each_date`.

@@ -12,7 +12,7 @@ from grpc import StatusCode
 from plain import REFUSED, failure, plain
 
 from rightlink import Client, Key, RolledBack
-from rightlink._receipts import MAX_GROUPS, Receipts
+from rightlink._receipts import MAX_GROUPS, Receipts, Span, split
 
 
 def receipt(group: int, term: int, index: int, recovery: int = 0) -> bytes:
@@ -96,6 +96,28 @@ def test_a_groups_receipt_is_presented_for_its_former_keys_however_many_others_h
     for group in range(2, 100):
         receipts.keep(receipt(group, 1, 1), b"", (b"other", b"other"))
     assert seen in receipts.to_present((b"k", b"k")) and seen not in receipts.to_present((b"other", b"other"))
+
+
+@pytest.mark.parametrize("read", [lambda it: it.get(b"k"), lambda it: list(it.scan(b"k", b"l")), lambda it: it.count()])
+def test_a_read_presents_the_receipts_of_any_number_of_former_groups_once_for_each_date(
+    client: Client, monkeypatch: pytest.MonkeyPatch, read: Callable[[Client], object]
+) -> None:
+    receipts, overdue, presented = client._machines.receipts, Receipts.overdue, list[bytes]()
+
+    def with_later_date(self: Receipts, given: bytes, shown: bytes, keys: Span | None) -> list[bytes]:
+        """Dates the answers as those of a group that has taken keys after a rollback."""
+        presented.append(shown)
+        return overdue(self, b"".join(each[:4] + b"\xff" * 4 + each[8:] for each in split(given)), shown, keys)
+
+    client.put(b"k", b"v")
+    formers = {receipt(group, 1, 1) for group in range(100, 160)}
+    for former in formers:
+        receipts.keep(former, b"", (b"a", b"z"))
+    monkeypatch.setattr(Receipts, "overdue", with_later_date)
+    assert read(client) and formers <= set(split(b"".join(presented)))
+    presented.clear()
+    assert read(client) and len(set(presented) - {b""}) == 1
+    client.delete(b"k")
 
 
 def test_an_earlier_leaders_receipt_is_kept_until_its_group_has_accepted_it() -> None:

@@ -16,7 +16,8 @@ pub struct Receipt {
     pub group: GroupId,
     /// Rises with the [last entry](Receipt::log_index) that the group had applied. From format 9 on it also holds a tag.
     pub index: u64,
-    /// The hash of the group's history up to that entry. It changes exactly when a leader is elected.
+    /// The hash of the group's history up to that entry. It changes when a leader is elected. From format 9 on,
+    /// its upper half is the group's [date](Receipt::date).
     pub hash: u64,
     /// The latest recovery from a lost majority that every live group is known to have logged, or zero.
     pub recovery: u16,
@@ -40,6 +41,19 @@ impl Receipt {
     /// Whether it has a tag other than zero.
     pub fn has_tag(&self) -> bool {
         self.index > self.with_tag(0).index
+    }
+
+    /// Returns the group's date, in seconds since 1970. That rises before a group which may have been rolled back gives keys
+    /// away, and their receiver takes it on. So keys that have outlived a receipt's loss are served with a later date than it.
+    #[inline]
+    pub fn date(&self) -> u32 {
+        (self.hash >> u32::BITS) as u32
+    }
+
+    /// Returns the receipt with this date in its hash, where clients of every release carry it unawares.
+    #[inline]
+    pub fn with_date(self, date: u32) -> Receipt {
+        Receipt { hash: u64::from(date) << u32::BITS | u64::from(self.hash as u32), ..self }
     }
 
     /// Whether every log that has this receipt's entries is known to have those of `other`.

@@ -14,7 +14,7 @@ from . import store_pb2 as pb
 from ._errors import Error
 from ._machine import Machine
 from ._machines import Machines, Trouble
-from ._receipts import Receipts
+from ._receipts import Receipts, Span
 from ._setbacks import CallFailed, Setbacks, TooLarge
 
 # A machine works on 2,000 of one caller's operations at once. A full pipeline has as many again waiting there.
@@ -175,6 +175,15 @@ async def shrink_if_too_large(send: Callable[[Batch], Awaitable[Outcomes]], batc
     return outcomes
 
 
+def overdue_groups(batch: Batch, results: list[pb.OperationResult], receipts: Receipts, keys: Span | None) -> list[bytes]:
+    """Returns the groups with whose receipts a batch of lookups must be made again."""
+    # Lookups that have receipts of their own are repeats, whose first answers have passed this test.
+    if not keys or batch.operations[0].get.receipts:
+        return []
+    overdue = receipts.overdue(b"".join({result.receipt for result in results}), batch.receipts, keys)
+    return overdue if batch.operations[0].HasField("get") else []
+
+
 async def ask_with_receipts(machine: Machine, batch: Batch, receipts: Receipts, patience: float) -> list[pb.OperationResult]:
     """Keeps the receipts of the answers, and repeats the lookups whose groups must first be shown an earlier one."""
     # A batch has operations of one kind.
@@ -183,6 +192,9 @@ async def ask_with_receipts(machine: Machine, batch: Batch, receipts: Receipts, 
     deadline, batch.receipts = time.monotonic() + patience, receipts.to_present(span)
     try:
         results = list((await machine.call(machine.batch, batch, patience)).results)
+        while overdue := overdue_groups(batch, results, receipts, span):
+            batch.receipts = receipts.of_groups(overdue)
+            results = list((await machine.call(machine.batch, batch, deadline - time.monotonic())).results)
     except CallFailed as failed:
         return [pb.OperationResult(failure=failed.failure)] * len(batch.operations)
     repeats: dict[int, pb.Operation] = {}

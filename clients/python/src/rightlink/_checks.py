@@ -31,11 +31,13 @@ class ReceiptCheck:
         receipts, self._doubted = self._machines.receipts, []
         # The client may have seen more of a term since a long stream began.
         presented = b"".join([each for each in split(self._presented) if receipts.holds(each)])
+        overdue = receipts.overdue(given, self._presented, self._keys)
         for receipt in split(given):
             if receipts.owed(receipt, presented):
                 self._doubted.append(receipt[GROUP])
             else:
                 receipts.keep(receipt, presented, keys)
+        self._doubted += [group for group in overdue if group not in self._doubted]
         return not self._doubted
 
     async def read_on(

@@ -3,6 +3,9 @@
 This client does not know which group will serve a key, nor which had it before. So it presents the receipts of the groups that
 answered last, and of those that may have served it the same keys. If another group answers a read, and has changed its leader
 since it gave its receipt, the read is made again with that.
+
+A request has room for only some receipts. But keys that have left a group after a rollback are served with a later date than its
+lost receipts have. So a read is also made again until all that may matter have been accepted with a date as late as its answer's.
 """
 
 from __future__ import annotations
@@ -12,6 +15,7 @@ from contextlib import suppress
 
 # A receipt begins with its group and the hash of that group's history. With those equal, the greater is the later.
 GROUP, TERM, RECOVERY = slice(0, 4), slice(0, 12), slice(20, 22)
+DATE: slice = slice(4, 8)
 RECEIPT_BYTES = 22
 MAX_GROUPS = 4096
 MAX_OF_A_GROUP = 3
@@ -41,6 +45,8 @@ class Receipts:
         self._of_latest_recovery = b""
         # Encloses all the keys that each group has served.
         self._spans: dict[bytes, Span] = {}
+        # No rollback up to this date has lost the group's receipts.
+        self._checked_through: dict[bytes, bytes] = {}
 
     def to_present(self, keys: Span | None = None) -> bytes:
         """Returns the receipts for a request about these keys."""
@@ -48,7 +54,8 @@ class Receipts:
         if keys and len(self._held) > len(recent):
             near = {group for group, (low, high) in self._spans.copy().items() if low <= keys[1] and keys[0] <= high}
             if near := near.difference(recent):
-                groups = recent + [group for group in list(self._held)[::-1] if group in near]
+                latest_first = [group for group in list(self._held)[::-1] if group in near]
+                groups = recent + sorted(latest_first, key=lambda group: self._checked_through.get(group, b""))
         return self.of_groups(groups)
 
     def of_groups(self, groups: list[bytes]) -> bytes:
@@ -67,6 +74,25 @@ class Receipts:
             return b""
         return self._of_latest_recovery + b"".join(held)
 
+    def overdue(self, given: bytes, presented: bytes, keys: Span | None) -> list[bytes]:
+        """Notes that an answer with the `given` receipts has accepted those `presented`.
+
+        Returns the other groups that may have served these keys, and lost that in a rollback before they gave them away.
+        """
+        if not given or not keys:
+            return []
+        answered = split(given)
+        date, checked = max(each[DATE] for each in answered), self._checked_through
+        behind = [group for group, through in checked.copy().items() if through < date]
+        shown = {each[TERM] for each in split(presented) + answered} if behind else set()
+        left = []
+        for group in behind:
+            if all(each[TERM] in shown for each in self._held.get(group, [])):
+                checked[group] = date
+            elif (span := self._spans.get(group)) and span[0] <= keys[1] and keys[0] <= span[1]:
+                left.append(group)
+        return left
+
     def keep(self, receipt: bytes, presented: bytes, keys: Span | None = None) -> None:
         """Keeps the receipt of an answer about these keys, in the place of those that its group has just accepted."""
         if not receipt:
@@ -81,6 +107,8 @@ class Receipts:
                 unchecked.append(each)
         if len(unchecked) == MAX_OF_A_GROUP:
             del unchecked[1]
+        if not any(each[TERM] == receipt[TERM] for each in self._held.get(group, [])):
+            self._checked_through[group] = min(each[DATE] for each in [*unchecked, receipt])
         self._held[group] = [*unchecked, receipt]
         if keys:
             low, high = self._spans.setdefault(group, keys)
@@ -91,7 +119,9 @@ class Receipts:
             with suppress(KeyError):  # Another thread has just evicted it.
                 self._held.move_to_end(group)
             if len(self._held) > MAX_GROUPS:
-                self._spans.pop(self._held.popitem(last=False)[0], None)
+                stalest, _ = self._held.popitem(last=False)
+                self._spans.pop(stalest, None)
+                self._checked_through.pop(stalest, None)
 
 
 def split(receipts: bytes) -> list[bytes]:

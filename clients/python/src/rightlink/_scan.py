@@ -12,7 +12,7 @@ from ._io import Stream
 from ._machine import Machine
 from ._machines import Machines
 from ._pages import Rows
-from ._receipts import span_of
+from ._receipts import GROUP, span_of
 from ._setbacks import CallFailed
 
 Pages = Stream[pb.ScanResponse]
@@ -82,7 +82,8 @@ class Scan(Rows[pb.ScanRequest]):
         if stream is not None:
             with suppress(CallFailed):
                 # A page whose group has yet to accept an earlier receipt is read again, by a new stream.
-                if (page := await stream.read()) is not None and not receipts.owed(page.receipt, b""):
+                page = await stream.read()
+                if page is not None and not receipts.owed(page.receipt, b"") and not receipts.overdue(page.receipt, b"", keys):
                     receipts.keep(page.receipt, b"", keys)
                     return page, stream
 
@@ -97,7 +98,10 @@ class Scan(Rows[pb.ScanRequest]):
                     was_empty = True
                     continue
                 page = first or pb.ScanResponse()
-                if not (owed := receipts.owed(page.receipt, rest.receipts)):
+                owed = receipts.owed(page.receipt, rest.receipts)
+                if overdue := receipts.overdue(page.receipt, rest.receipts, keys):
+                    owed = receipts.of_groups([page.receipt[GROUP], *overdue])
+                if not owed:
                     receipts.keep(page.receipt, rest.receipts, keys)
                     return page, stream
                 rest.receipts = owed

@@ -12,6 +12,8 @@
 //!
 //! Some keys have no route that could change: it has been evicted, or they came from a proxy or from a lookup by parcel. For each
 //! group, one range encloses all such keys that it has served, and it counts as a former group of everything in that range.
+//! A request has room for only some of those. So a read is made again until each of them has been accepted with an answer
+//! whose [date](Receipt::date) is no earlier than its own.
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -96,6 +98,8 @@ struct Held {
     answered_at: u64,
     /// Encloses the keys that the group has served, and for which the client has no route to it.
     unrouted: Option<Box<Fences>>,
+    /// No rollback up to this date has lost these receipts.
+    checked_through: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -168,14 +172,39 @@ impl Receipts {
         }
     }
 
-    /// Lists the groups that may have served some of these keys without a route, and have not just answered. The latest is first.
+    /// Lists the groups that may have served some of these keys without a route, and have not just answered. Those that have
+    /// gone longest without a check are first, and of those the one that answered last.
     pub fn unrouted_in(&self, now: Time, keys: &Fences, source: Source) -> Vec<GroupId> {
-        let is_due = |held: &&Held| {
-            held.unrouted.as_ref().is_some_and(|all| !held.is_trusted(now, source) && all.overlaps(keys))
-        };
-        let mut due: Vec<_> = self.groups.values().filter(is_due).collect();
-        due.sort_unstable_by_key(|held| Reverse(held.answered_at));
+        let mut due: Vec<_> =
+            self.groups.values().filter(|held| held.is_due_for(keys, now, source)).collect();
+        due.sort_unstable_by_key(|held| (held.checked_through, Reverse(held.answered_at)));
         due.iter().take(MAX_FORMERS).map(|held| held.latest.group).collect()
+    }
+
+    /// Notes that an answer about these keys has accepted what was `presented`. Says whether they may have come from the
+    /// rollback of another group, for whose receipts the request had no room.
+    pub fn settle_unrouted(
+        &mut self,
+        now: Time,
+        receipt: &Receipt,
+        presented: &Seen,
+        keys: &Fences,
+        source: Source,
+    ) -> bool {
+        let is_presented = |held: &Receipt| {
+            presented.receipts().iter().any(|other| (other.group, other.hash) == (held.group, held.hash))
+        };
+        let is_behind =
+            |held: &&mut Held| held.checked_through < receipt.date() && held.latest.group != receipt.group;
+        let mut are_any_left = false;
+        for held in self.groups.values_mut().filter(is_behind) {
+            if held.receipts().all(is_presented) {
+                held.checked_through = receipt.date();
+            } else {
+                are_any_left |= held.is_due_for(keys, now, source);
+            }
+        }
+        are_any_left
     }
 
     /// Returns the hash with which the group has just answered the router, if it has.
@@ -259,8 +288,14 @@ impl Receipts {
         {
             self.groups.swap_remove_index(stalest);
         }
-        let held =
-            Held { latest, unchecked: Vec::new(), heard: SmallVec::new(), answered_at: 0, unrouted: None };
+        let held = Held {
+            latest,
+            unchecked: Vec::new(),
+            heard: SmallVec::new(),
+            answered_at: 0,
+            unrouted: None,
+            checked_through: latest.date(),
+        };
         self.groups.insert_full(latest.group, held).0
     }
 }
@@ -268,6 +303,10 @@ impl Receipts {
 impl Held {
     fn receipts(&self) -> impl Iterator<Item = &Receipt> {
         self.unchecked.iter().chain([&self.latest])
+    }
+
+    fn is_due_for(&self, keys: &Fences, now: Time, source: Source) -> bool {
+        self.unrouted.as_ref().is_some_and(|all| !self.is_trusted(now, source) && all.overlaps(keys))
     }
 
     fn is_trusted(&self, now: Time, (router, _): Source) -> bool {
@@ -306,6 +345,7 @@ impl Held {
         if self.unchecked.len() > MAX_UNCHECKED {
             self.unchecked.remove(1);
         }
+        self.checked_through = self.receipts().map(Receipt::date).min().unwrap_or(0);
         self.heard.clear();
     }
 }

@@ -57,6 +57,7 @@ impl Command<'_> {
             | Command::Fence(_)
             | Command::Resume(_)
             | Command::Probe
+            | Command::RaiseDate(..)
             | Command::Activate(_)
             | Command::Revoked(_)
             | Command::AdvanceRevisions(_) => Growth::Slight,

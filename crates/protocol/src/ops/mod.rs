@@ -28,6 +28,7 @@ use self::records::{clear_in_place, expire, logged};
 use self::tree::{handoff, merge, post, retire, seal, split};
 use crate::admin::Counters;
 use crate::base::codec;
+use crate::base::identity::incarnation::IncarnationDigest;
 use crate::base::ids::HandoffNumber;
 use crate::recovery::{Adoption, Fence, Reversion};
 use crate::roster::{Change, RecoveryNumber};
@@ -107,6 +108,8 @@ pub enum Command<'a> {
     /// A write whose condition the leader has found to hold. It needs format 9, and [`commands`] reads it as [`Command::Logged`].
     #[serde(borrow)]
     Conditional(LoggedWrite<'a>),
+    /// Raises the [date](rightlink_wire::Receipt::date) of a group that has these incarnations. It needs format 9.
+    RaiseDate(u32, IncarnationDigest),
 }
 
 /// Decodes the commands of one entry.
@@ -196,6 +199,10 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         }
         Command::Resume(recovery) => recover::resume(recovery, state),
         Command::Activate(format) => activate::apply(format, state),
+        Command::RaiseDate(now, incarnations) => {
+            state.ledger.ext.givers.raise_date(now, incarnations);
+            Applied::Nothing
+        }
         Command::Index(command) => command.apply(at, state),
         Command::Probe => Applied::Nothing,
         Command::Roster(change) => match &mut state.ledger.roster {

@@ -39,7 +39,7 @@ pub struct Prefix {
 pub struct Signature(u64);
 
 impl Prefix {
-    /// Returns the prefix that a receipt names.
+    /// Returns the prefix that a receipt names. It may have only half of its hash until it is [resolved](History::resolve).
     pub fn of(receipt: &Receipt) -> Prefix {
         Prefix { index: Index(receipt.log_index()), hash: receipt.hash }
     }
@@ -47,6 +47,11 @@ impl Prefix {
     /// Returns the receipt for this prefix of the log of `group`, which must be committed.
     pub fn receipt(self, group: GroupId, recovery: u16) -> Receipt {
         Receipt { group, index: self.index.0, hash: self.hash, recovery }
+    }
+
+    /// Returns a receipt's prefix with the whole hash of `known`, if the two end in one term.
+    pub fn resolved_by(self, known: Prefix) -> Option<Prefix> {
+        (self.hash as u32 == known.hash as u32).then_some(Prefix { hash: known.hash, ..self })
     }
 
     pub fn signature(self) -> Signature {
@@ -116,6 +121,11 @@ impl History {
         self.0.back().map(|first| first.index)
     }
 
+    /// Returns a receipt's prefix with its whole hash, if it ends in a term that is remembered.
+    pub fn resolve(&self, prefix: Prefix) -> Option<Prefix> {
+        self.0.iter().rev().find_map(|&first| prefix.resolved_by(first))
+    }
+
     /// Whether the prefix has the hash of a term that began only after its end. No log has ever had such a prefix.
     pub fn is_before_its_term(&self, prefix: Prefix) -> bool {
         self.0.iter().any(|first| first.hash == prefix.hash && prefix.index < first.index)
@@ -183,6 +193,11 @@ impl Ending {
     pub fn covers(&self, prefix: Prefix) -> bool {
         prefix.index <= Index::FOUNDING
             || (prefix.index <= self.last && self.terms.up_to(prefix.index) == Some(prefix))
+    }
+
+    /// Returns a receipt's prefix in the form in which it can be compared with this log.
+    pub fn resolve(&self, prefix: Prefix) -> Prefix {
+        self.terms.resolve(prefix).unwrap_or(prefix)
     }
 
     /// Returns the prefix that is the whole log.

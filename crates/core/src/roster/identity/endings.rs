@@ -100,7 +100,7 @@ impl Roster {
     /// since an operator has accepted what its log lacked.
     pub fn has_retired_without(&self, group: GroupId, committed: Prefix) -> bool {
         self.salvaged_up_to(group).is_none()
-            && self.endings.of(group).any(|noted| noted.ending.lacks(committed))
+            && self.endings.of(group).any(|noted| noted.ending.lacks(noted.ending.resolve(committed)))
     }
 }
 

@@ -37,7 +37,11 @@ pub enum Verdict {
 
 /// What other groups have said of their receipts, by group and hash.
 #[derive(Default)]
-pub struct ForeignReceipts(BTreeMap<(GroupId, u64), Check>);
+pub struct ForeignReceipts {
+    checks: BTreeMap<(GroupId, u64), Check>,
+    /// This group's [date](Receipt::date) when they were asked. A client takes an acceptance to hold up to its answer's date.
+    date: u32,
+}
 
 #[derive(Default)]
 struct Check {
@@ -62,8 +66,12 @@ impl Core {
     pub(crate) fn judge_foreign_receipts(&mut self, seen: &Seen, env: &mut Env) -> Verdict {
         let (own, mut verdict) = (self.state.group(), Verdict::Serve);
         for receipt in seen.receipts().iter().filter(|receipt| receipt.group != own) {
-            if self.state.ledger.handoffs.take_arrivals() && !planted!(ForeignReceiptIsCheckedOnce) {
-                self.foreign_receipts.0.values_mut().for_each(Check::handle_arrival);
+            let date = self.state.ledger.ext.givers.date();
+            let is_later = std::mem::replace(&mut self.foreign_receipts.date, date) != date;
+            if (self.state.ledger.handoffs.take_arrivals() || is_later)
+                && !planted!(ForeignReceiptIsCheckedOnce)
+            {
+                self.foreign_receipts.checks.values_mut().for_each(Check::handle_arrival);
             }
             if env.has_receipts() {
                 let givers = &self.state.ledger.ext.givers;
@@ -88,11 +96,12 @@ impl Core {
 
     /// Whether the receipt was never given, if this leader's log lacks it: it is of the present term, or from before its own.
     pub(super) fn cannot_have_lost(&self, receipt: &Receipt) -> bool {
-        self.leads_term_of(receipt) || self.consensus.history().is_before_its_term(Prefix::of(receipt))
+        self.leads_term_of(receipt) || self.consensus.history().is_before_its_term(self.prefix_of(receipt))
     }
 
     fn leads_term_of(&self, receipt: &Receipt) -> bool {
-        self.is_current() && self.consensus.applied_prefix().signature() == Prefix::of(receipt).signature()
+        self.is_current()
+            && self.consensus.applied_prefix().signature() == self.prefix_of(receipt).signature()
     }
 }
 
@@ -135,16 +144,16 @@ impl ForeignReceipts {
                 || (checks.len() < MAX_CHECKS
                     && checks.range((group, 0)..=(group, u64::MAX)).count() < MAX_OF_A_GROUP)
         };
-        if !has_room(&self.0) {
-            let is_full = self.0.len() >= MAX_CHECKS;
-            self.0.retain(|&(of, _), check| check.question.is_some() || (of != group && !is_full));
+        if !has_room(&self.checks) {
+            let is_full = self.checks.len() >= MAX_CHECKS;
+            self.checks.retain(|&(of, _), check| check.question.is_some() || (of != group && !is_full));
         }
-        has_room(&self.0).then(|| self.0.entry(history).or_default())
+        has_room(&self.checks).then(|| self.checks.entry(history).or_default())
     }
 
     /// Takes the outcome of a search, and returns whether that was for one of its questions.
     pub fn handle_errand(&mut self, now: Time, id: InternalQueryId, outcome: &Outcome) -> bool {
-        self.0.values_mut().any(|check| check.handle_errand(now, id, outcome))
+        self.checks.values_mut().any(|check| check.handle_errand(now, id, outcome))
     }
 }
 

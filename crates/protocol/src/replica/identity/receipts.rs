@@ -17,7 +17,7 @@ use crate::env::Env;
 use crate::message::query::{Answer, Query};
 use crate::replica::Core;
 use crate::roster::RecoveryNumber;
-use crate::{Index, MachineId, PartyId};
+use crate::{Format, Index, MachineId, PartyId};
 
 impl Core {
     /// Returns the receipt for an answer that is made from the present state. A group that is sealed to retire gives none,
@@ -25,9 +25,17 @@ impl Core {
     #[inline]
     pub(crate) fn receipt(&self, env: &Env) -> Option<Receipt> {
         let group = self.state.group();
+        let date = (self.state.ledger.format() >= Format::V9).then(|| self.state.ledger.ext.givers.date());
         (env.has_receipts() && !self.state.ledger.handoffs.is_sealed())
             .then(|| self.consensus.applied_prefix().receipt(group, self.recovery_to_tell(env).into()))
+            .map(|receipt| date.map_or(receipt, |date| receipt.with_date(date)))
             .map(|receipt| env.identity.receipt_tags.tag(receipt, &env.roster))
+    }
+
+    /// Returns the entries that a receipt of this group names.
+    #[inline]
+    pub(super) fn prefix_of(&self, receipt: &Receipt) -> Prefix {
+        self.consensus.resolve(Prefix::of(receipt))
     }
 
     /// Returns the latest recovery that every live group must have logged, given that this group serves some key.
@@ -56,7 +64,7 @@ impl Core {
     #[inline]
     pub(crate) fn lacks_receipt(&self, seen: &Seen) -> bool {
         let is_covered = |receipt: &Receipt| {
-            self.consensus.compare(Prefix::of(receipt)).is_covered()
+            self.consensus.compare(self.prefix_of(receipt)).is_covered()
                 || (planted!(ReceiptIgnoresHistory)
                     && Index(receipt.log_index()) <= self.consensus.last().index)
         };
@@ -69,7 +77,7 @@ pub fn refuse_for_own_receipt(query: Query, core: &Core, env: &mut Env) {
     let group = core.state.group();
     let mut own = query.seen.receipts().iter().filter(|receipt| receipt.group == group);
     if own.any(|receipt| {
-        !core.consensus.compare(Prefix::of(receipt)).is_covered() && !core.cannot_have_lost(receipt)
+        !core.consensus.compare(core.prefix_of(receipt)).is_covered() && !core.cannot_have_lost(receipt)
     }) {
         return refuse_as_rolled_back(query, group, env);
     }

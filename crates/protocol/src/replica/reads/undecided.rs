@@ -108,6 +108,7 @@ impl Undecided {
             | Command::Roster(_)
             | Command::Probe
             | Command::Index(_)
+            | Command::RaiseDate(..)
             | Command::Activate(_) => {}
             Command::Seal(_)
             | Command::ForgetGroup { .. }

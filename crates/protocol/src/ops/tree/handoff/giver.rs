@@ -10,15 +10,16 @@ use super::offer::{InTransit, Offer};
 use super::payload::{PayloadCursor, PayloadItem};
 use super::send;
 use crate::admin::{AdminReply, Move};
+use crate::base::identity::incarnation::IncarnationDigest;
 use crate::base::ids::HandoffNumber;
 use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::message::load::MoveProposal;
-use crate::ops::{Command, Proposals, index};
+use crate::ops::{Command, Probe, Proposals, index};
 use crate::state::{GroupState, Nodes, Outgoing};
 use crate::transfer::{Pull, Sender, StreamId};
-use crate::{Moment, Time};
+use crate::{Format, Moment, Time};
 
 /// With neither a pull nor a receipt for this long, a piece was lost or the receiver has a new leader.
 const PROBE_AFTER: Duration = Duration::from_millis(200);
@@ -28,6 +29,16 @@ pub struct Giver {
     offers: Vec<Offer>,
     /// One for each handoff that the replicated state shows as open.
     shipments: BTreeMap<(GroupId, HandoffNumber), Shipment>,
+    dating: Dating,
+}
+
+/// A group may have gone back before it elected this leader, which must then raise its date before any leaf goes.
+#[derive(Default)]
+enum Dating {
+    #[default]
+    Due,
+    Proposed(Probe),
+    Done,
 }
 
 enum Shipment {
@@ -112,6 +123,30 @@ impl Giver {
         }
     }
 
+    /// Has the group's [date](rightlink_wire::Receipt::date) raised, if it has something to give and other `incarnations` than
+    /// when it last did. Call it before [`Giver::poll`].
+    pub fn poll_date(
+        &mut self,
+        state: &GroupState,
+        incarnations: IncarnationDigest,
+        proposals: &mut Proposals,
+        env: &Env,
+    ) {
+        let gives = !self.offers.is_empty() || !state.ledger.handoffs.outgoing().is_empty();
+        match self.dating {
+            Dating::Due if !gives || state.ledger.format() < Format::V9 => {}
+            Dating::Due if state.ledger.ext.givers.is_dated_in(incarnations) => self.dating = Dating::Done,
+            Dating::Due => {
+                let now = Duration::from_micros(env.time_of_day.0).as_secs();
+                // Later dates must be able to pass that of a wild clock.
+                proposals.push(&Command::RaiseDate(now.try_into().unwrap_or(0), incarnations));
+                self.dating = Dating::Proposed(proposals.probe());
+            }
+            Dating::Proposed(probe) if proposals.has_applied(probe) => self.dating = Dating::Done,
+            Dating::Proposed(_) | Dating::Done => {}
+        }
+    }
+
     pub fn poll(&mut self, state: &GroupState, log: &Consensus, proposals: &mut Proposals, env: &mut Env) {
         let (nodes, open) = (&state.nodes, state.ledger.handoffs.outgoing());
         // Bug 283: during a recovery `LetGo` does nothing, so its run would keep its turn while offers pile up behind it.
@@ -132,6 +167,7 @@ impl Giver {
             let shipment = self.shipments.entry(key(outgoing)).or_insert_with(open);
             match shipment {
                 Shipment::Sending(_) if outgoing.was_taken => *shipment = Shipment::AwaitingReceipt(env.now),
+                Shipment::Sending(_) if matches!(self.dating, Dating::Proposed(_)) => {}
                 Shipment::Sending(stream) => stream.poll(outgoing, state, log, env),
                 Shipment::AwaitingReceipt(ask_at) if env.now >= *ask_at => {
                     *ask_at = env.now + PROBE_AFTER;
