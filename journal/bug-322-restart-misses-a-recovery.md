@@ -33,6 +33,8 @@ In `quorum-drained-laggard-excuses-no-other-in-format-8`, a revocation was confi
 
 The wait ends once every laggard has been drained or replaced. Otherwise a cluster of three could never again revoke a name after replacing a dead machine.
 Those laggards and one image still pass their restart check, since to them it is a power cut in which the other machines have died. `known-322-drained-laggard-and-an-image-miss-a-revocation` shows that, and is expected to fail.
+Neither side can tell its two runs apart. For the pair, the third machine has either died in a power cut or gone on without them. For the cluster, the drained machine is either scrapped or about to return.
+We tried never giving a drained laggard up. A sound cluster of three that had replaced a dead machine then had no write quorum, and refused a recovery in `quorum-drained-laggard-and-an-image-serve-nothing`. The pair still passed its check.
 They serve no group, because each of theirs went on with a member that they cannot reach (`quorum-drained-laggard-and-an-image-serve-nothing`).
 
 Before `upgrade finalize`, a removal still excuses the other laggards if the roster's leader runs `ddb46317`. An entry also names only one list. If two changes of the electors have left different laggards, only the smaller list is kept, and the wait ends once those are removed.

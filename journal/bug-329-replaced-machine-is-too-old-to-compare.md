@@ -7,3 +7,6 @@ A machine that was drained while it was dead can still be too old to compare, as
 
 The test is `a_replaced_member_that_returns_after_six_hundred_elections_needs_no_operator`, which fails when the fix is taken out.
 The script `known-329-drained-machine-returns-after-many-elections` is the same story with a drain, and is expected to fail. It passes with 20 elections.
+
+We tried forgetting no term while a drained machine has yet to say farewell. That script then passed its check, but the change was not kept. A scrapped machine never says farewell, and the roster gives it up only after 256 later ones, so every checkpoint and snapshot of such a cluster would grow with each election.
+A fix must keep the terms around the machine's departure and drop the later ones, for which a history would need gaps. We have not built that.

@@ -6,6 +6,8 @@ Status: open.
 
 **How it shows.** A machine has its removal from a seed or from its own disk, and no member ever answers it again, as when it was revoked. It holds nothing and serves nothing, but does not exit.
 
-**Cause.** It may erase itself only once some member's disk has its removal, since a cluster that restarts may otherwise need its answer. Members that have lost power are as silent as those that have revoked it, so a timeout would bring bug 85 back. We have built no fix.
+**Cause.** It may erase itself only once some member's disk has its removal, since a cluster that restarts may otherwise need its answer. Members that have lost power are as silent as those that have revoked it, so a timeout would bring bug 85 back.
+
+**An attempt.** We took out the wait after a restart, and the five tests of bug 85 still passed. They drain one machine, and since format 8 the others are then a majority of the old electors without it. The change was not kept. By our reading, a cluster still needs that answer in format 7, or if half of its machines were drained together. No test covers those two cases.
 
 **Test.** `known_474_*` in `crates/protocol/src/machine/races/farewell.rs`.
