@@ -498,6 +498,12 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [490](bug-490-slow-link-fails-large-calls.md) | Large calls failed over a slow link | fixed, but for one very large value |
 | [522](bug-522-shards-hide-a-range-delete.md) | With shards, an increment missed a range delete | fixed |
 | [523](bug-523-lifted-retention-hides-deletes.md) | After a retention was lifted, deletes of some live scans missed the backup | fixed |
+| [531](bug-531-retention-ends-after-a-leap.md) | After a recovery, a change of the retention hid deletes from a backup | fixed |
+| [532](bug-532-ended-retention-hides-deletes.md) | A retention that had long ended, or was refused, hid deletes from a backup | fixed from format 9 on |
+| [533](bug-533-merged-scan-stays.md) | A scan that was merged back and deleted stayed in the backup | fixed |
+| [534](bug-534-follower-asks-a-drained-machine.md) | A following backup failed every other pass once its first machines had gone | fixed |
+| [535](bug-535-late-retention.md) | A backup dropped scans that a late retention had removed | fixed from format 9 on |
+| [536](bug-536-trail-lacks-a-retention.md) | An increment that read only new disks' trails dropped expired scans | fixed from format 9 on |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |
 | [501](bug-501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
 | [510](bug-510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |

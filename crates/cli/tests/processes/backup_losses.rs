@@ -37,10 +37,6 @@ impl Site {
         self.cluster.local_command("up").succeeds();
     }
 
-    fn fleet(&self) -> Fleet {
-        Fleet::new(vec![self.cluster.local.address(0).to_string().into()], Duration::from_secs(30), None)
-    }
-
     async fn expire_all_but(&self, records: usize) {
         self.cluster.run("set retention 1h --depots 1-2 --yes").succeeds();
         eventually("they have expired", async || {
@@ -61,6 +57,19 @@ impl Site {
         }
         said
     }
+}
+
+fn fleet_of(cluster: &Cluster) -> Fleet {
+    Fleet::new(vec![cluster.local.address(0).to_string().into()], Duration::from_secs(30), None)
+}
+
+/// Its anchor disagrees with the clocks, so it removes nothing, like one that is lifted before its first pass.
+async fn set_stopped_retention(fleet: &Fleet) {
+    let mut anchor = Census::take(fleet).await.unwrap().clocks().unwrap();
+    anchor.time_of_day = anchor.time_of_day.earlier_by(2 * Retention::CLOCK_TOLERANCE);
+    let retention =
+        Retention { span: Duration::from_secs(3600), depots: "0-4000000000".parse().unwrap(), anchor };
+    fleet.ask_any(AdminRequest::Set(Setting::Retention(Some(retention)))).await.unwrap();
 }
 
 fn scans_aged(depot: u32, hours: u64) -> Vec<Bytes> {
@@ -147,15 +156,9 @@ async fn records_stay_in_a_backup_although_their_retention_was_set_and_lifted_be
 async fn a_scan_that_a_retention_has_left_is_deleted_like_any_other() {
     let old = [1, 2].map(|depot| scans_aged(depot, 5));
     let mut site = Site::new(records_of(&[&old[0], &old[1], &scans_aged(1, 0)])).await;
-    let fleet = site.fleet();
-    // Its anchor disagrees with the clocks, so it removes nothing, like one that is lifted before its first pass.
-    let mut anchor = Census::take(&fleet).await.unwrap().clocks().unwrap();
-    anchor.time_of_day = anchor.time_of_day.earlier_by(2 * Retention::CLOCK_TOLERANCE);
-    let retention =
-        Retention { span: Duration::from_secs(3600), depots: "0-4000000000".parse().unwrap(), anchor };
-    for retention in [Some(retention), None] {
-        fleet.ask_any(AdminRequest::Set(Setting::Retention(retention))).await.unwrap();
-    }
+    let fleet = fleet_of(&site.cluster);
+    set_stopped_retention(&fleet).await;
+    fleet.ask_any(AdminRequest::Set(Setting::Retention(None))).await.unwrap();
     site.assert_saved().await;
     for depot in &old {
         site.delete(&depot[3]).await;
@@ -169,13 +172,47 @@ async fn expired_records_stay_in_a_backup_although_the_retention_is_set_again_by
     let (recent, old) = (scans_aged(1, 0), scans_aged(2, 5));
     let mut site = Site::new(records_of(&[&recent, &old])).await;
     site.expire_all_but(recent.len()).await;
-    let fleet = site.fleet();
+    let fleet = fleet_of(&site.cluster);
     let mut anchor = Census::take(&fleet).await.unwrap().clocks().unwrap();
     anchor.time_of_day = anchor.time_of_day.earlier_by(Duration::from_secs(10 * 3600));
     let retention = Retention { span: Duration::from_secs(3600), depots: "1-2".parse().unwrap(), anchor };
     fleet.ask_any(AdminRequest::Set(Setting::Retention(Some(retention)))).await.unwrap();
     site.delete(&recent[0]).await;
     site.assert_saved().await;
+}
+
+/// Bug 533.
+#[tokio::test]
+async fn a_scan_that_is_merged_back_and_deleted_between_two_increments_leaves_the_backup() {
+    let old = scans_aged(2, 5);
+    let mut site = Site::new(records_of(&[&old])).await;
+    site.expire_all_but(0).await;
+    site.cluster.run("set retention off").succeeds();
+    site.assert_saved().await;
+    site.cluster.run(&format!("restore {} --merge", site.path)).succeeds();
+    site.delete(&old[3]).await;
+    site.assert_saved().await;
+}
+
+/// Bug 534.
+#[tokio::test]
+async fn a_follower_copies_what_a_retention_has_left_although_the_machine_that_it_was_given_has_gone() {
+    let cluster = Cluster::of_release(release::FORMAT_8);
+    let path = cluster.dir().join("followed");
+    put_all(&cluster.client().await, &records_of(&[&scans_aged(2, 5)])).await;
+    set_stopped_retention(&fleet_of(&cluster)).await;
+    cluster.run(&format!("backup {}", path.display())).succeeds();
+    cluster.run("upgrade finalize --yes").succeeds();
+    let follow = format!("backup {} --follow --cluster {}", path.display(), cluster.local.address(0));
+    let _follower = Service::start(&mut cluster.command(&follow));
+    until("it has made a link", || path.join("0000000001.link").exists()).await;
+    cluster.local.stop(&[0]).unwrap();
+    until("a link has records", || {
+        let mut names =
+            fs::read_dir(&path).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
+        names.any(|name| name.contains('-') && name.ends_with(".part"))
+    })
+    .await;
 }
 
 /// Bug 341.

@@ -160,7 +160,7 @@ impl<'a> Linker<'a> {
         let lapsed = self.observer.lapsed().filter(|&(_, by)| was_whole && Instant::now() >= by);
         (self.is_rewound, self.is_all_reported) = (lapsed.is_some(), true);
         if let Some((lapsed, _)) = lapsed {
-            match survivors::rewind(&cursor, lapsed, client, self.target).await {
+            match survivors::rewind(&cursor, lapsed, client, &self.fleet, self.target.timeout).await {
                 Ok(rewound) => cursor = rewound,
                 Err(failure) => return Ok(Pass::Refused(Failure { exit: Exit::Refused, ..failure })),
             }

@@ -131,6 +131,9 @@ fn later(time: Stamp, by: Duration) -> Stamp {
 
 /// Returns how far a retention can have got by this time. It never runs ahead of the cluster's clock, whatever the wall clocks show.
 fn expired_by(retention: &Retention, end: Stamp) -> Expired {
+    // That clock leaps in a recovery, after which nothing expires until the retention is set again.
+    let has_leapt = RecoveryNumber::before(end) > RecoveryNumber::before(retention.anchor.elapsed);
+    let end = if has_leapt { retention.anchor.elapsed } else { end };
     let micros = (retention.anchor.offset() + i128::from(end.0) * 1000).clamp(0, u64::MAX.into());
     Expired { retention: retention.clone(), horizon: TimeOfDay(micros as u64).earlier_by(retention.span) }
 }
@@ -139,11 +142,7 @@ fn expired_by(retention: &Retention, end: Stamp) -> Expired {
 /// back since. So this goes by the later one. A power cut takes far less than the tolerance from the cluster's clock.
 fn furthest(retention: &Retention, readings: impl IntoIterator<Item = ClockReading>) -> Expired {
     let by_reading = |now: ClockReading| {
-        // The cluster's clock leaps in a recovery, after which nothing expires until the retention is set again.
-        let has_leapt =
-            RecoveryNumber::before(now.elapsed) > RecoveryNumber::before(retention.anchor.elapsed);
-        let end = later(now.elapsed, retention.delay(now).min(Retention::CLOCK_TOLERANCE));
-        expired_by(retention, if has_leapt { retention.anchor.elapsed } else { end })
+        expired_by(retention, later(now.elapsed, retention.delay(now).min(Retention::CLOCK_TOLERANCE)))
     };
     readings.into_iter().map(by_reading).max_by_key(|expired| expired.horizon).expect("there is a reading")
 }
@@ -278,14 +277,16 @@ impl Observer {
 
 /// Notes the retentions that may have been in force since the last look, and have ended. Says whether the setting may have changed.
 fn note_retentions(watch: &mut Watch, survey: &Survey) -> bool {
-    // The last setting that was known may have taken effect only since.
     let (mut in_force, mut last_setting) = (Vec::new(), None);
     let mut settings =
         Vec::from_iter(survey.entries.iter().filter_map(|it| Some((it.id, retention_set(it)?))));
     settings.sort_by_key(|&(id, _)| id);
     for (id, retention) in settings {
         let is_new = watch.known_entries.insert(id);
-        in_force.retain(|&(_, was_new)| was_new || is_new);
+        // A setting that was known may have taken effect only since, unless a later one had. If none was in force, any
+        // later one counts.
+        let had_effect = !is_new && watch.retention.as_ref().is_none_or(|last| Some(last) == retention);
+        in_force.retain(|&(_, was_new)| was_new || !had_effect);
         in_force.push((retention, is_new));
         last_setting = Some((id.stamp(), retention));
     }

@@ -3,6 +3,9 @@
 //! A link spares all that may have expired, and a spared record does not go when its leaf is replaced. So once a retention has
 //! ended, the backup copies again whatever it has left. Those records can then be deleted like any other.
 
+use std::time::Duration;
+
+use rightlink_census::Fleet;
 use rightlink_client::Client;
 use rightlink_tree::{Fences, High};
 
@@ -11,12 +14,17 @@ use crate::archive::removals::Expired;
 use crate::bulk::first_key;
 use crate::commands::set::retention::await_logs;
 use crate::failure::Result;
-use crate::target::Target;
 
 /// Returns `cursor`, set back wherever the cluster still has records that these retentions covered. No group may go by them any more.
-pub async fn rewind(cursor: &[u8], lapsed: &[Expired], client: &Client, target: &Target) -> Result<Vec<u8>> {
+pub async fn rewind(
+    cursor: &[u8],
+    lapsed: &[Expired],
+    client: &Client,
+    fleet: &Fleet,
+    timeout: Duration,
+) -> Result<Vec<u8>> {
     let mut cursor = decode(cursor)?;
-    await_logs(target).await?;
+    await_logs(fleet, timeout).await?;
     for Expired { retention, horizon } in lapsed {
         let mut rest = cursor.range().clone();
         let next_range = |rest: &Fences| retention.expired_range_from(&rest.low, *horizon)?.intersect(rest);

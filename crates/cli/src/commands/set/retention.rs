@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use humantime::format_duration;
-use rightlink_census::Census;
+use rightlink_census::{Census, Fleet};
 use rightlink_protocol::admin::Setting;
 use rightlink_protocol::{ClockReading, Depots, Retention, TimeOfDay};
 use rightlink_tree::Fences;
@@ -61,14 +61,14 @@ pub async fn run(target: &Target, Args { duration, depots, consent }: Args) -> R
         }
     };
     super::change(target, Setting::Retention(retention)).await?;
-    await_logs(target).await?;
+    await_logs(&target.fleet()?, target.timeout).await?;
     note(format!("retention is now {outcome}."));
     Ok(())
 }
 
 /// Waits until the leaders have applied what is in their logs now, which may be removals by the old setting.
-pub async fn await_logs(target: &Target) -> Result {
-    let (fleet, deadline, mut ends) = (target.fleet()?, Instant::now() + target.timeout, BTreeMap::new());
+pub async fn await_logs(fleet: &Fleet, timeout: Duration) -> Result {
+    let (deadline, mut ends) = (Instant::now() + timeout, BTreeMap::new());
     let unsure = || {
         Exit::Unknown.because(
             "the setting is changed, but some group may yet finish a removal that it began before. See `rightlink status`.",
@@ -76,7 +76,7 @@ pub async fn await_logs(target: &Target) -> Result {
     };
     loop {
         let is_last_look = !ends.is_empty() && Instant::now() > deadline;
-        let census = Census::take(&fleet).await.map_err(|_| unsure())?;
+        let census = Census::take(fleet).await.map_err(|_| unsure())?;
         let groups = census.tree_groups();
         let leaders = groups.iter().filter_map(|group| group.leading_replica());
         match leaders.filter(|it| it.applied < *ends.entry(it.group).or_insert(it.last_logged.index)).count()

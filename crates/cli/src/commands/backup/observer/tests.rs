@@ -83,6 +83,67 @@ fn all_that_links_have_spared_is_read_again_when_the_retention_ends() {
     assert_eq!(observer.lapsed().unwrap().0[0].horizon, spared.horizon);
 }
 
+/// Returns the horizons that a link spares after two looks. Each has a time, the retention in force and the trail's new entries.
+fn spared_after(looks: [(u64, Option<Retention>, Vec<AuditEntry>); 2]) -> Vec<TimeOfDay> {
+    let (mut observer, mut trail, mut horizons) = (observer(None), Vec::new(), Vec::new());
+    for (now, retention, entries) in looks {
+        trail.extend(entries);
+        let expired = retention.map(|retention| furthest(&retention, [clocks(now)]));
+        observer.absorb(Survey { expired, ..survey(now, trail.clone()) });
+        observer.handle_rewind();
+        let causes = observer.explain(&RangeSet::default(), SystemTime::UNIX_EPOCH);
+        horizons = causes.expired.iter().map(|expired| expired.horizon).collect();
+    }
+    horizons
+}
+
+/// Bug 531.
+#[test]
+fn a_retention_from_before_a_recovery_has_not_gone_by_the_leap_of_the_clock() {
+    let after_the_leap = RecoveryNumber::default().next().first_stamp();
+    assert!(expired_by(&retention(30, DAY), after_the_leap).horizon < clocks(0).time_of_day);
+}
+
+/// A setting of one day takes effect late, although a refused request was to set the retention back to what it `was`.
+fn assert_late_retention_is_spared(was: impl Fn(u64) -> Option<Retention>) {
+    let (asked, mended) = (21 * DAY, 22 * DAY);
+    let requests = vec![
+        setting(DAY, was(DAY)),
+        setting(asked, Some(retention(1, asked))),
+        setting(asked + 5, was(asked + 5)),
+    ];
+    let horizons = spared_after([
+        (asked + 9, was(DAY), requests),
+        (mended, was(mended), vec![setting(mended, was(mended))]),
+    ]);
+    assert!(
+        horizons.iter().any(|&it| it >= clocks(mended - DAY).time_of_day),
+        "what it removed is not spared"
+    );
+}
+
+/// Bug 535.
+#[test]
+fn what_a_retention_removes_is_spared_although_it_took_effect_after_a_later_one_was_refused() {
+    assert_late_retention_is_spared(|set_at| Some(retention(30, set_at)));
+}
+
+/// Expected to fail (bug 535). Nothing tells which of two requests has turned the retention off.
+#[test]
+#[should_panic(expected = "what it removed is not spared")]
+fn known_535_what_a_retention_removes_is_spared_although_it_took_effect_after_its_lifting_was_refused() {
+    assert_late_retention_is_spared(|_| None);
+}
+
+/// Expected to fail (bug 532). Nothing tells that the second request was obeyed.
+#[test]
+#[should_panic(expected = "it is taken to have lasted")]
+fn known_532_a_retention_ends_with_the_next_one() {
+    let set = |day: u64, days| setting(day * DAY, Some(retention(days, day * DAY)));
+    let horizons = horizons(observer(None), vec![set(11, 1), set(12, 30), setting(19 * DAY, None)]);
+    assert!(horizons.iter().all(|&it| it < clocks(12 * DAY).time_of_day), "it is taken to have lasted");
+}
+
 /// Bug 476.
 #[test]
 fn what_has_expired_stays_spared_when_either_clock_goes_back() {
