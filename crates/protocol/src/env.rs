@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rightlink_tree::{Fences, GroupId};
-use rightlink_wire::{Address, FailureKind, Outcome, Response, Route, Run};
+use rightlink_wire::{Address, FailureKind, Outcome, Reading, Response, Route, Run, Stamp};
 
 use crate::admin::{Chore, Counters};
-use crate::base::clock::Clock;
+use crate::base::clock::{Clock, ROUNDING_MS, time_until};
 use crate::base::dated::TimeOfDay;
 use crate::base::overload::throttle::Throttle;
 use crate::base::overload::value_budget::HeldBytes;
@@ -28,6 +28,7 @@ use crate::cluster::load::phases::Phases;
 use crate::cluster::load::session_memory::SessionMemory;
 use crate::cluster::load::{LoadMeter, Loads};
 use crate::cluster::overlay::Overlay;
+use crate::cluster::peer_clocks::PeerClocks;
 use crate::cluster::peers::Peers;
 use crate::message::Message;
 use crate::message::query::{Answer, Ask, InternalQuery, InternalQueryId, Origin, Query};
@@ -61,6 +62,7 @@ pub struct Env {
     pub holds: BTreeMap<Chore, Time>,
 
     pub peers: Peers,
+    pub peer_clocks: PeerClocks,
     pub overlay: Overlay,
     pub leader_cache: LeaderCache,
 
@@ -230,7 +232,7 @@ impl Env {
         let stamp = self.clock.issue(self.now).filter(|_| !withholds);
         Response {
             stamp,
-            run: stamp.map_or(Run::UNNAMED, |_| Run(self.start.0)),
+            run: stamp.map_or(Run::UNNAMED, |_| self.clock.run(self.start)),
             offload_percent: self.load.offload.percent(),
             on_probation: self.health.probation(self.now).is_some(),
             ..Response::plain(id, outcome)
@@ -251,11 +253,23 @@ impl Env {
         self.format() >= Format::V8
     }
 
-    /// Whether this machine's clock has been brought up to that of `run`, and so can judge its deadlines. A clock that has
-    /// only been read back from the disk may be far behind.
+    /// Puts a client's deadline into the terms of this machine's clock. Returns `None` unless it is sure to lie ahead.
     #[inline]
-    pub fn has_heard_clock_of(&self, run: Run) -> bool {
-        run == Run(self.start.0) || run == Run::UNNAMED || self.peers.knows_start(Start(run.0))
+    pub fn restate(&self, deadline: Reading) -> Option<Stamp> {
+        if deadline.run == self.clock.run(self.start) || deadline.run == Run::UNNAMED {
+            return Some(deadline.stamp);
+        }
+        let now = self.clock.latest_time(self.now);
+        let left =
+            time_until(deadline, self.start, now).or_else(|| self.peer_clocks.time_until(deadline, now))?;
+        let millis = (left.as_millis() as u64).saturating_sub(ROUNDING_MS);
+        Some(deadline.stamp.min(Stamp(self.clock.read(now).0.saturating_add(millis))))
+    }
+
+    /// Returns a reading that the clock of `machine` has reached, if it has been heard.
+    pub fn clock_floor_of(&self, machine: MachineId) -> Option<Stamp> {
+        let now = self.clock.latest_time(self.now);
+        if machine == self.me { Some(self.clock.read(now)) } else { self.peer_clocks.floor_of(machine, now) }
     }
 
     /// Whether the query asks for a change that its sender has stopped waiting for. It must then not be begun, since a

@@ -6,8 +6,8 @@ use crate::{Attribution, Author, Failure, FailureKind, Stamp};
 pub const LAPSED: &str = "the request's time ran out on its way";
 const OVERTAKEN: &str = "the request was overtaken by another operator's, or by an election";
 
-/// Names the process whose copy of the cluster's clock gave a stamp. A restart stops that copy and sets it back, so a
-/// deadline means something only to the machines that have been in touch with that process.
+/// Names the process whose copy of the cluster's clock gave a stamp, and how far that copy had jumped. Copies lag one another
+/// and a restart sets one back, so a deadline means something only to the machines that are in touch with that process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Run(pub u64);
 
@@ -25,7 +25,7 @@ pub struct Reading {
 /// The terms on which a change may begin: its limits, and who answers for it. By default there are none.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Validity {
-    /// The last reading of the cluster's clock at which the sender is sure to be waiting.
+    /// The reading of the cluster's clock until which the sender is sure to be waiting.
     pub not_after: Option<Stamp>,
     /// The run of the stamp from which `not_after` was reckoned.
     pub run: Run,

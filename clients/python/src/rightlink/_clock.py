@@ -4,8 +4,10 @@ import time
 
 from . import store_pb2 as pb
 
-# The margin for clocks that differ is a tenth of the time that is left, and at most this.
+# The margin for a clock that runs slow is a tenth of the time that is left, and at most this.
 LARGEST_MARGIN_S = 0.25
+# NTP may speed one clock up and slow another down by 500 ppm.
+GREATEST_DRIFT = 0.001
 
 
 class Clock:
@@ -19,5 +21,5 @@ class Clock:
     def deadline(self, end: float) -> pb.Deadline:
         """Returns a reading that the cluster's clock will have passed when `time.monotonic` shows `end`."""
         reading, came = self._sample
-        margin = min(max(0.0, end - time.monotonic()) / 10, LARGEST_MARGIN_S)
+        margin = min(max(0.0, end - time.monotonic()) / 10, LARGEST_MARGIN_S) + (end - came) * GREATEST_DRIFT
         return pb.Deadline(not_after=max(0, reading.stamp + int((end - margin - came) * 1000)), run=reading.run)

@@ -2,13 +2,28 @@
 
 use std::time::Duration;
 
-use rightlink_wire::Stamp;
+use rightlink_wire::{Reading, Run, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
+use crate::{Start, Time};
 
 /// A restart makes up for no more than this. The others' clock may have stood still during a longer absence.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(60);
+
+/// Stamps are whole milliseconds, so a deadline is made this much earlier when it passes from one clock to another.
+pub const ROUNDING_MS: u64 = 2;
+
+/// Returns the most by which two monotonic clocks drift apart in `span`. NTP may speed one up and slow the other down by 500 ppm.
+pub fn greatest_drift(span: Duration) -> Duration {
+    span / 1000
+}
+
+/// Returns the time until `deadline` when the monotonic clock of the process `start` shows `now`. There is none if the
+/// deadline has passed, or if its [run](Clock::run) is another process's, which yields an offset beyond any stamp.
+pub fn time_until(deadline: Reading, start: Start, now: Time) -> Option<Duration> {
+    let offset = (deadline.run.0 ^ start.0).reverse_bits();
+    deadline.stamp.0.checked_sub(offset.wrapping_add(now.as_micros() / 1000)).map(Duration::from_millis)
+}
 
 /// A reading of the computer's monotonic clock, which all its processes share until it reboots.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -58,7 +73,21 @@ impl Clock {
 
     /// Returns a reading from after everything that the machine has read. Deadlines are judged by this.
     pub fn read_latest(&self, now: Time) -> Stamp {
-        self.read(now.max(self.arrived_at))
+        self.read(self.latest_time(now))
+    }
+
+    /// Returns a time by which everything that the machine has read had arrived.
+    pub fn latest_time(&self, now: Time) -> Time {
+        now.max(self.arrived_at)
+    }
+
+    /// Returns the run of the stamps that the process `start` gives until this clock next jumps. It holds their offset from
+    /// the monotonic clock, so a deadline names one moment of that process, whatever jumps come before or after.
+    #[inline]
+    pub fn run(&self, start: Start) -> Run {
+        let offset = self.reading.0.wrapping_sub(self.read_at.as_micros() / 1000);
+        // Reversed, the offset keeps apart even the runs of starts that differ only in their lowest bits.
+        Run(start.0 ^ offset.reverse_bits())
     }
 
     /// The stamp to give a client.

@@ -8,8 +8,9 @@ use rightlink_wire::{Reading, Run, Stamp};
 
 use super::connections::Peer;
 use crate::Time;
+use crate::base::clock::{ROUNDING_MS, greatest_drift};
 
-/// The margin for a machine whose clock lags is a tenth of the time that is left, and at most this.
+/// The margin for a machine whose clock runs slow is a tenth of the time that is left, and at most this.
 const LARGEST_MARGIN: Duration = Duration::from_millis(250);
 /// Clocks drift apart, so no deadline is reckoned from an older stamp if there is another.
 const SAMPLE_LIFE: Duration = Duration::from_secs(60);
@@ -37,14 +38,22 @@ struct Sample {
 impl Sample {
     /// The stamp was read before it came, so any delay only makes the result earlier.
     fn at(self, now: Time) -> Reading {
-        later(self.reading, now - self.came)
+        let age = now - self.came;
+        later(self.reading, age - greatest_drift(age))
+    }
+
+    /// Returns the most that the clock shows `now`, if it had not passed the reading at the time of the sample.
+    fn at_most(self, now: Time) -> Stamp {
+        let age = now - self.came;
+        later(self.reading, age + greatest_drift(age)).stamp
     }
 }
 
 /// What the client knows of one run's clock.
 struct Known {
     latest: Sample,
-    /// A reading that the clock had not passed. An answer that was held up, as by a pause of the client, does not lower it.
+    /// The stamp of the quickest answer, with the time at which its request was sent. The clock of a run never jumps, so this
+    /// bounds every stamp of the run, including those that other routers have handed out.
     ceiling: Sample,
     told_by: Peer,
 }
@@ -52,7 +61,11 @@ struct Known {
 /// The latest stamp of all, and that of each run which an open connection has named.
 #[derive(Default)]
 pub struct ClockSamples {
+    /// It answers the latest request that has had an answer, which was sent at `asked_at`. So a proxy hands out no stamp
+    /// from before its caller asked, and the caller's ceiling holds.
     latest: Option<Sample>,
+    asked_at: Time,
+    pruned_at: Time,
     by_run: BTreeMap<u64, Known>,
     /// The run that last answered there. Each shard of a node has its own, and the group that a request names picks the shard.
     runs: BTreeMap<Destination, Run>,
@@ -62,15 +75,20 @@ impl ClockSamples {
     /// Takes a stamp. If its `request` is still awaited, that says where and when it was sent.
     pub fn hear(&mut self, now: Time, reading: Reading, request: Option<(Destination, Time)>) {
         let latest = Sample { reading, came: now };
-        self.latest = Some(latest);
-        let Some((destination @ (told_by, _), sent)) = request else { return };
-        let highest = later(reading, now - sent).stamp;
-        let known = self.by_run.get(&reading.run.0).map(|known| known.ceiling.at(now).stamp);
-        if known.is_none() {
+        let Some((destination @ (told_by, _), sent)) = request else {
+            self.latest = self.latest.filter(|known| now - known.came < SAMPLE_LIFE).or(Some(latest));
+            return;
+        };
+        if sent >= self.asked_at {
+            (self.latest, self.asked_at) = (Some(latest), sent);
+        }
+        if now - self.pruned_at >= SAMPLE_LIFE {
+            self.pruned_at = now;
             self.by_run.retain(|_, known| now - known.latest.came < MEMORY);
         }
-        let stamp = known.unwrap_or(highest).clamp(reading.stamp, highest);
-        let ceiling = Sample { reading: Reading { stamp, ..reading }, came: now };
+        let new = Sample { reading, came: sent };
+        let known = self.by_run.get(&reading.run.0).map(|known| known.ceiling);
+        let ceiling = known.filter(|known| known.at_most(now) < new.at_most(now)).unwrap_or(new);
         self.by_run.insert(reading.run.0, Known { latest, ceiling, told_by });
         self.runs.insert(destination, reading.run);
     }
@@ -95,7 +113,8 @@ impl ClockSamples {
             && let Some(source) = self.by_run.get(&deadline.run.0)
         {
             let theirs = theirs.at(now);
-            let lag = source.ceiling.at(now).stamp.0.saturating_sub(theirs.stamp.0);
+            let lag =
+                source.ceiling.at_most(now).0.saturating_add(ROUNDING_MS).saturating_sub(theirs.stamp.0);
             return Reading { stamp: Stamp(deadline.stamp.0.saturating_sub(lag)), run: theirs.run };
         }
         deadline

@@ -234,11 +234,6 @@ impl Peers {
         self.by_id.get(&machine)?.start
     }
 
-    /// Whether this is the present start of some peer.
-    pub fn knows_start(&self, start: Start) -> bool {
-        self.by_id.values().any(|peer| peer.start == Some(start))
-    }
-
     /// Starts are random, so an unfamiliar one may be an old one whose message was delayed. Only an echo of
     /// a number drawn since the last start was accepted shows that it is a later one.
     pub fn challenge(&mut self, machine: MachineId, start: Start, rng: &mut fastrand::Rng) {

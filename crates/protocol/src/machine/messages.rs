@@ -46,6 +46,9 @@ impl Machine {
         let Envelope { from, from_start, to_start, clock, slack_ms, messages, .. } = envelope;
         self.env.clock.hear(now, clock);
         self.env.peers.hear(now, from, from_start, Duration::from_millis(slack_ms.into()));
+        if self.env.peers.start_of(from).is_none_or(|present| present == from_start) {
+            self.env.peer_clocks.hear(from, from_start, clock, self.env.clock.latest_time(now));
+        }
         // Replies are addressed to the present start, so one that is out of date matters even if no group is shared.
         let is_handshake = matches!(messages[..], [.., Message::Challenge(_) | Message::Echo(..)]);
         let mut must_challenge = !is_handshake && self.env.peers.start_of(from).is_some();
@@ -134,7 +137,10 @@ impl Machine {
                 // Waking costs most with cold caches, so crowded mates fall into step, and hear each other just after their ticks.
                 env.wants_tick |=
                     !vitals.ext.is_quiescent || (env.is_crowded && self.beat.is_half_due(env.now));
-                env.health.handle_vitals(from, vitals, env.now)
+                if env.peer_clocks.start_of(from) == env.peers.start_of(from) {
+                    env.peer_clocks.handle_heartbeat(from, &vitals);
+                }
+                env.health.handle_vitals(from, vitals, env.clock.latest_time(env.now))
             }
             Message::Replica(group, digest, message) => match self.replicas.active_mut(group) {
                 Some(replica) => replica.handle_message(from, digest, message, env),
@@ -276,7 +282,7 @@ impl Machine {
     /// Packs the queued messages into envelopes, none of which is larger than a frame.
     pub(super) fn post_envelopes(&mut self, effects: &mut Vec<Effect>) {
         let is_silent = self.stands_aside() || self.is_leaving();
-        let Env { me, start, peers, roster, counters, clock, now, limits, .. } = &mut self.env;
+        let Env { me, start, peers, peer_clocks, roster, counters, clock, now, limits, .. } = &mut self.env;
         let slack_ms = peers.lenience().as_millis() as u16;
         let most_bytes = limits.frame_bytes - Envelope::HEADER_BYTES;
         let mut too_large = Vec::new();
@@ -291,21 +297,32 @@ impl Machine {
                     fit = Fit::TooLarge;
                 }
             }
-            messages.iter_mut().for_each(|message| self.searches.redate(message, *now, clock));
-            let envelope = Envelope {
-                from: *me,
-                from_start: *start,
-                to_start,
-                clock: clock.read(*now),
-                slack_ms,
-                lineage_head: roster.lineage().head(),
-                messages,
-            };
-            if fit == Fit::TooLarge {
-                return too_large.push((to, envelope));
+            let theirs = peer_clocks.floor_of(to, clock.latest_time(*now));
+            messages.retain_mut(|message| self.searches.redate(message, theirs, *now, clock));
+            // A deadline is for the one process by whose clock it was reckoned, even if the two have had no handshake.
+            let judge = peer_clocks.start_of(to);
+            let dated: Vec<_> =
+                messages.extract_if(.., |message| judge != to_start && message.is_dated_change()).collect();
+            for (to_start, messages) in [(to_start, messages), (judge, dated)] {
+                if messages.is_empty() {
+                    continue;
+                }
+                let envelope = Envelope {
+                    from: *me,
+                    from_start: *start,
+                    to_start,
+                    clock: clock.read(*now),
+                    slack_ms,
+                    lineage_head: roster.lineage().head(),
+                    messages,
+                };
+                if fit == Fit::TooLarge {
+                    too_large.push((to, envelope));
+                } else {
+                    counters.envelopes_sent += 1;
+                    effects.push(Effect::Send { to, address: address.clone(), envelope });
+                }
             }
-            counters.envelopes_sent += 1;
-            effects.push(Effect::Send { to, address: address.clone(), envelope });
         });
         if !too_large.is_empty() {
             too_large

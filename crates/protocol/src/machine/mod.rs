@@ -165,6 +165,7 @@ impl Machine {
             moments: Moments::new(),
             holds: BTreeMap::new(),
             peers: Default::default(),
+            peer_clocks: Default::default(),
             overlay: Default::default(),
             leader_cache: Default::default(),
             identity: env::Identity {
@@ -453,8 +454,11 @@ impl Machine {
     fn run_rounds(&mut self) {
         for _ in 0..MAX_ROUNDS {
             for mut message in std::mem::take(&mut self.to_self) {
-                self.searches.redate(&mut message, self.env.now, &self.env.clock);
-                self.handle_message(self.env.me, self.env.clock.read(self.env.now), message);
+                let sent = self.env.clock.read(self.env.now);
+                let own = self.env.clock_floor_of(self.env.me);
+                if self.searches.redate(&mut message, own, self.env.now, &self.env.clock) {
+                    self.handle_message(self.env.me, sent, message);
+                }
             }
             self.env.wake = self.beat.due_at(self.env.wants_tick);
             self.poll_parts();

@@ -267,7 +267,7 @@ impl Replicas {
             }
         }
         for (mate, standings) in pulses {
-            let mut vitals = env.health.vitals_for(mate, env.now);
+            let mut vitals = env.health.vitals_for(mate, env.clock.latest_time(env.now));
             vitals.ext.session_bytes = env.load.session_memory.report(&env.limits);
             vitals.ext.is_quiescent = env.peers.lateness.is_quiescent();
             if env.format() == Format::V7 {

@@ -15,11 +15,15 @@ use crate::{ClientId, Format, MachineId, Time};
 
 impl Machine {
     /// Every request gets exactly one reply.
-    pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
+    pub fn handle_request(&mut self, now: Time, client: ClientId, mut request: Request) {
         self.env.set_time(now);
-        if !self.env.has_heard_clock_of(request.validity.run) {
-            self.env.reply(client, request.id, Outcome::Failed(Failure::lapsed()))
-        } else if request.op.needs_author() {
+        if let Some(deadline) = request.validity.deadline() {
+            request.validity.not_after = self.env.restate(deadline);
+            if request.validity.not_after.is_none() {
+                return self.env.reply(client, request.id, Outcome::Failed(Failure::lapsed()));
+            }
+        }
+        if request.op.needs_author() {
             self.beat.stir(now, self.env.is_crowded);
             self.record_and_serve(client, request)
         } else {

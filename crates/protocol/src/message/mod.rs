@@ -74,7 +74,8 @@ pub(crate) enum Message {
         group: GroupId,
         ask: Ask,
         followed: Option<Box<Fact>>,
-        /// How much longer the client will wait, if the search is for one that has said so.
+        /// How much longer the client will wait, if the search is for one that has said so. For a change, it is less
+        /// by as much as the receiver's clock may lag the envelope's.
         time_left: Option<std::time::Duration>,
         /// Whose write this is, among the sender's callers. For a proxy's write it also holds the number of the proxy's caller.
         party: Author,
@@ -143,6 +144,11 @@ impl Envelope {
 }
 
 impl Message {
+    /// Whether it asks for a change that has a deadline.
+    pub fn is_dated_change(&self) -> bool {
+        matches!(self, Message::Query { ask, time_left: Some(_), .. } if ask.is_change())
+    }
+
     /// Whether it leaves an idle machine idle. In a large cluster, some move is always being relayed.
     pub fn is_routine(&self) -> bool {
         matches!(

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Caller, FailureKind, Op, Outcome, Receipt, Seen, SessionId, WriteId};
+use rightlink_wire::{Caller, FailureKind, Op, Outcome, Receipt, Seen, SessionId, Stamp, WriteId};
 
 use super::SearchContext;
 use super::crowds::Crowds;
@@ -137,15 +137,17 @@ impl Searches {
         self.proceed(id, next, guide.env);
     }
 
-    /// Corrects the time that a change has left, just as its query leaves. Its receiver adds that to the clock's present
-    /// reading, which may have jumped since the query was made.
-    pub fn redate(&self, message: &mut Message, now: Time, clock: &Clock) {
-        if let Message::Query { ticket, ask, time_left: Some(left), .. } = message
-            && ask.is_change()
+    /// Sets the time that a change has left just as its query leaves, since the clock may have jumped since the query was
+    /// made. The receiver's clock has reached `theirs`. Returns whether the message may still be sent.
+    pub fn redate(&self, message: &mut Message, theirs: Option<Stamp>, now: Time, clock: &Clock) -> bool {
+        if message.is_dated_change()
+            && let Message::Query { ticket, time_left, .. } = message
         {
             let search = self.active.get(&ticket.search);
-            *left = search.and_then(|search| search.deadline.time_left(now, clock)).unwrap_or_default();
+            *time_left = search.and_then(|search| search.deadline.time_left_for(theirs?, now, clock));
+            return time_left.is_some();
         }
+        true
     }
 
     /// A write stays in its search while its leader says that its disk is behind, so a swamped disk fills searches too.

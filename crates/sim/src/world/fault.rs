@@ -38,6 +38,8 @@ pub enum Fault {
     Weather(Weather),
     /// Whatever the machine sends, to clients too, takes so much longer from now on.
     Delay(MachineId, Duration),
+    /// Whatever the first party sends to the second takes so much longer from now on. Healing does not shorten the way.
+    Distance(Party, Party, Duration),
     /// The first machine's connection to the second closes, though both are well.
     CloseLink(MachineId, MachineId),
 
@@ -152,6 +154,7 @@ impl World {
             Fault::Isolate(machine) => self.isolate(machine),
             Fault::Reconnect => self.network.cuts.clear(),
             Fault::Weather(weather) => self.network.weather = weather,
+            Fault::Distance(from, to, delay) => _ = self.network.distances.insert((from, to), delay),
             Fault::Delay(machine, delay) => _ = self.network.delays.insert(Party::Machine(machine), delay),
             Fault::CloseLink(machine, peer) => self.close_link(peer, self.hosts[&peer].start(), machine),
             Fault::WallClock(machine, error) => self.host(machine).wall_clock_error = error,

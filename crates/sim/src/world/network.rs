@@ -31,11 +31,19 @@ pub struct Network {
     pub cuts: BTreeSet<(Party, Party)>,
     /// Whatever these parties send takes so much longer.
     pub delays: BTreeMap<Party, Duration>,
+    /// Whatever the first party sends to the second takes so much longer.
+    pub distances: BTreeMap<(Party, Party), Duration>,
 }
 
 impl Network {
     pub fn new(latency: Duration) -> Network {
-        Network { latency, weather: Weather::default(), cuts: BTreeSet::new(), delays: BTreeMap::new() }
+        Network {
+            latency,
+            weather: Weather::default(),
+            cuts: BTreeSet::new(),
+            delays: BTreeMap::new(),
+            distances: BTreeMap::new(),
+        }
     }
 
     /// How long a message that is sent now takes, unless it is lost.
@@ -44,7 +52,10 @@ impl Network {
             return None;
         }
         let late = if rng.f64() < self.weather.straggle { self.delay(rng) } else { Duration::ZERO };
-        Some(around(self.latency, rng) + late + self.delays.get(&from).copied().unwrap_or_default())
+        let distance = self.distances.get(&(from, to)).copied().unwrap_or_default();
+        Some(
+            around(self.latency, rng) + late + distance + self.delays.get(&from).copied().unwrap_or_default(),
+        )
     }
 
     /// How much later a second copy arrives, if one does.

@@ -29,8 +29,8 @@ fn clocks() -> ClockSamples {
 fn each_shard_of_a_node_is_given_deadlines_of_its_own_run() {
     let (mut clocks, shard) = (clocks(), (FIRST.0, Some(GroupId(7))));
     clocks.hear(at(0), reading(2, 10_000), Some((shard, at(0))));
-    assert_eq!(clocks.restate(at(5), reading(1, 15_000), shard), reading(2, 15_000));
-    assert_eq!(clocks.restate(at(5), reading(2, 15_000), FIRST), reading(1, 15_000));
+    assert_eq!(clocks.restate(at(5), reading(1, 15_000), shard), reading(2, 14_997));
+    assert_eq!(clocks.restate(at(5), reading(2, 15_000), FIRST), reading(1, 14_997));
     assert!(clocks.is_ahead(at(5), reading(1, 15_000), shard));
 }
 
@@ -48,4 +48,24 @@ fn an_answer_that_was_held_up_revives_no_deadline() {
     clocks.hear(at(9000), reading(1, 10_010), Some((FIRST, at(10))));
     clocks.hear(at(9000), reading(2, 3000), Some((OTHER, at(9000))));
     assert!(clocks.restate(at(9000), reading(1, 15_000), OTHER).stamp < Stamp(3000));
+}
+
+/// Run 1 is 50 ms away, and run 2 is close by and lags it by that much. The caller had its stamp from beside run 1.
+#[test]
+fn frequent_answers_from_afar_do_not_hide_that_a_clock_is_ahead() {
+    let mut clocks = ClockSamples::default();
+    for sent in (0..1_000_000).step_by(400).map(Time::from_micros) {
+        let stamp = reading(1, 10_050 + sent.as_micros() / 1000);
+        clocks.hear(sent + (at(100) - at(0)), stamp, Some((FIRST, sent)));
+    }
+    clocks.hear(at(1100), reading(2, 11_050), Some((OTHER, at(1100))));
+    assert!(clocks.restate(at(1100), reading(1, 15_000), OTHER).stamp <= Stamp(14_950));
+}
+
+#[test]
+fn the_stamp_to_hand_out_is_not_from_before_the_latest_request() {
+    let mut clocks = clocks();
+    clocks.hear(at(100), reading(2, 10_050), Some((OTHER, at(99))));
+    clocks.hear(at(100), reading(1, 10_050), Some((FIRST, at(0))));
+    assert_eq!(clocks.latest(), Some(reading(2, 10_050)));
 }

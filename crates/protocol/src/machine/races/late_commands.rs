@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rightlink_wire::{Condition, Conditional, Op, Outcome, Request, Stamp, Validity, Write};
+use rightlink_wire::{Condition, Conditional, Op, Outcome, Reading, Request, Stamp, Validity, Write};
 
 use super::trio::{Trio, found, get, put};
 use crate::admin::{AdminRequest, Setting};
@@ -112,14 +112,16 @@ fn a_write_that_is_read_after_a_pause_is_not_judged_by_the_time_before_it() {
 #[test]
 fn a_forwarded_write_gains_no_time_when_the_clock_jumps_before_its_envelope_leaves() {
     let mut trio = Trio::new();
-    let [_, follower, _] = trio.roles();
+    let [leader, follower, _] = trio.roles();
     trio.write(follower, "kept");
+    let start = trio.machine(leader).env.start;
     let (now, mut effects) = (trio.now(follower), Vec::new());
     let machine = trio.machine_mut(follower);
     let not_after = machine.env.clock.read(now).0 + 1000;
     let validity = Validity { not_after: Some(Stamp(not_after)), ..Validity::default() };
     machine.handle_request(now, ClientId(1), Request { validity, ..Request::new(1, put("late")) });
     machine.env.clock.hear(now, Stamp(not_after - 100));
+    machine.env.peer_clocks.hear(leader, start, Stamp(not_after - 100), now);
     machine.poll(now, &mut effects);
     let named = effects.iter().find_map(|effect| {
         let Effect::Send { envelope, .. } = effect else { return None };
@@ -130,7 +132,7 @@ fn a_forwarded_write_gains_no_time_when_the_clock_jumps_before_its_envelope_leav
         };
         Some(envelope.clock.0 + time_left.as_ref()?.as_millis() as u64)
     });
-    assert_eq!(named, Some(not_after));
+    assert!(named.is_some_and(|named| (not_after - 100..=not_after).contains(&named)), "{named:?}");
 }
 
 #[test]
@@ -172,4 +174,44 @@ fn a_write_that_was_forwarded_before_a_restart_of_all_machines_has_lapsed() {
     trio.deliver(late);
     trio.run_ms(200);
     assert_eq!(trio.call(leader, get()), found("confirmed"));
+}
+
+/// Puts the follower's clock 30 ms ahead, and lets no other machine hear of that. Returns a deadline by it, 50 ms away.
+fn deadline_by_a_clock_ahead(trio: &mut Trio, follower: MachineId) -> Validity {
+    trio.write(follower, "kept");
+    trio.run_ms(1000);
+    trio.write(follower, "kept");
+    trio.hold(move |packet| packet.involves(follower) && packet.to != follower);
+    let now = trio.now(follower);
+    let env = &mut trio.machine_mut(follower).env;
+    let stamp = env.clock.read(now).0 + 30;
+    env.clock.hear(now, Stamp(stamp));
+    Validity::until(Some(Reading { stamp: Stamp(stamp + 50), run: env.clock.run(env.start) }))
+}
+
+#[test]
+fn a_leader_that_lags_judges_a_deadline_by_the_clock_that_it_was_reckoned_from() {
+    for (delay_ms, expected) in [(10, "sent"), (51, "kept")] {
+        let mut trio = Trio::new();
+        let [leader, follower, _] = trio.roles();
+        let validity = deadline_by_a_clock_ahead(&mut trio, follower);
+        trio.run_ms(delay_ms);
+        let request = trio.submit_valid(validity, leader, put("sent"));
+        trio.wait(request);
+        assert_eq!(trio.call(leader, get()), found(expected));
+    }
+}
+
+#[test]
+fn a_forwarded_write_gains_no_time_from_a_leader_that_lags() {
+    for (delay_ms, expected) in [(10, "sent"), (51, "kept")] {
+        let mut trio = Trio::new();
+        let [leader, follower, _] = trio.roles();
+        let validity = deadline_by_a_clock_ahead(&mut trio, follower);
+        trio.submit_valid(validity, follower, put("sent"));
+        trio.run_ms(delay_ms);
+        trio.release(|packet| is_forwarded_write(packet.message()));
+        trio.run_ms(50);
+        assert_eq!(trio.call(leader, get()), found(expected));
+    }
 }
