@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,6 +58,9 @@ func connect(address, tlsDir string) (*client, error) {
 	if err != nil {
 		return nil, err
 	}
+	if tlsDir != "" {
+		transport = renewedCredentials{transport, tlsDir}
+	}
 	c := &client{cluster: cluster, session: max(1, rand.Uint64())}
 	for host := range strings.SplitSeq(hosts, ",") {
 		machine, err := grpc.NewClient(strings.TrimSpace(host), grpc.WithTransportCredentials(transport))
@@ -67,6 +71,24 @@ func connect(address, tlsDir string) (*client, error) {
 	}
 	c.current = rand.IntN(len(c.machines))
 	return c, nil
+}
+
+// renewedCredentials reads the files again for each new connection, so that certificates can be replaced without a restart.
+type renewedCredentials struct {
+	credentials.TransportCredentials
+	dir string
+}
+
+func (r renewedCredentials) ClientHandshake(ctx context.Context, host string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	current, err := loadCredentials(r.dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	return current.ClientHandshake(ctx, host, conn)
+}
+
+func (r renewedCredentials) Clone() credentials.TransportCredentials {
+	return r
 }
 
 func loadCredentials(dir string) (credentials.TransportCredentials, error) {
