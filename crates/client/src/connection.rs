@@ -10,7 +10,7 @@ use rightlink_access::{Credentials, Identity, Session, Tickets};
 use rightlink_wire::{Framing, Hello, MAX_PEER_FRAME, Request, Response, split_shard};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::Binding;
 
@@ -33,11 +33,18 @@ pub struct Connection {
     flushed: usize,
 }
 
-/// What the routing client brings to a dial with TLS.
+/// What the routing client brings to a dial.
 pub(crate) struct Redial {
     pub tickets: Tickets,
-    /// Is told if the machine queues the handshake.
-    pub queued: oneshot::Sender<()>,
+    pub news: mpsc::UnboundedSender<DialNews>,
+}
+
+/// What a dial reports before it ends.
+pub(crate) enum DialNews {
+    /// It has completed the handshake of TCP, or that of TLS.
+    Step,
+    /// The machine has queued the handshake.
+    Queued,
 }
 
 impl Connection {
@@ -80,7 +87,9 @@ impl Connection {
             Some(stream) => TcpStream::from_std(stream?)?,
             None => dial(address, socket).await?,
         };
-        let (tickets, mut queued) = redial.map(|redial| (redial.tickets, redial.queued)).unzip();
+        let (tickets, listener) = redial.map(|redial| (redial.tickets, redial.news)).unzip();
+        let report = |news| _ = listener.as_ref().map(|listener| listener.send(news));
+        report(DialNews::Step);
         let (session, identity) =
             tls.map(|tls| tls.dial_with_identity(address, tickets.as_ref())).transpose()?.unzip();
         let mut connection = Connection {
@@ -93,15 +102,16 @@ impl Connection {
             outbox: Vec::new(),
             flushed: 0,
         };
+        let mut was_queued = false;
         while connection.tls.as_ref().is_some_and(|tls| tls.0.is_handshaking()) {
             std::future::poll_fn(|cx| connection.poll_flush(cx)).await?;
             std::future::poll_fn(|cx| connection.poll_read(cx)).await?;
-            if let Some(queued) =
-                queued.take_if(|_| connection.tls.as_ref().is_some_and(|tls| tls.0.was_queued()))
-            {
-                let _ = queued.send(());
+            if !was_queued && connection.tls.as_ref().is_some_and(|tls| tls.0.was_queued()) {
+                was_queued = true;
+                report(DialNews::Queued);
             }
         }
+        report(DialNews::Step);
         Hello { wants_progress, shard: shard as u32, has_checksums: tls.is_none(), ..binding.greeting() }
             .encode_frame(&mut connection.outbox);
         let hello = Hello::decode(connection.exchange().await?).map_err(io::Error::other)?;

@@ -25,6 +25,8 @@ T = TypeVar("T")
 # A machine takes under two seconds to refuse a dead range, and is told to give up a little before we do.
 FIRST_PATIENCE_S = 2.5
 PROBE_PATIENCE_S = 1.0
+# Over a long link, either is longer by so many round trips, for a dial, a stamp or TCP's slow start.
+ROUND_TRIPS = 6
 # A machine that has answered nothing for this long is probed again before it is sent a write.
 QUIET_S = 2.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.005, 0.25
@@ -94,9 +96,10 @@ class Machines:
             needs_probe = is_retry or place != self._current
             machine = await self._renewed(place)
             needs_probe |= not machine.is_trusted
-            if not needs_probe or await self._probe(machine, min(probe_patience, deadline - time.monotonic()), trouble):
+            on_the_way = ROUND_TRIPS * machine.long_round_trip_s
+            if not needs_probe or await self._probe(machine, min(probe_patience + on_the_way, deadline - time.monotonic()), trouble):
                 trouble.is_range_down = False
-                is_done = await attempt(machine, min(patience, deadline - time.monotonic()), is_retry)
+                is_done = await attempt(machine, min(patience + on_the_way, deadline - time.monotonic()), is_retry)
                 is_retry, debt = True, self.budget
                 if trouble.is_range_down:
                     debt, has_second_opinion = self._outage_budget if has_second_opinion else None, True
@@ -240,6 +243,7 @@ class Machines:
 
     async def _probe(self, machine: Machine, patience: float, trouble: Trouble) -> bool:
         """gRPC does not say whether a failed call was ever sent, so a write to a dead machine would be left in doubt."""
+        began = time.monotonic()
         try:
             is_serving, theirs = await machine.check_health(patience)
             if not is_serving or theirs is None:
@@ -252,6 +256,8 @@ class Machines:
                 trouble.note(f"{machine.address} is in cluster {theirs}, not {self.binding.cluster_id}.", was_said=True)
         except CallFailed as failed:
             trouble.note(failed.failure.message, was_said=failed.failure.refused)
+        finally:
+            machine.measure_link_if_slow(began)
         return False
 
     async def close(self) -> None:

@@ -46,7 +46,7 @@ async def where(client: Handle, parcel: str | bytes) -> Whereabouts:
             request.receipts, request.max_bytes = check.present(None), PIPELINE_DEPTH * client._download.size
             began = time.monotonic()
             page: pb.WhereResponse = await machine.call(machine.where, request, until - time.monotonic())
-            client._download.note(page.ByteSize() // PIPELINE_DEPTH, began)
+            client._download.note(page.ByteSize() // PIPELINE_DEPTH, began, client._machines.current.long_round_trip_s)
             keys = [row.key for row in page.rows]
             if check.believes(page.receipts, (min(keys), max(keys)) if keys else None):
                 return page

@@ -91,7 +91,7 @@ async def get_many(client: Handle, keys: Iterable[bytes]) -> list[bytes | None]:
         began = time.monotonic()
         found = values_of(await _batch.shrink_if_too_large(partial(_read, client), lookups_of(some), LOOKUPS_AT_ONCE))
         largest = max(largest, max(map(len, filter(None, found)), default=0) + len(some[0]) + FRAMING_BYTES)
-        client._download.note(len(some) * largest, began)
+        client._download.note(len(some) * largest, began, client._machines.current.long_round_trip_s)
         return found
 
     def later_keys() -> Iterator[list[bytes]]:
@@ -115,7 +115,7 @@ async def put_many(client: Handle, records: Mapping[AnyKey, bytes]) -> None:
         # A refusal takes as long for a small batch as for a large one, and says nothing of the link.
         is_unserved = any(type(error) is Refused for error in errors.values())
         if not is_unserved:
-            pace.note(size, began)
+            pace.note(size, began, client._machines.current.long_round_trip_s)
         return [(Key.of(batch.operations[place].put.key), errors[place]) for place in sorted(errors)]
 
     if not hasattr(records, "values"):

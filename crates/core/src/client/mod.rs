@@ -56,7 +56,8 @@ pub use self::stuck::{Stuck, value_bytes};
 pub enum Effect<T> {
     /// Connect and exchange Hellos, then call [`Router::handle_connected`], or [`Router::handle_closed`] if
     /// that fails. The router gives up on a connection that takes too long, so the driver needs no timer.
-    /// Call [`Router::handle_queued`] if the machine says meanwhile that the handshake must wait.
+    /// Call [`Router::handle_queued`] if the machine says meanwhile that the handshake must wait, and
+    /// [`Router::handle_dial_step`] after each step, so that a dial over a long link is not given up.
     Connect(ConnectionId, Address),
     /// Only on a connection that was reported connected. If it has closed since, drop the request.
     Send(ConnectionId, Request),

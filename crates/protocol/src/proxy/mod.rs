@@ -230,6 +230,11 @@ impl Proxy {
         }
     }
 
+    /// See [`Router::handle_dial_step`].
+    pub fn handle_dial_step(&mut self, now: Time, connection: ConnectionId) {
+        self.router.handle_dial_step(now, connection);
+    }
+
     /// See [`Router::handle_connected`].
     pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
         self.router.handle_connected(now, connection);

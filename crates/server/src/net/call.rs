@@ -41,7 +41,19 @@ impl Call {
         tls: Option<&Credentials>,
         greeting: &Hello,
     ) -> io::Result<Call> {
+        Call::open_in_steps(address, at, tls, greeting, || {})
+    }
+
+    /// Does the same, and calls `report_step` after the handshake of TCP and after that of TLS.
+    pub fn open_in_steps(
+        address: &str,
+        at: SocketAddr,
+        tls: Option<&Credentials>,
+        greeting: &Hello,
+        report_step: impl Fn(),
+    ) -> io::Result<Call> {
         let mut socket = TcpStream::connect_timeout(&at, CONNECT_TIMEOUT)?;
+        report_step();
         socket.set_read_timeout(Some(ANSWER_TIMEOUT))?;
         socket.set_write_timeout(Some(ANSWER_TIMEOUT))?;
         let mut session = tls.map(|tls| tls.dial(address)).transpose()?;
@@ -50,6 +62,7 @@ impl Call {
         {
             return Err(ErrorKind::TimedOut.into());
         }
+        report_step();
         let greeting = Hello { has_checksums: tls.is_none(), ..greeting.clone() };
         let mut call = Call {
             socket,

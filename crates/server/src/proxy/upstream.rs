@@ -63,6 +63,8 @@ pub struct Upstream {
     /// The links that have failed since the proxy was last told.
     failed: Vec<ConnectionId>,
     dialled: Mailbox<Dialled>,
+    /// The dials that have completed a step.
+    advanced: Mailbox<ConnectionId>,
     binding: Binding,
     guard: Option<Arc<Guard>>,
     registry: Registry,
@@ -107,6 +109,7 @@ impl Upstream {
             to_write: Vec::new(),
             failed: Vec::new(),
             dialled: events.mailbox(),
+            advanced: events.mailbox(),
             binding,
             guard,
             registry: events.registry()?,
@@ -146,8 +149,9 @@ impl Upstream {
         self.remove(id.index());
         self.links[id.index()] = Some(Link::new(id));
         let (dialled, binding, guard) = (self.dialled.clone(), self.binding.clone(), self.guard.clone());
+        let advanced = self.advanced.clone();
         let dial = move || {
-            let result = dial(&address, &binding, guard.as_deref());
+            let result = dial(&address, &binding, guard.as_deref(), &|| advanced.post(id));
             dialled.post(Dialled { id, address, result });
         };
         if thread::Builder::new().name("dial".to_owned()).spawn(dial).is_err() {
@@ -174,6 +178,9 @@ impl Upstream {
 
     /// Tells the proxy of the responses that have arrived, and of the connections that were made or lost.
     pub fn receive(&mut self, now: Time, proxy: &mut Proxy) {
+        let mut steps = VecDeque::new();
+        self.advanced.take_all(&mut steps);
+        steps.into_iter().for_each(|id| proxy.handle_dial_step(now, id));
         let mut dials = VecDeque::new();
         self.dialled.take_all(&mut dials);
         dials.into_iter().for_each(|dialled| self.finish_dial(now, dialled, proxy));
@@ -309,17 +316,24 @@ impl Link {
 }
 
 /// Connects to a machine and greets it. Fails unless it is in the proxy's cluster.
-fn dial(address: &Address, binding: &Binding, guard: Option<&Guard>) -> io::Result<Stream> {
+fn dial(
+    address: &Address,
+    binding: &Binding,
+    guard: Option<&Guard>,
+    report_step: &dyn Fn(),
+) -> io::Result<Stream> {
     let named = binding.cluster.get().map(|cluster| cluster.0);
     let greeting = Hello { wants_progress: true, is_adopted: binding.is_adopted, ..Hello::of_machine(named) };
-    let call = Call::open_with(address, guard.map(Guard::credentials), &greeting)?;
+    let at = rightlink_resolver::resolve(address)?;
+    let call = Call::open_in_steps(address, at, guard.map(Guard::credentials), &greeting, report_step)?;
     let theirs = call.cluster.ok_or_else(|| io::Error::other("it is in no cluster yet"))?;
     let ours = *binding.cluster.get_or_init(|| theirs);
     if theirs != ours {
         return Err(io::Error::other(format!("it is in cluster {theirs}, not {ours}")));
     }
     if named.is_none() {
-        return dial(address, binding, guard);
+        report_step();
+        return dial(address, binding, guard, report_step);
     }
     let _ = binding.reached.try_send(address.clone());
     call.into_stream(guard)

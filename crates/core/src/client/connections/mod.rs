@@ -53,6 +53,7 @@ const SILENT_LIFE: Duration = Duration::from_secs(2);
 const DIAL_PATIENCE: Duration = Duration::from_millis(100);
 /// The same, if another connection is open. After a failure thousands of clients dial the new leader at once.
 const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(10);
+/// A dial is abandoned once one of its steps has taken this long. With TLS it has three, of a round trip each.
 const DIAL_LIFE: Duration = Duration::from_secs(2);
 /// How long a queued dial holds back others. Its [`DIAL_LIFE`] begins only then, and ends before the machine would give up.
 const QUEUED_DIAL_PATIENCE: Duration = Duration::from_secs(2);
@@ -116,6 +117,8 @@ struct Machine {
     address: Address,
     state: State,
     dials: u32,
+    /// When a dial last completed a step.
+    dial_advanced_at: Time,
     /// Connections lost or refused since it last answered a request.
     failures: u32,
     answered_at: Time,
@@ -150,7 +153,8 @@ impl Machine {
     fn due(&self) -> Time {
         match self.state {
             State::Closed { .. } | State::Open { quiet_since: None } => Time::NEVER,
-            State::Dialing { since, patience } => since + patience.unwrap_or(DIAL_LIFE),
+            State::Dialing { since, patience: Some(patience) } => since + patience,
+            State::Dialing { since, patience: None } => since.max(self.dial_advanced_at) + DIAL_LIFE,
             State::Queued { since } => since + QUEUED_DIAL_PATIENCE,
             State::Open { quiet_since: Some(since) } => since + self.patience,
             State::Silent { check_at, pong_due, .. } => check_at.min(pong_due.unwrap_or(Time::NEVER)),
@@ -223,6 +227,7 @@ impl Connections {
                 address: address.clone(),
                 state: State::Closed { redial_at: Time::ZERO },
                 dials: 0,
+                dial_advanced_at: Time::ZERO,
                 failures: 0,
                 answered_at: Time::ZERO,
                 heard_at: Time::ZERO,
@@ -281,6 +286,10 @@ impl Connections {
             self.set_state(peer, State::Queued { since: now });
         }
         is_news
+    }
+
+    pub fn note_dial_step(&mut self, now: Time, peer: Peer) {
+        self.machine_mut(peer).dial_advanced_at = now;
     }
 
     fn has_queued_dial(&self) -> bool {

@@ -273,6 +273,13 @@ impl<T> Router<T> {
         }
     }
 
+    /// The dial has completed the handshake of TCP, or that of TLS.
+    pub fn handle_dial_step(&mut self, now: Time, connection: ConnectionId) {
+        if self.connections.is_current(connection) {
+            self.connections.note_dial_step(now, connection.peer);
+        }
+    }
+
     /// The machine has answered the Hello, and accepted it.
     pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
         if self.connections.is_current(connection) {
