@@ -512,3 +512,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [517](bug-517-flood-through-many-machines.md) | A flood through many machines gets others' writes refused | open |
 | [518](bug-518-delete-to-a-word.md) | `delete --to null` emptied every later depot | fixed |
 | [519](bug-519-literal-offset-is-ignored.md) | `import` ignored a literal offset in a time's format | fixed |
+| [525](bug-525-lagging-leader-takes-late-writes.md) | A leader whose clock lagged took writes that had been given up | fixed |
+| [526](bug-526-long-link.md) | Over a long link, clients never reached a healthy cluster | fixed |
+| [527](bug-527-go-example-reads-certificates-once.md) | The Go example read its certificates once | fixed |
