@@ -22,6 +22,20 @@ Scattered puts, which had once reached 598 MiB of 288, no longer showed it: two 
 **A restore beside a feed.** An independent test of backups restored values of 60 KB into nodes of four shards while a feed followed. Each group that a node led kept 16 MiB of changes. With the fixes above, two runs still peaked at 334 and 377 MiB of 288.
 A leader with no memory to spare now keeps only the latest 2 MiB, and its readers go to the leaves. Two runs then peaked at 252 and 249.
 
-**What is left.** No single sum bounds a node's logs, links and pages. One of ten floods after the fix reached 342 MiB. They ran on a crowded computer, where the flood was weaker, and where two runs without the fix kept to the bound too.
+**One sum.** After those fixes, three of four floods of 5 s still peaked at 319, 334 and 354 MiB of 320. A trial build noted the stack of every large allocation, and showed these at the peaks:
 
-**Tests.** `tests/known-issues/481-*`, which may fail. `an_edge_that_is_not_cached_keeps_no_pages_of_the_leaves_that_it_has_left_behind`, `a_leader_with_no_memory_to_spare_serves_older_changes_from_its_disk` and `shedding_keeps_the_newest_pages_and_all_that_have_just_arrived` must pass.
+| Holder | MiB | Now |
+|---|---|---|
+| Entries that were not applied yet: in Raft, in the log's batch and frame, and in a checkpoint's row and blocks | 150 | They count eightfold in the sum that the cache gives way to, from the moment that they are accepted. A leader's queue shrinks to 2 MiB with the spare memory, and at the limit a follower takes 2 MiB |
+| Each group's applied log, on every member | 57, with the above | A follower at the limit keeps none |
+| The buffers of sixteen reading threads, each as large as its largest page | 43 | None keeps over 256 KiB |
+| Pages that had been read | 139 | They are dropped down to the spare memory, and large ones are read only so much in a tick |
+
+Counting entries only fourfold, with the leaders' queues as they were, left a peak of 329 MiB. With the first three rows and the dropping of pages, 11 floods of 5 s peaked at 233 to 305 MiB.
+The cost is that writes are refused sooner while memory is short, and that a member may need a snapshot after an election. The flood's goodput varied fourfold between runs of either program, so we know of no difference.
+
+**What is left.** Floods of 20 s, on four cores that a compiler shared, still passed the bound in three runs of six, by up to 23 MiB, and one of 25 s by 49 before large reads were limited. Each of those three peaks had 91 to 126 MiB of pages that had been read.
+Limiting large reads, first those under way and then those of a tick, did not end that. By reading, one leaf needs them all: late keys widen a page's clip, so that the parts of a busy edge inherit many large pages after all.
+A fix would clip each page as it arrives, and not hold all of a leaf's pages at once.
+
+**Tests.** `tests/known-issues/481-*`, which may fail. `an_edge_that_is_not_cached_keeps_no_pages_of_the_leaves_that_it_has_left_behind`, `a_leader_with_no_memory_to_spare_serves_older_changes_from_its_disk` and `shedding_keeps_the_newest_pages_and_all_that_have_just_arrived` must pass. So must `large_reads_take_turns_while_memory_is_short_unless_they_hang`, and the last three tests of `races/memory.rs`, which each fail without their rule.

@@ -1,6 +1,6 @@
 # Bug 506: the build of a large index slows tenfold
 
-Status: open.
+Status: fixed as to memory. The build is as slow as it was.
 
 **Found by** an independent stress test. Over 100 million records, the build fell from 220,000 entries a second to 20,000.
 
@@ -12,4 +12,21 @@ Status: open.
 - 4,518 of 1.6 million requests failed, in two spells. The computer's 32 cores then had a load of 217 to 368, but other spells of such load failed nothing, so that is not shown to be the cause.
 - The metadata then fell from 34 to 9 MiB within a minute and a half, presumably as the index was sealed. Two nodes reached 304 and 320 MiB meanwhile, and the build stood still until we ended the run.
 
-In an earlier run, a retention removed two fifths of the records during the build. No request failed in twelve minutes, and the peak was 227 MiB. A retention after a whole build, and 100 million records, were not run.
+In an earlier run, a retention removed two fifths of the records during the build. No request failed in twelve minutes, and the peak was 227 MiB.
+
+**A second run.** A release build of `6e911ce4` had the same set-up, on four cores. The load also read the preloaded records.
+
+- The build took 43 minutes. No request failed, and the peak was 241 MiB, although the computer's load reached 170.
+- `set retention 1d --depots 4-200` then expired 17.6 million records. No request failed, but within ten seconds a node took **310 MiB** of its 288.
+- The sweep removed about 7,000 entries a second, with the nodes at about 155 MiB.
+
+**Cause of that peak.** A segment that straddles two depots must be read and split before it can expire. Each group read 16 of those at once, of 2 MiB each. The leader's parts were then copies that no cache could drop until they had been written.
+A node with a cache of 32 MiB or less also never returned its heap's gaps as it neared its bound, and was measured only ten times a second.
+
+**Fix.** Large reads keep to the memory that is spare (`Pages::request_sized`). While memory is short, the parts of a segment share its pages, as on a full disk. Small nodes are watched as the others are. We did not measure these apart.
+
+**Cost.** A machine that is short of memory reads 8 MiB of whole segments in a tick, and reads a segment again if some of its parts stay.
+
+**Test.** `tests/known-issues/fixed/506-retention-after-an-index-build.py` has few records but as many segments. A node took 304 MiB on `6e911ce4`, and 234 with the fix.
+
+**Not shown.** No run over 25 million records has ended with the fix. We had no room for three nodes with 100 million, which take about 20 GB.

@@ -11,7 +11,7 @@ import sys
 from memory import MeasuredSite
 from verdict import give_up, judge
 
-FLOOD = "--mix 100/0/0 --rate 10000 --clients 1000 --connections 14 --duration 5s --timeout 2s".split()
+FLOOD = "--mix 100/0/0 --rate 10000 --clients 1000 --connections 14 --duration 20s --timeout 2s".split()
 
 with MeasuredSite(cache_mb=64, library="slow-sync.c") as site:
     site.found()

@@ -481,7 +481,7 @@ impl Machine {
             && self.replicas.iter().all(|replica| replica.is_stash() || replica.is_at_rest(env));
         env.peers.lateness.set_quiescent(env.now, is_quiescent);
         env.wants_tick = !is_quiescent;
-        env.storage.pages.shed_unclaimed(env.storage.cache.spare_bytes());
+        env.storage.pages.fit_into(env.storage.cache.spare_bytes());
         env.storage.pages.tick(env.now);
         env.load.throttle.tick(env.now, env.storage.pages.is_store_busy());
         env.counters.pages_damaged += env.storage.pages.give_up_stuck_reads();

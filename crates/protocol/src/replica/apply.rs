@@ -64,6 +64,7 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
         core.last_change = core.state.draft.receipt;
     }
     core.state.nodes.is_disk_full = env.health.disk_full;
+    core.state.nodes.is_memory_short = env.storage.cache.is_squeezed();
     let (mut undecoded, mut commands) = (ops::commands(encoded), Vec::with_capacity(VISITS));
     loop {
         // So many can have their leaves fetched side by side.

@@ -12,7 +12,7 @@ use crate::base::codec;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::ops::{Applied, Command, Proposals};
-use crate::state::{Body, Duties, Node, NodeKey, Nodes};
+use crate::state::{Body, Duties, Leaf, Node, NodeKey, Nodes};
 use crate::{Index, Moment};
 
 /// The leader chooses the cuts and the log carries them, so every replica splits at the same keys.
@@ -71,7 +71,8 @@ pub fn half_split(key: &NodeKey, cuts: &[Key], at: Index, nodes: &mut Nodes) {
 fn insert_parts(mut whole: Node, cuts: &[Key], at: Index, nodes: &mut Nodes) {
     // The parts of a cached leaf are each written anew, and a full disk may not have the room for that before the checkpoint
     // that frees the old pages. Those of an uncached one share its pages, until the compactor finds room for them.
-    if nodes.is_disk_full
+    // No cache can drop the former until they are written, and expiry splits a segment for each depot.
+    if (nodes.is_disk_full || (nodes.is_memory_short && whole.leaf().is_some_and(Leaf::is_segment)))
         && let Body::Leaf(leaf) = &mut whole.body
     {
         leaf.uncache();

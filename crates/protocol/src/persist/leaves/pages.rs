@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, Key, LeafLimits, Point, Records, Revision};
+use smallvec::SmallVec;
 
 use super::encoded::EncodedPages;
 use super::filter::KeyFilter;
@@ -21,6 +22,10 @@ use crate::storage::{DiskRequest, PageId, Stack, StoreWrite};
 const UNCLAIMED: Duration = Duration::from_secs(1);
 /// A machine that has no memory to spare keeps only this much of such pages. That is a few segments.
 const LEAST_UNCLAIMED_BYTES: usize = 8 << 20;
+/// Reads of less than this are bounded well enough by their number.
+const LARGE_BYTES: usize = 256 << 10;
+/// A large read keeps others waiting for no longer than this, since it may hang.
+const LARGE_READ_LASTS: Duration = Duration::from_millis(500);
 /// The disk counts as failing its reads once failures outnumber successes by this many. One bad sector causes fewer.
 const FAILING_READS: u32 = 8;
 /// A failed read may have had a passing cause. So some of the damaged pages are read again at this interval.
@@ -94,6 +99,14 @@ pub struct Pages {
     submitted: VecDeque<(Vec<PageId>, bool)>,
     /// The reads that are outstanding, each with the last tick before it began.
     reading: BTreeMap<PageId, Time>,
+    /// The sizes of the large pages that this process has saved. Small leaves may share them.
+    large_pages: BTreeMap<PageId, usize>,
+    /// How much is being read, or has been since the last tick, for each leaf that needs much. The key is its last page.
+    large_reads: BTreeMap<PageId, usize>,
+    /// These pages are not read before the next tick, for want of memory.
+    deferred: BTreeSet<PageId>,
+    /// The memory that the machine had to spare at the last tick.
+    spare_bytes: usize,
     /// When the latest of the reads that have finished began. The disk takes reads in turn, so one that is much older
     /// than this is stuck, and not just waiting in a long queue.
     served_up_to: Time,
@@ -153,6 +166,9 @@ impl Pages {
         self.unstored_bytes += records.bytes();
         self.unsubmitted_bytes += records.bytes();
         self.unsubmitted.push(page.id());
+        if records.bytes() >= LARGE_BYTES {
+            self.large_pages.insert(page.id(), records.bytes());
+        }
         self.unstored.insert(page.id(), records);
         page
     }
@@ -293,35 +309,56 @@ impl Pages {
 
     /// Begins to read those of the pages that are not at hand, and says whether all are.
     pub fn request(&mut self, ids: impl Iterator<Item = PageId> + Clone) -> Result<(), Unread> {
-        self.request_by(DiskRequest::Read, ids)
+        self.request_sized(ids, 0)
+    }
+
+    /// Does the same for pages that are known to hold at least so many `bytes`.
+    pub fn request_sized(
+        &mut self,
+        ids: impl Iterator<Item = PageId> + Clone,
+        bytes: usize,
+    ) -> Result<(), Unread> {
+        self.request_by(DiskRequest::Read, ids, bytes)
     }
 
     /// Does the same for work that no client is waiting for.
     pub fn request_in_background(&mut self, ids: impl Iterator<Item = PageId> + Clone) -> Result<(), Unread> {
-        self.request_by(DiskRequest::ReadInBackground, ids)
+        self.request_by(DiskRequest::ReadInBackground, ids, 0)
     }
 
     fn request_by(
         &mut self,
         read: fn(PageId) -> DiskRequest,
         ids: impl Iterator<Item = PageId> + Clone,
+        least_bytes: usize,
     ) -> Result<(), Unread> {
-        let mut result = Ok(());
-        for id in ids.clone() {
-            if self.unstored.contains_key(&id) || self.arrived.contains_key(&id) {
-                continue;
-            }
-            if self.is_damaged(id) {
-                return Err(Unread::Damaged(id));
-            }
-            self.begin_read(id, read);
-            result = Err(Unread::Reading(id));
+        let is_missing = |id: &PageId| !self.unstored.contains_key(id) && !self.arrived.contains_key(id);
+        let missing: SmallVec<[PageId; 4]> = ids.clone().filter(is_missing).collect();
+        let Some(&last) = missing.last() else { return Ok(()) };
+        if let Some(&damaged) = missing.iter().find(|&&id| self.is_damaged(id)) {
+            return Err(Unread::Damaged(damaged));
         }
+        let bytes = least_bytes.max(missing.iter().filter_map(|id| self.large_pages.get(id)).sum());
+        let unasked =
+            missing.iter().rfind(|&&id| !self.reading.contains_key(&id) && !self.encoded.is_unstored(id));
+        if let Some(&unasked) = unasked.filter(|_| bytes >= LARGE_BYTES) {
+            if !self.has_room_to_read() {
+                self.deferred.insert(unasked);
+                return Err(Unread::Reading(unasked));
+            }
+            self.large_reads.insert(unasked, bytes);
+        }
+        missing.iter().for_each(|&id| self.begin_read(id, read));
         // Those at hand wait for the rest. If they lapsed in turn, there might never be all of them at once.
-        for id in ids.take_while(|_| result.is_err()) {
+        for id in ids {
             self.arrived.entry(id).and_modify(|(_, at)| *at = self.ticked_at.max(*at));
         }
-        result
+        Err(Unread::Reading(last))
+    }
+
+    /// Whether another large read may begin. What it brings is copied a few times as it is decoded and used.
+    fn has_room_to_read(&self) -> bool {
+        self.large_reads.values().sum::<usize>() < LEAST_UNCLAIMED_BYTES.max(self.spare_bytes / 8)
     }
 
     /// Has the page read from the device, only to see whether it is damaged. That it was sound a moment ago says nothing.
@@ -372,7 +409,9 @@ impl Pages {
     /// Whether there is still no point in asking again.
     pub fn is_still(&self, unread: Unread) -> bool {
         match unread {
-            Unread::Reading(id) => self.reading.contains_key(&id) || self.encoded.is_unstored(id),
+            Unread::Reading(id) => {
+                self.reading.contains_key(&id) || self.encoded.is_unstored(id) || self.deferred.contains(&id)
+            }
             Unread::Damaged(id) => self.damaged.contains(&id),
         }
     }
@@ -391,7 +430,9 @@ impl Pages {
     /// canary has been read whose read began much later.
     pub fn may_be_sound(&self, unread: Unread) -> bool {
         let since = match unread {
-            Unread::Reading(id) if self.hangs.contains_key(&id) => return true,
+            Unread::Reading(id) if self.hangs.contains_key(&id) || self.deferred.contains(&id) => {
+                return true;
+            }
             Unread::Reading(id) => self.reading.get(&id),
             Unread::Damaged(id) => self.stuck.get(&id),
         };
@@ -561,6 +602,9 @@ impl Pages {
 
     pub fn tick(&mut self, now: Time) {
         self.ticked_at = now;
+        self.large_reads
+            .retain(|id, _| self.reading.get(id).is_some_and(|&since| now - since < LARGE_READ_LASTS));
+        self.deferred.clear();
         if self.reading.is_empty() {
             self.progress_at = now;
         }
@@ -578,8 +622,9 @@ impl Pages {
     }
 
     /// Drops the oldest of the pages that are at hand, until they take no more than the machine has to spare. A second of reading
-    /// can leave a hundred megabytes of them.
-    pub fn shed_unclaimed(&mut self, spare_bytes: usize) {
+    /// can leave a hundred megabytes of them. Large reads then keep to that memory too.
+    pub fn fit_into(&mut self, spare_bytes: usize) {
+        self.spare_bytes = spare_bytes;
         let most_bytes = spare_bytes.max(LEAST_UNCLAIMED_BYTES);
         if self.arrived.values().map(|(page, _)| page.memory()).sum::<usize>() <= most_bytes {
             return;
@@ -648,7 +693,10 @@ impl Pages {
                 .filter_map(|id| self.filters.remove(id))
                 .map(|old| old.memory())
                 .sum::<usize>();
-            write.free.iter().for_each(|&id| _ = self.encoded.take_layout(id));
+            for &id in &write.free {
+                self.encoded.take_layout(id);
+                self.large_pages.remove(&id);
+            }
             let stuck = released.iter().filter(|id| self.stuck.contains_key(id));
             write.free.iter().chain(stuck).for_each(|id| _ = self.damaged.remove(id));
         }
@@ -726,12 +774,40 @@ mod tests {
         let at = |millis| Time::ZERO + Duration::from_millis(millis);
         (1..=900).for_each(|id| _ = pages.handle_read(at(id), PageId(id), Some(page.clone())));
         pages.tick(at(600));
-        pages.shed_unclaimed(32 << 20);
+        pages.fit_into(32 << 20);
         assert_eq!(pages.request((200..=900).map(PageId)), Ok(()));
         assert!(pages.request([PageId(1)].into_iter()).is_err());
-        pages.shed_unclaimed(0);
+        pages.fit_into(0);
         assert_eq!(pages.request((550..=900).map(PageId)), Ok(()));
         assert!((1..450).all(|id| pages.request([PageId(id)].into_iter()).is_err()));
+    }
+
+    /// Bugs 481 and 506: the parts of a flooded leaf share its large pages, and expiry asks for many segments at once.
+    #[test]
+    fn large_reads_take_turns_while_memory_is_short_unless_they_hang() {
+        let (mut pages, mut records) = (Pages::default(), Records::default());
+        (0..32).for_each(|key| _ = records.push(Record::new(&[key], Some(&[0; 64 << 10]))));
+        let saved: Vec<_> = (0..16).map(|_| pages.save(Arc::new(records.clone()))).collect();
+        pages.submit(StoreWrite::default());
+        pages.handle_stored();
+        let reads_once_all_have_asked = |pages: &mut Pages| {
+            saved.iter().for_each(|page| _ = pages.request([page.id()].into_iter()));
+            (100..116).for_each(|segment| _ = pages.request_sized([PageId(segment)].into_iter(), 2 << 20));
+            pages.unfinished_reads()
+        };
+        assert_eq!(reads_once_all_have_asked(&mut pages), 4);
+        let waiting = Unread::Reading(saved[4].id());
+        assert!(pages.is_still(waiting) && pages.may_be_sound(waiting) && !pages.is_unreadable(waiting));
+
+        pages.handle_read(Time::ZERO, saved[0].id(), Some(records));
+        assert_eq!(reads_once_all_have_asked(&mut pages), 3);
+        pages.tick(Time::ZERO);
+        assert!(!pages.is_still(waiting));
+        assert_eq!(reads_once_all_have_asked(&mut pages), 4);
+        pages.tick(Time::ZERO + LARGE_READ_LASTS);
+        assert_eq!(reads_once_all_have_asked(&mut pages), 8);
+        pages.fit_into(usize::MAX);
+        assert_eq!(reads_once_all_have_asked(&mut pages), 31);
     }
 
     #[test]

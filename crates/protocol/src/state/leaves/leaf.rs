@@ -182,6 +182,10 @@ impl Leaf {
         self.layers.iter().any(|layer| layer.page.is_shared())
     }
 
+    pub fn is_segment(&self) -> bool {
+        self.is_segment
+    }
+
     pub fn image(&self) -> Option<&Arc<Records>> {
         self.image.as_ref()
     }
@@ -292,7 +296,7 @@ impl Leaf {
 
     /// Asks for the pages that [`Leaf::fetch`] needs, and says whether they are all at hand.
     pub fn request_pages(&self, pages: &mut Pages) -> Result<(), Unread> {
-        if self.image.is_some() { Ok(()) } else { pages.request(self.pages()) }
+        if self.image.is_some() { Ok(()) } else { pages.request_sized(self.pages(), self.size().bytes) }
     }
 
     /// The leaf's records, or what they are waiting for.

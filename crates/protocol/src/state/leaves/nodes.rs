@@ -47,6 +47,8 @@ pub struct Nodes {
     moments: Moments,
     /// Whether this replica's disk is full. That decides how the parts of a leaf are stored, and never what they hold.
     pub is_disk_full: bool,
+    /// Whether its machine is short of memory, which does the same for a segment.
+    pub is_memory_short: bool,
 }
 
 struct Indexes {
@@ -111,6 +113,7 @@ impl Nodes {
             opened: PagePart::whole(Arc::default()),
             moments: Moments::new(),
             is_disk_full: false,
+            is_memory_short: false,
         }
     }
 
