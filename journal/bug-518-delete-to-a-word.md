@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Whoever means such a range must escape the bound's first character. A range of text keys is deleted as before.
 
 **Tests.** `a_delete_of_scans_does_not_end_at_a_word_unless_that_is_escaped` and `a_time_in_any_common_form_is_no_bound`.
+
+**A second attempt.** An independent test of the fix put a record that is no scan at the start of a depot, and every depot was emptied again. The refusal now also holds if the first key lies below all text. The first test has that case, and failed.

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A format with such a literal that is no offset, as in `%H-%M-05`, must now read it as a field.
 
 **Test.** `a_literal_offset_must_be_that_of_the_time_zone`.
+
+**What the fix broke.** An independent test showed that it took the `-20` of `%d-%m-20%y` for an offset, and its advice then stored every scan 20 hours late. Digits that run into a field, or that a field parts from the sign, are no offset now, and an offset may have seconds. `the_hyphens_of_a_date_are_no_offset` failed without that.

@@ -15,3 +15,8 @@ Status: fixed
 **Cost.** While the index is on, a scan, count, feed, backup or range delete with no upper bound asks every group that holds a part of the index, and fails if one is down. It used to need only the first.
 
 **Test.** `a_group_that_still_has_the_index_on_hides_no_record_of_another` in `crates/sim/tests/sim/whole_index.rs`. Without the fix its first scan lacks the key.
+
+**What the fix broke.** An independent test of it showed two faults, which were never released.
+
+- A step that had been narrowed to end before the range went on, by a stale route, to another group, and ended the whole delete there. It now gets its own end back when it leaves a replica. `a_range_delete_by_a_stale_route_goes_on_in_the_range_of_a_former_index` failed without that.
+- `audit` listed each step in the range as an act of its own, since such a step has no effect by which to join it to the next. They are now joined while their first keys ascend (`steps_without_effect_in_the_range_of_the_index_…`).

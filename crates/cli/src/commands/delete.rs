@@ -5,7 +5,7 @@ use rightlink_census::diagnosis::{Copies, LostLeaves};
 use rightlink_client::{Client, Condition, Revision, ScanKey};
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{self, Doubtful, Procedure};
-use rightlink_tree::{Fences, GroupId};
+use rightlink_tree::{Fences, GroupId, Key};
 use rightlink_wire::Address;
 
 use super::accept_loss;
@@ -141,12 +141,12 @@ pub async fn run(target: &Target, args: Args) -> Result {
     Ok(())
 }
 
-/// Refuses a range that begins with a scan and ends with plain text. Text lies above every depot, so a `null` from a script,
+/// Refuses a range that begins among the scans and ends with plain text. Text lies above every depot, so a `null` from a script,
 /// or any slip of the hand, would empty them all.
 async fn refuse_word_above_scans(client: &Client, range: &Fences, typed: &str) -> Result {
     let is_plain_text = range.high.key().is_some_and(|high| high[..] == *typed.as_bytes());
-    if is_plain_text && first_key(range, client).await?.is_some_and(|key| ScanKey::recognise(&key).is_some())
-    {
+    let is_among_scans = |key: Key| key[..] < *b" ".as_slice() || ScanKey::recognise(&key).is_some();
+    if is_plain_text && first_key(range, client).await?.is_some_and(is_among_scans) {
         return Err(Exit::BadInput.because(format!(
             "--to `{typed}` is plain text, which lies above the scans of every depot. Nothing was removed. Give DEPOT or \
              DEPOT/TIME. If you mean text, write its first character as \\xNN."

@@ -81,6 +81,9 @@ fn a_delete_of_scans_does_not_end_at_a_word_unless_that_is_escaped() {
     for key in ["18/2027-01-05T08:00:00Z/1Z9", "apple"] {
         cluster.run(&format!("put {key} v")).succeeds();
     }
+    cluster.run("put --hex 00000011 00").succeeds();
+    cluster.run("delete --from 17 --to null --yes").fails(2, "Nothing was removed");
+    cluster.run("delete --hex 00000011").succeeds();
     for bounds in ["--from 17 --to null", "--from 17/2027-01-01 --to undefined", "--to None"] {
         cluster.run(&format!("delete {bounds} --yes")).fails(2, "Nothing was removed");
     }

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_wire::{Stamp, WriteId};
+use rightlink_tree::Key;
+use rightlink_wire::{INDEX_START, Stamp, WriteId};
 
 use super::{Act, AuditEntry, RequestKey};
 
@@ -34,16 +35,53 @@ pub(super) fn without_later_steps(mut acts: Vec<AuditEntry>, effects: &[AuditEnt
     }
     // The step that each delete may take next, with the time of the entry that is listed for it.
     let mut expected = BTreeMap::new();
+    // A step in the parcel index's range has no effect, so the next may begin at any later key.
+    let mut idle = BTreeMap::new();
     acts.sort_by_key(|entry| entry.request);
     acts.retain(|entry| {
         let (Act::Erase(keys), Some((session, step))) = (&entry.act, entry.request) else { return true };
         let from =
             |low| (Vec::from_iter(entry.author.names().map(String::from)), session, low, keys.high.clone());
-        let listed_at = expected.remove(&from(keys.low.clone())).filter(|&time| entry.is_near(time));
+        let after_idle =
+            idle.remove(&from(Key::default())).filter(|(low, _)| *low < keys.low).map(|(_, time)| time);
+        let listed_at =
+            expected.remove(&from(keys.low.clone())).or(after_idle).filter(|&time| entry.is_near(time));
         if let Some(cursor) = ends.get(&(keys.low.clone(), step % STAMP_CYCLE_MS)).and_then(|end| end.key()) {
             expected.insert(from(cursor.clone()), listed_at.unwrap_or(entry.time));
+        } else if keys.low[..] >= *INDEX_START {
+            idle.insert(from(Key::default()), (keys.low.clone(), listed_at.unwrap_or(entry.time)));
         }
         listed_at.is_none()
     });
     acts
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_tree::Fences;
+    use rightlink_wire::SessionId;
+
+    use super::*;
+    use crate::audit::{Author, EntryId};
+    use crate::{Start, TimeOfDay};
+
+    #[test]
+    fn steps_without_effect_in_the_range_of_the_index_are_one_act_while_they_ascend() {
+        let acts = |firsts: [u8; 3]| {
+            let steps = (1..).zip(firsts).map(|(number, first)| AuditEntry {
+                id: EntryId { tick: number, origin: Start(1) },
+                time: TimeOfDay(number),
+                author: Author::new("ann", None),
+                request: key_of_erasure(WriteId {
+                    session: SessionId(7),
+                    number,
+                    stamp: Stamp(number),
+                    settled_below: 0,
+                }),
+                act: Act::Erase(Fences::new(&[INDEX_START, &[first]].concat(), None)),
+            });
+            without_later_steps(steps.collect(), &[]).len()
+        };
+        assert_eq!([acts([1, 2, 3]), acts([1, 2, 2])], [1, 2]);
+    }
 }

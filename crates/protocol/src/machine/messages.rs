@@ -175,7 +175,7 @@ impl Machine {
                     deadline,
                     claim: Claim::None,
                     seen,
-                    is_narrowed: false,
+                    asked_end: None,
                 });
                 match self.replicas.get_mut(group) {
                     Some(replica) => replica.handle_query(query, env),

@@ -127,7 +127,7 @@ impl Machine {
                 ask: Ask::Roster(change),
                 seen: Default::default(),
                 arrived: env.now,
-                is_narrowed: false,
+                asked_end: None,
                 deadline,
                 claim: Claim::None,
             });

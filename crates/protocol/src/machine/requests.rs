@@ -10,6 +10,7 @@ use crate::base::overload::value_budget::Claim;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::query::{Answer, Ask, Found, Origin, Query, Question};
+use crate::ops::index::hide;
 use crate::routing::{Finished, Owner};
 use crate::{ClientId, Format, MachineId, Time};
 
@@ -90,7 +91,7 @@ impl Machine {
                 asker: Origin::Client { client, id, caller, knows_route },
                 ask: Ask::Op(op),
                 arrived: now,
-                is_narrowed: false,
+                asked_end: None,
                 deadline,
                 claim: Claim::None,
                 seen,
@@ -123,7 +124,8 @@ impl Machine {
     /// Passes on what this machine's replicas have answered.
     pub(super) fn deliver_answers(&mut self) {
         let mut answered = std::mem::take(&mut self.env.answered);
-        for (query, answer) in answered.drain(..) {
+        for (mut query, answer) in answered.drain(..) {
+            hide::widen_clear(&mut query);
             let Question { asker, ask, deadline, seen, .. } = *query;
             match (asker, answer) {
                 (Origin::Search { machine, ticket, .. }, answer) => {

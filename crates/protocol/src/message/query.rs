@@ -1,7 +1,7 @@
 //! What one group is asked, and what it answers. A search is a series of these.
 
 use bytes::Bytes;
-use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Point, Revision, prefetch};
+use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, Point, Revision, prefetch};
 use rightlink_wire::{
     Caller, ChangePage, Failure, FailureKind, Op, Outcome, Receipt, Removals, Seen, Via, WriteId,
 };
@@ -28,8 +28,8 @@ pub struct Question {
     pub claim: Claim,
     /// What its client has presented.
     pub seen: Seen,
-    /// Whether it is a range delete that was asked to reach into the parcel index's range, and now ends before that.
-    pub is_narrowed: bool,
+    /// Where a range delete was asked to end, if it now ends before the parcel index's range.
+    pub asked_end: Option<Box<High>>,
 }
 
 #[derive(Debug)]

@@ -380,6 +380,37 @@ fn a_group_that_still_has_the_index_on_hides_no_record_of_another() -> Result {
     Ok(())
 }
 
+#[test]
+fn a_range_delete_by_a_stale_route_goes_on_in_the_range_of_a_former_index() -> Result {
+    let mut stage = Stage::new(Setup::default())?;
+    stage.set(Setting::ParcelIndex(true))?;
+    stage.set(Setting::ParcelIndex(false))?;
+    stage.put(USERS_KEY)?;
+    stage.put(b"zz")?;
+    stage.move_leaves(b"zz", 0, MIDDLE)?;
+    // A client that had not heard from the machine lately would ask for the route first.
+    stage.scan("A")?;
+    stage.clear_from(b"zz")?;
+    assert!(!stage.holds(USERS_KEY)?);
+    Ok(())
+}
+
+#[test]
+fn scans_that_look_like_checks_of_the_range_hold_up_no_put_in_format_8() -> Result {
+    let Stage { mut world, client, .. } = Stage::new(Setup { format: Format::V8, ..Setup::default() })?;
+    let scan = Scan { from: INDEX_START.into(), to: None, reverse: false, max_rows: 1, max_bytes: 1 };
+    let write = Write::Put { key: USERS_KEY.into(), value: "scanned".into() };
+    world.submit(client, Op::Write { id: None, write }, SECOND);
+    for _ in 0..200 {
+        let answer = world.call(client, Op::Scan(scan.clone()), SECOND)?.result;
+        if matches!(answer, Ok(Outcome::Page(page)) if !page.rows.is_empty()) {
+            return Ok(());
+        }
+        world.run_for(SECOND / 200)?;
+    }
+    panic!("the put was not taken")
+}
+
 /// `MIDDLE` is sent the put after a group to its left has begun to look whether the index's range is empty.
 fn delete_a_late_put(format: Format) -> Result<Stage> {
     let (mut stage, ref late) = divided(format)?;

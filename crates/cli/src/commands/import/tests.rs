@@ -396,9 +396,23 @@ fn a_literal_zone_is_utc_only_if_it_has_no_other_offset() {
 }
 
 #[test]
+fn the_hyphens_of_a_date_are_no_offset() {
+    for (time, flags) in [
+        ("02-01-2027 08:00", "%d-%m-20%y_%H:%M --time-zone UTC"),
+        ("02-01-2027 08:00:00Z", "%d-%m-20%y_%TZ --time-zone Europe/Berlin"),
+    ] {
+        assert_eq!(
+            value_of(format!("17,{time},1Z9,v"), &format!("--time-format {flags}")).as_deref(),
+            Ok("v")
+        );
+    }
+}
+
+#[test]
 fn a_literal_offset_must_be_that_of_the_time_zone() {
     for (time, format) in [
         ("2027-01-02 10:00:00+02:00", "%F_%T+02:00"),
+        ("2027-01-02 10:00:00+02:00:00", "%F_%T+02:00:00"),
         ("2027-01-02 13:30:00 +0530", "%F_%T_+0530"),
         ("2027-01-02 03:00:00 UTC-5", "%F_%T_UTC-5"),
     ] {
@@ -407,7 +421,7 @@ fn a_literal_offset_must_be_that_of_the_time_zone() {
         };
         for zone in ["UTC", "Europe/Berlin"] {
             let problem = read_in(zone).unwrap_err();
-            let (_, advised) = problem.split_once("Give --time-zone ").expect(&problem);
+            let (_, advised) = problem.split_once(" --time-zone ").expect(&problem);
             assert_eq!(read_in(advised).as_deref(), Ok("v"), "{time}");
         }
     }

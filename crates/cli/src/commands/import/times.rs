@@ -53,7 +53,7 @@ fn parse_format(format: &str) -> Result<TimeFormat, String> {
             Some('S') => "S",
             _ => "",
         };
-        literals.extend([" ", rest.as_str()]);
+        literals.extend(["%", rest.as_str()]);
     }
     if let Some(field) = fields.chars().find(|&field| fields.matches(field).count() > 1) {
         return Err(format!("it reads %{field} twice. The month is %m, and the minute is %M"));
@@ -64,19 +64,21 @@ fn parse_format(format: &str) -> Result<TimeFormat, String> {
 /// Whether the text has a word or an offset that stands for UTC, and no other offset.
 fn names_utc(text: &str) -> bool {
     let is_utc = |word: &str| ["Z", "UTC", "GMT"].iter().any(|name| word.eq_ignore_ascii_case(name));
-    let is_offset =
-        |signed: &str| signed.trim_start_matches([' ', '0', ':']).starts_with(|c: char| c.is_ascii_digit());
     (text.split(|c: char| !c.is_alphabetic()).any(is_utc)
         || ["+00", "-00:00", "-0000"].iter().any(|zero| text.contains(zero)))
-        && !text.split(['+', '-', '\u{2212}']).skip(1).any(is_offset)
+        && literal_offset(text).is_none()
 }
 
-/// Finds an offset other than zero, such as +01:00, -0530 or +1.
+/// Finds an offset other than zero, such as +01:00, -0530 or +1. A `%` stands for each field, and digits that run into one
+/// are a part of its number, as in `-20%y`.
 fn literal_offset(text: &str) -> Option<Offset> {
     text.match_indices(['+', '-', '\u{2212}']).find_map(|(at, sign)| {
-        let signed = text[at + sign.len()..].trim_start().chars();
-        let digits: String = signed.filter(|&c| c != ':').take_while(char::is_ascii_digit).collect();
-        let number = i32::from(digits.parse::<u16>().ok().filter(|&number| number > 0)?);
+        let signed = text[at + sign.len()..].trim_start();
+        let rest = signed.trim_start_matches(|c: char| c == ':' || c.is_ascii_digit());
+        let digits: String =
+            signed.strip_suffix(rest)?.chars().filter(char::is_ascii_digit).take(4).collect();
+        let number =
+            i32::from(digits.parse::<u16>().ok().filter(|&number| number > 0 && !rest.starts_with('%'))?);
         let minutes = if digits.len() <= 2 { number * 60 } else { number / 100 * 60 + number % 100 };
         Offset::from_seconds(if sign == "+" { 60 } else { -60 } * minutes).ok()
     })
@@ -180,7 +182,8 @@ impl Times {
             && moment.is_some_and(|moment| zone.to_offset(moment) != literal)
         {
             return Err(format!(
-                "`{text}` has the offset {literal}, and its time zone has another. Give --time-zone {literal}"
+                "`{text}` has the offset {literal}, and its time zone has another. If those digits are no offset, read them as a \
+                 field. Otherwise give --time-zone {literal}"
             ));
         }
         let exact = moment.filter(|moment| moment.subsec_nanosecond() % 1000 == 0);

@@ -111,14 +111,24 @@ pub fn narrow_clear(query: &mut Query) {
         && !is_reserved(from)
         && reaches_in(to)
     {
-        (*to, query.is_narrowed) = (start(), true);
+        query.asked_end = Some(Fences::new(from, to.as_deref()).high.into());
+        *to = start();
+    }
+}
+
+/// Undoes [`narrow_clear`] when the query leaves its replica, since a search may take it to another.
+pub fn widen_clear(query: &mut Query) {
+    if let Some(end) = query.asked_end.take()
+        && let Ask::Op(Op::Write { write: Write::Clear { to, .. }, .. }) = &mut query.ask
+    {
+        *to = end.key().cloned().map(Bytes::from);
     }
 }
 
 /// Has a range delete go on in the range, once the steps that were narrowed are done.
 pub fn resume_clear(query: &Query, outcome: &mut Outcome) {
     if let Outcome::Cleared { cursor: cursor @ None } = outcome
-        && query.is_narrowed
+        && query.asked_end.is_some()
     {
         *cursor = start();
     }

@@ -17,16 +17,22 @@ pub struct LatePuts {
 }
 
 impl LatePuts {
-    /// Whether `query` must wait. The writes that are `under_way` have been taken, and are not applied yet.
+    /// Whether `query` must wait. The writes that are `under_way` have been taken, and are not applied yet. A check also
+    /// lets the earlier puts among the `parked` go first, or a stream of checks would keep them waiting for good.
     pub fn holds_up<'a>(
         &mut self,
         query: &Query,
         mut under_way: impl Iterator<Item = &'a Query>,
+        parked: &[Query],
         env: &mut Env,
     ) -> bool {
         if matches!(&query.ask, Ask::Op(Op::Scan(scan)) if vacancy::is_check(scan)) {
-            self.checked_at = env.now;
-            return under_way.any(is_put_in_range);
+            let must_wait = under_way.any(is_put_in_range)
+                || parked.iter().any(|other| other.arrived <= query.arrived && is_put_in_range(other));
+            if !must_wait {
+                self.checked_at = self.checked_at.max(query.arrived);
+            }
+            return must_wait;
         }
         let since = query.arrived.max(self.checked_at);
         is_put_in_range(query) && !env.identity.roster_lease.confirm_after(since, env.roster.edition)
