@@ -22,7 +22,7 @@ Scattered puts, which had once reached 598 MiB of 288, no longer showed it: two 
 **A restore beside a feed.** An independent test of backups restored values of 60 KB into nodes of four shards while a feed followed. Each group that a node led kept 16 MiB of changes. With the fixes above, two runs still peaked at 334 and 377 MiB of 288.
 A leader with no memory to spare now keeps only the latest 2 MiB, and its readers go to the leaves. Two runs then peaked at 252 and 249.
 
-**One sum.** After those fixes, three of four floods of 5 s still peaked at 319, 334 and 354 MiB of 320. A trial build noted the stack of every large allocation, and showed these at the peaks:
+**One sum.** After those fixes, four floods of 5 s peaked at 261, 319, 334 and 354 MiB of 320. A trial build noted the stack of every large allocation, and showed these at the peaks:
 
 | Holder | MiB | Now |
 |---|---|---|

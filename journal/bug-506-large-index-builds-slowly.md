@@ -18,7 +18,7 @@ In an earlier run, a retention removed two fifths of the records during the buil
 
 - The build took 43 minutes. No request failed, and the peak was 241 MiB, although the computer's load reached 170.
 - `set retention 1d --depots 4-200` then expired 17.6 million records. No request failed, but within ten seconds a node took **310 MiB** of its 288.
-- The sweep removed about 7,000 entries a second, with the nodes at about 155 MiB.
+- The sweep removed about 7,000 entries a second, with the nodes at about 155 MiB. It took 34 minutes, and no request failed.
 
 **Cause of that peak.** A segment that straddles two depots must be read and split before it can expire. Each group read 16 of those at once, of 2 MiB each. The leader's parts were then copies that no cache could drop until they had been written.
 A node with a cache of 32 MiB or less also never returned its heap's gaps as it neared its bound, and was measured only ten times a second.
@@ -27,6 +27,6 @@ A node with a cache of 32 MiB or less also never returned its heap's gaps as it 
 
 **Cost.** A machine that is short of memory reads 8 MiB of whole segments in a tick, and reads a segment again if some of its parts stay.
 
-**Test.** `tests/known-issues/fixed/506-retention-after-an-index-build.py` has few records but as many segments. A node took 304 MiB on `6e911ce4`, and 234 with the fix.
+**Test.** `tests/known-issues/fixed/506-retention-after-an-index-build.py` has few records but as many segments. A node took 304 and 285 MiB in two runs of `6e911ce4`, so only one of those failed. It took 234 and 221 with the fix. `large_reads_take_turns_while_memory_is_short_unless_they_hang` checks the rule for reads exactly.
 
-**Not shown.** No run over 25 million records has ended with the fix. We had no room for three nodes with 100 million, which take about 20 GB.
+**Not shown.** No whole run over 25 million records has ended with the fix. In one, our script set the retention when 60% of the index was built, since `set parcel-index on` had stopped waiting on the crowded computer and exited with 0. No request failed, and the peak was 250 MiB in the first minute and a half of that retention. We had no room for three nodes with 100 million, which take about 20 GB.
