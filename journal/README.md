@@ -504,6 +504,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [534](bug-534-follower-asks-a-drained-machine.md) | A following backup failed every other pass once its first machines had gone | fixed |
 | [535](bug-535-late-retention.md) | A backup dropped scans that a late retention had removed | fixed from format 9 on |
 | [536](bug-536-trail-lacks-a-retention.md) | An increment that read only new disks' trails dropped expired scans | fixed from format 9 on |
+| [538](bug-538-links-repeat-every-depot.md) | Under a retention, every link of a backup had a range for each depot | fixed |
+| [539](bug-539-dropped-expiry-spares-live-scans.md) | Once a note of an expiry was dropped, deleted live scans were restored | fixed |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |
 | [501](bug-501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
 | [510](bug-510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |

@@ -33,7 +33,7 @@ From format 9 on, every log entry that removes records notes its keys, its revis
 | Backups register, and expiry waits for them | It would also save corrections ([bug 341](bug-341-corrected-scan-expires.md)). But any full copy may be continued, so each one that is left alone would stop expiry for good |
 | One set of expired keys, in which a delete makes a hole | It needs no revisions, but no hole could ever be dropped |
 
-An expiry's note reaches back to the start of its depot, and so replaces the last. At first it stopped at the start of the extent, which left a note for every extent that there had ever been. A follower would still put a range for each depot into every link, and a restore holds all links in memory. So a link only passes those ranges on, until one replaces or writes a key in them.
+An expiry's note reaches back to the start of its depot, and so replaces the last. At first it stopped at the start of the extent, which left a note for every extent that there had ever been. A follower would still put a range for each depot into every link, and a restore holds all links in memory. So it [condenses them as it reads](bug-538-links-repeat-every-depot.md).
 
 A backup that began before `finalize` changes over after a whole pass in which every page reported. It then treats the retention as ended, which spares all that may have expired unreported and copies again what is left.
 
@@ -45,9 +45,9 @@ The cluster does not know its backups, so the notes are bounded by room and not 
 |---|---|---|
 | A range delete | 4 MiB | Records that also expired or were given up stay |
 | The delete of one key | 256 KiB, or about 4,000 | The same |
-| An expiry; a leaf that was given up | 4 MiB, or about 100,000 depots; 256 KiB | All the group's keys count as such, so only noted deletes remove them from then on |
+| An expiry; a leaf that was given up | 4 MiB, or about 100,000 depots; 256 KiB | None is dropped. [Neighbours are joined](bug-539-dropped-expiry-spares-live-scans.md), and only noted deletes remove the records that this spares |
 
-A depot keeps at most 4,096 notes of each cause. Half of the room goes to the newest notes, and the rest is shared evenly between the depots. So a range delete is dropped only after 4,096 more in its depot, or after 2 MiB of later ones in its group while its depot has more than an even share. No dropped note makes a backup lose a record.
+A depot keeps at most 4,096 notes of each kind of delete. Half of the room goes to the newest notes, and the rest is shared evenly between the depots. So a range delete is dropped only after 4,096 more in its depot, or after 2 MiB of later ones in its group while its depot has more than an even share. No dropped note makes a backup lose a record.
 
 Each checkpoint writes the notes whole, and each delete takes an insertion into a map. Every reader of the feed is sent them, in at most half a page more. A handoff sends those of its run.
 

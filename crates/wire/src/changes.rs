@@ -78,9 +78,11 @@ pub struct ChangePage {
 pub struct Removals {
     /// Users have deleted these keys, whether they had records or not. After thousands of later deletes, one may be left out.
     pub deleted: Vec<Fences>,
-    /// Records with dates may have expired here, and none has anywhere else.
+    /// Records that are dated before `expired_before` may have expired here, and no others have.
     pub expired: Vec<Fences>,
-    /// The same holds of leaves that were given up.
+    /// In microseconds since 1970.
+    pub expired_before: u64,
+    /// Leaves may have been given up here, and nowhere else.
     pub given_up: Vec<Fences>,
     /// Whether the page's replaced ranges count among `deleted`.
     pub replaces_only_deleted: bool,

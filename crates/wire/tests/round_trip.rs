@@ -157,6 +157,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
                 removals: Some(rightlink_wire::Removals {
                     deleted: vec![Fences::new(b"a", Some(b"b"))],
                     expired: vec![Fences::new(b"c", None)],
+                    expired_before: 9,
                     given_up: vec![Fences::all()],
                     replaces_only_deleted: true,
                     last_delete: Revision(7),

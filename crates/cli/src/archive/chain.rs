@@ -16,6 +16,7 @@ use rightlink_protocol::TimeOfDay;
 use rightlink_tree::{Fences, Key};
 use serde::{Deserialize, Serialize};
 
+use super::condensed::Condensed;
 use super::file::{self, CHAIN, Flaw, Unused};
 use super::names::{self, LATEST, Name};
 use super::removals::{Causes, Reported, Watch};
@@ -24,6 +25,9 @@ use super::view::Instant;
 use super::{Archive, Listed, Manifest, Origin};
 use crate::crew::Crew;
 use crate::failure::{Exit, Failure, Result};
+
+/// So many links are in memory before they are [condensed](Condensed).
+const LINKS_AT_ONCE: usize = 128;
 
 /// What is known of the records that a backup holds up to some link. The times are by the clock of the computer that wrote it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,27 +196,30 @@ impl Chain {
 
     /// Does the same from the link with the number `first` on.
     pub(super) fn links(&self, first: u64, time: Option<SystemTime>, crew: &Crew) -> Result<Vec<Link>> {
-        let mut read = crew.work_offline(&Vec::from_iter(first..=self.last), |&number| {
-            match self.try_read(Name::Link(number)) {
+        let (mut links, mut before) = (Condensed::default(), self.base.point.ended);
+        'all: for numbers in Vec::from_iter(first..=self.last).chunks(LINKS_AT_ONCE) {
+            let mut read = crew.work_offline(numbers, |&number| match self.try_read(Name::Link(number)) {
                 Err(flaw @ Flaw::Unreadable(_)) => Err(self.flawed(Name::Link(number), &flaw)),
                 link => Ok((number, link.map(|link| Link { cursor: Vec::new(), watch: None, ..link }))),
-            }
-        })?;
-        read.sort_by_key(|&(number, _)| number);
-        let mut links: Vec<Link> = Vec::new();
-        for (number, link) in read {
-            let before = links.last().unwrap_or(&self.base).point.ended;
-            match link {
-                Ok(link) if time.is_some_and(|time| link.point.ended > time) => break,
-                Ok(link) => links.push(link),
-                // Nothing says when a lost link ended, so only the very point before it is known not to need it.
-                Err(_) if time == Some(before) => break,
-                Err(flaw) => {
-                    let remedy = format!("`restore --at {}` does not need it.", Instant(before));
-                    return Err(self.flawed(Name::Link(number), &flaw).and(&remedy));
+            })?;
+            read.sort_by_key(|&(number, _)| number);
+            for (number, link) in read {
+                match link {
+                    Ok(link) if time.is_some_and(|time| link.point.ended > time) => break 'all,
+                    Ok(link) => {
+                        before = link.point.ended;
+                        links.push(link);
+                    }
+                    // Nothing says when a lost link ended, so only the very point before it is known not to need it.
+                    Err(_) if time == Some(before) => break 'all,
+                    Err(flaw) => {
+                        let remedy = format!("`restore --at {}` does not need it.", Instant(before));
+                        return Err(self.flawed(Name::Link(number), &flaw).and(&remedy));
+                    }
                 }
             }
         }
+        let mut links = links.finish();
         if let Some(last) = links.last_mut() {
             *last = self.link(last.number)?;
         } else if first <= self.last {

@@ -35,11 +35,8 @@ pub struct Expired {
 /// What the feed has reported of expiry, as it does from format 9 on.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Reported {
-    /// The dated records that earlier links have in these ranges are spared.
+    /// The records that earlier links have in these ranges are spared, if they are dated before `expired_before`.
     pub expired: Vec<Fences>,
-    /// So are those in these ranges. But that matters only once a link replaces or writes a key there, and only that link says
-    /// it. Otherwise a restore would have to go through a range for each depot in every link.
-    pub postponed: Vec<Fences>,
     /// See [`Watch::expired_before`].
     pub expired_before: Option<TimeOfDay>,
 }
@@ -93,6 +90,7 @@ struct Step {
     expired: Vec<Expired>,
     /// See [`Reported::expired`].
     expired_in: RangeSet,
+    expired_before: TimeOfDay,
     replaced: RangeSet,
 }
 
@@ -105,6 +103,7 @@ impl Step {
             spared: range_set(&causes.spared),
             expired: causes.expired.clone(),
             expired_in: range_set(reported.iter().flat_map(|reported| &reported.expired)),
+            expired_before: reported.as_ref().and_then(|it| it.expired_before).unwrap_or_default(),
             replaced: range_set(replaced),
         }
     }
@@ -156,7 +155,8 @@ impl Removals {
                 spared.extend(take(&mut in_cluster, places(&range), |_| true));
             }
             for range in step.expired_in.overlapping(keys) {
-                let is_dated = |&place: &usize| TimeOfDay::of_key(records[place].0).is_some();
+                let is_dated =
+                    |&place: &usize| Retention::is_dated_before(records[place].0, step.expired_before);
                 spared.extend(take(&mut in_cluster, places(&range), is_dated));
             }
             for Expired { retention, horizon } in &step.expired {

@@ -66,8 +66,19 @@ impl Retention {
 
     /// Whether the record under this key has expired.
     pub fn has_expired(&self, key: &[u8], horizon: TimeOfDay) -> bool {
+        Retention::is_dated_before(key, horizon) && self.depots.run_around(key).is_some()
+    }
+
+    /// Whether this key has a date, which is earlier than `horizon`.
+    pub fn is_dated_before(key: &[u8], horizon: TimeOfDay) -> bool {
         TimeOfDay::of_key(key).is_some_and(|time| (EARLIEST_DATE..horizon).contains(&time))
-            && self.depots.run_around(key).is_some()
+    }
+
+    /// Returns a time that is later than the date of any key in the range.
+    pub fn date_above(range: &Fences) -> TimeOfDay {
+        let in_same_depot = range.high.key().filter(|high| first_bytes::<4>(high) == first_bytes(&range.low));
+        let last = in_same_depot.and_then(|high| TimeOfDay::of_key(&first_bytes::<13>(high)));
+        TimeOfDay(last.map_or(u64::MAX, |last| last.0.saturating_add(1)))
     }
 
     /// Returns a key below all that can expire in the depot of `key`, and above those that are dated too early for that.

@@ -28,7 +28,7 @@ pub use self::leaves::node::{
 pub use self::leaves::nodes::{NodeKey, Nodes};
 pub use self::leaves::view::{Source, View};
 pub use self::progress::Progress;
-pub use self::removals::{Cause, RemovalNotes};
+pub use self::removals::{Cause, PassedNotes, RemovalNotes};
 pub use self::sessions::{Attempt, Ending, Growth, Revoked, Scope, Sessions, Verdict, WriteDigest};
 pub use self::staged::{Phase, Staged, Staging};
 use crate::base::extension::extension;

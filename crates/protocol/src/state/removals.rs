@@ -4,7 +4,8 @@
 //! its keys and its revision here, under its cause. Handoffs carry the notes, and [the feed](crate::ops::records::removals) gives
 //! a reader those that it has yet to see.
 //!
-//! The cluster does not know its readers, so old notes go only to make room. That can make a backup keep a record, but never lose one.
+//! The cluster does not know its readers, so notes go only to make room. Those of deletes are dropped, and the others are joined to
+//! their neighbours. Either can make a backup keep a record, but never lose one.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -13,7 +14,9 @@ use std::ops::Bound;
 use rightlink_tree::{Fences, High, Key, Revision, first_bytes};
 use serde::{Deserialize, Serialize};
 
-/// Of each cause, a group keeps at most so many notes that begin in one depot.
+use crate::{Retention, TimeOfDay};
+
+/// Of each kind of delete, a group keeps at most so many notes that begin in one depot.
 const NOTES_A_DEPOT: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,15 +42,23 @@ impl Cause {
 
 /// See the [module](self). It is empty before format 9.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct RemovalNotes(BTreeMap<Cause, Notes>);
+pub struct RemovalNotes {
+    by_cause: BTreeMap<Cause, Notes>,
+    expired_before: TimeOfDay,
+}
+
+/// The notes that go along with some keys to their next home.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PassedNotes {
+    notes: Vec<(Cause, Fences, Revision)>,
+    expired_before: TimeOfDay,
+}
 
 /// The last revision at which one cause may have removed each key.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Notes {
     /// The ranges do not overlap.
     by_low: BTreeMap<Key, (High, Revision)>,
-    /// The greatest revision of a note that was dropped.
-    forgotten: Revision,
     /// The size of the notes when they were last trimmed, and of those that have come since.
     kept_bytes: usize,
     added_bytes: usize,
@@ -55,11 +66,28 @@ struct Notes {
 
 impl RemovalNotes {
     pub fn note(&mut self, cause: Cause, keys: &Fences, revision: Revision) {
-        let notes = self.0.entry(cause).or_default();
+        if cause == Cause::Expiry {
+            self.expired_before = self.expired_before.max(Retention::date_above(keys));
+        }
+        self.raise(cause, keys, revision);
+    }
+
+    pub fn take_over(&mut self, passed: &PassedNotes) {
+        self.expired_before = self.expired_before.max(passed.expired_before);
+        passed.notes.iter().for_each(|(cause, keys, revision)| self.raise(*cause, keys, *revision));
+    }
+
+    fn raise(&mut self, cause: Cause, keys: &Fences, revision: Revision) {
+        let notes = self.by_cause.entry(cause).or_default();
         notes.raise(keys, revision);
         if notes.added_bytes > (notes.kept_bytes / 8).max(32 << 10) {
-            notes.trim(cause.room());
+            notes.trim(cause, cause.room());
         }
+    }
+
+    /// Returns a time that is later than the date of any key that has expired. A note that was joined also covers later ones.
+    pub fn expired_before(&self) -> TimeOfDay {
+        self.expired_before
     }
 
     /// Returns the ranges among `keys` in which this cause has removed records, in ascending order, each with its last revision.
@@ -74,28 +102,20 @@ impl RemovalNotes {
         keys: &'a Fences,
         least: Revision,
     ) -> impl Iterator<Item = (Fences, Revision)> {
-        self.0.get(&cause).into_iter().flat_map(move |notes| notes.since(keys, least))
-    }
-
-    /// Returns a revision up to which this cause counts as having removed any key, because its notes are incomplete. A user's
-    /// delete is never presumed.
-    pub fn presumed_until(&self, cause: Cause) -> Option<Revision> {
-        let notes = self.0.get(&cause).filter(|_| matches!(cause, Cause::Expiry | Cause::GiveUp))?;
-        Some(notes.forgotten).filter(|&revision| revision > Revision::NONE)
+        self.by_cause.get(&cause).into_iter().flat_map(move |notes| notes.since(keys, least))
     }
 
     /// Returns what the next home of these keys must note.
-    pub fn passed_on(&self, keys: &Fences) -> Vec<(Cause, Fences, Revision)> {
+    pub fn passed_on(&self, keys: &Fences) -> PassedNotes {
         let mut passed = Vec::new();
-        for (&cause, notes) in &self.0 {
-            passed.extend(self.presumed_until(cause).map(|revision| (cause, keys.clone(), revision)));
+        for (&cause, notes) in &self.by_cause {
             for (range, revision) in notes.overlapping(keys).map(owned) {
                 // An expiry goes whole, so that it replaces the receiver's last one of that depot.
                 let range = if cause == Cause::Expiry { Some(range) } else { range.intersect(keys) };
                 passed.extend(range.map(|range| (cause, range, revision)));
             }
         }
-        passed
+        PassedNotes { notes: passed, expired_before: self.expired_before }
     }
 }
 
@@ -117,7 +137,7 @@ impl Notes {
         let mut rest = Some(keys.clone());
         for (old, was) in self.overlapping(keys).map(owned).collect::<Vec<_>>() {
             if was < revision {
-                self.by_low.remove(&old.low);
+                self.remove(&old.low);
                 old.without(keys).for_each(|part| self.insert(part, was));
                 continue;
             }
@@ -133,9 +153,46 @@ impl Notes {
         self.by_low.insert(keys.low, (keys.high, revision));
     }
 
+    fn remove(&mut self, low: &Key) -> (High, Revision) {
+        self.by_low.remove(low).expect("a note begins there")
+    }
+
+    fn trim(&mut self, cause: Cause, room: usize) {
+        match cause {
+            Cause::RangeDelete | Cause::Delete => self.drop_oldest(room),
+            Cause::Expiry | Cause::GiveUp => self.join_nearest(room),
+        }
+        (self.kept_bytes, self.added_bytes) = (self.bytes(), 0);
+    }
+
+    fn bytes(&self) -> usize {
+        self.by_low.iter().map(|(low, (high, _))| bytes_of(low, high)).sum()
+    }
+
+    /// Joins neighbours until the notes fit into `room`, the oldest first. It covers a depot that had no note only as a last resort.
+    fn join_nearest(&mut self, room: usize) {
+        let Some(mut excess) = self.bytes().checked_sub(room) else { return };
+        let depot = |key: &Key| u32::from_be_bytes(first_bytes(key));
+        let pairs = self.by_low.values().zip(self.by_low.iter().skip(1));
+        let mut gaps = Vec::from_iter(pairs.filter_map(|((end, left), (low, (_, right)))| {
+            Some((depot(low) - depot(end.key()?), *left.max(right), low.clone()))
+        }));
+        gaps.sort_unstable();
+        for (.., low) in gaps {
+            if excess == 0 {
+                break;
+            }
+            let first =
+                self.by_low.range::<Key, _>(..&low).next_back().expect("a note precedes a gap").0.clone();
+            let [(end, left), (high, right)] = [&first, &low].map(|low| self.remove(low));
+            self.insert(Fences { low: first, high }, left.max(right));
+            excess = excess.saturating_sub(bytes_of(&low, &end));
+        }
+    }
+
     /// Gives half of the `room` to the newest notes, and shares the rest evenly between the depots. So neither old notes nor
     /// a flood in other depots displace the latest of a depot.
-    fn trim(&mut self, room: usize) {
+    fn drop_oldest(&mut self, mut room: usize) {
         let mut notes =
             Vec::from_iter(self.by_low.iter().enumerate().map(|(place, (low, (high, revision)))| {
                 (Reverse(*revision), place, first_bytes::<4>(low), bytes_of(low, high))
@@ -152,19 +209,14 @@ impl Notes {
         }
         claims.sort_by_key(|&(share, ..)| share);
         let mut stays = vec![false; self.by_low.len()];
-        (self.kept_bytes, self.added_bytes) = (0, 0);
         for (_, place, bytes) in claims {
-            if self.kept_bytes + bytes > room {
-                break;
-            }
-            (stays[place], self.kept_bytes) = (true, self.kept_bytes + bytes);
+            let Some(rest) = room.checked_sub(bytes) else { break };
+            (stays[place], room) = (true, rest);
         }
-        let mut stays = stays.into_iter();
-        self.by_low.retain(|_, (_, revision)| {
-            let stays = stays.next() == Some(true);
-            self.forgotten = self.forgotten.max(if stays { Revision::NONE } else { *revision });
-            stays
-        });
+        let dropped = self.by_low.keys().zip(stays).filter(|(_, stays)| !stays);
+        for low in Vec::from_iter(dropped.map(|(low, _)| low.clone())) {
+            self.remove(&low);
+        }
     }
 }
 
@@ -237,21 +289,24 @@ mod tests {
         for (time, depot) in (1..4).flat_map(|time| (0..40_000).map(move |depot| (time, depot))) {
             let since = |first| Fences { low: range(depot, first, 0).low, ..range(depot, time, 1) };
             giver.note(Cause::Expiry, &since(0), Revision(time));
-            for (cause, keys, revision) in giver.passed_on(&since(time)) {
-                receiver.note(cause, &keys, revision);
-            }
+            receiver.take_over(&giver.passed_on(&since(time)));
         }
         assert_eq!(receiver.within(Cause::Expiry, &Fences::all()).count(), 40_000);
-        assert_eq!(receiver.presumed_until(Cause::Expiry), None);
     }
 
     #[test]
-    fn an_expiry_that_is_forgotten_is_presumed_also_by_the_next_home_and_a_delete_is_not() {
-        let (mut notes, oldest) = (RemovalNotes::default(), range(1, 1, 1));
-        for cause in [Cause::Delete, Cause::Expiry] {
-            (1..10_000).for_each(|n| notes.note(cause, &range(1, n, 1), Revision(n)));
+    fn expiries_that_outgrow_their_room_stay_covered_and_cover_no_other_depot_or_date() {
+        let (mut giver, mut receiver) = (RemovalNotes::default(), RemovalNotes::default());
+        let depots = || (0..5_000).filter(|depot| depot % 1_000 != 7);
+        depots().for_each(|n| giver.note(Cause::Expiry, &range(n, 50, 1_000), Revision(u64::from(n) + 1)));
+        receiver.take_over(&giver.passed_on(&Fences::all()));
+        for notes in [giver, receiver] {
+            let is_noted = |&n: &u32| {
+                notes.since(Cause::Expiry, &range(n, 50, 1_000), Revision(u64::from(n) + 1)).count() == 1
+            };
+            assert!((0..5_000).filter(is_noted).eq(depots()));
+            assert_eq!(notes.expired_before(), TimeOfDay(51));
+            assert!(crate::codec::encoded_len(&notes) < 5 << 20);
         }
-        let [(Cause::Expiry, keys, revision)] = &notes.passed_on(&oldest)[..] else { panic!() };
-        assert!(*keys == oldest && (1..6_000).contains(&revision.0));
     }
 }

@@ -160,7 +160,12 @@ impl Mirror {
         world: &mut World,
     ) -> Result<(), Violation> {
         self.expired = self.expired.take().zip(page.removals.as_ref()).map(|(mut expired, removals)| {
-            let held = self.copy.records().keys();
+            let before = rightlink_protocol::TimeOfDay(removals.expired_before);
+            let held = self
+                .copy
+                .records()
+                .keys()
+                .filter(|key| rightlink_protocol::Retention::is_dated_before(key, before));
             expired
                 .extend(held.filter(|key| removals.expired.iter().any(|range| range.contains(key))).cloned());
             page.entries().for_each(|(key, ..)| _ = expired.remove(&Key::from(key)));

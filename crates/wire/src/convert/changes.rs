@@ -62,6 +62,7 @@ impl From<Removals> for proto::Removals {
         proto::Removals {
             deleted: removals.deleted.iter().map(fences_to_proto).collect(),
             expired: removals.expired.iter().map(fences_to_proto).collect(),
+            expired_before: removals.expired_before,
             given_up: removals.given_up.iter().map(fences_to_proto).collect(),
             replaces_only_deleted: removals.replaces_only_deleted,
             last_delete: removals.last_delete.0,
@@ -75,6 +76,7 @@ impl From<proto::Removals> for Removals {
         Removals {
             deleted: removals.deleted.into_iter().map(fences_from_proto).collect(),
             expired: removals.expired.into_iter().map(fences_from_proto).collect(),
+            expired_before: removals.expired_before,
             given_up: removals.given_up.into_iter().map(fences_from_proto).collect(),
             replaces_only_deleted: removals.replaces_only_deleted,
             last_delete: Revision(removals.last_delete),

@@ -269,7 +269,7 @@ impl<'a> Linker<'a> {
             number: number + 1,
             point,
             cursor: feed.cursor(),
-            reported: is_reported.then(|| reported::expiry_after(&self.tip.link, &pages, point.ended)),
+            reported: is_reported.then(|| reported::expiry_after(&self.tip.link, &pages)),
             replaced: pages.iter_mut().flat_map(|page| page.replaced.drain(..)).collect(),
             parts: Vec::new(),
             causes,

@@ -35,6 +35,7 @@ pub fn explain(page: &mut ChangePage, request: &Changes, is_from_tail: bool, led
         of_users.flat_map(|cause| notes.within(cause, &keys)).map(|(_, revision)| revision).max();
     page.removals = Some(Removals {
         deleted: [ranges, single_keys].concat(),
+        expired_before: if expired.is_empty() { 0 } else { notes.expired_before().0 },
         expired,
         given_up,
         replaces_only_deleted: is_from_tail,
@@ -52,10 +53,6 @@ fn unseen(cause: Cause, keys: &mut Fences, request: &Changes, notes: &RemovalNot
         next = step_end.key().cloned();
         let step = Fences { low, high: step_end.min(keys.high.clone()) };
         if since == Revision::NONE {
-            continue;
-        }
-        if notes.presumed_until(cause) >= Some(since) {
-            ranges.push(step);
             continue;
         }
         for (range, _) in notes.since(cause, &step, since) {

@@ -11,7 +11,9 @@ use crate::env::Env;
 use crate::ops::Applied;
 use crate::ops::index::{self, Handed};
 use crate::roster::IndexBuild;
-use crate::state::{Body, Cause, Givers, GroupState, Leaf, Node, NodeImage, Outgoing, Sessions, read_ahead};
+use crate::state::{
+    Body, Givers, GroupState, Leaf, Node, NodeImage, Outgoing, PassedNotes, Sessions, read_ahead,
+};
 use crate::transfer::{Piece, Sender};
 use crate::{Format, Index, Moment};
 
@@ -37,7 +39,7 @@ pub enum PayloadItem {
     /// The histories through which the leaves have come. It needs format 9.
     Givers(Givers),
     /// Why records of the run have gone. It needs format 9.
-    Removals(Vec<(Cause, Fences, Revision)>),
+    Removals(PassedNotes),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -154,9 +156,7 @@ pub fn take_piece(
             PayloadItem::EntriesLost(build) => ledger.ext.note_lost_entries(build),
             PayloadItem::Givers(_) if planted!(ForgetGiversOnMove) => {}
             PayloadItem::Givers(givers) => ledger.ext.givers.merge(givers),
-            PayloadItem::Removals(notes) => notes
-                .iter()
-                .for_each(|(cause, keys, revision)| ledger.ext.removals.note(*cause, keys, *revision)),
+            PayloadItem::Removals(notes) => ledger.ext.removals.take_over(&notes),
             PayloadItem::Node(node) => payload.nodes.push(node),
             PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
             // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.
