@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
-use rightlink_client::{AdminConnection, Error, ScanKey};
+use rightlink_client::{AdminConnection, Error, FailureKind, ScanKey};
 use rightlink_protocol::TimeOfDay;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
 use rightlink_protocol::audit::{Act, Announcement, AuditEntry, AuditPage, EntryId, without_repeats};
@@ -19,7 +19,7 @@ pub struct Trail {
     pub entries: Vec<AuditEntry>,
     /// The entries that tell of effects and not of requests, in the order of their ids.
     pub effects: Vec<AuditEntry>,
-    /// The machines that could not be read, each with the reason.
+    /// The machines that could not be read, or may have had only a part of the trail, each with the reason.
     pub unread: Vec<(Address, Error)>,
 }
 
@@ -54,10 +54,11 @@ async fn read_into(
     mut machine: AdminConnection,
     mut most: u32,
 ) -> Result<(), Error> {
+    let status = machine.call(AdminRequest::Status).await?;
     let mut before = None;
     loop {
         let page = page(&mut machine, before, most).await?.entries;
-        let Some(oldest) = page.last() else { return Ok(()) };
+        let Some(oldest) = page.last() else { break };
         let requests = page.iter().filter(|entry| entry.act.is_request()).count();
         (before, most) = (Some(oldest.id), most.saturating_sub(requests as u32));
         for entry in page {
@@ -67,6 +68,14 @@ async fn read_into(
             }
         }
     }
+    if matches!(status, AdminReply::Status(status) if status.ext.awaits_trail) {
+        let reason = format!(
+            "{} has not fetched the audit trail from another machine since it started",
+            machine.address()
+        );
+        return Err(Error::Refused { reason, kind: Some(FailureKind::Busy) });
+    }
+    Ok(())
 }
 
 async fn page(machine: &mut AdminConnection, before: Option<EntryId>, most: u32) -> Result<AuditPage, Error> {

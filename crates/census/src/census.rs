@@ -163,7 +163,9 @@ impl Census {
         let has_new_election = self.electing().any(|group| !self.were_electing.contains(&group));
         let has_new_silence =
             self.out_of_touch().keys().any(|machine| !self.were_out_of_touch.contains(machine));
-        let is_changing = has_new_election || has_new_silence || self.returning().next().is_some();
+        let is_starting =
+            self.returning().next().is_some() || self.up().any(|status| status.ext.awaits_trail);
+        let is_changing = has_new_election || has_new_silence || is_starting;
         (is_changing && self.looks < MOST_LOOKS_FOR_ELECTIONS)
             || (self.looks == 1 && !lag::apparent(self).is_empty())
             || self.suspicion.as_ref().is_some_and(Suspicion::is_undecided)

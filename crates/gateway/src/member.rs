@@ -103,6 +103,7 @@ impl Member {
                     "its computer does not count toward the majority that a restart needs yet".into()
                 })
             })
+            .or_else(|| self.status.ext.awaits_trail.then(|| "it is still fetching the audit trail".into()))
     }
 }
 

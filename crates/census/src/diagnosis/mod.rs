@@ -76,7 +76,22 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(expiry::stopped(census));
     problems.extend(expiry::held(census));
     problems.extend(wrong_clocks(census));
+    if problems.is_empty() {
+        problems.extend(unfetched_trails(census));
+    }
     distinct(problems)
+}
+
+/// Names the machines that are not ready for want of the audit trail. Any other problem says more about the cause.
+fn unfetched_trails(census: &Census) -> Option<String> {
+    let waiting =
+        Vec::from_iter(census.up().filter(|status| status.ext.awaits_trail).map(|status| status.machine));
+    (!waiting.is_empty()).then(|| {
+        format!(
+            "The audit trail is still being copied to {}. Replace no other disk meanwhile.",
+            addresses(census, waiting)
+        )
+    })
 }
 
 fn addresses(census: &Census, machines: impl IntoIterator<Item = MachineId>) -> String {

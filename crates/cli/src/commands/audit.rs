@@ -3,7 +3,7 @@
 use rightlink_census::audit::{Trail, to_cells, to_json};
 use rightlink_protocol::Format;
 
-use crate::failure::{Exit, Result};
+use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, list, note, one_line};
 use crate::target::Target;
 
@@ -20,7 +20,8 @@ pub async fn run(target: &Target, Args { json }: Args) -> Result {
     roster.require(Format::V8, "the audit trail").map_err(|problem| Exit::BadInput.because(problem))?;
     let machines = roster.machines.values().map(|entry| entry.address.clone()).collect();
     let Trail { entries, mut unread, .. } = Trail::read(&fleet, machines, u32::MAX).await;
-    if unread.len() == roster.machines.len() {
+    let is_partial = unread.len() == roster.machines.len();
+    if is_partial && entries.is_empty() {
         return Err(unread.swap_remove(0).1.into());
     }
     if json {
@@ -31,6 +32,9 @@ pub async fn run(target: &Target, Args { json }: Args) -> Result {
         let rows = entries.iter().map(|entry| to_cells(entry).map(|cell| one_line(&cell).into_owned()));
         let heading = ["TIME", "WHO", "ACTION", "WHAT"].map(String::from);
         output::line(output::table(&Vec::from_iter([heading].into_iter().chain(rows))))?;
+    }
+    if is_partial {
+        return Err(Failure::from(unread.swap_remove(0).1).and("This may be only a part of the trail."));
     }
     if !unread.is_empty() {
         let machines = list(unread.iter().map(|(address, _)| address));

@@ -83,6 +83,8 @@ extension! {
         31 => pub has_met_overload: bool,
         /// An operator has suspended its handoffs, merges and expiries.
         59 => pub holds_moves: bool,
+        /// It has yet to fetch and sync the audit trail since its start, so no other machine should be replaced.
+        64 => pub awaits_trail: bool,
     }
 }
 

@@ -360,6 +360,7 @@ impl Machine {
                 is_leaving: self.is_leaving(),
                 holds_moves: self.env.format() >= Format::V9 && self.env.is_held(crate::admin::Chore::Moves),
                 awaits_enrolment: self.awaits_enrolment(),
+                awaits_trail: self.audit_spread.is_catching_up(&self.env),
                 has_met_overload: self.env.load.gauge.has_refused(self.env.now),
                 elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),
             },

@@ -85,6 +85,37 @@ fn an_entry_outlives_a_power_cut_and_every_disk_that_first_had_it() -> Result<()
 }
 
 #[test]
+fn a_long_trail_outlives_disks_that_are_each_replaced_as_soon_as_all_is_well() -> Result<(), Violation> {
+    for (machines, format) in [(3, Format::V8), (7, Format::NEWEST)] {
+        let mut world = serving(Setup { machines, format, ..Setup::default() })?;
+        let client = world.add_client(ClientKind::Simple(M1));
+        for number in 0..600 {
+            let [from, to] = ["a", "b"].map(|end| format!("{number:03}{}", end.repeat(1000)).into());
+            world.call(
+                client,
+                Op::Write { id: None, write: Write::Clear { from, to: Some(to) } },
+                5 * SECOND,
+            )?;
+        }
+        world.run_for(10 * SECOND)?;
+        let entries = |world: &World, id| world.machine(id).unwrap().audit_trail().count();
+        let before = entries(&world, M1);
+        assert!(before >= 600);
+        for id in world.machines() {
+            let faults = [Fault::Crash(id, Crash::Kill), Fault::Injure(id, Injury::Wipe), Fault::Restart(id)];
+            faults.into_iter().try_for_each(|fault| world.inject(fault))?;
+            let began = world.now();
+            while world.demand_all_is_well().is_err() {
+                world.run_for(SECOND / 50)?;
+                assert!(world.now() - began < 60 * SECOND, "{id} does not get well");
+            }
+            assert_eq!(entries(&world, id), before, "{id} of {machines}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn the_last_machine_takes_a_vouch_and_tells_the_others_when_they_return() -> Result<(), Violation> {
     let mut world = serving(Setup::default())?;
     [2, 3].into_iter().try_for_each(|id| world.inject(Fault::Crash(MachineId(id), Crash::Vanish)))?;

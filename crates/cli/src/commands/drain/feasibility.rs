@@ -30,6 +30,7 @@ pub fn objection(census: &Census, leaving: &BTreeSet<MachineId>, allow_fewer_zon
     }
     outage(census, leaving)
         .or_else(|| last_copy(census, leaving))
+        .or_else(|| trail(census, &staying))
         .or_else(|| zones(census, &staying).filter(|_| !allow_fewer_zones))
         .or_else(|| room(census, leaving))
 }
@@ -57,6 +58,15 @@ fn last_copy(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
          every group serves again. See `rightlink status`",
         census.address(*silent)
     ))
+}
+
+fn trail(census: &Census, staying: &[MachineId]) -> Option<String> {
+    let lacks_it =
+        |&machine: &MachineId| census.status(machine).is_some_and(|status| status.ext.awaits_trail);
+    staying
+        .iter()
+        .all(lacks_it)
+        .then(|| "no machine that would be left has fetched the audit trail yet".into())
 }
 
 fn zones(census: &Census, staying: &[MachineId]) -> Option<String> {

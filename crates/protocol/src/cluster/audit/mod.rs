@@ -9,7 +9,9 @@
 //! | `trail` | keeps this machine's entries, within a bound |
 //! | `fold` | chooses the entries that a full trail gives up, and sums them up |
 //! | `spread` | brings every machine's entries to all the others |
+//! | `catch_up` | fetches the trail after a start |
 
+mod catch_up;
 mod fold;
 mod gate;
 mod spread;

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::catch_up::CatchUp;
 use super::trail::BUCKETS;
 use super::{Gate, partners, store};
 use crate::audit::{AuditEntry, EntryId};
@@ -19,7 +20,7 @@ use crate::{Format, MachineId, Time, codec};
 /// to travel with, so an idle cluster sends no packet for it.
 const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 /// A message ends with the bucket that reaches this size.
-const MESSAGE_BYTES: usize = 32 << 10;
+pub const MESSAGE_BYTES: usize = 32 << 10;
 
 /// This machine's part in spreading the trail.
 #[derive(Default)]
@@ -32,13 +33,20 @@ pub struct Spread {
     next_bucket: usize,
     /// The offers that are to be confirmed, each once a batch is synced.
     unconfirmed: VecDeque<(LogSeq, MachineId, EntryId)>,
+    catch_up: CatchUp,
 }
 
 impl Spread {
     /// A disk that hangs confirms nothing, so the oldest offers are forgotten beyond this many.
     const MAX_UNCONFIRMED: usize = 16_384;
 
+    /// Says whether this machine may still lack entries that others had when it started.
+    pub fn is_catching_up(&self, env: &Env) -> bool {
+        self.catch_up.is_pending(env)
+    }
+
     pub fn tick(&mut self, env: &mut Env) {
+        self.catch_up.advance(env);
         let has_changed = self.digest != env.audit.digest();
         let is_due = has_changed || self.untold > 0 || (self.digest != 0 && env.now >= self.due_at);
         if !is_due || env.format() < Format::V8 {
@@ -76,15 +84,16 @@ impl Spread {
             }
             AuditMessage::Stored(id) => gate.handle_stored(from, id, env),
             AuditMessage::Digest(digest) if digest == env.audit.digest() => {}
-            AuditMessage::Digest(_) => {
-                let digests = (0..BUCKETS).map(|bucket| env.audit.digest_of(bucket)).collect();
-                env.send(from, Message::Audit(AuditMessage::Buckets(digests)));
-            }
+            AuditMessage::Digest(_) => ask_for_entries(from, env),
             AuditMessage::Buckets(digests) => {
                 let entries = self.entries_that_differ(&digests, env);
                 env.send(from, Message::Audit(AuditMessage::Entries(entries)));
             }
-            AuditMessage::Entries(entries) => entries.iter().for_each(|entry| _ = store(entry, env)),
+            AuditMessage::Entries(entries) => {
+                if entries.iter().filter_map(|entry| store(entry, env)).count() == entries.len() {
+                    self.catch_up.note_answer(from, &entries, env);
+                }
+            }
         }
     }
 
@@ -103,4 +112,10 @@ impl Spread {
         }
         entries
     }
+}
+
+/// Asks a machine for the buckets in which its trail differs from this one's.
+pub fn ask_for_entries(machine: MachineId, env: &mut Env) {
+    let digests = (0..BUCKETS).map(|bucket| env.audit.digest_of(bucket)).collect();
+    env.send(machine, Message::Audit(AuditMessage::Buckets(digests)));
 }

@@ -196,12 +196,16 @@ impl AuditTrail {
     /// Notes that the entry has come or gone, and returns its bucket.
     fn note_change(&mut self, entry: &AuditEntry) -> &mut Bucket {
         let hash = xxh3_64(&codec::encode(entry));
-        let bucket = self.buckets.entry(xxh3_64(&codec::encode(&entry.id)) as usize % BUCKETS).or_default();
+        let bucket = self.buckets.entry(bucket_of(entry)).or_default();
         bucket.digest ^= hash;
         self.digest ^= hash;
         self.unsaved.insert(entry.id);
         bucket
     }
+}
+
+pub fn bucket_of(entry: &AuditEntry) -> usize {
+    xxh3_64(&codec::encode(&entry.id)) as usize % BUCKETS
 }
 
 fn shelf_of(entry: &AuditEntry) -> (String, String) {
