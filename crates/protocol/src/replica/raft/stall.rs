@@ -57,6 +57,11 @@ impl Stall {
         self.is_overdue && committed == self.committed
     }
 
+    /// Whether the replica has been waiting for a leader or a commit for this long.
+    pub fn has_waited(&self, span: Duration, env: &Env) -> bool {
+        self.since.is_some_and(|since| env.running_time() - since >= span)
+    }
+
     /// Whether the group has stalled. A commit ends that at once, and not only at the next tick.
     pub fn holds_at(&self, committed: Index) -> bool {
         self.is_lasting && committed == self.committed
