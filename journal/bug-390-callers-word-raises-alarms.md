@@ -31,3 +31,6 @@ Reporting a backup takes the new role `backup`, or an admin.
 
 **Tests.** `an_invented_receipt_of_the_present_term_is_refused_and_raises_no_alarm`, `an_invented_recovery_is_refused_and_raises_no_alarm` and `only_the_role_for_backups_adds_the_right_to_report_one_to_a_readers`.
 `tests/known-issues/fixed/390-callers-word-raises-an-alarm.py` invents receipts, and `a_caller_has_one_guess_and_silences_no_other_behind_its_proxy` guesses. `clients_that_saw_a_write_are_refused_once_it_is_rolled_back_and_the_alarm_is_raised` still has its true alarm on three machines.
+
+**What an independent test of the tags showed.** A client that still presented a sound receipt from before the key raised no alarm for a lost one. Only the receipts that the group lacks are judged now, and `a_sound_receipt_without_a_tag_does_not_silence_the_alarm_of_a_lost_one` failed without that. Where another group asks, all are still judged.
+The key is also not in an image from before `upgrade finalize`. A second finalize draws another, and cannot tell the first one's receipts from invented ones. That is left, and has no test.

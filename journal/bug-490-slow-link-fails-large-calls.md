@@ -15,3 +15,5 @@ A refusal is slow too, and would have had a dead range refuse a large `put_many`
 **Cost.** A new Python client takes about seven round trips to reach full batches, and each stretch of an import four. A cluster that takes over half a second to answer also gets small batches. We did not measure either. One value is never divided, so the link must still carry the largest in about a second.
 
 **Test.** `tests/known-issues/fixed/490-slow-link-fails-large-calls.py`. `490-largest-value-on-a-slow-link.py` shows what is left. A longer wait for the ping would mend that, and slow every failover.
+
+**What the fix broke.** An independent test showed that Python took a slow cluster for a slow link: with syncs of 300 ms, its batches stayed at 2 KiB, and `put_many` took nine times as long. The time of a call of the smallest size now counts as the cluster's own, as `test_pace.py` shows. `import` and `restore` still keep to their smallest window while each write takes over a second.

@@ -22,7 +22,8 @@ class Pace:
     def note(self, size: int, began: float, round_trip_s: float) -> None:
         """Notes the end of a call that carried so many bytes. Give the round trip if the link is long, and otherwise zero."""
         took = max(time.monotonic() - began, 1e-6)
-        self._quickest_s = min(self._quickest_s, took)
+        # If even the smallest call is slow, it is the cluster that is, and smaller batches would only add to its work.
+        self._quickest_s = took if self.size == FIRST_BYTES and size < 2 * FIRST_BYTES else min(self._quickest_s, took)
         growth = min(2.0, max(QUEUE_S + self._quickest_s, 2 * round_trip_s) / took)
         fitting = min(max(int(size * growth), FIRST_BYTES), self.most_bytes)
         self.size = max(self.size, fitting) if growth == 2.0 else fitting

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use rightlink_client::{Client, Error, FailureKind};
+use rightlink_wire::{Op, Receipt, Seen};
 
 use crate::reboots::{rebooter, replace_with_copy, write_over};
 use crate::recovery::advised_command;
@@ -74,6 +75,28 @@ async fn clients_that_saw_a_write_are_refused_once_it_is_rolled_back_and_the_ala
     assert!(all.into_iter().any(has_metric));
     let has_logged = |node| fs::read_to_string(cluster.local.log_path(node)).unwrap().contains("rolled_back");
     until("the event is logged", || all.into_iter().any(has_logged)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sound_receipt_without_a_tag_does_not_silence_the_alarm_of_a_lost_one() {
+    let (cluster, all) = (Cluster::up(3, "--cache-mb 8"), [0, 1, 2]);
+    let present = async |receipts: &[Receipt]| {
+        cluster.client().await.pass_on(Op::Get { key: "k".into() }, Seen::new(0, receipts.into())).await
+    };
+    let receipt_after = async |value| {
+        put(&cluster.client().await, value).await;
+        eventually("a receipt comes", async || present(&[]).await.ok()?.receipt).await
+    };
+    let old = receipt_after("old").await;
+    take_images(&cluster, &all);
+    let both = [Receipt { index: old.log_index(), ..old }, receipt_after("new").await];
+    restore_images(&cluster, &all).await;
+    eventually("the lookup is refused", async || {
+        matches!(present(&both).await, Err(Error::Refused { kind: Some(FailureKind::RolledBack), .. }))
+            .then_some(())
+    })
+    .await;
+    assert!(cluster.status()["problems"].to_string().contains("Rolled back: 1 group (1)"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -73,12 +73,16 @@ impl Core {
 }
 
 /// Refuses a request whose receipt this confirmed leader lacks. One that was never given raises no alarm.
-pub fn refuse_for_own_receipt(query: Query, core: &Core, env: &mut Env) {
+pub fn refuse_for_own_receipt(mut query: Query, core: &Core, env: &mut Env) {
     let group = core.state.group();
-    let mut own = query.seen.receipts().iter().filter(|receipt| receipt.group == group);
-    if own.any(|receipt| {
-        !core.consensus.compare(core.prefix_of(receipt)).is_covered() && !core.cannot_have_lost(receipt)
-    }) {
+    let lost = Vec::from_iter(query.seen.receipts().iter().copied().filter(|receipt| {
+        receipt.group == group
+            && !core.consensus.compare(core.prefix_of(receipt)).is_covered()
+            && !core.cannot_have_lost(receipt)
+    }));
+    if !lost.is_empty() {
+        // The others may be from before the cluster had a key, and say nothing of the alarm.
+        query.seen = Seen::new(query.seen.recovery, lost);
         return refuse_as_rolled_back(query, group, env);
     }
     env.counters.refusals += 1;
