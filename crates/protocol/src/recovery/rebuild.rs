@@ -23,6 +23,9 @@ use crate::roster::{Finding, Ranges, Recovery};
 const MAX_PARENT_BYTES: usize = 256 << 10;
 /// With the longest keys, so many runs take about 256 KiB.
 const RUNS_PER_REQUEST: usize = 128;
+/// A leaf is unreadable after so many readings in a row have gained nothing. They are spread over [`TIME_TO_REREAD`], since
+/// a machine holds a page only briefly once it has managed to read it.
+const REREADINGS: u32 = 10;
 
 /// What the rebuilding works with. Every group in it is fenced, and no handoff among them is open.
 pub struct Rebuild<'a> {
@@ -46,7 +49,7 @@ struct Tally {
     records: u64,
     /// The runs of leaves that were adopted, with the versions that they had.
     adopted: Vec<(Fences, Version)>,
-    /// During the first reading, the keys that are left to the second.
+    /// Until the last reading, the keys that are left to a later one.
     to_reread: Option<RangeSet>,
     unreadable: RangeSet,
     /// The keys for which no leaf was found. They are gaps until the roster knows of them.
@@ -140,7 +143,7 @@ impl Rebuild<'_> {
         Ok(extents)
     }
 
-    /// Reads all the gaps, and a while later those leaves again that could not be read. So it waits once, however many they are.
+    /// Reads all the gaps, and then the leaves that could not be read, for as long as that gains any. They share each wait.
     async fn fill_gaps_among_leaves(
         &self,
         extents: &Extents,
@@ -154,14 +157,24 @@ impl Rebuild<'_> {
             Ok(())
         };
         tally.to_reread = Some(RangeSet::default());
-        let first = fill(gaps(extents.values()), tally).await;
-        let rest = Vec::from_iter(tally.to_reread.take().unwrap_or_default().iter());
-        let due_at = self.link.now() + TIME_TO_REREAD;
-        while !rest.is_empty() && self.link.now() < due_at {
-            self.link.wait().await;
+        let mut outcome = fill(gaps(extents.values()), tally).await;
+        let mut in_vain = 0;
+        while in_vain < REREADINGS
+            && let Some(rest) = tally.to_reread.clone().filter(|rest| rest.iter().next().is_some())
+        {
+            let due_at = self.link.now() + TIME_TO_REREAD / REREADINGS;
+            while self.link.now() < due_at {
+                self.link.wait().await;
+            }
+            if let Err(obstacle) = fill(rest.iter().collect(), tally).await {
+                outcome = outcome.and(Err(obstacle));
+                break;
+            }
+            in_vain = if tally.to_reread == Some(rest) { in_vain + 1 } else { 0 };
         }
+        let rest = Vec::from_iter(tally.to_reread.take().unwrap_or_default().iter());
         // Even if a source has failed, since the reads of these leaves may be what has stalled it.
-        first.and(fill(rest, tally).await)
+        outcome.and(fill(rest, tally).await)
     }
 
     /// Fills a gap among the leaves, but for the keys that have no leaf, or whose latest cannot be read and is not given up.
@@ -182,12 +195,15 @@ impl Rebuild<'_> {
                 };
             let is_damaged = !unreadable_in.is_empty();
             let is_passed_over = match &mut tally.to_reread {
-                _ if !is_damaged => false,
-                Some(keys) => {
+                Some(keys) if is_damaged => {
                     keys.insert(&fences);
                     true
                 }
-                None => !self.gives_up(&fences, unreadable_in, tally).await?,
+                Some(keys) => {
+                    keys.remove(&fences);
+                    false
+                }
+                None => is_damaged && !self.gives_up(&fences, unreadable_in, tally).await?,
             };
             if !is_found && !is_passed_over {
                 if is_damaged && salvage.read_sound_parts(&fences).await {

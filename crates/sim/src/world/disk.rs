@@ -29,6 +29,8 @@ pub enum DiskHealth {
     StoreHung,
     /// Every read of a page fails, though nothing is damaged.
     FailingReads,
+    /// Every third read of a page fails, though nothing is damaged.
+    FlakyReads,
     /// It says so, and still has room for what it is given.
     NearlyFull,
     /// It says so, the store waits, and the log has only its reserve left. Once that is spent, the log waits too.
@@ -307,6 +309,7 @@ pub struct Disk {
     pub health: DiskHealth,
     /// Once so many reads hang, no other is begun until the process ends.
     pub most_hung_reads: usize,
+    finished_reads: u64,
     hung_reads: usize,
     /// What is left of the log's reserve, while that is all that it has.
     log_room_bytes: u64,
@@ -340,6 +343,7 @@ impl Disk {
             elsewhere: (None, None),
             health,
             most_hung_reads: usize::MAX,
+            finished_reads: 0,
             hung_reads: 0,
             log_room_bytes: 0,
             most_page_bytes: 0,
@@ -476,7 +480,10 @@ impl Disk {
     pub fn begin(&mut self, rng: &mut Rng) -> Option<(Duration, Job)> {
         let (factor, logs, stores) = match self.health {
             DiskHealth::Hung => return None,
-            DiskHealth::Sound | DiskHealth::FailingReads | DiskHealth::NearlyFull => (1, true, true),
+            DiskHealth::Sound
+            | DiskHealth::FailingReads
+            | DiskHealth::FlakyReads
+            | DiskHealth::NearlyFull => (1, true, true),
             DiskHealth::Slow(factor) => (factor, true, true),
             DiskHealth::StoreHung => (1, true, false),
             DiskHealth::LogFull => (1, frame_bytes(&self.appends) <= self.log_room_bytes, false),
@@ -552,7 +559,10 @@ impl Disk {
             Job::Read(id) => {
                 let missing = || Broken::Storage.by(format!("{id:?} was read, and is not in the store"));
                 let page = self.image.pages.get(&id).ok_or_else(missing)?.clone();
-                let page = page.filter(|_| self.health != DiskHealth::FailingReads);
+                self.finished_reads += 1;
+                let fails = self.health == DiskHealth::FailingReads
+                    || (self.health == DiskHealth::FlakyReads && self.finished_reads.is_multiple_of(3));
+                let page = page.filter(|_| !fails);
                 let page: Option<Records> = page.map(|bytes| bytes.try_into().expect("it was written whole"));
                 if self.wanted_encoded.remove(&id) {
                     let limits = *self.image.segments.get(&id).ok_or_else(missing)?;
@@ -563,10 +573,7 @@ impl Disk {
                 };
                 Ok(DiskEvent::Parts(
                     id,
-                    match self.health {
-                        DiskHealth::FailingReads => PartsRead::failed(),
-                        _ => self.image.read_parts(id, page, &requests),
-                    },
+                    if fails { PartsRead::failed() } else { self.image.read_parts(id, page, &requests) },
                 ))
             }
         }

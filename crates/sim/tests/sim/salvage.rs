@@ -292,6 +292,20 @@ fn read_errors_that_pass_cost_no_records() -> Result {
 }
 
 #[test]
+fn a_run_reads_every_leaf_of_a_disk_whose_reads_often_fail() -> Result {
+    let mut world = cluster(3)?;
+    put(RECORDS..300, &mut world)?;
+    MEMBERS[..2].iter().try_for_each(|&machine| restart_after(Injury::Wipe, machine, &mut world))?;
+    let mut command = Command::advised(&mut world)?;
+    command.pause_when(is_about_to_read, &mut world)?;
+    world.inject(Fault::Disk(SURVIVOR, DiskHealth::FlakyReads))?;
+    assert_eq!(command.finish(&mut world)?, Ok(()));
+    world.inject(Fault::Disk(SURVIVOR, DiskHealth::Sound))?;
+    assert_eq!(found_and_absent(300, &mut world)?, (300, 0));
+    Ok(())
+}
+
+#[test]
 fn an_older_copy_does_not_stand_in_for_a_leaf_that_cannot_be_read() -> Result {
     let (mut world, newest) = (stale_survivor()?, MEMBERS[1]);
     // After a reboot neither can prove its disk, so the two do not serve.
