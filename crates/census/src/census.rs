@@ -234,6 +234,14 @@ impl Census {
     /// Takes the machines that are skipped for down, without asking them.
     async fn take_without(fleet: &Fleet, is_skipped: impl Fn(MachineId) -> bool) -> Result<Census, NoRoster> {
         let mut census = Census::by(fleet, fleet.any_roster().await?, &is_skipped).await;
+        if !census.roster_is_serving() {
+            // The roster may be so old that it lists none of the cluster's present machines.
+            let unlisted =
+                fleet.seeds().iter().filter(|seed| census.roster.machine_at(seed).is_none()).collect();
+            if let Some(roster) = fleet.roster_newer_than(&census.roster, unlisted).await {
+                census = Census::by(fleet, roster, &is_skipped).await;
+            }
+        }
         let newest = census.up().max_by_key(|status| status.roster_edition);
         if let Some(status) = newest.filter(|status| status.roster_edition > census.roster.edition)
             && let Ok(AdminReply::Roster(roster)) =

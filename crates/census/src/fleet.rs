@@ -1,5 +1,6 @@
 //! Asking many machines at once. Operators' tools go to each machine themselves, and depend on no one.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -103,6 +104,9 @@ impl Fleet {
                 Err(error) => error,
             };
             let is_final = matches!(error, Error::Invalid { .. });
+            if is_final && self.has_left(seed).await {
+                continue;
+            }
             // One attempt that may have taken effect leaves the whole in doubt.
             if !matches!(failure, Error::Unknown { .. }) {
                 failure = error;
@@ -145,19 +149,63 @@ impl Fleet {
         for_each(addresses, move |address| async move { self.probe(&address, request.clone()).await })
     }
 
-    /// The first roster to arrive, which may not be the newest.
+    /// The first roster to arrive. It may be that of a machine which left long ago, so nothing should be decided by it.
     pub async fn any_roster(&self) -> Result<Roster, NoRoster> {
+        self.roster_since(0).await
+    }
+
+    /// Returns the newest roster that the seeds or the members of the roster's group have. It waits for those that are frozen.
+    pub async fn newest_roster(&self) -> Result<Roster, NoRoster> {
+        let mut roster = self.any_roster().await?;
+        loop {
+            let members = roster.members_of(roster.home()).iter().filter_map(|&id| roster.address_of(id));
+            let asked = BTreeSet::from_iter(members.chain(self.seeds.iter().take(SEEDS_AT_ONCE)));
+            let Some(newer) = self.roster_newer_than(&roster, asked).await else { return Ok(roster) };
+            roster = newer;
+        }
+    }
+
+    /// Returns the newest roster of these machines, if it is a later edition of `known`.
+    pub(crate) async fn roster_newer_than(
+        &self,
+        known: &Roster,
+        machines: BTreeSet<&Address>,
+    ) -> Option<Roster> {
+        let replies = self.probe_all(machines, &AdminRequest::Roster).await;
+        let rosters = replies.into_iter().filter_map(|reply| match reply {
+            Ok(AdminReply::Roster(roster)) if roster.cluster == known.cluster => Some(*roster),
+            _ => None,
+        });
+        rosters.max_by_key(|roster| roster.edition).filter(|roster| roster.edition > known.edition)
+    }
+
+    /// Says whether the machine at this address has been removed from the cluster, which it may never learn itself.
+    async fn has_left(&self, address: &str) -> bool {
+        let Ok(AdminReply::Status(status)) = self.probe(address, AdminRequest::Status).await else {
+            return false;
+        };
+        self.newest_roster().await.is_ok_and(|roster| roster.has_removed_machine(status.machine))
+    }
+
+    /// Returns the first roster to arrive that is of this edition or a later one, or else any.
+    pub async fn roster_since(&self, edition: u64) -> Result<Roster, NoRoster> {
         let patience = if self.may_wait.swap(false, Relaxed) { self.timeout } else { Duration::ZERO };
-        self.roster_from(&self.seeds, Instant::now() + patience).await
+        self.roster_from(&self.seeds, edition, Instant::now() + patience).await
     }
 
     /// Waits until one of these machines is up, or else for the timeout.
     pub async fn await_any(&self, addresses: &[Address]) {
-        let _ = self.roster_from(addresses, Instant::now() + self.timeout).await;
+        let _ = self.roster_from(addresses, 0, Instant::now() + self.timeout).await;
     }
 
-    /// Returns the first roster that one of these machines gives. While all are down or starting, it asks until the deadline.
-    async fn roster_from(&self, addresses: &[Address], deadline: Instant) -> Result<Roster, NoRoster> {
+    /// Returns the first roster that one of these machines gives, and one from before `edition` only for want of another.
+    /// While all are down or starting, it asks until the deadline.
+    async fn roster_from(
+        &self,
+        addresses: &[Address],
+        edition: u64,
+        deadline: Instant,
+    ) -> Result<Roster, NoRoster> {
         self.bind().await?;
         let ask = |address: Address| async move {
             let mut connection = self.connect(&address);
@@ -167,17 +215,22 @@ impl Fleet {
         loop {
             let mut replies = stream::iter(addresses.to_vec()).map(ask).buffer_unordered(SEEDS_AT_ONCE);
             let (mut failure, mut is_any_up) = (NoRoster::NoAddress, addresses.is_empty());
+            let mut older = None;
             while let Some((address, is_down, reply)) = replies.next().await {
                 is_any_up |=
                     !is_down && !matches!(reply, Err(Error::Refused { kind: Some(FailureKind::Busy), .. }));
                 failure = match reply {
-                    Ok(AdminReply::Roster(roster)) => return Ok(*roster),
+                    Ok(AdminReply::Roster(roster)) if roster.edition >= edition => return Ok(*roster),
+                    Ok(AdminReply::Roster(roster)) => {
+                        older = Some(*roster);
+                        continue;
+                    }
                     Ok(_) => NoRoster::NoCluster(address),
                     Err(error) => error.into(),
                 };
             }
             if is_any_up || Instant::now() + REDIAL_PAUSE >= deadline {
-                return Err(failure);
+                return older.ok_or(failure);
             }
             tokio::time::sleep(REDIAL_PAUSE).await;
         }

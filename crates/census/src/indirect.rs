@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 
 use rightlink_client::{Error, FailureKind};
-use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
-use crate::fleet::{Fleet, for_each};
+use crate::fleet::{Fleet, Reply, for_each};
 
 /// The answers at an address that leads into the cluster. Of a group that is in neither set, nothing is known.
 pub struct IndirectView {
@@ -23,10 +23,13 @@ pub struct IndirectView {
 }
 
 impl IndirectView {
-    /// Tries every group through the first of the fleet's seeds that answers.
+    /// Tries every group through the first of the fleet's seeds that answers, and if possible has this roster.
     pub(crate) async fn take(fleet: &Fleet, roster: &Roster) -> Option<IndirectView> {
         let replies = fleet.probe_all(fleet.seeds(), &AdminRequest::Roster).await;
-        let address = fleet.seeds().get(replies.iter().position(Result::is_ok).unwrap_or(0))?;
+        let is_current =
+            |reply: &Reply| matches!(reply, Ok(AdminReply::Roster(own)) if own.edition >= roster.edition);
+        let first = replies.iter().position(is_current).or_else(|| replies.iter().position(Result::is_ok));
+        let address = fleet.seeds().get(first.unwrap_or(0))?;
         let groups: Vec<_> = roster.groups.keys().copied().collect();
         let read = |group| async move { (group, fleet.probe(address, AdminRequest::try_group(group)).await) };
         let (mut serving, mut refused) = (BTreeSet::new(), BTreeSet::new());

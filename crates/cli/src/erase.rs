@@ -22,7 +22,7 @@ pub fn require_right(target: &Target, range: &Fences) -> Result {
 pub async fn erase(target: &Target, range: &Fences) -> Result {
     let outcome = clear(&target.client().await?, range).await;
     if matches!(outcome, Err(Error::Refused { kind: Some(FailureKind::Denied), .. }))
-        && let Ok(roster) = target.fleet()?.any_roster().await
+        && let Ok(roster) = target.fleet()?.newest_roster().await
     {
         let machines: Vec<_> = roster.nodes().map(|(_, entry)| entry.address.clone()).collect();
         match clear(&target.client_of(&machines).await?, range).await {

@@ -16,7 +16,7 @@ pub struct Args {
 
 pub async fn run(target: &Target, Args { json }: Args) -> Result {
     let fleet = target.fleet()?;
-    let roster = fleet.any_roster().await?;
+    let roster = fleet.newest_roster().await?;
     roster.require(Format::V8, "the audit trail").map_err(|problem| Exit::BadInput.because(problem))?;
     let machines = roster.machines.values().map(|entry| entry.address.clone()).collect();
     let Trail { entries, mut unread, .. } = Trail::read(&fleet, machines, u32::MAX).await;

@@ -51,6 +51,7 @@ mod settings;
 mod shards;
 mod slow_links;
 mod split_storm;
+mod stale_seeds;
 mod support;
 mod surprises;
 mod system_calls;

@@ -121,6 +121,8 @@ struct Setbacks {
     unavailable: SmallVec<[Peer; OPINIONS]>,
     /// How many of those may be cut off.
     hearsay: usize,
+    /// How many of those said instead that the request is [too new](is_too_new) for them.
+    too_new: usize,
     first_unavailable: Time,
     /// Another machine has reached the range since.
     is_contradicted: bool,
@@ -261,8 +263,13 @@ impl<T> Operation<T> {
     }
 
     /// Notes the attempt's failure, and returns how long to pause before the next.
-    pub fn fail(&mut self, now: Time, attempt: &Attempt, failure: Failure, rng: &mut Rng) -> Duration {
+    pub fn fail(&mut self, now: Time, attempt: &Attempt, mut failure: Failure, rng: &mut Rng) -> Duration {
         use FailureKind::*;
+        if is_too_new(&failure) && !matches!(self.op, Op::Admin(_)) && !attempt.seen.receipts().is_empty() {
+            // A cluster that gives receipts knows every request for records, so it has left this machine behind.
+            (failure.kind, failure.may_be_cut_off) = (Unavailable, true);
+        }
+        let is_too_new = is_too_new(&failure);
         self.uncertain |= attempt.writes && matches!(failure.kind, Unknown | Forgotten);
         let in_doubt = self.is_in_doubt(now);
         let setbacks = self.setbacks.get_or_insert_default();
@@ -274,7 +281,7 @@ impl<T> Operation<T> {
         let kept = if failure.kind == Overloaded { 0 } else { MAX_ROTATION };
         setbacks.rotate_from.push(attempt.peer);
         setbacks.rotate_from.drain(..setbacks.rotate_from.len().saturating_sub(kept));
-        match failure.kind {
+        match if is_too_new && !in_doubt { Unavailable } else { failure.kind } {
             Invalid | DiskFull | Forgotten | Denied | RolledBack => {
                 (setbacks.hopeless, pause) = (true, Duration::ZERO)
             }
@@ -288,14 +295,17 @@ impl<T> Operation<T> {
                 }
                 setbacks.unavailable.push(attempt.peer);
                 setbacks.hearsay += usize::from(failure.may_be_cut_off);
+                setbacks.too_new += usize::from(is_too_new);
                 // One opinion is all that a probe needs: the operations behind it will collect their own.
                 setbacks.hopeless |= matches!(self.purpose, Purpose::Probe(_));
                 (self.charge, pause) = (Charge::Free, Duration::ZERO);
             }
             Unavailable | Busy | Unknown => {}
         }
-        // "Busy" tells a person less than anything that was said before it.
-        if failure.kind != Busy || setbacks.cause.as_ref().is_none_or(|cause| cause.kind == Busy) {
+        // "Busy" tells a person less than anything that was said before it. So does "too new" from one machine, but
+        // from two it tells more than anything else.
+        let tells_more = if setbacks.too_new > 1 { is_too_new } else { !is_too_new && failure.kind != Busy };
+        if tells_more || setbacks.cause.as_ref().is_none_or(|cause| cause.kind == Busy) {
             setbacks.cause = Some(Box::new(failure));
         }
         pause
@@ -474,6 +484,8 @@ impl<T> Operation<T> {
         let is_all_hearsay = self.setbacks.as_ref().is_some_and(|s| s.hearsay == s.unavailable.len());
         if is_all_hearsay && connections.has_slow_dial() {
             self.opinions_due(now)
+        } else if self.setbacks.as_ref().is_some_and(|s| s.too_new > 0 && s.too_new == s.unavailable.len()) {
+            if connections.is_dialing() { self.opinions_due(now) } else { self.called_unavailable_at(now) }
         } else {
             Some(self.called_unavailable_at(now)? + TIME_TO_DIAL)
         }
@@ -541,4 +553,15 @@ impl<T> Operation<T> {
             _ => Error::Refused(cause),
         }
     }
+}
+
+/// Says whether a machine has refused a request because its release or its format is too old. That need not hold for the
+/// cluster, which may have removed the machine. Released programs give no other sign of this than their words.
+fn is_too_new(failure: &Failure) -> bool {
+    let signs = [
+        "names no operation that this version knows",
+        "the operator's request is malformed",
+        "the cluster is still in format",
+    ];
+    failure.kind == FailureKind::Invalid && signs.iter().any(|sign| failure.message.contains(sign))
 }

@@ -194,7 +194,10 @@ impl Observer {
     pub async fn look(&mut self, target: &Target, fleet: &mut Fleet, is_needed: bool) -> Result<News> {
         let is_watching = !self.is_relieved || self.watch.is_some();
         let is_needed = is_needed && is_watching;
-        if !is_needed && !fleet.any_roster().await.is_ok_and(|roster| Some(roster.edition) > self.edition) {
+        let known = self.edition.unwrap_or(0);
+        if !is_needed
+            && !fleet.roster_since(known).await.is_ok_and(|roster| Some(roster.edition) > self.edition)
+        {
             return Ok(News::None);
         }
         let survey = async {

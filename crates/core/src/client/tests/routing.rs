@@ -101,3 +101,20 @@ fn an_oversized_key_is_never_sent() {
     let ended = world.run(Op::Get { key: vec![0; 2000].into() });
     assert!(matches!(ended.completion.result, Err(Error::Invalid(_))) && world.sent.is_empty());
 }
+
+#[test]
+fn a_machine_that_is_too_old_for_a_request_does_not_speak_for_the_others() {
+    for seed in 0..20 {
+        let ending = |others: &[Mood]| {
+            let mut world = World::new(seed, others.len() + 1, others.len() + 1);
+            world.moods = [others, &[Mood::Outdated]].concat();
+            world.run(get("a"))
+        };
+        assert!(ending(&[Mood::Serves(1), Mood::Outdated]).is_ok());
+        assert!(ending(&[Mood::CutOff, Mood::Dead]).is_refused());
+        for others in [&[][..], &[Mood::Outdated; 6], &[Mood::Outdated, Mood::Dead]] {
+            let Ended { took_ms, completion } = ending(others);
+            assert!(matches!(completion.result, Err(Error::Invalid(_))) && took_ms < 100, "{took_ms} ms");
+        }
+    }
+}

@@ -22,6 +22,8 @@ pub enum Mood {
     Searches,
     /// Answers nothing, not even a Hello.
     Frozen,
+    /// Runs a release that does not know the operation.
+    Outdated,
     /// Refuses connections.
     Dead,
 }
@@ -280,6 +282,10 @@ impl World {
         let is_ahead = matches!(request.op, Op::Write { id: Some(id), .. } if id.stamp.0 > clock + 60_000);
         let (delay, failure) = match self.moods[machine] {
             Mood::Frozen | Mood::Dead => return None,
+            Mood::Outdated => {
+                let reason = rightlink_wire::WireError::UnknownOp { id: request.id }.to_string();
+                return Some((1, Response::plain(request.id, Outcome::failed(FailureKind::Invalid, reason))));
+            }
             _ if is_ahead => {
                 let busy = Outcome::failed(FailureKind::Busy, "the stamp is ahead");
                 return Some((1, Response::plain(request.id, busy)));
