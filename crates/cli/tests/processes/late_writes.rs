@@ -209,3 +209,28 @@ async fn an_import_that_meets_an_earlier_imports_stamp_stores_its_record_or_says
         cluster.run("delete 17/1/P").succeeds();
     }
 }
+
+#[tokio::test]
+async fn an_import_that_another_of_the_same_input_overtakes_goes_on() {
+    let cluster = Cluster::up(1, "");
+    let ((held, is_held), (release, is_released)) = (mpsc::channel(), mpsc::channel::<()>());
+    let is_released = std::sync::Mutex::new(is_released);
+    let hold = move |op: &mut Op| {
+        let has_records = match op {
+            Op::Write { write: Write::Fill(_) | Write::Put { .. }, id: Some(id) } => id.number % 16 >= 2,
+            _ => false,
+        };
+        if has_records && held.send(()).is_ok() {
+            _ = is_released.lock().unwrap().recv();
+        }
+        true
+    };
+    let relay = start_relay(cluster.local.address(0), hold, |_| {});
+    let mut first = cluster.command(&format!("import --cluster {relay}"));
+    let first = thread::spawn(move || run(&mut first, "17,1,P,scanned\n"));
+    is_held.recv().unwrap();
+    run(&mut cluster.command("import"), "17,1,P,scanned\n").succeeds();
+    drop(release);
+    assert!(first.join().unwrap().succeeds().contains("Imported 1 record."));
+    assert!(cluster.run("get 17/1/P").succeeds().contains("scanned"));
+}

@@ -7,6 +7,8 @@
 //!
 //! Two imports must never use the same numbers, or the later one's puts would be acknowledged as retries and not stored.
 //! The clock alone does not see to that, since it can go back. So an import [reserves](WriteIds::reserve) its numbers first.
+//!
+//! An import that is still running when another shuts it out waits, and then stores the stretch again under new numbers.
 
 use std::time::{Duration, Instant};
 
@@ -18,7 +20,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::stretch::{MOST_LINES, STRETCH_BYTES};
 use crate::bulk::Record;
-use crate::failure::{Exit, Result};
+use crate::failure::{Exit, Failure, Result};
 use crate::patience::{Patience, is_back_pressure};
 
 /// The low bits of a number count the writes, and the others are a stamp.
@@ -31,7 +33,7 @@ const LONGEST_STANDSTILL: Duration = Duration::from_secs(70);
 
 /// Returns a stamp that was issued during this call. The first that arrives need not be: when the cluster's clock has been set
 /// back, a proxy of an earlier release gives everyone the highest that it has heard, until the clock has caught up.
-async fn fresh_stamp(client: &Client, key: &[u8], patience: &Patience) -> Result<Stamp> {
+pub async fn fresh_stamp(client: &Client, key: &[u8], patience: &Patience) -> Result<Stamp> {
     let key = Bytes::copy_from_slice(key);
     let ask = || patience.retry(is_back_pressure, || client.stamp(key.clone()));
     let (first, began) = (ask().await?, Instant::now());
@@ -46,6 +48,20 @@ async fn fresh_stamp(client: &Client, key: &[u8], patience: &Patience) -> Result
         .because("the cluster's clock seems to stand still. If --cluster names a proxy, restart it."))
 }
 
+/// Says whether a write failed because its number was declared settled, as by a later import of the same stretch.
+pub fn is_shut_out(failure: &Failure) -> bool {
+    failure.message.contains("the write's id is older than its group remembers")
+}
+
+/// Says whether the cluster's clock has moved on from `stamp`, and not by the leap of a recovery, which may have lost records.
+pub async fn has_moved_on(client: &Client, key: &[u8], stamp: Stamp) -> bool {
+    const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+    client
+        .stamp(Bytes::copy_from_slice(key))
+        .await
+        .is_ok_and(|now| now != stamp && now.0.abs_diff(stamp.0) < DAY_MS)
+}
+
 pub struct WriteIds {
     session: SessionId,
     stamp: Stamp,
@@ -54,13 +70,18 @@ pub struct WriteIds {
 
 impl WriteIds {
     /// Returns ids for these records, of which there must be one at least. No put has been applied under them before this call.
+    /// The stamp must be [fresh](fresh_stamp).
     ///
     /// It spends the first two numbers on writes that change nothing, and the second declares the first settled. Every
     /// import does so before it sends a put. So if an earlier one has sent any under these numbers, our first write is refused.
     /// Two that both get through began before either sent a put. They have the same records, so one put may stand for both.
-    pub async fn reserve(client: &Client, records: &[Record<'_>], patience: &Patience) -> Result<WriteIds> {
+    pub async fn reserve(
+        client: &Client,
+        records: &[Record<'_>],
+        stamp: Stamp,
+        patience: &Patience,
+    ) -> Result<WriteIds> {
         let (first_key, _) = records[0];
-        let stamp = fresh_stamp(client, first_key, patience).await?;
         let stamped_at = Instant::now();
         // Numbers begin again after some dozens of recoveries, each of which sets the clock ahead. So does the session.
         let mut digest = Xxh3::with_seed(stamp.0 >> (u64::BITS - COUNT_BITS));

@@ -19,6 +19,7 @@ mod times;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -34,7 +35,7 @@ pub use self::parse::FORMATS;
 use self::parse::{BadLine, Parsed};
 use self::source::Source;
 use self::stretch::{Stretch, stretches};
-use crate::bulk::{self, Fate};
+use crate::bulk::{self, Fate, Record};
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, count, note};
 use crate::patience::{Patience, is_back_pressure};
@@ -44,6 +45,8 @@ use crate::target::Target;
 /// The stretches that are stored at once. Each has a client and a thread.
 pub const LANES: usize = 4;
 const BAD_LINES_SHOWN: usize = 10;
+/// An import that was shut out leaves the other one at least this long.
+const PAUSE_WHEN_SHUT_OUT: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -139,60 +142,115 @@ async fn store_all(
     tally
 }
 
+/// Stores a stretch. If another import shuts this one out, it goes on with the rest under new ids.
 async fn store(client: Client, stretch: Stretch, progress: Arc<Progress>, patience: Arc<Patience>) -> Tally {
-    let Stretch { lines, mut superseded, range, is_in_order, .. } = stretch;
-    let records: Vec<_> = lines.iter().map(|line| (line.key, line.value)).collect();
-    bulk::scatter(&client, &range, &records).await;
-    let mut tally = Tally::default();
-    let place = |index: usize| Some(Place { line: lines.get(index).number, is_in_order });
-    let ids = match WriteIds::reserve(&client, &records, &patience).await {
-        Ok(ids) => ids,
-        Err(failure) => return Tally { failure: Some((place(0), failure)), ..tally },
-    };
-    let (client, ids, batches) = (&client, &ids, bulk::batches(&records));
-    let fill = |number: usize, rows: Fill| {
-        let id = move || Some(ids.of(number, number.saturating_sub(bulk::WINDOW)));
-        patience.retry(is_back_pressure, move || client.fill(id(), rows.clone()))
-    };
-    let stored = |count| {
-        tally.stored += count;
-        progress.advance(count, count);
-    };
-    let (left, obstacle) = bulk::fill_all(&records, &batches, fill, stored).await;
-    if let Some(error) = obstacle {
-        tally.record(place(left[0]), Err(error.into()));
-        return tally;
-    }
-
-    // Outcomes are told in order, so after a failure only later lines are still waiting, and they need not be stored.
-    let has_failed = AtomicBool::new(false);
-    let may_pass = |kind| is_back_pressure(kind) && !has_failed.load(Relaxed);
-    let put = |position: usize| {
-        let [place, settled] =
-            [position, position.saturating_sub(bulk::WINDOW)].map(|at| batches.len() + left[at]);
-        let [key, value] = <[_; 2]>::from(records[left[position]]).map(Bytes::copy_from_slice);
-        let attempt = move || {
-            client.write(Some(ids.of(place, settled)), Write::Put { key: key.clone(), value: value.clone() })
-        };
-        patience
-            .retry(may_pass, attempt)
-            .map(|put| put.map(|()| Fate::Stored).or_else(Fate::after))
-            .err_into()
-    };
-    let ended = |position: usize, outcome: Result<Fate>| {
-        has_failed.fetch_or(outcome.is_err(), Relaxed);
-        if matches!(outcome, Ok(Fate::Expired)) {
-            tally.expired += superseded.remove(&left[position]).unwrap_or(0);
+    let records: Vec<_> = stretch.lines.iter().map(|line| (line.key, line.value)).collect();
+    bulk::scatter(&client, &stretch.range, &records).await;
+    let (mut left, (first_key, _)) = (Vec::from_iter(0..records.len()), records[0]);
+    let mut tally = Tally { superseded: stretch.superseded.values().sum(), ..Tally::default() };
+    let mut advanced_at = Instant::now();
+    loop {
+        let stamp = ids::fresh_stamp(&client, first_key, &patience).await;
+        let (used, were_left) = (stamp.as_ref().ok().copied(), left.len());
+        match async { WriteIds::reserve(&client, &records, stamp?, &patience).await }.await {
+            Ok(ids) => {
+                let pass = Pass { client: &client, stretch: &stretch, records: &records, ids: &ids };
+                left = pass.store(left, &mut tally, &progress, &patience).await;
+            }
+            Err(failure) => tally.failure = Some((Some(Place::of(&stretch, left[0])), failure)),
         }
-        tally.record(place(left[position]), outcome);
-        progress.advance(1, 1);
-    };
-    bulk::put_all(&records, &left, put, ended).await;
-    if tally.failure.is_none() {
-        tally.superseded = superseded.values().sum();
-        progress.advance(tally.superseded, 0);
+        let Some((_, failure)) = &tally.failure else {
+            progress.advance(tally.superseded, 0);
+            return tally;
+        };
+        if left.len() < were_left {
+            advanced_at = Instant::now();
+        }
+        let may_go_on = ids::is_shut_out(failure) && advanced_at.elapsed() < patience.span();
+        let Some(used) = used.filter(|_| may_go_on) else { break };
+        tokio::time::sleep(PAUSE_WHEN_SHUT_OUT.mul_f64(1.0 + rand::random::<f64>())).await;
+        if !ids::has_moved_on(&client, first_key, used).await {
+            break;
+        }
+        tally.failure = None;
     }
-    tally
+    Tally { superseded: 0, ..tally }
+}
+
+/// The writes for a stretch that are made under one reservation of ids.
+struct Pass<'a> {
+    client: &'a Client,
+    stretch: &'a Stretch,
+    records: &'a [Record<'a>],
+    ids: &'a WriteIds,
+}
+
+impl Pass<'_> {
+    /// Stores the records with these ascending indexes, and returns those that are left after a failure.
+    async fn store(
+        self,
+        wanted: Vec<usize>,
+        tally: &mut Tally,
+        progress: &Progress,
+        patience: &Patience,
+    ) -> Vec<usize> {
+        let Pass { client, stretch, records, ids } = self;
+        let place = |index: usize| Some(Place::of(stretch, index));
+        let is_wanted = |index: &usize| wanted.len() == records.len() || wanted.binary_search(index).is_ok();
+        let batches = bulk::batches(records);
+        let fill = |number: usize, rows: Fill| {
+            if !batches[number].clone().all(|index| is_wanted(&index)) {
+                return std::future::ready(Ok(false)).left_future();
+            }
+            let id = move || Some(ids.of(number, number.saturating_sub(bulk::WINDOW)));
+            patience.retry(is_back_pressure, move || client.fill(id(), rows.clone())).right_future()
+        };
+        let stored = |count| {
+            tally.stored += count;
+            progress.advance(count, count);
+        };
+        let (mut left, obstacle) = bulk::fill_all(records, &batches, fill, stored).await;
+        left.retain(is_wanted);
+        if let Some(error) = obstacle {
+            tally.record(place(left[0]), Err(error.into()));
+            return left;
+        }
+
+        // Outcomes are told in order, so after a failure only later lines are still waiting, and they need not be stored.
+        let has_failed = AtomicBool::new(false);
+        let may_pass = |kind| is_back_pressure(kind) && !has_failed.load(Relaxed);
+        let put = |position: usize| {
+            let [place, settled] =
+                [position, position.saturating_sub(bulk::WINDOW)].map(|at| batches.len() + left[at]);
+            let [key, value] = <[_; 2]>::from(records[left[position]]).map(Bytes::copy_from_slice);
+            let attempt = move || {
+                client.write(
+                    Some(ids.of(place, settled)),
+                    Write::Put { key: key.clone(), value: value.clone() },
+                )
+            };
+            patience
+                .retry(may_pass, attempt)
+                .map(|put| put.map(|()| Fate::Stored).or_else(Fate::after))
+                .err_into()
+        };
+        let mut is_done = vec![false; records.len()];
+        let ended = |position: usize, outcome: Result<Fate>| {
+            has_failed.fetch_or(outcome.is_err(), Relaxed);
+            if matches!(outcome, Ok(Fate::Expired)) {
+                let lines = stretch.superseded.get(&left[position]).copied().unwrap_or(0);
+                (tally.expired, tally.superseded) = (tally.expired + lines, tally.superseded - lines);
+            }
+            if outcome.is_ok() {
+                is_done[left[position]] = true;
+                progress.advance(1, 1);
+            }
+            tally.record(place(left[position]), outcome);
+        };
+        bulk::put_all(records, &left, put, ended).await;
+        left.retain(|&index| !is_done[index]);
+        left
+    }
 }
 
 /// Where in the input a write belongs.
@@ -201,6 +259,12 @@ struct Place {
     line: u64,
     /// Whether every line before it was sent before it.
     is_in_order: bool,
+}
+
+impl Place {
+    fn of(stretch: &Stretch, index: usize) -> Place {
+        Place { line: stretch.lines.get(index).number, is_in_order: stretch.is_in_order }
+    }
 }
 
 #[derive(Default)]
