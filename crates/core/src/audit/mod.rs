@@ -38,6 +38,11 @@ impl EntryId {
     pub fn stamp(self) -> Stamp {
         Stamp(self.tick / EntryId::TICKS_PER_MS)
     }
+
+    /// Returns how old the entry is at this reading of the cluster's clock.
+    pub fn age_at(self, now: Stamp) -> Duration {
+        Duration::from_millis(now.0.saturating_sub(self.stamp().0))
+    }
 }
 
 /// What a client keeps the same when it retries: the number of an operator's command, or the id of a write.
@@ -76,11 +81,19 @@ impl AuditEntry {
     /// between them [may have undone](Act::may_undo) this one.
     pub fn covers(&self, other: &AuditEntry) -> bool {
         let is_retry = self.request.is_some() && self.request == other.request;
+        let apart = self.id.min(other.id).age_at(self.id.max(other.id).stamp());
         let is_same_act = match (&self.act, &other.act) {
             (Act::AcceptLoss(_), Act::AcceptLoss(groups)) if groups.is_empty() => true,
+            (&Act::Hold(_, span), _) if !span.is_zero() && apart >= span => false,
             (act, other) => act == other && (is_retry || act.has_many_requests()),
         };
         is_same_act && self.author.names().eq(other.author.names()) && self.is_near(other.time)
+    }
+
+    /// Says whether this is a hold that ends a second or more after an equal one. Its machine had not heard of that.
+    fn prolongs(&self, earlier: &AuditEntry) -> bool {
+        matches!(self.act, Act::Hold(_, span) if !span.is_zero())
+            && earlier.id.age_at(self.id.stamp()).as_secs() > 0
     }
 
     fn is_near(&self, time: TimeOfDay) -> bool {
@@ -99,6 +112,7 @@ pub fn without_repeats(mut entries: Vec<AuditEntry>) -> Vec<AuditEntry> {
         let kept = series.entry(entry.series()).or_default();
         let stands_for_it = |&earlier: &usize| {
             requests[earlier].covers(entry)
+                && !entry.prolongs(&requests[earlier])
                 && !requests[earlier..at].iter().any(|other| other.act.may_undo(&entry.act))
         };
         if !kept.iter().rev().any(stands_for_it) {
@@ -189,6 +203,16 @@ mod tests {
             set(3, "ann", Setting::Reinstate),
         ];
         assert_eq!(without_repeats([&acts[..], &[set(4, "ann", Setting::Reinstate)]].concat()), acts);
+    }
+
+    #[test]
+    fn a_hold_that_a_machine_began_later_is_listed_again() {
+        let act = Act::Hold(crate::admin::Chore::Moves, Duration::from_secs(60));
+        let hold = |ms: u64| {
+            let id = EntryId { tick: ms * EntryId::TICKS_PER_MS, origin: Start(ms) };
+            AuditEntry { id, act: act.clone(), ..erase(1, "ann", 1, "") }
+        };
+        assert_eq!(without_repeats(vec![hold(0), hold(20), hold(30_000)]), [hold(0), hold(30_000)]);
     }
 
     #[test]

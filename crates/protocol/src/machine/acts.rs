@@ -78,6 +78,8 @@ impl Machine {
         self.unless_withdrawn(asked.is_for_fork())?;
         let command = match self.unless_late(asked, deadline, validity.ticket)? {
             AdminRequest::Announce { command, .. } => Some(command),
+            // Each speaks for the disk as it is then, so none is a retry of another.
+            AdminRequest::Vouch | AdminRequest::VouchForRoster => None,
             // A directory can hold no entry until it is sealed, so this one step comes before its record.
             AdminRequest::Upgrade(seal @ UpgradeRequest::Seal(_)) => self.upgrade(seal).map(|_| None)?,
             _ => validity.attribution.as_ref().and_then(|attribution| attribution.command),

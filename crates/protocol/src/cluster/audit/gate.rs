@@ -9,6 +9,7 @@ use std::time::Duration;
 use rightlink_wire::{Author, Failure, FailureKind, Request};
 
 use super::{new_entry, partners, store};
+use crate::admin::AdminRequest;
 use crate::audit::{Act, AuditEntry, EntryId, RequestKey};
 use crate::base::places::Places;
 use crate::base::planted::planted;
@@ -77,6 +78,10 @@ impl Gate {
     /// Returns the entry for an act: one that covers it already, or else a new one.
     fn entry_for(act: Act, author: Author, request: Option<RequestKey>, env: &mut Env) -> AuditEntry {
         let entry = new_entry(act, author, request, env);
+        // Another machine may have undone these, and this one not have heard of it. Readers see all, and drop the true retries.
+        if matches!(entry.act, Act::Set(_) | Act::Drain(_) | Act::CancelDrain(_)) {
+            return entry;
+        }
         env.audit.covering(&entry).cloned().unwrap_or(entry)
     }
 
@@ -116,9 +121,14 @@ impl Gate {
     /// Offers the entries, and returns the requests whose wait is over.
     pub fn poll(&mut self, reach: Reach, env: &mut Env) -> Vec<Passage> {
         let mut passages = Vec::new();
-        for (act, key, client, request) in std::mem::take(&mut self.arrived) {
+        for (act, key, client, mut request) in std::mem::take(&mut self.arrived) {
             let entry =
                 Gate::entry_for(act, request.validity.author().cloned().unwrap_or_default(), key, env);
+            if let Act::Hold(chore, span) = entry.act {
+                // A retry ends when its entry says.
+                let left = span.saturating_sub(entry.id.age_at(env.clock.read(env.now)));
+                request.op = (&AdminRequest::Hold(chore, left)).into();
+            }
             passages.extend(self.begin(entry, client, request, env));
         }
         let partners = if reach == Reach::Silent { Vec::new() } else { partners(env) };

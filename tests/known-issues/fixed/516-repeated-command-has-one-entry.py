@@ -1,9 +1,9 @@
-"""An admin holds moves for a second, and later again under the same command number. The audit trail lists one hold.
+"""An admin holds moves for a second, and later again under the same command number. The audit trail must list both.
 
 The control gives the second hold a new number.
 """
 
-# fails always
+# passes
 # passes: control
 
 import struct
