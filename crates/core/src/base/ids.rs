@@ -46,7 +46,7 @@ pub struct Start(pub u64);
 pub struct ClientId(pub u64);
 
 impl ClientId {
-    /// The number of the callers at 127.0.0.1 that have no certificate. Without TLS, the process's own gateway is among them.
+    /// The number of the callers at 127.0.0.1 that have no certificate, and of those with a machine's. So every gateway has it.
     pub const LOCAL_PARTY: u16 = 1;
     /// The driver gives the connections of one party the same number in so many of the highest bits. With zero there, the
     /// connection is a party of its own.
@@ -72,6 +72,11 @@ impl PartyId {
     pub fn with_caller(self, caller: Option<CallerNumber>) -> PartyId {
         let caller = ClientId(self.0).party_number().and(caller);
         PartyId(self.0 | caller.map_or(0, |caller| caller.get().into()))
+    }
+
+    /// Says whether the driver gave the party a number. Otherwise it is one connection.
+    pub fn has_number(self) -> bool {
+        ClientId(self.0).party_number().is_some()
     }
 
     /// Undoes [`PartyId::with_caller`].

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::MachineId;
 use crate::base::places::Holder;
 
 /// What each place may hold of values. It may hold twice as much for the sake of those that ask for little.
@@ -90,7 +91,7 @@ impl LeaderBudget {
             || (machine.get() < largest_share(VALUE_BUDGET_BYTES)
                 && self.lets_pass(sender, own, VALUE_BUDGET_BYTES));
         *claim = if is_admitted {
-            let caller = self.by_sender.entry(sender).or_default();
+            let caller = self.by_sender.entry(by_any_machine(sender)).or_default();
             let party = self.by_holder.entry(holder_of(sender)).or_default();
             let leader = if party.get() < MODEST_PARTY_BYTES { &self.modest } else { &self.excess };
             let accounts = [caller.clone(), party.clone(), leader.clone(), machine.clone()];
@@ -107,7 +108,8 @@ impl LeaderBudget {
     pub fn lets_pass(&self, sender: Option<Holder>, bytes: usize, limit: usize) -> bool {
         let is_modest = |held: Option<&HeldBytes>| held.is_none_or(|held| held.get() < MODEST_PARTY_BYTES);
         let parts = if is_modest(self.by_holder.get(&holder_of(sender))) { 2 } else { 4 };
-        is_modest(self.by_sender.get(&sender)) && bytes < self.excess.get().min(limit) + limit / parts
+        is_modest(self.by_sender.get(&by_any_machine(sender)))
+            && bytes < self.excess.get().min(limit) + limit / parts
     }
 
     /// Forgets the parties that hold nothing.
@@ -117,8 +119,13 @@ impl LeaderBudget {
     }
 }
 
+/// Leaves out the machine if the party has a number, which is the same on all of them.
+fn by_any_machine(sender: Option<Holder>) -> Option<Holder> {
+    sender.map(|(machine, party)| (if party.has_number() { MachineId(0) } else { machine }, party))
+}
+
 fn holder_of(sender: Option<Holder>) -> Option<Holder> {
-    sender.map(|(machine, party)| (machine, party.split().0))
+    by_any_machine(sender).map(|(machine, party)| (machine, party.split().0))
 }
 
 impl Claim {
@@ -139,13 +146,11 @@ mod tests {
 
     const VALUE_BYTES: usize = 64 << 10;
 
-    /// Expected to fail (bug 517).
     #[test]
-    #[should_panic(expected = "a flood through 32 machines")]
-    fn known_517_a_flood_through_many_machines_leaves_room_in_the_queue_for_another_party() {
+    fn a_flood_through_many_machines_leaves_room_in_the_queue_for_another_party() {
         let limit = 8 << 20;
-        let sender = |machine, client| Some((crate::MachineId(machine), crate::ClientId(client).party()));
-        for machines in [31, 32] {
+        let sender = |machine, number: u64| Some((MachineId(machine), crate::ClientId(number << 48).party()));
+        for machines in [31, 32, 400] {
             let (mut leader, held, mut claims) = (LeaderBudget::default(), HeldBytes::default(), Vec::new());
             for flooder in (0..400).map(|write| sender(write % machines, 1)) {
                 if held.get() < limit || leader.lets_pass(flooder, held.get(), limit) {

@@ -6,6 +6,7 @@ use std::{io, mem};
 
 use mio::event::Event;
 use mio::{Registry, Token};
+use rightlink_access::Role;
 use rightlink_protocol::roster::MAX_SHARDS;
 use rightlink_protocol::{ClientId, RequestQueue};
 use rightlink_tree::{prefetch, prefetch_bytes};
@@ -209,7 +210,9 @@ impl Room {
     }
 
     fn new_id(&mut self, slot: usize, arrival: &Arrival) -> Option<ClientId> {
-        let party = u64::from(arrival.stream.share().map_or(0, Share::party_number));
+        let is_gateway = arrival.stream.pass().is_some_and(|pass| pass.identity().role == Role::Machine);
+        let own_number = arrival.stream.share().map_or(0, Share::party_number);
+        let party = u64::from(if is_gateway { ClientId::LOCAL_PARTY } else { own_number });
         let flag = if arrival.future_cluster.is_some() { UNBOUND } else { 0 };
         (0..SERIALS).find_map(|_| {
             self.last_serial += 1;

@@ -1,7 +1,6 @@
 //! Sharing out files and memory, so that no caller can use up what the others, the disk and the peers need.
 
 use std::collections::HashMap;
-use std::hash::BuildHasher;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -12,6 +11,7 @@ use rightlink_protocol::ClientId;
 
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::budget::{Holding, Usage, is_within_share};
 
@@ -143,7 +143,7 @@ impl Quota {
         }
         let number = match party {
             Party::At(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST)) => ClientId::LOCAL_PARTY,
-            _ => (self.accounts.hasher().hash_one(&party) as u16).max(ClientId::LOCAL_PARTY + 1),
+            _ => (xxh3_64(party.to_string().as_bytes()) as u16).max(ClientId::LOCAL_PARTY + 1),
         };
         let account = self.accounts.entry(party).or_insert_with_key(|party| {
             let ((idle_bytes, work_bytes, connections, usage), party) = (Default::default(), party.clone());
@@ -203,8 +203,8 @@ impl Share {
         &self.account.party
     }
 
-    /// Never zero. It is a secret hash, so a party gets no new share of anything by connecting again, and cannot choose
-    /// another's number. Two that happen to have the same one merely share as one.
+    /// Never zero. It is a hash of the party's name, so a party gets no new share by connecting again, and a leader knows it
+    /// through any machine. Two that happen to have the same one merely share as one.
     pub fn party_number(&self) -> u16 {
         self.account.number
     }
