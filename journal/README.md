@@ -511,9 +511,11 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [510](bug-510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |
 | [511](bug-511-summaries-fill-the-trail.md) | Summaries could leave the audit trail no room for entries | fixed |
 | [528](bug-528-disks-in-turn-lose-the-trail.md) | Replacing the disks in turn lost the audit trail | fixed |
+| [529](bug-529-drained-machine-speaks-for-the-cluster.md) | A drained machine of an old release spoke for the cluster | fixed |
+| [530](bug-530-imports-shut-each-other-out.md) | Two imports of one input shut each other out | fixed |
 | [537](bug-537-parked-write-ends-as-unknown.md) | A forwarded write that waited for a first commit ended as unknown | fixed |
-| [516](bug-516-repeated-command-has-one-entry.md) | A command that is repeated under its old number has one audit entry | open |
-| [517](bug-517-flood-through-many-machines.md) | A flood through many machines gets others' writes refused | open |
+| [516](bug-516-repeated-command-has-one-entry.md) | A command that is repeated under its old number has one audit entry | fixed |
+| [517](bug-517-flood-through-many-machines.md) | A flood through many machines gets others' writes refused | fixed |
 | [518](bug-518-delete-to-a-word.md) | `delete --to null` emptied every later depot | fixed |
 | [519](bug-519-literal-offset-is-ignored.md) | `import` ignored a literal offset in a time's format | fixed |
 | [525](bug-525-lagging-leader-takes-late-writes.md) | A leader whose clock lagged took writes that had been given up | fixed |
