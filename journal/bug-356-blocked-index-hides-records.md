@@ -17,6 +17,6 @@ Format 8 has no such entry, and a leader's memory would not outlast an election.
 **What else we considered.** At first we only let deletes through in the blocked group. The test still failed, since the group to its left had turned the index on, and ended the range delete there.
 
 **Test.** `a_record_that_blocks_the_index_outlives_a_move_and_a_recovery` and `a_range_delete_removes_the_record_that_blocks_the_index` in `crates/sim/tests/sim/whole_index.rs`.
-`a_range_delete_removes_a_record_that_was_put_as_the_index_began` has the race, in both formats. Without the last rule, the range delete leaves the record in format 8.
+`a_range_delete_removes_a_record_that_was_put_as_the_index_began` has the race, in both formats. Since the fix of [bug 524](bug-524-stale-group-hides-anothers-records.md) it passes without the last rule, as an independent reader found. `a_record_that_was_put_as_the_index_began_outlives_a_move` does not: in format 8, a lookup then misses the confirmed record.
 
 **What the rule of format 8 broke.** An independent test showed that a client which kept sending scans of a check's shape had every such put refused, since each scan made the put ask again. A check now lets earlier puts go first. `scans_that_look_like_checks_of_the_range_hold_up_no_put_in_format_8` failed without that.

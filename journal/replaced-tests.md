@@ -997,7 +997,7 @@ A reader who wrote none of them compared each with its old form. No seed was rem
 | The sweep of 256 overloads | CI runs it. No seed hangs: it takes 2,200 processor-seconds, and used to run on one thread |
 | Three models | CI runs them, in 100 processor-seconds together |
 | The case of bug 65 | It watches for 20 s again |
-| The tests of bug 300 | Three tests in `dead_ranges/receipts.rs` fail if `cannot_have_lost` is made false. No such check was made for bug 301, and the story `invented-receipts` is unchanged |
+| The tests of bug 300 | Three tests in `dead_ranges/receipts.rs` fail if `cannot_have_lost` is made false. That of bug 301 passed with no bound on one group's places. `invented_receipts_of_a_hung_group_do_not_make_another_caller_wait` fails then, since the sound caller waits 458 ms. The story `invented-receipts` is unchanged |
 | Limits and counts of seeds that the system does not meet | They are back as tests that are expected to fail: bugs [494](bug-494-overload-is-shed-late.md), [495](bug-495-planner-misses-its-earlier-limits.md), [496](bug-496-idle-machines-send-too-much.md), [503](bug-503-requests-fail-after-a-host-fails.md) and [504](bug-504-overload-of-slow-cores-is-forwarded.md) |
 
 ## The changes from `840361ae` to `f03ac355`

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::{FIRST_GROUP, GroupEntry};
-use rightlink_protocol::{MachineId, Moment};
+use rightlink_protocol::{Format, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, Detail, DiskHealth, Fault, Setup, World};
 use rightlink_wire::{Op, Write};
@@ -281,10 +281,11 @@ fn hear_of_removal_from_a_seed(world: &mut World, rng: &mut Rng) -> Result<Machi
 }
 
 /// Runs a story in which a machine is drained, and cuts the power as it leaves. The others must then serve by themselves.
+/// Only in format 7 would they wait for every machine that their rosters list.
 fn cut_power_as_it_leaves(story: fn(&mut World, &mut Rng) -> Result<MachineId>) -> Result {
-    for seed in 0..4 {
+    for (seed, format) in (0..4).flat_map(|seed| [(seed, Format::NEWEST), (seed, Format::V7)]) {
         let (mut world, mut rng) =
-            (World::new(Setup { seed, machines: 3, ..Setup::default() }), Rng::with_seed(seed));
+            (World::new(Setup { seed, format, machines: 3, ..Setup::default() }), Rng::with_seed(seed));
         world.await_groups()?;
         let drained = story(&mut world, &mut rng)?;
         assert!(world.run_until(60 * SECOND, |world| !world.machines().contains(&drained))?);

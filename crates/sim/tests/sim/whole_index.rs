@@ -411,9 +411,9 @@ fn scans_that_look_like_checks_of_the_range_hold_up_no_put_in_format_8() -> Resu
     panic!("the put was not taken")
 }
 
-/// `MIDDLE` is sent the put after a group to its left has begun to look whether the index's range is empty.
-fn delete_a_late_put(format: Format) -> Result<Stage> {
-    let (mut stage, ref late) = divided(format)?;
+/// Sends `MIDDLE` a put after a group to its left has begun to look whether the index's range is empty, and returns whether
+/// it was confirmed. `MIDDLE` has yet to hear of the switch then.
+fn put_late(late: &Bytes, format: Format, stage: &mut Stage) -> Result<bool> {
     // Only the two leaders stay in touch. They are not neighbours in the overlay, so the roster does not pass between them.
     let link = [MIDDLE, LEFT].map(|group| stage.world.leader_of(group).expect("it serves"));
     let (inside, mut outside) = (stage.members(MIDDLE), stage.world.machines());
@@ -427,6 +427,27 @@ fn delete_a_late_put(format: Format) -> Result<Stage> {
     let client = stage.world.add_client(ClientKind::Smart(vec![link[0]]));
     let put = stage.world.call(client, Op::Write { id: None, write }, SECOND)?.result;
     assert!(put.is_ok() || format == Format::V8, "only in format 8 does the put need the roster's group");
+    Ok(put.is_ok())
+}
+
+/// Bug 356.
+#[test]
+fn a_record_that_was_put_as_the_index_began_outlives_a_move() -> Result {
+    for format in [Format::NEWEST, Format::V8] {
+        let (mut stage, ref late) = divided(format)?;
+        let is_confirmed = put_late(late, format, &mut stage)?;
+        stage.world.hold(Chore::Moves, Duration::ZERO);
+        stage.begin_move(late, 0, LEFT)?;
+        stage.world.inject(Fault::Reconnect)?;
+        stage.world.run_for(3 * SECOND)?;
+        assert!(stage.holds(late)? || !is_confirmed, "the record is hidden in format {format}");
+    }
+    Ok(())
+}
+
+fn delete_a_late_put(format: Format) -> Result<Stage> {
+    let (mut stage, ref late) = divided(format)?;
+    put_late(late, format, &mut stage)?;
     stage.world.inject(Fault::Reconnect)?;
     stage.world.run_for(3 * SECOND)?;
     stage.clear_from(b"z")?;

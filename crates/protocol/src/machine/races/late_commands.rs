@@ -132,7 +132,7 @@ fn a_forwarded_write_gains_no_time_when_the_clock_jumps_before_its_envelope_leav
         };
         Some(envelope.clock.0 + time_left.as_ref()?.as_millis() as u64)
     });
-    assert!(named.is_some_and(|named| (not_after - 100..=not_after).contains(&named)), "{named:?}");
+    assert_eq!(named, Some(not_after - crate::base::clock::ROUNDING_MS));
 }
 
 #[test]

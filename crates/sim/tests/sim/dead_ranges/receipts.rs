@@ -120,3 +120,19 @@ fn many_invented_receipts_of_a_dead_group_do_not_stop_another_caller() -> Result
     let sound = cluster.present_to_third_group(receipt);
     cluster.assert_served(sound)
 }
+
+/// Bug 301. Questions to a hung group stay open, and these are more than a replica has places for.
+#[test]
+fn invented_receipts_of_a_hung_group_do_not_make_another_caller_wait() -> Result {
+    let mut cluster = Cluster::with_a_leaf_in_each_group()?;
+    let receipt = cluster.receipt_for_a_write(0)?;
+    (4..=6).try_for_each(|machine| cluster.world.inject(Fault::Pause(MachineId(machine))))?;
+    for hash in 0..1100 {
+        cluster.present_to_third_group(Receipt { group: SECOND_GROUP, hash, ..receipt });
+    }
+    cluster.world.run_for(50 * MS)?;
+    let sound = cluster.present_to_third_group(receipt);
+    let ended = cluster.world.wait(sound)?;
+    assert!(ended.result.is_ok() && ended.took < 100 * MS, "{ended:?}");
+    Ok(())
+}
