@@ -94,3 +94,5 @@ The survivor's disk is the same in both, and both backups have `a` with no revis
 Backups that stored each record's revision and history could tell these two apart. That was the second attempt's idea in a costlier form: it would help no existing backup, and it would again have a merge overwrite on the strength of a proof about every way in which a survivor gets its leaves.
 
 The remedies that destroy nothing exist already. Both values survive, one in the cluster and one in the backup, and the merge exits with 1.
+
+An independent reader objected that this shows only that no merge is right in every run. The second run takes two rollbacks, and the usual one, a stale survivor beside a later backup, takes none. A merge could also first save each value that it replaces, so that a wrong proof would destroy nothing. We have not tried that.

@@ -29,4 +29,6 @@ That also disposes of the design that we had left untried, a second round in whi
 
 So one of the three promises must give way. Giving up D54 was bug 452. Giving up D19 was the second attempt, which one fault is enough to show. This bug takes three.
 
+An independent reader found the argument sound for D54 as it is worded. But the second round would give up less of it than bug 452 did: a claim would be confirmed only once two disks had its commit, and be set back only if both were lost, like a put beside a survivor that lags.
+
 The scripts `known-412-*` are the second run, in formats 8 and 9. `rule11-claim-confirmed-by-the-next-leader` is the first, and differs from it in one key.
