@@ -506,6 +506,9 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [536](bug-536-trail-lacks-a-retention.md) | An increment that read only new disks' trails dropped expired scans | fixed from format 9 on |
 | [538](bug-538-links-repeat-every-depot.md) | Under a retention, every link of a backup had a range for each depot | fixed |
 | [539](bug-539-dropped-expiry-spares-live-scans.md) | Once a note of an expiry was dropped, deleted live scans were restored | fixed |
+| [540](bug-540-notes-outgrow-their-bounds.md) | Notes of removals could outgrow a node's memory and a full disk's reserve | fixed |
+| [541](bug-541-delete-during-the-changeover.md) | A backup missed a delete just before it copied what a retention had left | fixed from format 9 on |
+| [542](bug-542-partial-backup-skips-a-segment.md) | One damaged leaf made a partial backup leave out its whole segment | fixed |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |
 | [501](bug-501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
 | [510](bug-510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |

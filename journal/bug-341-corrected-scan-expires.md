@@ -26,6 +26,8 @@ We found no way to have the value, and built none of these:
 No change to the backup alone can help. Take two histories, in which one or the other of two neighbouring scans is corrected, and both then expire. The leaves end in the same state, so an increment learns the same in both.
 It must keep a wrong value in one of them, or drop a right one, which is bug 333. So a fix has to keep something of each such key beyond its retention, until every backup has read it, and for that backups would have to register with the cluster.
 
+Registering does not suffice either. Let a backup have N scans, and then stop. Each of them is written again with a random value, and expires. The next increment can be right only if the cluster still has all N values, however long after their retention it comes. N is bounded only by the backup's size, since scans that expired long ago can be written again. So the cluster would have to keep expired values for as long as a backup is stopped, or refuse writes that it accepts today, or refuse to continue the backup. The last leaves the same old values in the only backup that has those scans.
+
 ## Test
 
 `backup_losses::a_point_does_not_claim_the_writes_of_scans_that_may_have_expired`. It fails with `ddb46317`. `a_scan_that_is_deleted_just_before_or_after_its_expiry_leaves_the_backup` is for deletes. The case `341` of the known issues shows the old value.

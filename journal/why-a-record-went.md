@@ -49,6 +49,6 @@ The cluster does not know its backups, so the notes are bounded by room and not 
 
 A depot keeps at most 4,096 notes of each kind of delete. Half of the room goes to the newest notes, and the rest is shared evenly between the depots. So a range delete is dropped only after 4,096 more in its depot, or after 2 MiB of later ones in its group while its depot has more than an even share. No dropped note makes a backup lose a record.
 
-Each checkpoint writes the notes whole, and each delete takes an insertion into a map. Every reader of the feed is sent them, in at most half a page more. A handoff sends those of its run.
+Each delete takes an insertion into a map, and [a row of a checkpoint](bug-540-notes-outgrow-their-bounds.md). Every reader of the feed is sent them, in at most half a page more. A handoff sends those of its run.
 
-Before `finalize`, a record stays wherever a delete cannot be told from a loss. A retention is missed if it is set and lifted between two increments, and the trail folds both entries before the second, which takes 12,000 other acts. While what a retention has left is copied again, a delete of those records is missed. After `finalize` that happens once, for about five seconds.
+Before `finalize`, a record stays wherever a delete cannot be told from a loss. A retention is missed if it is set and lifted between two increments, and the trail folds both entries before the second, which takes 12,000 other acts. While what a retention has left is copied again, a delete of those records can be missed. After `finalize` that takes [an interruption](bug-541-delete-during-the-changeover.md).

@@ -10,13 +10,14 @@ use rightlink_census::fleet::for_each;
 use rightlink_client::ScanKey;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{
-    Action, Doubtful, Failure, LostGroup, Options, Plan, Procedure, Progress, RunId, Waivers,
+    Action, Doubtful, Failure, ForkPlan, LostGroup, Options, Plan, Procedure, Progress, RunId, Waivers,
 };
 use rightlink_protocol::roster::is_roster_group;
 use rightlink_protocol::{Limits, Time};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
+use super::recovery_clocks::await_clocks;
 use crate::failure::{Exit, Result};
 use crate::output::{count, list, note};
 use crate::wait;
@@ -112,7 +113,14 @@ impl Driver {
                     }
                 }
                 Action::Tell(progress) => {
-                    self.has_plan |= matches!(progress, Progress::Planned(_) | Progress::ForkPlanned(_));
+                    if let Progress::Planned(Plan { present, lost, .. })
+                    | Progress::ForkPlanned(ForkPlan { present, lost, .. }) = &progress
+                    {
+                        if let Err(reason) = await_clocks(present, lost, fleet).await {
+                            break Failure::Refused(reason);
+                        }
+                        self.has_plan = true;
+                    }
                     tell(&progress);
                     return Ok(Some(progress));
                 }

@@ -215,6 +215,27 @@ async fn a_follower_copies_what_a_retention_has_left_although_the_machine_that_i
     .await;
 }
 
+/// Bug 541.
+#[tokio::test]
+async fn a_delete_is_obeyed_although_it_comes_just_before_a_backup_copies_what_a_retention_has_left() {
+    let (cluster, target) = (Cluster::of_release(release::FORMAT_8), Cluster::up(1, ""));
+    set_stopped_retention(&fleet_of(&cluster)).await;
+    cluster.run("delete --from 0 --yes").succeeds();
+    let (old, client) = (scans_aged(2, 5), cluster.client().await);
+    let (mut saved, path) = (records_of(&[&old]), format!("{}/backup", target.dir().display()));
+    put_all(&client, &saved).await;
+    cluster.run(&format!("backup {path}")).succeeds();
+    cluster.run("upgrade finalize --yes").succeeds();
+    let increment = format!("backup {path} --incremental");
+    cluster.run(&increment).succeeds();
+    let mut second = cluster.command(&increment).spawn().unwrap();
+    until("it waits to copy them", || fs::exists(format!("{path}/0000000002.link")).unwrap()).await;
+    client.delete(old[3].clone()).await.unwrap();
+    saved.remove(&old[3]);
+    assert!(second.wait().unwrap().success());
+    Site { cluster, saved, target, path }.assert_saved().await;
+}
+
 /// Bug 341.
 #[tokio::test]
 async fn a_scan_that_is_deleted_just_before_or_after_its_expiry_leaves_the_backup() {

@@ -11,7 +11,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::GroupId;
+use rightlink_tree::{Fences, GroupId, Revision};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,7 @@ use crate::persist::wal::Witnessed;
 use crate::persist::{Lineage, Pages};
 use crate::roster::Roster;
 use crate::state::{
-    Body, GroupMeta, GroupState, Leaf, LeafRow, Node, NodeKey, Nodes, Phase, Staging, everything,
+    Body, Cause, GroupMeta, GroupState, Leaf, LeafRow, Node, NodeKey, Nodes, Phase, Staging, everything,
 };
 use crate::storage::{DiskRequest, StoreWrite};
 use crate::{Format, Moment, Start, Time};
@@ -105,6 +105,13 @@ pub enum Row<'a> {
     Audit(Cow<'a, AuditEntry>),
     /// When the cluster's clock showed this reading. It needs format 9.
     Uptime(Stamp, Uptime),
+    /// A group's notes of removals can outgrow a full disk's reserve, so only those that change are written. It needs format 9.
+    Removal {
+        group: GroupId,
+        cause: Cause,
+        keys: Fences,
+        revision: Revision,
+    },
 }
 
 /// The changes of one checkpoint, as they are gathered.
@@ -122,6 +129,7 @@ impl Checkpoint {
             Row::Group { group, .. } => group_key(*group),
             Row::Node { group, node } => node_key(*group, &node.key()),
             Row::Witnessed { group, .. } => witnessed_key(*group),
+            Row::Removal { group, cause, keys, .. } => removal_key(*group, *cause, &keys.low),
             Row::Audit(entry) => audit_key(entry.id),
             Row::Receipts(_) => b"c".to_vec(),
             Row::Copy { group, .. } => copy_key(*group),
@@ -135,6 +143,17 @@ impl Checkpoint {
         let (group, mut untidy) = (nodes.group(), Vec::new());
         nodes.take_unsaved(|key, node| self.put_node(group, key, node, &mut untidy, env));
         untidy
+    }
+
+    /// Adds the notes of removals that changed.
+    pub fn put_removals(&mut self, state: &mut GroupState) {
+        let group = state.group();
+        state.ledger.ext.removals.take_unsaved(|cause, low, note| match note.cloned() {
+            Some((high, revision)) => {
+                self.put(&Row::Removal { group, cause, keys: Fences { low: low.clone(), high }, revision })
+            }
+            None => self.remove(removal_key(group, cause, low)),
+        });
     }
 
     fn put_node(
@@ -220,6 +239,10 @@ fn audit_key(id: EntryId) -> Vec<u8> {
     [&b"a"[..], &id.tick.to_be_bytes(), &id.origin.0.to_be_bytes()].concat()
 }
 
+fn removal_key(group: GroupId, cause: Cause, low: &[u8]) -> Vec<u8> {
+    [&b"x"[..], &group.0.to_be_bytes(), &[cause as u8], low].concat()
+}
+
 fn witnessed_key(group: GroupId) -> Vec<u8> {
     [&b"w"[..], &group.0.to_be_bytes()].concat()
 }
@@ -269,6 +292,8 @@ impl Checkpoints {
         let group = state.group();
         self.pending.remove(group_key(group));
         self.pending.remove(witnessed_key(group));
+        state.ledger.replace(GroupMeta::default());
+        self.pending.put_removals(&mut state);
         state.staged.begin_dropping(env.format() < Format::V8);
         self.dropped.insert(group, state);
         self.remove_nodes(group, env.limits.nodes_a_step, env);

@@ -83,7 +83,8 @@ impl RecoveredReplica {
         self.state.nodes.retain(|_| false);
         self.state.staged.abandon();
         (self.has_token, self.kept_at, self.witnessed) = Default::default();
-        (self.saved, self.forgetful, self.state.ledger) = (Saved::default(), true, Default::default());
+        (self.saved, self.forgetful) = (Saved::default(), true);
+        self.state.ledger.replace(Default::default());
     }
 }
 
@@ -138,7 +139,7 @@ impl Recovery {
                 Leaf::from_row(row, |id| claims.entry(id).or_insert_with(|| pages.adopt(id)).clone())
             })
         };
-        let mut dated = None;
+        let (mut dated, mut removals) = (None, Vec::new());
         for (_, row) in rows {
             match codec::decode(&row).expect("the store checks its rows and their format") {
                 Row::Machine { lineage, clock } => (self.lineage, self.clock) = (lineage, clock),
@@ -157,6 +158,9 @@ impl Recovery {
                         (saved, forgetful, ledger.into_owned());
                 }
                 Row::Witnessed { group, witnessed } => self.replica(group).witnessed = witnessed,
+                Row::Removal { group, cause, keys, revision } => {
+                    removals.push((group, cause, keys, revision))
+                }
                 Row::Node { group, node } => {
                     let node = load(node, &mut self.pages);
                     self.replica(group).state.nodes.insert(node);
@@ -170,6 +174,9 @@ impl Recovery {
                     self.replica(group).state.staged.restore(key, entry);
                 }
             }
+        }
+        for (group, cause, keys, revision) in removals {
+            self.replica(group).state.ledger.ext.removals.restore(cause, keys, revision);
         }
         // A process that knew no uptime has left that of an earlier checkpoint.
         self.uptime = dated.and_then(|(reading, uptime)| (reading == self.clock).then_some(uptime));

@@ -366,14 +366,28 @@ impl Replicas {
         }
     }
 
+    /// Keeps all groups' notes of removals to a quarter of the memory for metadata, and returns what they take. Deletes add them,
+    /// and are not refused for lack of memory.
+    fn bound_removal_notes(&mut self, env: &Env) -> usize {
+        let memory = |replica: &Replica| replica.core().state.ledger.ext.removals.memory();
+        let bytes: usize = self.iter().map(memory).sum();
+        if bytes as u64 > env.storage.cache.metadata(&env.limits).limit_bytes / 4
+            && let Some(largest) = self.iter_mut().max_by_key(|replica| memory(replica))
+        {
+            largest.shrink_removal_notes();
+        }
+        bytes
+    }
+
     pub fn tick(&mut self, env: &mut Env) {
         self.drop_needless(env);
+        let of_notes = self.bound_removal_notes(env);
         let bytes = self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum();
         let nodes = || self.iter().map(|replica| &replica.core().state.nodes);
         let of_pages = env.storage.pages.metadata_bytes_beyond(nodes().map(|nodes| nodes.leaf_count()).sum());
-        env.storage
-            .cache
-            .handle_metadata(nodes().map(|nodes| nodes.metadata_bytes()).sum::<usize>() + of_pages);
+        env.storage.cache.handle_metadata(
+            nodes().map(|nodes| nodes.metadata_bytes()).sum::<usize>() + of_pages + of_notes,
+        );
         let session_bytes = self.iter().map(|replica| replica.core().state.ledger.sessions.total_bytes());
         env.load.session_memory.tick(session_bytes.sum(), env.now);
         env.load.gauge.tick(env.now, bytes, env.me, &env.load.loads, &env.limits);

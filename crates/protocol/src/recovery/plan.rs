@@ -28,6 +28,8 @@ pub struct Plan {
     pub stops_expiry: bool,
     /// The members of the lost groups that did not answer. The operator has attested that they are stopped.
     pub stopped: Vec<Address>,
+    /// The nodes that answered.
+    pub present: Vec<Address>,
 }
 
 /// What is left of one lost group.
@@ -422,6 +424,7 @@ impl View {
             stops_expiry: roster.settings.retention.is_some(),
             lost: lost.into_iter().map(|group| self.describe(group)).collect(),
             stopped: self.absent_members(named),
+            present: self.names(self.answering.keys().copied()),
         };
         (self, plan)
     }

@@ -58,7 +58,7 @@ pub struct Erasure {
     pub stamp: Stamp,
 }
 
-/// All that a group replicates besides its nodes. A checkpoint saves it whole.
+/// All that a group replicates besides its nodes. A checkpoint saves it whole, except that each of its `removals` has a row.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct GroupMeta {
@@ -86,6 +86,12 @@ extension! {
 }
 
 impl GroupMeta {
+    /// Becomes `new`, in such a way that the next checkpoint leaves no row of the old one.
+    pub fn replace(&mut self, new: GroupMeta) {
+        let old = std::mem::replace(self, new);
+        self.ext.removals.supersede(old.ext.removals);
+    }
+
     /// Returns the group's format, which says what its log may hold and what those entries do.
     pub fn format(&self) -> Format {
         self.ext.format

@@ -18,6 +18,8 @@ use crate::{Retention, TimeOfDay};
 
 /// Of each kind of delete, a group keeps at most so many notes that begin in one depot.
 const NOTES_A_DEPOT: usize = 4096;
+/// In memory, a note takes up to about so many times its encoded size.
+const MEMORY_FACTOR: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cause {
@@ -62,6 +64,9 @@ struct Notes {
     /// The size of the notes when they were last trimmed, and of those that have come since.
     kept_bytes: usize,
     added_bytes: usize,
+    /// Where notes have changed since the last checkpoint, and whether that has a row there.
+    #[serde(skip)]
+    unsaved: BTreeMap<Key, bool>,
 }
 
 impl RemovalNotes {
@@ -103,6 +108,50 @@ impl RemovalNotes {
         least: Revision,
     ) -> impl Iterator<Item = (Fences, Revision)> {
         self.by_cause.get(&cause).into_iter().flat_map(move |notes| notes.since(keys, least))
+    }
+
+    pub fn memory(&self) -> usize {
+        self.by_cause.values().map(|notes| MEMORY_FACTOR * (notes.kept_bytes + notes.added_bytes)).sum()
+    }
+
+    /// Takes a quarter from the cause that has the most. A group's replicas may then differ, but each keeps the module's promise.
+    pub fn shrink(&mut self) {
+        if let Some((&cause, notes)) =
+            self.by_cause.iter_mut().max_by_key(|(_, notes)| notes.kept_bytes + notes.added_bytes)
+        {
+            notes.trim(cause, notes.bytes() / 4 * 3);
+        }
+    }
+
+    /// Gives `save` each note that has changed since the last checkpoint, or `None` for one that has gone.
+    pub fn take_unsaved(&mut self, mut save: impl FnMut(Cause, &Key, Option<&(High, Revision)>)) {
+        for (&cause, notes) in &mut self.by_cause {
+            std::mem::take(&mut notes.unsaved).keys().for_each(|low| save(cause, low, notes.by_low.get(low)));
+        }
+    }
+
+    /// Returns what the group's row has, which is all but the notes themselves.
+    pub fn totals(&self) -> RemovalNotes {
+        let totals = |(&cause, &Notes { kept_bytes, added_bytes, .. })| {
+            (cause, Notes { kept_bytes, added_bytes, ..Notes::default() })
+        };
+        RemovalNotes { by_cause: self.by_cause.iter().map(totals).collect(), ..*self }
+    }
+
+    /// Adds a note that has a row.
+    pub fn restore(&mut self, cause: Cause, keys: Fences, revision: Revision) {
+        self.by_cause.entry(cause).or_default().by_low.insert(keys.low, (keys.high, revision));
+    }
+
+    /// Has the next checkpoint put these notes in the place of the `old` ones.
+    pub fn supersede(&mut self, old: RemovalNotes) {
+        for notes in self.by_cause.values_mut() {
+            notes.unsaved = notes.by_low.keys().map(|low| (low.clone(), false)).collect();
+        }
+        for (cause, old) in old.by_cause {
+            let rows = old.by_low.into_keys().chain(old.unsaved.into_keys());
+            self.by_cause.entry(cause).or_default().unsaved.extend(rows.map(|low| (low, true)));
+        }
     }
 
     /// Returns what the next home of these keys must note.
@@ -150,10 +199,15 @@ impl Notes {
 
     fn insert(&mut self, keys: Fences, revision: Revision) {
         self.added_bytes += bytes_of(&keys.low, &keys.high);
+        self.unsaved.entry(keys.low.clone()).or_insert(false);
         self.by_low.insert(keys.low, (keys.high, revision));
     }
 
     fn remove(&mut self, low: &Key) -> (High, Revision) {
+        let has_row = *self.unsaved.entry(low.clone()).or_insert(true);
+        if !has_row {
+            self.unsaved.remove(low);
+        }
         self.by_low.remove(low).expect("a note begins there")
     }
 
@@ -224,7 +278,7 @@ fn owned((low, (high, revision)): (&Key, &(High, Revision))) -> (Fences, Revisio
     (Fences { low: low.clone(), high: high.clone() }, *revision)
 }
 
-/// Returns about the size of a note in a checkpoint.
+/// Returns about the encoded size of a note.
 fn bytes_of(low: &Key, high: &High) -> usize {
     low.len() + high.key().map_or(0, |high| high.len()) + 12
 }

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_protocol::admin::Chore;
+use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Format, Limits, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Finalizer, Injury, Setup, World};
 use rightlink_tree::Fences;
-use rightlink_wire::{Op, Outcome, Write};
+use rightlink_wire::{Changes, Op, Outcome, Scan, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
@@ -273,6 +274,36 @@ fn a_segment_that_is_damaged_on_every_replica_loses_only_the_leaves_that_none_ca
         let kept = (0..RECORDS).filter(|number| stage.holds(2 * number).unwrap()).count();
         assert_eq!(kept, RECORDS - 4 * lost_leaves_each * segments);
     }
+    Ok(())
+}
+
+/// A partial backup reads in this way.
+#[test]
+fn the_feed_gives_every_sound_leaf_of_a_damaged_segment_and_says_where_the_others_end() -> Result {
+    let Stage { mut world, client } = Stage::filled(Format::NEWEST)?;
+    for id in world.machines() {
+        world.inject(Fault::Injure(id, Injury::DamageSegments(10)))?;
+        world.inject(Fault::Crash(id, Crash::Kill))?;
+    }
+    world.heal();
+    world.run_for(5 * SECOND)?;
+    let (mut next, mut records, mut gaps) = (Some(key(0)), 0, 0);
+    while let Some(from) = next {
+        let request = Changes::since(Scan::of(&Fences::new(&from, None)), Default::default());
+        next = match world.call(client, Op::Changes(request.into()), 3 * SECOND)?.result {
+            Ok(Outcome::Changes(page)) => {
+                records += page.records.len();
+                page.end
+            }
+            Err(Error::Refused(Cause::Failed(failure))) => {
+                gaps += 1;
+                failure.range.expect("it names the leaf").high.key().cloned().map(Into::into)
+            }
+            other => panic!("{other:?}"),
+        };
+    }
+    assert!(gaps > 0);
+    assert_eq!(records, RECORDS - 4 * gaps);
     Ok(())
 }
 

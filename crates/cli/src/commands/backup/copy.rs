@@ -130,7 +130,8 @@ impl Copier<'_> {
             if let Ok(location) = client.locate(refused.to_vec()).await
                 && let Some(leaf) = location.path.last().filter(|leaf| leaf.fences.contains(refused))
             {
-                return leaf.fences.high.clone();
+                // That may be a segment, of which the feed names just one leaf.
+                return leaf.fences.high.clone().min(end_of_refusal(client, refused).await);
             }
             // It has stopped since it was asked, so nothing shows yet where its keys end and another group's begin.
             served.refresh().await;

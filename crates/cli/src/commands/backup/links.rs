@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::{Census, Fleet};
-use rightlink_client::{Client, Error, FailureKind, Feed, ScanKey, Until, Update};
+use rightlink_client::{Client, Error, FailureKind, ScanKey, Until, Update};
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_wire::ChangePage;
 
@@ -47,7 +47,7 @@ pub enum Pass {
     Partial(Failure),
     /// The cluster gave nothing that could be stored.
     Refused(Failure),
-    /// Another command has changed the backup, or the cluster has [news](News), so it must be made again.
+    /// It must be made again. Another command has changed the backup, the cluster has [news](News), or it has read [`survivors`].
     Outdated,
 }
 
@@ -159,6 +159,8 @@ impl<'a> Linker<'a> {
         // It takes every range to be up, and must not keep the others from being saved while one is down.
         let lapsed = self.observer.lapsed().filter(|&(_, by)| was_whole && Instant::now() >= by);
         (self.is_rewound, self.is_all_reported) = (lapsed.is_some(), true);
+        // Keys that are read anew report no deletes, so the next pass goes on from the same place as this one would have.
+        let unrewound = lapsed.map(|_| cursor.clone());
         if let Some((lapsed, _)) = lapsed {
             match survivors::rewind(&cursor, lapsed, client, &self.fleet, self.target.timeout).await {
                 Ok(rewound) => cursor = rewound,
@@ -194,16 +196,19 @@ impl<'a> Linker<'a> {
                 !page.is_empty() || page.removals.iter().any(|it| it.ranges().next().is_some())
             }));
             if bytes >= LINK_BYTES {
-                match self.store(std::mem::take(&mut pages), &feed, None).await? {
+                match self.store(std::mem::take(&mut pages), feed.cursor(), None).await? {
                     Some(end) => return Ok(end),
                     None => bytes = 0,
                 }
             }
             give_up_at = Instant::now() + INTERVAL;
         }
-        let end = match outage.is_none() || !pages.is_empty() {
-            true => self.store(pages, &feed, outage.is_none().then_some(began)).await?,
-            false => None,
+        let end = match unrewound {
+            Some(cursor) if outage.is_none() => {
+                self.store(pages, cursor, None).await?.or(Some(Pass::Outdated))
+            }
+            _ if outage.is_some() && pages.is_empty() => None,
+            _ => self.store(pages, feed.cursor(), outage.is_none().then_some(began)).await?,
         };
         Ok(end.or(outage.map(if has_read { Pass::Partial } else { Pass::Refused })).unwrap_or(Pass::Whole))
     }
@@ -241,12 +246,12 @@ impl<'a> Linker<'a> {
         }
     }
 
-    /// Stores pages of one pass as the next link. They are all that `feed` has given since the last. If they make the pass whole,
+    /// Stores pages of one pass as the next link. The pass after it goes on at `cursor`. If they make the pass whole,
     /// `complete_to` is when that began. It returns how the pass ends, if it cannot go on.
     async fn store(
         &mut self,
         mut pages: Vec<ChangePage>,
-        feed: &Feed,
+        cursor: Vec<u8>,
         complete_to: Option<SystemTime>,
     ) -> std::result::Result<Option<Pass>, Stop> {
         let Link { origin, number, point, .. } = self.tip.link;
@@ -268,7 +273,7 @@ impl<'a> Linker<'a> {
             origin,
             number: number + 1,
             point,
-            cursor: feed.cursor(),
+            cursor,
             reported: is_reported.then(|| reported::expiry_after(&self.tip.link, &pages)),
             replaced: pages.iter_mut().flat_map(|page| page.replaced.drain(..)).collect(),
             parts: Vec::new(),

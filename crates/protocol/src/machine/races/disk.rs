@@ -27,6 +27,7 @@ pub struct Disk {
     held: VecDeque<DiskRequest>,
     /// An unusable store is kept, and has not been released.
     pub has_set_aside: bool,
+    pub written_row_bytes: usize,
 }
 
 impl Disk {
@@ -66,6 +67,7 @@ impl Disk {
                 self.pages.extend(write.encoded.into_iter().map(|(id, page)| (id, page.try_into().unwrap())));
                 self.pages.retain(|id, _| !write.free.contains(id));
                 for (key, row) in write.rows {
+                    self.written_row_bytes += key.len() + row.as_ref().map_or(0, Vec::len);
                     match row {
                         Some(row) => self.rows.insert(key, row),
                         None => self.rows.remove(&key),

@@ -27,6 +27,7 @@ mod page_stacks;
 mod phases;
 mod reads;
 mod recovery;
+mod removal_notes;
 mod set_aside;
 mod thrifty;
 mod trio;

@@ -3,10 +3,11 @@
 //! The group keeps nothing for a reader. A deleted key leaves only its leaf's `erased` revision, so such a leaf is sent whole.
 
 use rightlink_tree::{Fences, GroupId, High, Key, Level, Point, Records, Revision};
-use rightlink_wire::{ChangePage, Changes, Epoch, Outcome};
+use rightlink_wire::{ChangePage, Changes, Epoch, Failure, FailureKind, Outcome};
 
 use super::read::{Miss, Reader};
 use crate::base::planted::planted;
+use crate::persist::Unread;
 use crate::roster::Roster;
 use crate::state::GroupState;
 
@@ -61,6 +62,9 @@ pub fn read(
         match read_part(&low, request, reader, &mut page, &mut room) {
             Ok((High::Key(high), cost)) if end.is_above(&high) => (low, work) = (high, work + cost),
             Ok(_) => break None,
+            Err(Miss::Unread(Unread::Damaged(_))) if work == 0 && !patient => {
+                return refuse_damaged(low, reader);
+            }
             Err(miss) if work == 0 => return Err(miss),
             Err(miss @ Miss::Unread(_)) if patient => return Err(miss),
             Err(_) => break Some(low.into()),
@@ -70,6 +74,18 @@ pub fn read(
         }
     };
     Ok(Outcome::Changes(Box::new(page)))
+}
+
+/// Refuses the leaf that has the key `low`, and says where it ends, so that the reader can go on from there.
+fn refuse_damaged(low: Key, reader: &mut Reader<'_>) -> Result<Outcome, Miss> {
+    let node = reader.nodes.serving(Level::LEAF, Point::At(&low)).ok_or(Miss::Elsewhere)?;
+    let mut keys = Fences { low, high: node.fences().high.clone() };
+    if let Some(segment) = node.leaf().filter(|_| node.is_segment()) {
+        keys = segment.first_alike(&keys, reader.pages).map_err(Miss::Unread)?;
+    }
+    let failure =
+        Failure::new(FailureKind::Busy, "the key's leaf is damaged, and could not be read from disk");
+    Ok(Outcome::Failed(Failure { range: Some(keys), ..failure }))
 }
 
 /// What a page may still take.
@@ -110,7 +126,16 @@ fn read_part(
     }
     // A reader that has seen nothing has nothing to delete.
     let is_replaced = since > Revision::NONE && bounds.erased >= since && !planted!(FeedIgnoresDeletes);
-    let records = reader.changed_since(Point::At(low), if is_replaced { Revision::NONE } else { since })?;
+    let records = match reader.changed_since(Point::At(low), if is_replaced { Revision::NONE } else { since })
+    {
+        // The damage may be in another leaf of the segment.
+        Err(Miss::Unread(Unread::Damaged(_))) => {
+            let (_, fences, records) = reader.part(Point::At(low), room.rows, request.scan.to.as_deref())?;
+            part.high = part.high.min(fences.high.clone());
+            records.clone()
+        }
+        records => records?,
+    };
     for record in records.within(&part).filter(|record| is_replaced || record.revision >= since) {
         assert!(page.records.push(record), "leaves are read from left to right");
         room.spend(1, record.packed_len());

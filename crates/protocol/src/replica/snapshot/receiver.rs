@@ -286,7 +286,7 @@ fn commit(header: SnapshotHeader, sessions: Sessions, core: &mut Core, env: &mut
         sessions
     };
     ledger.sessions.put_back(sessions);
-    core.state.ledger = ledger;
+    core.state.ledger.replace(ledger);
     core.state.staged.set_phase(Phase::Installing);
     // What the old Raft had yet to write must not be lost with it.
     core.consensus.flush(&mut env.storage.log, |_, _| {});
