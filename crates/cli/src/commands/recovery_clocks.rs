@@ -9,7 +9,7 @@ use std::time::Duration;
 use rightlink_census::Fleet;
 use rightlink_census::fleet::for_each;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::recovery::LostGroup;
+use rightlink_protocol::recovery::{ForkRequest, LostGroup, RecoveryReply};
 use rightlink_wire::Address;
 
 use crate::output::list;
@@ -19,14 +19,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// Returns when any group of these nodes would log a time that is later than now, or says why that would take too long.
 pub async fn await_clocks(nodes: &[Address], lost: &[LostGroup], fleet: &Fleet) -> Result<(), String> {
-    // A fork's spare belongs to no cluster yet, and has no status.
-    let micros_ahead = async |node: &Address| match fleet.ask(node, AdminRequest::Status).await {
-        Ok(AdminReply::Status(status)) => {
-            Some((i128::from(status.time_of_day.0) - i128::from(wall_clock::now().0), node.clone()))
-        }
-        _ => None,
-    };
-    let mut clocks = Vec::from_iter(for_each(nodes, micros_ahead).await.into_iter().flatten());
+    let read = async |node: &Address| Some((micros_ahead(node, fleet).await?, node.clone()));
+    let mut clocks = Vec::from_iter(for_each(nodes, read).await.into_iter().flatten());
     clocks.sort();
     let is_survivor =
         |node: &Address| lost.iter().flat_map(|group| &group.survivors).any(|(it, ..)| it == node);
@@ -47,4 +41,17 @@ pub async fn await_clocks(nodes: &[Address], lost: &[LostGroup], fleet: &Fleet) 
     }
     tokio::time::sleep(wait).await;
     Ok(())
+}
+
+/// Returns how far a node's clock is ahead of this computer's.
+async fn micros_ahead(node: &Address, fleet: &Fleet) -> Option<i128> {
+    // A fork's spare has no roster yet, and would leave a request for its status unanswered.
+    if let Ok(AdminReply::Recovery(RecoveryReply::Candidate(found))) =
+        fleet.probe(node, ForkRequest::Inspect.into()).await
+        && found.edition == 0
+    {
+        return None;
+    }
+    let Ok(AdminReply::Status(status)) = fleet.ask(node, AdminRequest::Status).await else { return None };
+    Some(i128::from(status.time_of_day.0) - i128::from(wall_clock::now().0))
 }

@@ -297,7 +297,7 @@ fn the_feed_gives_every_sound_leaf_of_a_damaged_segment_and_says_where_the_other
             }
             Err(Error::Refused(Cause::Failed(failure))) => {
                 gaps += 1;
-                failure.range.expect("it names the leaf").high.key().cloned().map(Into::into)
+                failure.range.expect(&failure.message).high.key().cloned().map(Into::into)
             }
             other => panic!("{other:?}"),
         };
