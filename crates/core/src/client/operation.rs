@@ -305,7 +305,9 @@ impl<T> Operation<T> {
         // "Busy" tells a person less than anything that was said before it. So does "too new" from one machine, but
         // from two it tells more than anything else.
         let tells_more = if setbacks.too_new > 1 { is_too_new } else { !is_too_new && failure.kind != Busy };
-        if tells_more || setbacks.cause.as_ref().is_none_or(|cause| cause.kind == Busy) {
+        let is_vague =
+            |cause: &Failure| cause.kind == Busy && (cause.range.is_none() || failure.range.is_some());
+        if tells_more || setbacks.cause.as_deref().is_none_or(is_vague) {
             setbacks.cause = Some(Box::new(failure));
         }
         pause

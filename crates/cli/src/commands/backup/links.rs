@@ -207,7 +207,7 @@ impl<'a> Linker<'a> {
             Some(cursor) if outage.is_none() => {
                 self.store(pages, cursor, None).await?.or(Some(Pass::Outdated))
             }
-            _ if outage.is_some() && pages.is_empty() => None,
+            _ if outage.is_some() && (pages.is_empty() || self.is_rewound) => None,
             _ => self.store(pages, feed.cursor(), outage.is_none().then_some(began)).await?,
         };
         Ok(end.or(outage.map(if has_read { Pass::Partial } else { Pass::Refused })).unwrap_or(Pass::Whole))
