@@ -28,7 +28,7 @@ use super::operation::{Operation, Purpose};
 use super::{Cause, Effect, Error, Router};
 use crate::Time;
 
-/// A probe is given up after this long, which is more than a machine's search takes.
+/// A probe is replaced by a new one after this long, which is more than a machine's search takes.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A question about `suspect`, which is silent.
@@ -88,6 +88,10 @@ impl<T> Router<T> {
             result => result.is_ok(),
         };
         if !is_answered {
+            // The election may end at any moment, and by now the rounds of questions are seconds apart.
+            if now >= began + PROBE_TIMEOUT && self.connections.is_silent(probe.suspect) {
+                self.renew_probe(now, probe);
+            }
             return;
         }
         // Operations are only scheduled here, and not advanced, since the caller may be going through a list of them.
@@ -111,6 +115,22 @@ impl<T> Router<T> {
         }
     }
 
+    /// Sends a probe in the place of one that has run out of time, if any operation still waits for its answer.
+    fn renew_probe(&mut self, now: Time, Probe { suspect, group }: Probe) {
+        let needs_it =
+            |&slot: &Slot| self.can_be_probed_for(slot) && self.group_led_by(suspect, slot) == group;
+        if let Some(slot) = self.waiting_for(suspect).into_iter().find(needs_it) {
+            self.connections.allow_probe(suspect, group);
+            self.probe_for(now, slot, suspect);
+        }
+    }
+
+    /// Nothing probes on behalf of a probe, or of an operator's request, which has no key.
+    fn can_be_probed_for(&self, slot: Slot) -> bool {
+        let operation = &self.operations[slot.0];
+        matches!(operation.purpose, Purpose::Caller(_)) && operation.op.point().is_some()
+    }
+
     /// Whether the operation should wait for its latest attempt, and not make another.
     pub(super) fn expects_answer(&self, now: Time, slot: Slot) -> bool {
         let operation = &self.operations[slot.0];
@@ -122,10 +142,7 @@ impl<T> Router<T> {
         if self.connections.is_open(peer) {
             return true;
         }
-        // Nothing probes on behalf of a probe, or of an operator's request, which has no key.
-        let can_be_probed_for =
-            matches!(operation.purpose, Purpose::Caller(_)) && operation.op.point().is_some();
-        can_be_probed_for
+        self.can_be_probed_for(slot)
             && self.connections.is_reachable(peer)
             && (self.group_led_by(peer, slot).is_some() || !self.connections.is_bypassed(now, peer))
     }

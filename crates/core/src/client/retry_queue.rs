@@ -11,6 +11,8 @@ use rightlink_tree::{Key, Point};
 use rightlink_wire::Op;
 
 use super::agenda::Slot;
+use super::flow::Flow;
+use crate::Time;
 
 /// A retry's claim on the budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +34,9 @@ pub struct RetryQueue {
     /// stays busy keeps bringing new ones, while an operation that has sat out a long election counts as low.
     normal: Trie,
     normal_had_turn: bool,
+    /// Those that were refused as overload, by flow and age, and each one's entry there.
+    turned_away: BTreeSet<(Flow, Time, Slot)>,
+    turned_away_by_slot: BTreeMap<Slot, (Flow, Time, Slot)>,
 }
 
 #[derive(Default)]
@@ -49,11 +54,26 @@ impl RetryQueue {
         self.by_slot.insert(slot, place);
     }
 
+    /// Notes that an operation which has been added was refused as overload.
+    pub fn note_turned_away(&mut self, slot: Slot, flow: Flow, submitted: Time) {
+        self.turned_away.insert((flow, submitted, slot));
+        self.turned_away_by_slot.insert(slot, (flow, submitted, slot));
+    }
+
+    /// Returns the oldest such operation of a flow.
+    pub fn oldest_turned_away(&self, flow: Flow) -> Option<Slot> {
+        let &(found, _, slot) = self.turned_away.range((flow, Time::ZERO, Slot(0))..).next()?;
+        (found == flow).then_some(slot)
+    }
+
     /// Takes the operation out, if it is here.
     pub fn remove(&mut self, slot: Slot) {
         if let Some(place) = self.by_slot.remove(&slot) {
             self.all.places.remove(&place);
             self.normal.places.remove(&place);
+        }
+        if let Some(entry) = self.turned_away_by_slot.remove(&slot) {
+            self.turned_away.remove(&entry);
         }
     }
 

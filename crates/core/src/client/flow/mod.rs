@@ -68,7 +68,7 @@ impl Default for Lane {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Flow {
     pub lane: Lane,
     /// `None` for the keys to which the client has no route, as for all behind a proxy.

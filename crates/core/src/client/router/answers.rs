@@ -81,6 +81,9 @@ impl<T> Router<T> {
                     && self.overload_of(slot).has_refused_since(attempt.awaited_since);
                 self.refund(now, slot, if is_overloaded { 1 } else { REFUNDED_RETRIES });
             }
+            if served {
+                self.pass_room_on(now, slot);
+            }
             if let Some(group) = attempt.detour {
                 self.detours.handle_answer(group);
                 self.wake_all(self.agenda.awaiting(Event::Scouted(group)).collect());

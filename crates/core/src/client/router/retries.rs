@@ -25,10 +25,12 @@ impl<T> Router<T> {
         self.schedule(now, slot, review_at, None);
     }
 
-    /// Whether the operation's next attempt is charged to the budget. One that goes to a new leader repeats no work.
+    /// Whether the operation's next attempt is charged to the budget. One that goes to a new leader repeats no work. A probe
+    /// does not queue behind other retries, since they go to the silent machine until it has been answered.
     pub(super) fn must_pay(&self, slot: Slot) -> bool {
         let operation = &self.operations[slot.0];
         operation.charge == Charge::Due
+            && !(matches!(operation.purpose, Purpose::Probe(_)) && self.retries.priority().is_some())
             && operation.first_choice.is_none()
             && operation.group.and_then(|group| self.routes.leader(group)) == operation.leader
     }
@@ -45,6 +47,13 @@ impl<T> Router<T> {
             self.schedule(now, slot, review_at, Some(Event::Budget));
             let operation = &self.operations[slot.0];
             self.retries.add(slot, &operation.op, operation.hops, priority);
+            // Of all failures, only an overload leaves no machine to pass over.
+            let is_turned_away = operation.has_met_overload()
+                && operation.rotate_from().is_empty()
+                && operation.awaited().is_none();
+            if let Some(flow) = operation.flow.filter(|_| is_turned_away) {
+                self.retries.note_turned_away(slot, flow, operation.submitted);
+            }
         }
     }
 
@@ -88,6 +97,18 @@ impl<T> Router<T> {
             heirs += 1;
         }
         self.budget.credit_retries(earned - heirs);
+    }
+
+    /// Gives the room that a `served` operation has left to the oldest that its leader turned away, once the refusals have
+    /// ended. The budget alone would let new operations overtake those until their time ran out.
+    pub(super) fn pass_room_on(&mut self, now: Time, served: Slot) {
+        if let Some(heir) =
+            self.operations[served.0].flow.and_then(|flow| self.retries.oldest_turned_away(flow))
+            && self.overload_of(served).is_calm(now)
+        {
+            self.operations[heir.0].charge = Charge::Paid;
+            self.set_appointment(heir, Appointment { at: self.operations[heir.0].submitted, event: None });
+        }
     }
 
     /// Notes an `OVERLOADED`. Once that proves to be no hiccup, the operations that were refused earlier stop waiting for

@@ -1,7 +1,7 @@
 //! What silence makes a client send, and what the retry budget lets it send again.
 
 use rightlink_tree::GroupId;
-use rightlink_wire::FailureKind::{Busy, Invalid};
+use rightlink_wire::FailureKind::{Busy, Invalid, Overloaded};
 use rightlink_wire::{Op, Outcome};
 
 use super::world::*;
@@ -79,6 +79,57 @@ fn a_dead_leaders_queue_waits_for_a_few_scouts_and_then_goes_straight_to_its_hei
     assert!(slowest_ms(&mut world, tags) < 165);
     assert!(world.sent.len() == 100 && world.sent[4..].iter().all(|sent| sent.to == 2));
     assert!(world.sent.is_sorted_by_key(|sent| write_id(sent).unwrap().number));
+}
+
+/// The followers of a leader that ran late wait for up to three seconds. Searches fail meanwhile, probes run out of time,
+/// and overdue requests use up the retry budget (bug 503).
+#[test]
+fn a_busy_client_finds_the_new_leader_as_soon_as_a_long_election_is_over() {
+    for election_ms in (1000..3600).step_by(100) {
+        let mut world = World::warm(3);
+        // A leader that has been slow is given longer before its connection is closed.
+        world.moods[0] = Mood::Serves(800);
+        assert!(world.run(get("a")).is_ok());
+        world.moods = vec![Mood::Frozen, Mood::Fails(Busy, 100), Mood::Fails(Busy, 100)];
+        let mut tags = Vec::new();
+        for number in 0..election_ms {
+            tags.push(world.submit(Op::Get { key: format!("{number:04}").into() }));
+            world.pass(1);
+        }
+        (world.moods, world.leader) = (vec![Mood::Frozen, Mood::Serves(1), Mood::Serves(1)], 2);
+        world.pass(700);
+        assert!(world.ended.len() == tags.len(), "an election of {election_ms} ms went unnoticed");
+        slowest_ms(&mut world, tags);
+    }
+}
+
+/// Only one request waits, so the budget has enough for the probes (bug 503).
+#[test]
+fn a_probe_that_runs_out_of_time_is_followed_by_another() {
+    for election_ms in (1000..4500).step_by(100) {
+        let mut world = World::warm(3);
+        world.moods = vec![Mood::Serves(60_000), Mood::Fails(Busy, 100), Mood::Fails(Busy, 100)];
+        let tag = world.submit(get("a"));
+        world.pass(election_ms);
+        (world.moods[1], world.moods[2], world.leader) = (Mood::Serves(1), Mood::Serves(1), 2);
+        let took = slowest_ms(&mut world, vec![tag]);
+        assert!(took < election_ms + 250, "{took} ms after an election of {election_ms} ms");
+    }
+}
+
+/// A new leader's queue overflows with what has waited for the election, and then has room again (bug 503).
+#[test]
+fn each_success_after_a_hiccup_brings_back_the_oldest_request_that_was_turned_away() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Serves(600);
+    let mut tags: Vec<_> = (0..1000).map(|_| world.submit(put("a"))).collect();
+    world.pass(1);
+    world.moods[0] = Mood::Fails(Overloaded, 1);
+    tags.extend((0..1000).map(|_| world.submit(put("a"))));
+    world.pass(5);
+    world.moods[0] = Mood::Serves(600);
+    let slowest = slowest_ms(&mut world, tags);
+    assert!(slowest < 1300, "{slowest}");
 }
 
 #[test]
