@@ -20,25 +20,36 @@ const MACHINES_ON_HOST: usize = 6;
 /// Requests used to fail with about one seed in five (bug 73).
 #[test]
 fn a_load_that_the_survivors_can_carry_is_served_when_a_host_fails() {
-    sweep(25..33, demand_service);
+    sweep(25..33, |seed| demand_service(seed, Onset::Sudden));
 }
 
+/// Only about two of the first hundred seeds fail, so a change could hide the bug from them all. The last eight
+/// bring about what those two meet by chance.
 #[test]
 #[ignore = "a sweep, which `./test --all` runs"]
 #[should_panic(expected = "these seeds failed")]
 fn known_503_the_survivors_serve_it_with_any_seed() {
-    sweep_for_known_bug(25..125, "requests have failed", demand_service);
+    sweep_for_known_bug(25..133, "requests have failed", |seed| {
+        demand_service(seed, if seed < 125 { Onset::Sudden } else { Onset::AfterStalls })
+    });
 }
 
-fn demand_service(seed: u64) -> Result<(), Violation> {
-    let reports = run(seed)?;
+#[derive(Clone, Copy, PartialEq)]
+enum Onset {
+    Sudden,
+    /// The host's machines first run late, so they leave a backlog, and their followers wait longer for them.
+    AfterStalls,
+}
+
+fn demand_service(seed: u64, onset: Onset) -> Result<(), Violation> {
+    let reports = run(seed, onset)?;
     assert!(reports.last().unwrap().goodput > 0.95 * f64::from(RATE), "it has not recovered: {reports:?}");
     assert!(reports.iter().all(|report| report.failed == 0), "requests have failed: {reports:?}");
     Ok(())
 }
 
 /// Returns the reports of the periods before and after the host's machines lose power.
-fn run(seed: u64) -> Result<Vec<Report>, Violation> {
+fn run(seed: u64, onset: Onset) -> Result<Vec<Report>, Violation> {
     let limits = Limits { batch_rate: (RATE / 3) as f32, ..Limits::default() };
     let settings = Settings { leaf_records: 64, ..Settings::default() };
     let costs = Some(Costs::on_cores(18).divided_by(4));
@@ -51,7 +62,12 @@ fn run(seed: u64) -> Result<Vec<Report>, Violation> {
     let mut reports = Vec::new();
     for period in 0..PERIODS_BEFORE + PERIODS_AFTER {
         if period == PERIODS_BEFORE {
-            for machine in busiest_host(&world, MACHINES_ON_HOST) {
+            let host = busiest_host(&world, MACHINES_ON_HOST);
+            if onset == Onset::AfterStalls {
+                host.iter().try_for_each(|&machine| world.inject(Fault::Starve(machine, 96)))?;
+                reports.push(load.offer(&mut world, RATE, PERIOD / 2)?);
+            }
+            for machine in host {
                 world.inject(Fault::Crash(machine, Crash::PowerCut))?;
             }
         }

@@ -186,6 +186,24 @@ fn the_machines_that_write_are_not_blamed_when_all_disks_are_slow() -> Result<()
     Ok(())
 }
 
+/// Expected to fail (bug 544). The simulator has no shared disk, so each machine's wait for one is drawn anew every second.
+#[test]
+#[should_panic(expected = "probations, though no disk is worse than another")]
+fn known_544_machines_that_share_a_saturated_disk_do_not_blame_each_other() {
+    let mut world = World::new(Setup { machines: 9, ..Setup::default() });
+    world.await_groups().unwrap();
+    let (mut load, mut rng) = (Load::new(&mut world, 2), fastrand::Rng::with_seed(world.setup().seed));
+    for _ in 0..20 {
+        for machine in world.machines() {
+            world.inject(Fault::Disk(machine, DiskHealth::Slow(20 << rng.u32(..5)))).unwrap();
+        }
+        load.offer(&mut world, 200, SECOND).unwrap();
+    }
+    let of = |machine| world.machine(machine).unwrap().status().counters.probations;
+    let probations: u64 = world.machines().into_iter().map(of).sum();
+    assert!(probations == 0, "{probations} probations, though no disk is worse than another");
+}
+
 #[test]
 fn one_accuser_is_not_enough() -> Result<(), Violation> {
     let mut depot = Depot::new(Setup::default())?;

@@ -4,7 +4,7 @@ use super::Router;
 use crate::Time;
 use crate::client::agenda::{Appointment, Event, Slot};
 use crate::client::backoff::Overload;
-use crate::client::operation::{Attempt, Charge, Purpose};
+use crate::client::operation::{Attempt, Charge, Operation, Purpose};
 use crate::client::retry_queue::Priority;
 
 impl<T> Router<T> {
@@ -99,15 +99,15 @@ impl<T> Router<T> {
         self.budget.credit_retries(earned - heirs);
     }
 
-    /// Gives the room that a `served` operation has left to the oldest that its leader turned away, once the refusals have
-    /// ended. The budget alone would let new operations overtake those until their time ran out.
+    /// Gives the room that a `served` operation has left to the oldest that its leader turned away, if the refusals have
+    /// ended and that one has used half of its time. The budget alone would let new operations overtake it to the end.
     pub(super) fn pass_room_on(&mut self, now: Time, served: Slot) {
-        if let Some(heir) =
-            self.operations[served.0].flow.and_then(|flow| self.retries.oldest_turned_away(flow))
-            && self.overload_of(served).is_calm(now)
-        {
+        let flow = self.operations[served.0].flow;
+        let Some(heir) = flow.and_then(|flow| self.retries.oldest_turned_away(flow)) else { return };
+        let Operation { submitted, deadline, .. } = self.operations[heir.0];
+        if now - submitted >= deadline - now && self.overload_of(served).is_calm(now) {
             self.operations[heir.0].charge = Charge::Paid;
-            self.set_appointment(heir, Appointment { at: self.operations[heir.0].submitted, event: None });
+            self.set_appointment(heir, Appointment { at: submitted, event: None });
         }
     }
 

@@ -119,17 +119,18 @@ fn a_probe_that_runs_out_of_time_is_followed_by_another() {
 
 /// A new leader's queue overflows with what has waited for the election, and then has room again (bug 503).
 #[test]
-fn each_success_after_a_hiccup_brings_back_the_oldest_request_that_was_turned_away() {
+fn old_requests_that_a_new_leader_turned_away_take_the_room_of_those_that_it_serves() {
     let mut world = World::warm(3);
-    world.moods[0] = Mood::Serves(600);
-    let mut tags: Vec<_> = (0..1000).map(|_| world.submit(put("a"))).collect();
-    world.pass(1);
-    world.moods[0] = Mood::Fails(Overloaded, 1);
-    tags.extend((0..1000).map(|_| world.submit(put("a"))));
-    world.pass(5);
-    world.moods[0] = Mood::Serves(600);
-    let slowest = slowest_ms(&mut world, tags);
-    assert!(slowest < 1300, "{slowest}");
+    world.moods = vec![Mood::Serves(60_000), Mood::Fails(Busy, 100), Mood::Fails(Busy, 100)];
+    let tags = (0..2000).map(|nth| world.submit(put(if nth < 1000 { "a" } else { "dead" }))).collect();
+    world.pass(2600);
+    (world.moods[1], world.moods[2], world.leader) = (Mood::Serves(1), Mood::Serves(500), 2);
+    world.dead_key = Some(Overloaded);
+    while writes_to(2, &world) == 0 && world.ended.is_empty() {
+        world.pass(1);
+    }
+    world.dead_key = None;
+    slowest_ms(&mut world, tags);
 }
 
 #[test]

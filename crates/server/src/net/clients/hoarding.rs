@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use rightlink_access::{Authority, Credentials, Guard, Identity, Role};
 use rightlink_protocol::ClientId;
-use rightlink_wire::{FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, frame};
+use rightlink_wire::{FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, Scan, frame};
 
 use super::{Arrival, Clients, IoThreads};
 use crate::meter::Readings;
@@ -20,7 +20,7 @@ use crate::runtime::mailbox::EventLoop;
 const PATIENCE: Duration = Duration::from_secs(60);
 static LARGE: [u8; 64 << 10] = [7; 64 << 10];
 
-/// Stands in for a machine. The key `large` has a large value, no other has any, a lookup of `stalled` is never answered,
+/// Stands in for a machine. The key `large` has a large value, no other has any, a lookup or scan of `stalled` is never answered,
 /// and everything else succeeds.
 struct Machine {
     clients: Clients,
@@ -60,6 +60,7 @@ impl Machine {
         for (client, request) in requests {
             let outcome = match &request.op {
                 Op::Get { key } if key == "stalled" => continue,
+                Op::Scan(scan) if scan.from == "stalled" => continue,
                 Op::Get { key } => Outcome::Value((key == "large").then_some(Bytes::from_static(&LARGE))),
                 _ => Outcome::Written,
             };
@@ -149,6 +150,22 @@ fn a_ping_behind_one_stalled_request_is_answered_though_its_party_has_no_room() 
     let mut caller = machine.connect("party");
     machine.send(&mut caller, &[lookups("stalled", 1), encode(2, Op::Ping)].concat());
     assert_eq!(machine.next_reply(&mut caller).outcome, Outcome::Pong);
+}
+
+/// Expected to fail (bug 543). Each scan is forecast to bring the largest page, so the connection is no longer read.
+#[test]
+#[should_panic(expected = "the lookup waits behind the scans")]
+fn known_543_a_lookup_is_served_while_scans_on_its_connection_wait_for_a_dead_group() {
+    let is_served_behind = |scans| {
+        let mut machine = Machine::new();
+        let mut caller = machine.connect("party");
+        let scan = Scan { from: "stalled".into(), to: None, reverse: false, max_rows: 0, max_bytes: 0 };
+        machine.send(&mut caller, &[encode(1, Op::Scan(scan)).repeat(scans), lookups("small", 1)].concat());
+        while machine.served.is_empty() && machine.turn(Duration::from_secs(2)) {}
+        !machine.served.is_empty()
+    };
+    assert!(is_served_behind(10));
+    assert!(is_served_behind(200), "the lookup waits behind the scans");
 }
 
 #[test]
