@@ -397,8 +397,10 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [494](bug-494-overload-is-shed-late.md) | A client takes about five seconds to begin refusing an overload early | open |
 | [495](bug-495-planner-misses-its-earlier-limits.md) | The planner moves more and balances less well than its earlier limits allow | open |
 | [496](bug-496-idle-machines-send-too-much.md) | An idle machine sends 11 envelopes a second, where the limit was under ten | open |
-| [503](bug-503-requests-fail-after-a-host-fails.md) | When a host of a busy cluster fails, requests can fail although the survivors can carry the load | open |
+| [503](bug-503-requests-fail-after-a-host-fails.md) | When a host of a busy cluster fails, requests can fail although the survivors can carry the load | partly fixed |
 | [504](bug-504-overload-of-slow-cores-is-forwarded.md) | Near its peak, a cluster on slow cores sometimes forwards too many requests and serves too few | open |
+| [543](bug-543-waiting-scans-hold-up-a-connection.md) | Scans that wait for a dead group hold up their connection's other requests | open |
+| [544](bug-544-probation-on-a-shared-disk.md) | Machines that share a saturated disk put each other on probation | open |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |
 | [331](bug-331-overlapping-prunes.md) | Overlapping prunes destroyed a backup | fixed |

@@ -7,3 +7,5 @@
 **Fix.** There is none, and none was tried. The sweep now has 256 seeds, so that a change is unlikely to hide the bug from all of them.
 
 **Test.** `known_504_*` in `crates/sim/tests/sim/goodput.rs` is expected to fail.
+
+**A lead.** In a trace of seed 5, which passes, the extra hops of the overload were not forwards. They were retries after a full queue's refusal, and came to 15% of the first attempts. We have not traced a seed that fails.
