@@ -44,7 +44,9 @@ with Site(watermarks=True) as site:
     # A disk learns that an entry is committed only with a later one.
     for minutes in 7, 8, 9:
         set_delay(minutes), site.until_well(), time.sleep(2)
-    site.pause("b"), site.kill(*"ac"), start("a"), restore("c", "later")
+    site.pause("b"), site.kill(*"ac"), start("a")
+    # The younger process stands aside, so their ages must differ clearly.
+    time.sleep(3), restore("c", "later")
     site.until(lambda: "stood_aside" in site.log("c"), "the histories did not meet")
     time.sleep(5), site.resume("b")
     deadline = time.time() + 30
