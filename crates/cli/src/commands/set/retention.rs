@@ -101,7 +101,9 @@ async fn propose(target: &Target, span: Duration, depots: Depots) -> Result<Rete
     let horizon = retention.horizon(anchor).expect("a reading agrees with itself");
     let [now, own, before] = [clocks.time_of_day, anchor.time_of_day, horizon].map(wall_clock::show);
     if retention.delay(clocks) >= Duration::from_secs(1) {
-        note(format!("By this computer's clock it is only {own}, and expiry will go by that."));
+        note(format!(
+            "By this computer's clock it was only {own} when it asked, and expiry will go by that."
+        ));
     }
     note(format!(
         "By the cluster's clocks it is {now}. A retention of {} expires what is dated before {before}, and from \
@@ -115,7 +117,8 @@ async fn propose(target: &Target, span: Duration, depots: Depots) -> Result<Rete
     Ok(retention)
 }
 
-/// Sets a reading of the cluster's clocks back to when it was `asked_at` by this computer's, if they are ahead of that.
+/// Sets a reading of the cluster's clocks back to when it was `asked_at` by this computer's, if they are ahead of that. The
+/// reading may have been taken at once, however long the census then waited for a silent machine.
 fn witnessed(clocks: ClockReading, asked_at: TimeOfDay) -> Result<ClockReading> {
     let now = wall_clock::now();
     if clocks.time_of_day.earlier_by(GREATEST_LEAD) > now {
@@ -125,7 +128,7 @@ fn witnessed(clocks: ClockReading, asked_at: TimeOfDay) -> Result<ClockReading> 
              was changed. Set the wrong clocks right."
         )));
     }
-    Ok(if clocks.time_of_day > now { ClockReading { time_of_day: asked_at, ..clocks } } else { clocks })
+    Ok(ClockReading { time_of_day: clocks.time_of_day.min(asked_at), ..clocks })
 }
 
 fn describe(retention: &Retention) -> String {
@@ -145,5 +148,20 @@ impl Selection for Expired<'_> {
 
     fn includes(&self, key: &[u8]) -> bool {
         self.retention.has_expired(key, self.horizon)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The clocks are a minute ahead at most, and the census has taken two (bug 508).
+    #[test]
+    fn a_lead_that_is_shorter_than_the_census_is_taken_out() {
+        let before = |seconds| wall_clock::now().earlier_by(Duration::from_secs(seconds));
+        let clocks = ClockReading { time_of_day: before(60), elapsed: rightlink_wire::Stamp(7) };
+        let asked_at = before(120);
+        assert_eq!(witnessed(clocks, asked_at).ok(), Some(ClockReading { time_of_day: asked_at, ..clocks }));
+        assert_eq!(witnessed(clocks, before(0)).ok(), Some(clocks));
     }
 }
