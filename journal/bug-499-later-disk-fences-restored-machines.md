@@ -33,3 +33,19 @@ Three attempts failed.
 
 The cost is a tagged field in the heartbeats of groups that have leapt, which earlier releases skip. Groups in which the images took no write still need `--accept-loss`, since two of their three disks have lost data.
 If the later disk has a claim for only one of the images and no entry that differs, that machine still exits, and catches up at its next start. That is the abandoned replacement of [bug 63](bug-63-refusal-after-a-clean-stop.md), bit for bit.
+
+## When both sides were vouched for
+
+An independent test of that fix showed two more cases on seven real nodes. Varying its script showed a third.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| The later disk was vouched for while the restored machines were stopped. Both then exited as replaced, and obeying the messages dropped 3 to 37 confirmed writes | A map counted as from before a leap by its sender's term, which a word raises with nothing logged | The sender's log decides | `the_claims_of_a_later_disk_that_is_vouched_for_too_fence_nobody` |
+| The later history had gone on by a word of its own, and a restored machine exited | Both logs had leapt, and no fork shows until both replicas have applied their leaps | A replica whose log has leapt does not give up its disk for such a map if the sender may lack the leap. It may if it is a term behind, or if the leap is unapplied | `the_claims_of_a_vouched_history_fence_nobody_while_either_leap_is_unapplied` |
+| With such a word, and one restored disk lost, the group stayed down whatever `status` advised | A replica was kept only beside a log with more leaps | With equal leaps and no leader, a replica whose history has no majority at hand can be saved. `status` prints `remains` for each, and advises nothing else for that group | `either_of_two_vouched_histories_can_be_saved_if_neither_has_a_majority` |
+
+The three tests failed before the fix. On real nodes, obeying `status` now ends with every record in the first case and the last.
+
+Comparing the numbers of logged leaps alone fixed only the first case. For the last we rejected a tie-break: nothing on the disks says which word came last, so it would often pick the older values. The cost is that the operator must choose. If the later history has more leaps and neither has a leader, it is still the restored replicas that are kept and saved.
+
+Two histories can elect leaders in one term, and Raft then takes their entries for the same. But a leader signs its first entry, so the fork shows once that is applied. `two_vouched_histories_with_one_term_do_not_mix_unnoticed` checks this, and needed no fix.

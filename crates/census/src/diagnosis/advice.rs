@@ -11,7 +11,7 @@ use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
 
-use super::{LostLeaves, addresses, fork, partition, receipts, some_ranges};
+use super::{LostLeaves, addresses, fork, partition, receipts, remains, some_ranges};
 use crate::words::list;
 use crate::{Census, Group, Presence};
 
@@ -46,7 +46,8 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     let stopped = stopped_groups(census);
     let withheld = partition::suspects(census);
     let (mut vouchable, mut all_unsure, mut lost) = (BTreeSet::new(), Vec::new(), Vec::new());
-    for group in &stopped {
+    // What a group with two histories needs shows only when one has been chosen.
+    for group in stopped.iter().filter(|group| remains::awaiting_choice(group, census).is_empty()) {
         match Remedy::of(group, census) {
             Remedy::Wait => {}
             Remedy::Vouch { mut disks, disks_needed, unsure } => {

@@ -49,6 +49,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(receipts::rolled_back(census));
     problems.extend(receipts::missed_recovery(census));
     problems.extend(forked_replicas(census));
+    problems.extend(remains::choices(census));
     problems.extend(quorum::restarts(census));
     problems.extend(outages(census, &stopped));
     problems.extend(out_of_sight(census));
@@ -127,6 +128,8 @@ fn cause_of_outage(census: &Census, group: &Group) -> String {
     let has_restarted = group.sound().any(|(machine, _)| census.lacks_roster_proof(machine));
     let advice = if let Some(loss) = receipts::witnessed_loss(census, group, &down) {
         loss
+    } else if !remains::awaiting_choice(group, census).is_empty() {
+        "They have two histories, and wait for your choice.".into()
     } else if group.is_electing()
         && group
             .sound()

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::MachineStatus;
+use rightlink_protocol::admin::{MachineStatus, ProofStatus};
 use rightlink_protocol::roster::{is_roster_group, is_stash};
 use rightlink_tree::GroupId;
 
 use super::{addresses, stopped_groups};
 use crate::words::{count, list};
-use crate::{Census, Presence};
+use crate::{Census, Group, Presence};
 
 /// The machines that keep unsalvaged replicas, in the cluster or outside it, each with the groups of those replicas.
 pub fn unsalvaged(census: &Census) -> impl Iterator<Item = (MachineId, &[GroupId])> {
@@ -69,6 +69,37 @@ pub(super) fn problems(census: &Census) -> impl Iterator<Item = String> {
                 command(census, status.machine, &groups)
             )
         })
+    })
+}
+
+/// Returns the machines whose histories of the group await an operator's choice. None does while a replica is kept, since that
+/// one is to be saved first.
+pub(super) fn awaiting_choice(group: &Group, census: &Census) -> Vec<MachineId> {
+    if group.replicas.iter().any(|(_, replica)| replica.proof == ProofStatus::Forked && !replica.is_forgetful)
+    {
+        return Vec::new();
+    }
+    census.up().filter(|status| status.unsalvaged.contains(&group.id)).map(|status| status.machine).collect()
+}
+
+/// One problem for each machine whose history of some groups [awaits a choice](awaiting_choice).
+pub(super) fn choices(census: &Census) -> impl Iterator<Item = String> {
+    let mut groups_of = BTreeMap::<_, Vec<_>>::new();
+    for group in stopped_groups(census) {
+        for machine in awaiting_choice(&group, census) {
+            groups_of.entry(machine).or_default().push(group.id);
+        }
+    }
+    groups_of.into_iter().map(|(machine, groups)| {
+        format!(
+            "{} has one of two histories of {} ({}). Both were vouched for, and only one can go on. Start any member that \
+             is down, and empty no directory. If this lasts, keep the history that served last. If this machine has the \
+             other, save its records for `restore`, which also drops them here: {}",
+            census.address(machine),
+            count(groups.len(), "group"),
+            list(&groups),
+            command(census, machine, &groups)
+        )
     })
 }
 

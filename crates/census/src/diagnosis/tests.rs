@@ -330,6 +330,21 @@ fn no_command_is_given_when_no_member_is_up_to_run_it() {
 }
 
 #[test]
+fn the_operator_chooses_between_two_histories_unless_one_is_kept_already() {
+    for (proof, commands) in [(ProofStatus::MayBeImage, 2), (ProofStatus::Forked, 1)] {
+        let emptied = ProofStatus::MajorityForgot { forgetful: true };
+        let mut census = census([PROVEN, Some(proof), Some(emptied)], false);
+        for machine in &MEMBERS[..2] {
+            let Some(Presence::Up(status)) = census.machines.get_mut(machine) else { unreachable!() };
+            status.unsalvaged.push(GroupId(1));
+        }
+        let text = problems(&Census::new(census.roster, census.machines)).join("\n");
+        assert_eq!(text.matches("rightlink remains").count(), commands, "{text}");
+        assert!(!text.contains("rightlink vouch"), "{text}");
+    }
+}
+
+#[test]
 fn a_slow_machine_is_not_to_be_stopped_while_it_keeps_what_is_left_of_a_lost_group() {
     let said = |keeps_remains: bool| {
         let look = || {

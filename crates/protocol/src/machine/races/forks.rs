@@ -499,9 +499,8 @@ fn the_claims_of_another_history_fence_nobody() {
     }
 }
 
-/// The later disk has applied nothing that the images lack, so only its claims differ (bug 499).
-#[test]
-fn the_claims_of_a_later_disk_whose_log_shows_no_fork_fence_nobody() {
+/// Does the same as [`with_later_claims`], but the later disk has applied nothing that the images lack.
+fn with_only_later_claims() -> Trio {
     let mut trio = with_leaves();
     trio.run_ms(SETTLE_MS);
     let images = OTHERS.map(|id| trio.disk(id).clone());
@@ -514,6 +513,29 @@ fn the_claims_of_a_later_disk_whose_log_shows_no_fork_fence_nobody() {
     OTHERS.into_iter().for_each(|id| drop(trio.ask(id, &AdminRequest::Vouch).unwrap()));
     trio.run_ms(1500);
     trio.write(OTHERS[0], "right");
+    trio
+}
+
+/// The word raises its term as far as that of the others, whose writes it still lacks (bug 499).
+#[test]
+fn the_claims_of_a_later_disk_that_is_vouched_for_too_fence_nobody() {
+    let mut trio = with_only_later_claims();
+    let roster = trio.machine(OTHERS[0]).env.roster.clone();
+    OTHERS.into_iter().for_each(|id| trio.suspend(id));
+    cut_power(&mut trio, &[FORKED]);
+    trio.machine_mut(FORKED).env.roster = roster;
+    trio.ask(FORKED, &AdminRequest::Vouch).unwrap();
+    trio.run_until(|trio| trio.proof(FORKED) == ProofStatus::Proven);
+    OTHERS.into_iter().for_each(|id| trio.resume(id));
+    trio.run_ms(3000);
+    assert_eq!(ALL.map(|id| trio.machine(id).eviction()), [None; 3]);
+    assert_eq!((trio.call(OTHERS[0], get()), trio.proof(FORKED)), (found("right"), ProofStatus::Forked));
+}
+
+/// Only the claims of the later disk differ (bug 499).
+#[test]
+fn the_claims_of_a_later_disk_whose_log_shows_no_fork_fence_nobody() {
+    let mut trio = with_only_later_claims();
     trio.restart(FORKED);
     trio.machine_mut(FORKED).env.roster = trio.machine(OTHERS[0]).env.roster.clone();
     trio.run_ms(3000);
@@ -573,6 +595,109 @@ fn a_later_disk_is_kept_if_the_history_that_was_vouched_for_loses_power_as_it_re
     }
     trio.run_ms(3000);
     assert_eq!(ALL.map(|id| trio.proof(id) == ProofStatus::Forked), [true, false, false]);
+}
+
+/// Returns a group with two histories, each of which has gone on by one word. [`FORKED`] has the first, and is off.
+/// In each, the key gets the value, or else a leader is elected and commits nothing.
+fn with_two_vouched_histories([first, second]: [Option<&'static str>; 2], has_later_claims: bool) -> Trio {
+    let mut trio = with_leaves();
+    trio.run_ms(SETTLE_MS);
+    let images = OTHERS.map(|id| trio.disk(id).clone());
+    let go_on = |trio: &mut Trio, absent, present: [MachineId; 2], value: Option<&'static str>| {
+        trio.hold(move |packet| value.is_none() && packet.is(Kind::AppendReply));
+        trio.suspend(absent);
+        cut_power(trio, &present);
+        present.into_iter().for_each(|id| drop(trio.ask(id, &AdminRequest::Vouch).unwrap()));
+        trio.run_ms(1500);
+        if let Some(value) = value {
+            trio.write(present[0], value);
+        }
+        trio.run_ms(SETTLE_MS);
+        assert!(present.iter().all(|&id| {
+            trio.machine(id).replicas.get(GROUP).unwrap().core().consensus.last().term.leaps() == 1
+        }));
+    };
+    if has_later_claims {
+        trio.hold(|packet| packet.is(Kind::Append) || packet.is(Kind::Vote));
+        cut_power(&mut trio, &ALL);
+    }
+    go_on(&mut trio, OTHERS[0], [FORKED, OTHERS[1]], first);
+    OTHERS.into_iter().zip(images).for_each(|(id, image)| *trio.disk(id) = image);
+    go_on(&mut trio, FORKED, OTHERS, second);
+    trio
+}
+
+/// Restarts all three with one roster, as they have if the roster's group is elsewhere.
+fn restart_with_one_roster(trio: &mut Trio) {
+    let roster = trio.machine(OTHERS[0]).env.roster.clone();
+    for id in ALL {
+        trio.restart(id);
+        trio.machine_mut(id).env.roster = roster.clone();
+    }
+    trio.hold(|_| false);
+    trio.run_ms(3000);
+}
+
+fn may_be_saved(trio: &Trio) -> [bool; 3] {
+    ALL.map(|id| trio.machine(id).status().unsalvaged.contains(&GROUP))
+}
+
+/// Nothing says which word came last, so the operator chooses (bug 499).
+#[test]
+fn either_of_two_vouched_histories_can_be_saved_if_neither_has_a_majority() {
+    let [restored, emptied] = OTHERS;
+    for (saved, chosen) in [(FORKED, restored), (restored, FORKED)] {
+        let mut trio = with_two_vouched_histories([Some("wrong"), Some("right")], true);
+        trio.disk(emptied).restore(Disk::default());
+        restart_with_one_roster(&mut trio);
+        assert_eq!(may_be_saved(&trio), [true, true, false]);
+
+        trio.ask(saved, &AdminRequest::Recover(RecoveryRequest::Discard(GROUP))).unwrap();
+        trio.run_ms(3000);
+        assert_eq!(may_be_saved(&trio), [false; 3]);
+        assert_eq!((trio.machine(chosen).eviction(), trio.proof(chosen)), (None, ProofStatus::Proven));
+        for id in [saved, emptied] {
+            assert_eq!(trio.proof(id), ProofStatus::MajorityForgot { forgetful: true });
+        }
+    }
+}
+
+#[test]
+fn of_two_vouched_histories_the_one_with_a_majority_goes_on() {
+    let mut trio = with_two_vouched_histories([Some("wrong"), Some("right")], true);
+    restart_with_one_roster(&mut trio);
+    assert_eq!(may_be_saved(&trio), [true, false, false]);
+    assert_eq!(trio.call(OTHERS[0], get()), found("right"));
+}
+
+/// Both logs have leapt once, and no fork shows (bug 499).
+#[test]
+fn the_claims_of_a_vouched_history_fence_nobody_while_either_leap_is_unapplied() {
+    let evictions = [[None, Some("right")], [Some("wrong"), None]].map(|values| {
+        let mut trio = with_two_vouched_histories(values, true);
+        restart_with_one_roster(&mut trio);
+        ALL.map(|id| trio.machine(id).eviction())
+    });
+    assert_eq!(evictions, [[None; 3]; 2]);
+}
+
+/// Raft takes the first entries of both leaders for one, since they have one index and one term.
+#[test]
+fn two_vouched_histories_with_one_term_do_not_mix_unnoticed() {
+    for first in [None, Some("wrong")] {
+        let mut trio = with_two_vouched_histories([first, Some("right")], false);
+        let terms = ALL.map(|id| trio.machine(id).replicas.get(GROUP).unwrap().core().consensus.last().term);
+        assert_eq!(terms, [terms[0]; 3]);
+        trio.restart(FORKED);
+        trio.machine_mut(FORKED).env.roster = trio.machine(OTHERS[0]).env.roster.clone();
+        demand_no_wrong_answer(&mut trio, FORKED);
+        let [later, restored, _] =
+            ALL.map(|id| trio.machine(id).replicas.get(GROUP).unwrap().core().consensus.applied_prefix());
+        // A snapshot may replace an entry that was never committed.
+        let is_true_copy = later == restored && trio.nodes(FORKED) == trio.nodes(OTHERS[0]);
+        assert!(trio.proof(FORKED) == ProofStatus::Forked || (first.is_none() && is_true_copy));
+        assert_eq!(trio.call(OTHERS[0], get()), found("right"));
+    }
 }
 
 #[test]

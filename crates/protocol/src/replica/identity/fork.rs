@@ -35,6 +35,24 @@ impl ReplicaHeartbeat {
             || self.refutes.is_some_and(|prefix| core.consensus.has_applied(prefix))
     }
 
+    /// Whether the sender's log lacks what this replica's has taken since an operator's word. Its term cannot rule that
+    /// out, since a word for its own disk raises that too. An earlier release reports no leaps, so its index must tell.
+    pub(crate) fn lacks_leap(&self, core: &Core) -> bool {
+        let last = core.consensus.last();
+        last.term.has_leapt_since(self.term)
+            || (self.ext.leaps_logged < last.term.leaps() && self.applied.index < last.index)
+    }
+
+    /// Whether it may. Its log can have a leap of its own, and no fork shows until both replicas have applied theirs.
+    pub(crate) fn may_lack_leap(&self, core: &Core) -> bool {
+        let (term, applied) = (core.consensus.last().term, core.consensus.applied_prefix());
+        let is_a_term_behind =
+            self.applied.index < applied.index && self.applied.signature() != applied.signature();
+        self.lacks_leap(core)
+            || term.has_leapt_since(core.consensus.applied().term)
+            || (term.leaps() > 0 && is_a_term_behind)
+    }
+
     fn shows_chosen_fork(&self, core: &Core) -> bool {
         self.ext.leaps_logged > core.consensus.last().term.leaps() && self.shows_fork(core)
     }
@@ -76,7 +94,25 @@ impl Replica {
             .any(|mate| mate.shows_chosen_fork(&self.core))
     }
 
-    /// Records the finding by the pulse of such a mate, which may have no majority to lead.
+    /// Whether a mate's other history has gone on by as many words as this one, which has no majority at hand. Nothing says
+    /// which word came last, so an operator may save and drop this replica, and so choose the other.
+    pub(crate) fn awaits_choice(&self, env: &Env) -> bool {
+        let consensus = &self.core.consensus;
+        let leaps = consensus.last().term.leaps();
+        let has_forked = |voter| {
+            let mate = self.core.mates.live(voter, env).filter(|mate| mate.ext.leaps_logged == leaps)?;
+            Some(mate.shows_fork(&self.core))
+        };
+        leaps > 0
+            && consensus.leader().is_none()
+            && !self.is_forgetful()
+            && consensus.membership().voters.iter().any(|&voter| has_forked(voter) == Some(true))
+            && !consensus
+                .membership()
+                .has_majority(|voter| voter == env.me || has_forked(voter) == Some(false))
+    }
+
+    /// Records the finding by the pulse of a mate whose history was chosen, and which may have no majority to lead.
     pub(crate) fn compare_with_vouched(&mut self, mate: &ReplicaHeartbeat, env: &mut Env) {
         if mate.shows_chosen_fork(&self.core)
             && self.core.consensus.leader().is_none()

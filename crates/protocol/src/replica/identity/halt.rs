@@ -86,7 +86,7 @@ impl Replica {
     pub fn is_unsalvaged(&self, env: &Env) -> bool {
         let group = self.core.state.group();
         if !env.roster.has_removed_group(group) {
-            return self.is_kept();
+            return self.is_kept() || self.awaits_choice(env);
         }
         if self.is_stash() {
             return self.core.is_kept() || self.core.overlooked_leaves(env).next().is_some();

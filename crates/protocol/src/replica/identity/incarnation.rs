@@ -27,7 +27,7 @@
 //!
 //! Two histories may also differ in their claims alone. No voter that has recorded a claim forgets it, unless it goes back to
 //! an image and is vouched for. So a replica whose log has [leapt](crate::Term::after_leap) takes a map for another history's
-//! if that comes from before the leap, and has unknown claims for a majority, by processes that are gone.
+//! if its sender's log may lack the leap, and it has unknown claims for a majority, by processes that are gone.
 
 use std::collections::BTreeMap;
 
@@ -67,9 +67,9 @@ pub struct Incarnations {
     unsynced: Option<LogSeq>,
     /// The machines that are to be sent the map at the next poll, and whether each one's history has just been compared.
     owed_to: BTreeMap<MachineId, bool>,
-    /// The digests that differ, of mates whose terms are from before a leap of this log.
-    before_leap: BTreeMap<MachineId, IncarnationDigest>,
-    /// Those of them that stand for the claims of another history. They are judged again whenever the map changes.
+    /// The heartbeats with digests that differ, of mates whose logs may lack a leap of this log.
+    before_leap: BTreeMap<MachineId, ReplicaHeartbeat>,
+    /// Those digests that stand for the claims of another history. They are judged again whenever the map changes.
     foreign: BTreeMap<MachineId, IncarnationDigest>,
 }
 
@@ -187,8 +187,8 @@ impl Replica {
         standing: ReplicaHeartbeat,
         env: &mut Env,
     ) {
-        if self.core.consensus.last().term.has_leapt_since(standing.term) {
-            self.core.incarnations.before_leap.insert(from, standing.incarnations);
+        if standing.may_lack_leap(&self.core) {
+            self.core.incarnations.before_leap.insert(from, standing);
         } else {
             self.core.incarnations.before_leap.remove(&from);
             self.core.incarnations.foreign.retain(|_, digest| *digest != standing.incarnations);
@@ -214,7 +214,8 @@ impl Replica {
     fn keeps_claims_from(&self, standing: &ReplicaHeartbeat, env: &Env) -> bool {
         standing.shows_fork(&self.core)
             || self.core.incarnations.is_foreign(standing.incarnations)
-            || (standing.applied.index < Index::FOUNDING && (self.is_kept() || self.is_passed_over(env)))
+            || (standing.applied.index < Index::FOUNDING
+                && (self.is_kept() || self.is_passed_over(env) || self.awaits_choice(env)))
     }
 
     /// Whether that is so by the last heartbeat of `machine`.
@@ -225,10 +226,13 @@ impl Replica {
     /// Whether the map is from before a leap of this log, and would fence a majority for processes that are gone. A single
     /// such claim may be that of an abandoned replacement, and the group outlives it.
     fn has_foreign_claims(&self, from: MachineId, map: &IncarnationMap, env: &Env) -> bool {
-        if self.core.incarnations.before_leap.get(&from) != Some(&map.digest()) {
+        let sender = self.core.incarnations.before_leap.get(&from);
+        let Some(sender) = sender.filter(|sender| sender.incarnations == map.digest()) else { return false };
+        let raised = self.core.incarnations.to_save().merge(map);
+        // Mates may have claimed just as this machine crashed. So a mere doubt counts only if this disk is at stake.
+        if !sender.lacks_leap(&self.core) && !raised.contains(&env.me) {
             return false;
         }
-        let raised = self.core.incarnations.to_save().merge(map);
         self.core.consensus.membership().has_majority(|voter| {
             raised.contains(&voter)
                 && env.peers.start_of(voter).and_then(|start| map.claim_by(voter, start)).is_none()
