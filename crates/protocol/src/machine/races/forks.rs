@@ -401,6 +401,9 @@ fn a_roster_of_another_history_neither_spreads_nor_is_replaced() {
         set_repair_after(&mut trio, OTHERS[0], 7);
         trio.run_ms(1000);
         assert_eq!(OTHERS.map(|id| repair_after(&trio, id)), [7, 7]);
+        trio.resume(FORKED);
+        trio.run_ms(3000);
+        assert_eq!(ALL.map(|id| repair_after(&trio, id)), [60, 7, 7]);
     }
 }
 
