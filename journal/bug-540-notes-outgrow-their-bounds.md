@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a review of the [notes of why records went](why-a-record-went.md). We did not see it on real processes.
+**Found by** a review of the [notes of why records went](why-a-record-went.md). An independent test of full disks then showed it: after about 1,700 deletes of long keys, puts stayed refused in 5 of 9 runs, although every record had been deleted. With the fix they were served in 5 of 5. One node of the three stayed full in four of those, as in 3 of 9 runs before there were notes. That looks like [bug 62](bug-62-full-disks.md), but we did not find out whether the notes' rows make it likelier.
 
 **Cause.** A group's notes take up to 8.5 MiB when encoded, and about three times that in memory. They were part of the group's row, which every checkpoint writes again, while a full disk may have only 1 MiB for the checkpoint that frees its pages. The cache did give way to them, since the process's memory is measured. But nothing bounded those of all a node's groups together.
 
