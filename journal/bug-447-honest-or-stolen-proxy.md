@@ -18,3 +18,5 @@ The mark costs three bytes in each write. Before format 9 the mark is lost where
 **What is left** is a foreseen write whose first attempt is lost or refused, or whose client marks none, and the second case. Clients could sign each write, which a thief cannot foresee. We have not tried that, since it costs a signature for each write and helps no released client.
 
 **Test.** `tests/known-issues/447-honest-or-stolen-proxy.py` shows both cases. `fixed/447-foreseen-first-attempt.py`, `test_a_first_attempt_that_a_thief_has_foreseen_and_undone_is_not_confirmed` and `only_a_writes_first_attempt_says_that_it_is_the_first` have the fix.
+
+Its Python test then failed in two runs of three. The first attempt was refused as too late, since its stamp was of another shard's clock, and the second had no mark. Python now marks each attempt of a batch until one of them is in doubt.

@@ -133,7 +133,7 @@ async def perform(machines: Machines, batch: Batch, deadline: float) -> Outcomes
                 if (patience := min(patience, deadline - time.monotonic())) <= 0:
                     return True
             part.deadline.CopyFrom(machines.clock.deadline(deadline))
-            part.deadline.is_first_attempt = not is_retry
+            part.deadline.is_first_attempt = not is_retry or not any(troubled[place].in_doubt for place in pending)
         results = await ask_with_receipts(machine, part, machines.receipts, patience)
         if is_retry and not any(result.HasField("failure") for result in results):
             machines.budget.refund()
