@@ -26,6 +26,8 @@ const LEAST_UNCLAIMED_BYTES: usize = 8 << 20;
 const LARGE_BYTES: usize = 256 << 10;
 /// A large read keeps others waiting for no longer than this, since it may hang.
 const LARGE_READ_LASTS: Duration = Duration::from_millis(500);
+/// A large read that nobody has asked for in this long loses its place in the queue.
+const PLACE_LASTS: Duration = Duration::from_secs(5);
 /// The disk counts as failing its reads once failures outnumber successes by this many. One bad sector causes fewer.
 const FAILING_READS: u32 = 8;
 /// A failed read may have had a passing cause. So some of the damaged pages are read again at this interval.
@@ -74,6 +76,16 @@ pub enum Unread {
     Damaged(PageId),
 }
 
+/// A large read that waits for memory.
+struct Deferred {
+    /// Its place in the queue.
+    turn: u64,
+    bytes: usize,
+    asked_at: Time,
+    /// It has been asked for since the last tick.
+    is_awaited: bool,
+}
+
 #[derive(Default)]
 pub struct Pages {
     /// How many rows the next checkpoint has so far.
@@ -101,10 +113,12 @@ pub struct Pages {
     reading: BTreeMap<PageId, Time>,
     /// The sizes of the large pages that this process has saved. Small leaves may share them.
     large_pages: BTreeMap<PageId, usize>,
-    /// How much is being read, or has been since the last tick, for each leaf that needs much. The key is its last page.
+    /// How much is reserved, being read, or read since the last tick, for each large leaf. The key is its last page.
     large_reads: BTreeMap<PageId, usize>,
-    /// These pages are not read before the next tick, for want of memory.
-    deferred: BTreeSet<PageId>,
+    deferred: BTreeMap<PageId, Deferred>,
+    /// The last turn that was given out, and the last for which memory was reserved.
+    last_turn: u64,
+    called_turn: u64,
     /// The memory that the machine had to spare at the last tick.
     spare_bytes: usize,
     /// When the latest of the reads that have finished began. The disk takes reads in turn, so one that is much older
@@ -342,8 +356,13 @@ impl Pages {
         let unasked =
             missing.iter().rfind(|&&id| !self.reading.contains_key(&id) && !self.encoded.is_unstored(id));
         if let Some(&unasked) = unasked.filter(|_| bytes >= LARGE_BYTES) {
-            if !self.has_room_to_read() {
-                self.deferred.insert(unasked);
+            let turn = self.deferred.remove(&unasked).map_or(self.last_turn + 1, |read| read.turn);
+            // Work that asks less often than each tick misses its reservation, so it may draw on a second allowance.
+            let allowances = if turn <= self.called_turn { 2 } else { 1 };
+            if !self.large_reads.contains_key(&unasked) && !self.has_room_to_read(allowances) {
+                self.last_turn = self.last_turn.max(turn);
+                self.deferred
+                    .insert(unasked, Deferred { turn, bytes, asked_at: self.ticked_at, is_awaited: true });
                 return Err(Unread::Reading(unasked));
             }
             self.large_reads.insert(unasked, bytes);
@@ -357,8 +376,29 @@ impl Pages {
     }
 
     /// Whether another large read may begin. What it brings is copied a few times as it is decoded and used.
-    fn has_room_to_read(&self) -> bool {
-        self.large_reads.values().sum::<usize>() < LEAST_UNCLAIMED_BYTES.max(self.spare_bytes / 8)
+    fn has_room_to_read(&self, allowances: usize) -> bool {
+        self.large_reads.values().sum::<usize>()
+            < allowances * LEAST_UNCLAIMED_BYTES.max(self.spare_bytes / 8)
+    }
+
+    /// Reserves this tick's allowance for the reads that have waited longest, whichever group asks first.
+    fn reserve_for_deferred(&mut self) {
+        self.deferred.retain(|_, read| self.ticked_at - read.asked_at < PLACE_LASTS);
+        let awaited = self.deferred.iter_mut().filter_map(|(&id, read)| {
+            std::mem::take(&mut read.is_awaited).then_some((read.turn, id, read.bytes))
+        });
+        for (turn, id, bytes) in BTreeSet::from_iter(awaited) {
+            if !self.has_room_to_read(1) {
+                break;
+            }
+            self.large_reads.insert(id, bytes);
+            self.called_turn = self.called_turn.max(turn);
+        }
+    }
+
+    /// Whether the page is not read before the next tick, for want of memory.
+    fn is_deferred(&self, id: PageId) -> bool {
+        self.deferred.get(&id).is_some_and(|read| read.is_awaited)
     }
 
     /// Has the page read from the device, only to see whether it is damaged. That it was sound a moment ago says nothing.
@@ -410,7 +450,7 @@ impl Pages {
     pub fn is_still(&self, unread: Unread) -> bool {
         match unread {
             Unread::Reading(id) => {
-                self.reading.contains_key(&id) || self.encoded.is_unstored(id) || self.deferred.contains(&id)
+                self.reading.contains_key(&id) || self.encoded.is_unstored(id) || self.is_deferred(id)
             }
             Unread::Damaged(id) => self.damaged.contains(&id),
         }
@@ -430,7 +470,7 @@ impl Pages {
     /// canary has been read whose read began much later.
     pub fn may_be_sound(&self, unread: Unread) -> bool {
         let since = match unread {
-            Unread::Reading(id) if self.hangs.contains_key(&id) || self.deferred.contains(&id) => {
+            Unread::Reading(id) if self.hangs.contains_key(&id) || self.is_deferred(id) => {
                 return true;
             }
             Unread::Reading(id) => self.reading.get(&id),
@@ -604,7 +644,7 @@ impl Pages {
         self.ticked_at = now;
         self.large_reads
             .retain(|id, _| self.reading.get(id).is_some_and(|&since| now - since < LARGE_READ_LASTS));
-        self.deferred.clear();
+        self.reserve_for_deferred();
         if self.reading.is_empty() {
             self.progress_at = now;
         }
@@ -808,6 +848,31 @@ mod tests {
         assert_eq!(reads_once_all_have_asked(&mut pages), 8);
         pages.fit_into(usize::MAX);
         assert_eq!(reads_once_all_have_asked(&mut pages), 31);
+    }
+
+    /// Bug 506: groups are polled in order, and the first took each tick's whole allowance.
+    #[test]
+    fn a_large_read_gets_its_turn_behind_a_flood_that_always_asks_first() {
+        for asks_every in [1, 7] {
+            let (mut pages, mut flood) = (Pages::default(), Vec::from_iter(100..164));
+            let is_served = (0..30).any(|tick| {
+                let now = Time::ZERO + Duration::from_millis(50 * tick);
+                pages.tick(now);
+                let mut read = |id| {
+                    _ = pages.request_sized([id].into_iter(), 2 << 20);
+                    let has_begun = pages.unfinished_reads() == 1;
+                    if has_begun {
+                        pages.handle_read(now, id, Some(Records::default()));
+                    }
+                    has_begun
+                };
+                let served = Vec::from_iter(flood.extract_if(.., |id| read(PageId(*id))));
+                assert!(served.len() <= 4);
+                flood.extend(served.iter().map(|id| id + 64));
+                tick % asks_every == 0 && read(PageId(1))
+            });
+            assert!(is_served, "a read that is asked for every {asks_every} ticks starves");
+        }
     }
 
     #[test]
