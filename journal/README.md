@@ -515,7 +515,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [501](bug-501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
 | [510](bug-510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |
 | [511](bug-511-summaries-fill-the-trail.md) | Summaries could leave the audit trail no room for entries | fixed |
-| [528](bug-528-disks-in-turn-lose-the-trail.md) | Replacing the disks in turn lost the audit trail | fixed |
+| [528](bug-528-disks-in-turn-lose-the-trail.md) | Replacing the disks in turn lost the audit trail | partly fixed |
 | [529](bug-529-drained-machine-speaks-for-the-cluster.md) | A drained machine of an old release spoke for the cluster | fixed |
 | [530](bug-530-imports-shut-each-other-out.md) | Two imports of one input shut each other out | fixed |
 | [537](bug-537-parked-write-ends-as-unknown.md) | A forwarded write that waited for a first commit ended as unknown | fixed |

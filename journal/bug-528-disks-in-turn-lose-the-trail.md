@@ -1,6 +1,6 @@
 # Bug 528: replacing the disks in turn lost the audit trail
 
-Status: fixed.
+Status: partly fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -16,4 +16,12 @@ A source that is silent is passed over, but one at least must have answered.
 
 **Cost.** Each start asks about log n + 3 machines, with 2 KiB each. `audit` at a machine that has restarted and heard no other exits with 3 even if its trail is whole.
 
-**Tests.** `a_long_trail_outlives_disks_that_are_each_replaced_as_soon_as_all_is_well` and `tests/known-issues/fixed/528-disks-in-turn-lose-the-trail.py`.
+**A full disk.** An independent test of the fix found that a machine which restarted on a full disk stayed unready until space was freed, since it could not store what it fetched. A rolling restart stopped there.
+`/readyz` no longer waits for the trail while the disk is full. `audit` and `drain` still count such a machine as lacking it, and `status` reports the full disk. So `/readyz` alone does not show that a full disk has the trail.
+
+**A late answer.** A reader suspected that an answer to a machine's earlier start could end the fetch, although it leaves out all that the old disk had. It can, and that is open.
+We addressed each answer to the start that asked, and had any other drop it. That mended it, but `rule9-image-beside-a-replaced-process-that-was-cut-off` then read a replaced value with seed 0. We do not know why, and left the change out.
+
+**Two machines that lack it.** Also open: while the only machine with the whole trail is silent, two others end their fetch on each other's word. An independent test replaced its disk as soon as all was well, and kept about 1,100 of 4,000 acts. After a wait of 5 s it kept all.
+
+**Tests.** `an_answer_for_an_earlier_start_does_not_end_the_fetch_of_the_trail` (expected to fail), `tests/known-issues/fixed/528-restart-on-a-full-disk.py`, `a_long_trail_outlives_disks_that_are_each_replaced_as_soon_as_all_is_well` and `tests/known-issues/fixed/528-disks-in-turn-lose-the-trail.py`.

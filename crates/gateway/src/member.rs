@@ -103,7 +103,11 @@ impl Member {
                     "its computer does not count toward the majority that a restart needs yet".into()
                 })
             })
-            .or_else(|| self.status.ext.awaits_trail.then(|| "it is still fetching the audit trail".into()))
+            .or_else(|| {
+                // A full disk cannot store the trail, however long one waits, and its machine still serves reads.
+                (self.status.ext.awaits_trail && !self.status.disk_full)
+                    .then(|| "it is still fetching the audit trail".into())
+            })
     }
 }
 

@@ -30,6 +30,7 @@ mod recovery;
 mod removal_notes;
 mod set_aside;
 mod thrifty;
+mod trail;
 mod trio;
 mod votes;
 mod writes;
