@@ -18,3 +18,7 @@ gRPC reports no steps, and fixes a channel's timers when it is made. So when a p
 **What is left.** [The limits](../docs/limits.md#bounds) give the longest round trips. `bench` reports no steps of its dials.
 
 **Test.** `clients/python/tests/test_long_link.py`.
+
+## What the fix broke
+
+An independent test of it showed that, after Python has probed a hung machine, each `os.fork()` waits about 2.5 s, and so do the other threads' calls. A fork waits for the check by which `_measure_link` times the link. That is open, and has no test.

@@ -152,3 +152,7 @@ The last megabyte took any range delete. One that only cuts a leaf adds rows, an
 The cost is that single deletes and small range deletes are refused sooner.
 
 A lone full follower still takes every range delete, since one that refused would fall behind, and might never learn of the delete that frees it. The audit trail also takes room for each request that it records.
+
+## Small range deletes fill a small disk
+
+An independent test of full disks sent 7,000 small range deletes with long bounds to nodes with 96 MiB of disk. The index and its mirror grew to 21 MiB each and took the ballast. A delete of all records then exited with 0 and freed nothing, in three runs of three. Disks of 400 MiB refused nothing. No fix was tried, and there is no test.
