@@ -92,6 +92,8 @@ fn a_copy_that_has_run_alone_stands_aside_at_every_start_once_it_is_called() -> 
     let mut world = restore_after_growth(0, None)?;
     let others = world.machines().split_off(1);
     others.iter().try_for_each(|&other| world.inject(Fault::Pause(other)))?;
+    // What they sent last must not reach the copy, which would then stand aside before it has run alone.
+    world.run_for(SECOND / 100)?;
     world.inject(Fault::Restart(FIRST))?;
     assert!(world.run_until(3 * SECOND, |world| world.machine(FIRST).is_some_and(Machine::leads_any_group))?);
     // With both, there would be an election in the term that the copy has taken, which no rule can prevent.
