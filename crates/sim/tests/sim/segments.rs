@@ -383,10 +383,9 @@ fn a_crowded_segment_is_split_beside_a_full_follower() -> Result {
     let mut stage = Stage::filled(Format::NEWEST)?;
     stage.world.inject(Fault::Disk(stage.follower(), DiskHealth::Exhausted))?;
     stage.world.run_for(SECOND)?;
-    for first in [1001, 1003, 1005, 1007] {
-        stage.put((first..1800).step_by(8))?;
-        stage.world.run_for(SECOND / 4)?;
-    }
+    // These come in order and at once. A cold segment that is found crowded before it is overfull is sealed again instead.
+    stage.put((1001..1800).step_by(2))?;
+    stage.world.run_for(SECOND)?;
     assert!(stage.count(Moment::SegmentUnsealed) > 0);
     stage.finish(RECORDS + 400)
 }
