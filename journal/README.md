@@ -526,3 +526,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [525](bug-525-lagging-leader-takes-late-writes.md) | A leader whose clock lagged took writes that had been given up | fixed |
 | [526](bug-526-long-link.md) | Over a long link, clients never reached a healthy cluster | fixed |
 | [527](bug-527-go-example-reads-certificates-once.md) | The Go example read its certificates once | fixed |
+| [547](bug-547-stale-scan-beside-a-replaced-process.md) | A simulated scan returned an old value after an image was restored beside a replaced process | open |

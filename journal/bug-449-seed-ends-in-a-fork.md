@@ -25,3 +25,5 @@ Of two electors, one ran on a copy without its watermark, and the other died. `s
 **Fix.** The operator may fork once half of the electors have lost their watermarks. The history then excuses no loss, whatever the fork reports.
 
 **Test.** `a_fork_after_half_of_the_electors_are_lost_keeps_every_write` stages such a loss on three machines.
+
+The seed failed again once other changes had moved it. One of two electors ran on a copy without its watermark and the other restarted, and the last check called the true report of that a false alarm. In that state it now demands exactly that report and the advice to fork.
