@@ -212,6 +212,7 @@ impl<T> Router<T> {
             is_charged,
             seen: seen.clone(),
         };
+        let may_have_written = operation.may_have_written();
         if let Some(dropped) = operation.begin(attempt) {
             self.connections.forget(dropped.peer, dropped.request);
         }
@@ -223,7 +224,8 @@ impl<T> Router<T> {
             _ => None,
         };
         if writes {
-            let first = operation.written_in.map_or(request, |(first, _)| first);
+            // Attempts that were refused do not count.
+            let first = operation.written_in.filter(|_| may_have_written).map_or(request, |(first, _)| first);
             operation.written_in = Some((first, request));
             if first != request {
                 caller.iter_mut().for_each(|caller| caller.is_first_attempt = false);
