@@ -26,8 +26,11 @@ The cost is that a computer without its watermark no longer counts toward the re
 
 ## Before `upgrade finalize`
 
-In format 8, removing a machine that was a laggard already excused the others, and we had put that down to the frozen effects of its log entries. But the entry that drops the list can also add one, so the leader now names the remaining laggards again (`Electorate::laggards_to_repeat`).
+In format 8, removing a machine that was a laggard already excused the others, and we had put that down to the frozen effects of its log entries. But the entry that drops the list can also add one, so the leader now names the remaining laggards again (`Electorate::laggards_to_name`).
 In `quorum-drained-laggard-excuses-no-other-in-format-8`, a revocation was confirmed before that. The cost is the same wait as in format 9.
+
+An entry names only one list, though. If two changes had left different laggards, the leader kept the smaller list, and the wait ended once those were removed. `quorum-two-lists-of-laggards-in-format-8` confirmed a revocation in that way.
+No entry of format 8 can add a second list, so the leader now leaves the change joint while it would need to. The cost is that such a drain or replacement does not finish until a laggard has returned, or the rest of the smaller list is drained too. There is no write quorum meanwhile in either format.
 
 ## What is left
 
@@ -37,4 +40,4 @@ Neither side can tell its two runs apart. For the pair, the third machine has ei
 We tried never giving a drained laggard up. A sound cluster of three that had replaced a dead machine then had no write quorum, and refused a recovery in `quorum-drained-laggard-and-an-image-serve-nothing`. The pair still passed its check.
 They serve no group, because each of theirs went on with a member that they cannot reach (`quorum-drained-laggard-and-an-image-serve-nothing`).
 
-Before `upgrade finalize`, a removal still excuses the other laggards if the roster's leader runs `ddb46317`. An entry also names only one list. If two changes of the electors have left different laggards, only the smaller list is kept, and the wait ends once those are removed.
+Before `upgrade finalize`, a removal still excuses the other laggards if the roster's leader runs `ddb46317`.

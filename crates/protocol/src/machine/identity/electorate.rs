@@ -58,11 +58,13 @@ impl ElectorateUpkeep {
         if electorate.is_joint() || electorate.laggards().next().is_some() {
             env.identity.rounds.await_syncs(env.now);
             let has_synced = env.identity.rounds.has_synced(epoch, roster);
-            if let Some(laggards) = electorate.completion(&has_synced, has_waited) {
+            let mut completion = electorate.completion(&has_synced, has_waited);
+            if roster.format() < Format::V9 {
+                completion = completion.and_then(|own| electorate.laggards_to_name(own, &has_synced));
+            }
+            if let Some(laggards) = completion {
                 env.moments |= Moment::ElectorateChanged;
-                let repeated =
-                    electorate.laggards_to_repeat(&has_synced).filter(|_| roster.format() < Format::V9);
-                return Some(ElectorateChange::Complete(epoch, repeated.unwrap_or(laggards)));
+                return Some(ElectorateChange::Complete(epoch, laggards));
             }
             if let Some((machine, _)) = electorate.laggards().find(|&(machine, id)| has_synced(machine, id)) {
                 return Some(ElectorateChange::CaughtUp(epoch, machine));
