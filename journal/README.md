@@ -401,7 +401,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [504](bug-504-overload-of-slow-cores-is-forwarded.md) | Near its peak, a cluster on slow cores sometimes forwards too many requests and serves too few | open |
 | [543](bug-543-waiting-scans-hold-up-a-connection.md) | Scans that wait for a dead group hold up their connection's other requests | open |
 | [544](bug-544-probation-on-a-shared-disk.md) | Machines that share a saturated disk put each other on probation | open |
-| [546](bug-546-moving-edges-cost-forwards.md) | Too many requests are forwarded when right edges move | open |
+| [546](bug-546-moving-edges-cost-forwards.md) | Too many requests are forwarded when right edges move | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |
 | [331](bug-331-overlapping-prunes.md) | Overlapping prunes destroyed a backup | fixed |
@@ -527,4 +527,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [525](bug-525-lagging-leader-takes-late-writes.md) | A leader whose clock lagged took writes that had been given up | fixed |
 | [526](bug-526-long-link.md) | Over a long link, clients never reached a healthy cluster | fixed |
 | [527](bug-527-go-example-reads-certificates-once.md) | The Go example read its certificates once | fixed |
-| [547](bug-547-stale-scan-beside-a-replaced-process.md) | A simulated scan returned an old value after an image was restored beside a replaced process | open |
+| [547](bug-547-stale-scan-beside-a-replaced-process.md) | A simulated scan returned an old value after an image was restored beside a replaced process | fixed |

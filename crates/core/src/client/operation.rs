@@ -277,8 +277,10 @@ impl<T> Operation<T> {
         setbacks.count += 1;
         setbacks.slowest_answer = setbacks.slowest_answer.max(now - attempt.sent);
         setbacks.is_down = failure.kind == Unavailable && !failure.may_be_cut_off;
-        // Another machine would only forward the request to the same overloaded leader.
-        let kept = if failure.kind == Overloaded { 0 } else { MAX_ROTATION };
+        // A machine refuses a deadline by a clock that it does not know, and its refusal has a stamp of its own.
+        let may_have_lacked_stamp = failure.is_lapsed() && !failure.may_be_cut_off && setbacks.count == 1;
+        // Another machine would only forward the request to the same leader.
+        let kept = if failure.kind == Overloaded || may_have_lacked_stamp { 0 } else { MAX_ROTATION };
         setbacks.rotate_from.push(attempt.peer);
         setbacks.rotate_from.drain(..setbacks.rotate_from.len().saturating_sub(kept));
         match if is_too_new && !in_doubt { Unavailable } else { failure.kind } {

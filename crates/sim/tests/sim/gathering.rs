@@ -77,7 +77,8 @@ fn edges_gather_on_one_leader_among_three_machines() -> Result<(), Violation> {
 
 /// Eighteen machines make six sets of three, so some set is always free to take the edges that move on. For each nine
 /// machines there are four depots and one batch rate of requests.
-fn move_edges_on(limit_forwards: bool) -> Result<(), Violation> {
+#[test]
+fn edges_move_on_to_fill_every_disk_and_clients_hear_of_it_first() -> Result<(), Violation> {
     let mut world = cluster(18, SECOND / 4)?;
     let mut load = Load::of_depots(&mut world, 8, 2 * 4);
     load.offer(&mut world, 2 * BATCH_RATE, 10 * SECOND)?;
@@ -86,26 +87,12 @@ fn move_edges_on(limit_forwards: bool) -> Result<(), Violation> {
         let report = load.offer(&mut world, 2 * BATCH_RATE, 40 * SECOND)?;
         handoffs += report.handoffs;
         forwards += (report.hops - 1.0) * report.goodput * 40.0;
-        if limit_forwards {
-            // Unless they are told, each of the eight clients is forwarded once for each edge that moves.
-            assert!(forwards < 2.0 * handoffs as f64, "{forwards} forwards: {report:?}");
-        }
+        // Unless they are told, each of the eight clients is forwarded once for each edge that moves.
+        assert!(forwards < 2.0 * handoffs as f64, "{forwards} forwards: {report:?}");
         assert_disks_are_even(&mut world)?;
     }
     assert!(handoffs >= 2 * 4, "{handoffs} handoffs");
     Ok(())
-}
-
-#[test]
-fn edges_move_on_to_fill_every_disk() -> Result<(), Violation> {
-    move_edges_on(false)
-}
-
-/// Expected to fail (bug 546).
-#[test]
-#[should_panic(expected = " forwards: ")]
-fn known_546_clients_hear_first_that_edges_move_on() {
-    move_edges_on(true).unwrap();
 }
 
 /// Each set of three machines has its share of the edges, so these have nowhere to move on to.
