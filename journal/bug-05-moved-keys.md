@@ -22,10 +22,18 @@ A receipt with an earlier date than the handoff must lie within the carried endi
 
 We considered dating the history's own hash, which would have changed the first entry of every term. We also considered raising the date at each election after a reboot, which would have made every idle group log a change after a power cut.
 
+**Receipts of format 8.** A reader suspected that the upper half of such a receipt's hash was read as a date. It was, and more than half of those lie in the future. So a receipt from before `upgrade finalize` escaped both checks above afterwards.
+Only a receipt whose index has the tagged form now has a date, and a replica gives the two together, whichever of its log and its roster reaches format 9 first. Any other receipt is older than every date.
+`receipts-of-format-8-have-no-date` read the old value before that, `receipts-of-format-8-outlive-their-group` is the harmless run, and each client has a test that such a receipt is `behind_every_date`.
+
+**Reads by a new route.** A Rust client that learned a route from a write remembered only 15 former groups for it, and never presented the others. Once those are accepted, the next now take their place, until none is behind the answer's date.
+`a_read_by_a_new_route_presents_the_receipts_of_any_number_of_former_groups` shows that. We rejected looking through all groups at every answer, which a proxy would pay for on each request.
+
 **What is left.**
 
 - Both cases, before `upgrade finalize`, since a handoff of format 8 can carry nothing more. `known-05-dead-former-group-in-format-8` shows the first, and is expected to fail.
-- A write for which more than 13 to 15 groups have yet to be checked, since it cannot be made again. A Rust client that learns a route also remembers only 15 former groups for it.
+- A write for which more than 13 to 15 groups have yet to be checked, since it cannot be made again. `known_5_a_write_presents_the_receipts_of_any_number_of_former_groups` is expected to fail.
+  A read before each such write would not close it, since the key can move between the two. The write would have to name the date that its client has checked, for which requests have no field. We have not built that.
 - A former group that is down, and is beyond the 64 givers and four terms that a group keeps.
 - A clock that gives the restored group no later a date than its lost history had, or than the client had already checked.
 

@@ -120,6 +120,13 @@ def test_a_read_presents_the_receipts_of_any_number_of_former_groups_once_for_ea
     client.delete(b"k")
 
 
+def test_a_receipt_of_format_8_is_behind_every_date() -> None:
+    receipts, keys, undated = Receipts(), (b"a", b"z"), receipt(1, 2**64 - 7, 5)
+    receipts.keep(undated, b"", keys)
+    assert receipts.overdue(receipt(2, 2**64 - 9, 5), undated, keys) == []
+    assert receipts.overdue(receipt(2, 101 << 32, 1 << 48), b"", keys) == [undated[:4]]
+
+
 def test_an_earlier_leaders_receipt_is_kept_until_its_group_has_accepted_it() -> None:
     receipts, old, new = Receipts(), receipt(1, 9, 50), receipt(1, 2, 60)
     receipts.keep(old, b"")

@@ -9,7 +9,7 @@ use rightlink_protocol::recovery::Waivers;
 use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Format, Limits, MachineId};
 use rightlink_sim::seed::Mirror;
-use rightlink_sim::world::{Crash, Detail, Fault, Setup, Ticket, World};
+use rightlink_sim::world::{Crash, Detail, Fault, Finalizer, Setup, Ticket, World};
 use rightlink_tree::GroupId;
 
 use crate::cast::{self, Cast};
@@ -169,6 +169,7 @@ impl Stage {
                 let machines = self.cast.machines(&mut line, &mut self.world)?;
                 self.world.cut_power_before_writes_land(&machines)?;
             }
+            "finalize" => Finalizer::default().finish(&mut self.world)?,
             "exceed-fault-model" => self.world.exceed_fault_model(),
             "problem" => self.expect_status(diagnosis::problems, &mut line)?,
             "note" => self.expect_status(diagnosis::notes, &mut line)?,

@@ -45,15 +45,17 @@ impl Receipt {
 
     /// Returns the group's date, in seconds since 1970. That rises before a group which may have been rolled back gives keys
     /// away, and their receiver takes it on. So keys that have outlived a receipt's loss are served with a later date than it.
+    ///
+    /// A receipt of format 8 is older than every date. Its index shows that, by not having the tagged form.
     #[inline]
     pub fn date(&self) -> u32 {
-        (self.hash >> u32::BITS) as u32
+        if self.index < FIRST_TAGGED { 0 } else { (self.hash >> u32::BITS) as u32 }
     }
 
-    /// Returns the receipt with this date in its hash, where clients of every release carry it unawares.
+    /// Returns the receipt with this date in its hash, where clients of every release carry it unawares. Its tag is zero.
     #[inline]
     pub fn with_date(self, date: u32) -> Receipt {
-        Receipt { hash: u64::from(date) << u32::BITS | u64::from(self.hash as u32), ..self }
+        Receipt { hash: u64::from(date) << u32::BITS | u64::from(self.hash as u32), ..self.with_tag(0) }
     }
 
     /// Whether every log that has this receipt's entries is known to have those of `other`.

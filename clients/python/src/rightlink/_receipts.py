@@ -16,6 +16,8 @@ from contextlib import suppress
 # A receipt begins with its group and the hash of that group's history. With those equal, the greater is the later.
 GROUP, TERM, RECOVERY = slice(0, 4), slice(0, 12), slice(20, 22)
 DATE: slice = slice(4, 8)
+# The highest bytes of the index, which are zero only in format 8.
+TOP_OF_INDEX: slice = slice(12, 14)
 RECEIPT_BYTES = 22
 MAX_GROUPS = 4096
 MAX_OF_A_GROUP = 3
@@ -82,7 +84,7 @@ class Receipts:
         if not given or not keys:
             return []
         answered = split(given)
-        date, checked = max(each[DATE] for each in answered), self._checked_through
+        date, checked = max(map(date_of, answered)), self._checked_through
         behind = [group for group, through in checked.copy().items() if through < date]
         shown = {each[TERM] for each in split(presented) + answered} if behind else set()
         left = []
@@ -108,7 +110,7 @@ class Receipts:
         if len(unchecked) == MAX_OF_A_GROUP:
             del unchecked[1]
         if not any(each[TERM] == receipt[TERM] for each in self._held.get(group, [])):
-            self._checked_through[group] = min(each[DATE] for each in [*unchecked, receipt])
+            self._checked_through[group] = min(map(date_of, [*unchecked, receipt]))
         self._held[group] = [*unchecked, receipt]
         if keys:
             low, high = self._spans.setdefault(group, keys)
@@ -122,6 +124,11 @@ class Receipts:
                 stalest, _ = self._held.popitem(last=False)
                 self._spans.pop(stalest, None)
                 self._checked_through.pop(stalest, None)
+
+
+def date_of(receipt: bytes) -> bytes:
+    """A receipt of format 8 has more of its hash in that place, and is older than every date."""
+    return receipt[DATE] if any(receipt[TOP_OF_INDEX]) else bytes(4)
 
 
 def split(receipts: bytes) -> list[bytes]:

@@ -13,7 +13,7 @@
 //! Some keys have no route that could change: it has been evicted, or they came from a proxy or from a lookup by parcel. For each
 //! group, one range encloses all such keys that it has served, and it counts as a former group of everything in that range.
 //! A request has room for only some of those. So a read is made again until each of them has been accepted with an answer
-//! whose [date](Receipt::date) is no earlier than its own.
+//! whose [date](Receipt::date) is no earlier than its own. Once such keys have a route, their former groups take turns.
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -81,11 +81,19 @@ pub(super) struct Receipts {
     last_router: usize,
     groups: IndexMap<GroupId, Held, FxBuildHasher>,
     /// For a group, those that had some of its ranges before, and whose receipts it has yet to accept.
-    formers: IndexMap<GroupId, SmallVec<[GroupId; 4]>, FxBuildHasher>,
+    formers: IndexMap<GroupId, Formers, FxBuildHasher>,
     /// The group that answered last. It is the best guess for a request that has no route.
     last_group: Option<GroupId>,
     recovery: u16,
     answers: u64,
+}
+
+struct Formers {
+    groups: SmallVec<[GroupId; 4]>,
+    /// Encloses the ranges that have moved.
+    keys: Fences,
+    /// The list has been full. Those that it left out count as having served `keys` without a route.
+    is_partial: bool,
 }
 
 struct Held {
@@ -139,7 +147,7 @@ impl Receipts {
     ) -> Seen {
         let guess = if let Expected::Group(group) = expected { Some(group) } else { self.last_group };
         let held = guess.and_then(|group| self.groups.get(&group)).filter(|held| !held.was_given_on(source));
-        let formers = guess.and_then(|group| self.formers.get(&group));
+        let formers = guess.and_then(|group| self.formers.get(&group)).map(|formers| &formers.groups);
         let recovery = passed.map_or(0, |passed| passed.recovery).max(self.recovery);
         let passed = passed.map_or(&[][..], Seen::receipts);
         if held.is_none() && formers.is_none() && others.is_empty() && passed.is_empty() {
@@ -162,13 +170,7 @@ impl Receipts {
     /// Notes that `group` has served some of these keys, and that no route says so.
     pub fn note_unrouted(&mut self, group: GroupId, keys: &Fences) {
         if let Some(held) = self.groups.get_mut(&group) {
-            let all = held.unrouted.get_or_insert_with(|| Box::new(keys.clone()));
-            if !all.encloses(keys) {
-                **all = Fences {
-                    low: (&all.low).min(&keys.low).clone(),
-                    high: (&all.high).max(&keys.high).clone(),
-                };
-            }
+            widen(held.unrouted.get_or_insert_with(|| Box::new(keys.clone())), keys);
         }
     }
 
@@ -212,29 +214,54 @@ impl Receipts {
         self.groups.get(&group).filter(|held| held.is_trusted(now, source)).map(|held| held.latest.hash)
     }
 
-    /// Notes that keys for which the client had a route to `former` are now in `group`.
-    pub fn note_move(&mut self, former: GroupId, group: GroupId) {
-        let earlier = self.formers.get(&former).cloned().unwrap_or_default();
+    /// Notes that `keys`, of which `former` may have served some, are now in `group`.
+    pub fn note_move(&mut self, former: GroupId, group: GroupId, keys: &Fences) {
+        let earlier = self.formers.get(&former).map(|formers| formers.groups.clone()).unwrap_or_default();
         for former in earlier.into_iter().rev().chain([former]) {
             if former != group && self.groups.contains_key(&former) && !planted!(ForgetFormerGroup) {
-                let formers = self.formers.entry(group).or_default();
-                formers.retain(|other| *other != former);
-                formers.insert(0, former);
-                formers.truncate(MAX_FORMERS);
+                let new = || Formers { groups: SmallVec::new(), keys: keys.clone(), is_partial: false };
+                let formers = self.formers.entry(group).or_insert_with(new);
+                widen(&mut formers.keys, keys);
+                formers.groups.retain(|other| *other != former);
+                formers.groups.insert(0, former);
+                // The group itself may have taken one place in the list from which these came.
+                formers.is_partial |= formers.groups.len() + 1 >= MAX_FORMERS;
+                if formers.groups.len() > MAX_FORMERS {
+                    let (left_out, keys) = (formers.groups.remove(MAX_FORMERS), formers.keys.clone());
+                    self.note_unrouted(left_out, &keys);
+                }
             }
         }
     }
 
-    /// Forgets the former groups whose receipts `group` has accepted by serving a request, and says whether any are left.
+    /// Whether the group may have more former groups than its requests present.
     #[inline]
-    pub fn settle_formers(&mut self, now: Time, group: GroupId, presented: &Seen, source: Source) -> bool {
-        let Some(mut formers) = self.formers.swap_remove(&group) else { return false };
-        formers.retain(|&mut former| {
+    pub fn has_unlisted_formers(&self, group: GroupId) -> bool {
+        self.formers.get(&group).is_some_and(|formers| formers.is_partial)
+    }
+
+    /// Forgets the former groups whose receipts a group has accepted by giving this `receipt`, and says whether any are left.
+    /// If none is, those that had no room are listed next, as long as any of them is behind the receipt's date.
+    #[inline]
+    pub fn settle_formers(&mut self, now: Time, receipt: &Receipt, presented: &Seen, source: Source) -> bool {
+        let Some(mut formers) = self.formers.swap_remove(&receipt.group) else { return false };
+        formers.groups.retain(|&mut former| {
             self.groups.contains_key(&former)
                 && self.trusted_hash(now, former, source).is_none()
                 && !presented.receipts().iter().any(|receipt| receipt.group == former)
         });
-        !formers.is_empty() && self.formers.insert(group, formers).is_none()
+        let are_any_left = !formers.groups.is_empty();
+        if !are_any_left
+            && formers.is_partial
+            && self.settle_unrouted(now, receipt, presented, &formers.keys, source)
+        {
+            formers.groups = self.unrouted_in(now, &formers.keys, source).into();
+            formers.groups.retain(|former| *former != receipt.group);
+        }
+        if !formers.groups.is_empty() {
+            self.formers.insert(receipt.group, formers);
+        }
+        are_any_left
     }
 
     /// Says whether an answer with this receipt may lack something that the client has seen and has not `presented`. If
@@ -297,6 +324,13 @@ impl Receipts {
             checked_through: latest.date(),
         };
         self.groups.insert_full(latest.group, held).0
+    }
+}
+
+/// Makes `all` enclose `keys`.
+fn widen(all: &mut Fences, keys: &Fences) {
+    if !all.encloses(keys) {
+        *all = Fences { low: (&all.low).min(&keys.low).clone(), high: (&all.high).max(&keys.high).clone() };
     }
 }
 
@@ -384,15 +418,16 @@ mod tests {
         let (mut receipts, [source, _]) = (Receipts::default(), connections());
         let (later, heir) = (START + QUICKEST_ROLLBACK, GroupId(3));
         receipts.keep(receipt(7, 20), &Seen::default(), START, source, true);
-        receipts.note_move(GROUP, GroupId(2));
-        receipts.note_move(GroupId(2), heir);
+        receipts.note_move(GROUP, GroupId(2), &Fences::all());
+        receipts.note_move(GroupId(2), heir, &Fences::all());
         let passed = Seen::new(0, vec![receipt(6, 10), receipt(7, 15)]);
         let presented = receipts.present(START, Expected::Group(heir), source, Some(&passed));
         assert_eq!(presented.receipts(), [receipt(6, 10)]);
         let presented = receipts.present(later, Expected::Group(heir), source, None);
         assert_eq!(presented.receipts(), [receipt(7, 20)]);
-        assert!(receipts.settle_formers(later, heir, &Seen::default(), source));
-        assert!(!receipts.settle_formers(later, heir, &presented, source));
+        let of_heir = Receipt { group: heir, ..receipt(9, 1) };
+        assert!(receipts.settle_formers(later, &of_heir, &Seen::default(), source));
+        assert!(!receipts.settle_formers(later, &of_heir, &presented, source));
         assert!(receipts.present(later, Expected::Group(heir), source, None).is_empty());
     }
 

@@ -147,7 +147,7 @@ impl<T> Router<T> {
             let formers = unrouted.into_iter().rev().chain(self.routes.groups_in(&route.fences));
             formers
                 .filter(|&former| former != route.group)
-                .for_each(|former| receipts.note_move(former, route.group));
+                .for_each(|former| receipts.note_move(former, route.group, &route.fences));
             let evicted = self.routes.learn(route.fences.clone(), route.group, Members { leader, replicas });
             evicted.iter().for_each(|(keys, group)| receipts.note_unrouted(*group, keys));
             drop(receipts);

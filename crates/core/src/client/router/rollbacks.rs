@@ -43,10 +43,12 @@ impl<T> Router<T> {
         let may_repeat = !matches!(operation.op, Op::Write { .. });
         let source = self.receipts.source(self.connections.id(attempt.peer));
         let mut receipts = self.receipts.lock();
-        let may_have_moved = receipts.settle_formers(now, receipt.group, &attempt.seen, source)
+        // A request that presented nothing had room for all that was listed as due.
+        let may_lack_room =
+            !attempt.seen.receipts().is_empty() || receipts.has_unlisted_formers(receipt.group);
+        let may_have_moved = receipts.settle_formers(now, &receipt, &attempt.seen, source)
             && operation.doubted.first().copied().or(operation.group) != Some(receipt.group);
-        // A request that presented nothing had room for all that was due.
-        let keys = (!attempt.seen.receipts().is_empty()).then(|| operation.op.keys()).flatten();
+        let keys = may_lack_room.then(|| operation.op.keys()).flatten();
         let had_no_room =
             keys.is_some_and(|keys| receipts.settle_unrouted(now, &receipt, &attempt.seen, &keys, source));
         if may_repeat && (receipts.doubt(&receipt, &attempt.seen) || may_have_moved || had_no_room) {
@@ -111,42 +113,4 @@ fn a_receipt_follows_a_range_whose_route_has_been_evicted() {
         router.receipts.lock().present(later, Expected::Group(GroupId(3)), source, None).receipts(),
         [seen]
     );
-}
-
-/// A proxy gives no routes. The first group to serve the key has lost its write, and the key is now in a new one (bug 5).
-#[test]
-fn a_read_presents_the_receipts_of_any_number_of_former_groups_once_for_each_date() {
-    use std::collections::BTreeSet;
-    use std::time::Duration;
-
-    use rightlink_wire::Receipt;
-
-    use crate::client::Effect;
-
-    let (mut router, mut now) = (Router::<()>::new(1, &["a".into()]), Time::ZERO);
-    let mut read = |group, date| {
-        now = now + Duration::from_secs(2);
-        router.submit(now, Op::Get { key: "k".into() }, now + Duration::from_secs(1), ());
-        let receipt = Some(Receipt { group: GroupId(group), index: 5, hash: 7, recovery: 0 }.with_date(date));
-        let (mut requests, mut presented, mut effects) = (0, BTreeSet::new(), Vec::new());
-        loop {
-            router.poll(now, &mut effects);
-            match effects.remove(0) {
-                Effect::Connect(connection, _) => router.handle_connected(now, connection),
-                Effect::Send(connection, request) => {
-                    requests += 1;
-                    presented.extend(request.seen.receipts().iter().map(|receipt| receipt.group.0));
-                    let response = Response { receipt, ..Response::plain(request.id, Outcome::Value(None)) };
-                    router.handle_response(now, connection, response);
-                }
-                Effect::Close(_) => {}
-                Effect::Done((), completion) => {
-                    break completion.result.map(|_| (requests, presented)).unwrap();
-                }
-            }
-        }
-    };
-    assert!((1..=60).all(|group| read(group, 100).0 == 1));
-    assert_eq!(read(61, 101), (4, (1..=60).collect()));
-    assert_eq!(read(62, 101).0, 1);
 }

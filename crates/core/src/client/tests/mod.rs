@@ -3,6 +3,7 @@
 mod chaos;
 mod deadlines;
 mod doubt;
+mod former_groups;
 mod outage;
 mod pressure;
 mod probing;

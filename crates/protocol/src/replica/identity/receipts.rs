@@ -25,11 +25,14 @@ impl Core {
     #[inline]
     pub(crate) fn receipt(&self, env: &Env) -> Option<Receipt> {
         let group = self.state.group();
-        let date = (self.state.ledger.format() >= Format::V9).then(|| self.state.ledger.ext.givers.date());
+        // The group's log and this machine's roster reach format 9 at different times, but a date and a tag go together.
+        let is_dated = self.state.ledger.format().max(env.format()) >= Format::V9;
+        let dated = |receipt: Receipt| {
+            env.identity.receipt_tags.tag(receipt.with_date(self.state.ledger.ext.givers.date()), &env.roster)
+        };
         (env.has_receipts() && !self.state.ledger.handoffs.is_sealed())
             .then(|| self.consensus.applied_prefix().receipt(group, self.recovery_to_tell(env).into()))
-            .map(|receipt| date.map_or(receipt, |date| receipt.with_date(date)))
-            .map(|receipt| env.identity.receipt_tags.tag(receipt, &env.roster))
+            .map(|receipt| if is_dated { dated(receipt) } else { receipt })
     }
 
     /// Returns the entries that a receipt of this group names.
