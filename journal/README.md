@@ -402,6 +402,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [543](bug-543-waiting-scans-hold-up-a-connection.md) | Scans that wait for a dead group hold up their connection's other requests | open |
 | [544](bug-544-probation-on-a-shared-disk.md) | Machines that share a saturated disk put each other on probation | open |
 | [546](bug-546-moving-edges-cost-forwards.md) | Too many requests are forwarded when right edges move | fixed |
+| [554](bug-554-forgotten-write-loses-its-cause.md) | A forgotten write lost its cause if its first attempt was answered last | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |
 | [331](bug-331-overlapping-prunes.md) | Overlapping prunes destroyed a backup | fixed |

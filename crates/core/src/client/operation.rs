@@ -309,7 +309,10 @@ impl<T> Operation<T> {
         let tells_more = if setbacks.too_new > 1 { is_too_new } else { !is_too_new && failure.kind != Busy };
         let is_vague =
             |cause: &Failure| cause.kind == Busy && (cause.range.is_none() || failure.range.is_some());
-        if tells_more || setbacks.cause.as_deref().is_none_or(is_vague) {
+        // "Forgotten" has already said that the outcome is unknown, and why no attempt follows.
+        let is_said =
+            failure.kind == Unknown && setbacks.cause.as_ref().is_some_and(|it| it.kind == Forgotten);
+        if (tells_more && !is_said) || setbacks.cause.as_deref().is_none_or(is_vague) {
             setbacks.cause = Some(Box::new(failure));
         }
         pause

@@ -1,8 +1,10 @@
 //! A write that could have been refused is not left in doubt.
 
-use rightlink_wire::FailureKind::{Busy, Unavailable};
+use rightlink_wire::FailureKind::{Busy, Forgotten, Unavailable};
+use rightlink_wire::Op;
 
 use super::world::*;
+use crate::client::{Cause, Error};
 
 /// Returns a client with an open connection to each of three machines.
 fn connected_to_all() -> World {
@@ -61,4 +63,22 @@ fn no_attempt_begins_that_could_not_be_answered_in_time() {
             );
         }
     }
+}
+
+#[test]
+fn a_forgotten_write_says_so_although_its_first_attempt_is_answered_last() {
+    let mut world = connected_to_all();
+    world.moods = vec![Mood::Fails(Forgotten, 900), Mood::Serves(5), Mood::Serves(5)];
+    let tag = world.submit(put("a"));
+    world.pass(1);
+    world.moods[0] = Mood::Serves(5);
+    // Other requests overtake it, so it seems lost. A `Locate` comes before its second attempt.
+    while !world.sent.iter().any(|sent| matches!(sent.request.op, Op::Locate { .. })) {
+        assert!(!world.ended.contains_key(&tag));
+        world.submit(get("b"));
+        world.pass(1);
+    }
+    world.moods.fill(Mood::Fails(Forgotten, 1));
+    let result = world.finish(tag).completion.result;
+    assert!(matches!(&result, Err(Error::Unknown(Cause::Failed(it))) if it.kind == Forgotten), "{result:?}");
 }
