@@ -29,6 +29,8 @@ Each step allows 2 ms for rounding, and 0.1% of its sample's age for drift. No m
 **Tests.** The simulator has `Fault::Distance`, and `a_leader_whose_clock_lags_takes_no_write_that_was_given_up` caught the old code with seeds 21, 29, 37 and 38. The last two tests of `races/late_commands.rs` and of `client/tests/deadlines.rs` take each step alone.
 The case that first showed the bug lost none of 235 confirmed puts afterwards. Only 15 of the first writes were still unknown, and the others were refused.
 
-## A suspicion that is left
+## A paused proxy
 
-An independent reading found that a proxy takes the time before it reads the machines' answers, whereas nodes and clients take it afterwards. A pause between the two could date a stamp too early, and a relayed deadline would then gain up to the leader's lag. It was not reproduced, and nothing was changed.
+An independent reading found that a proxy took the time before it read the machines' answers. A pause between the two dated a stamp too early, and a relayed deadline then gained up to the leader's lag.
+`a_pause_between_taking_the_time_and_reading_an_answer_lengthens_no_deadline` stages that with real sockets and a played machine: a pause of 200 ms gained 197 ms. It was not shown with separate processes.
+The proxy now takes the time after each read. Nodes, `bench` and the clients in Rust, Python and Go already did.

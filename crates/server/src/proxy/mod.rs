@@ -7,6 +7,8 @@
 //! ```
 
 mod monitor;
+#[cfg(test)]
+mod tests;
 mod unnamed;
 mod upstream;
 
@@ -185,16 +187,17 @@ impl ProxyServer {
     }
 
     /// Hands the proxy whatever has arrived, and then carries out what it wants done.
-    fn turn(&mut self, now: Instant) {
+    fn turn(&mut self, began: Instant) {
+        self.handle_notices(began);
+        self.upstream.receive(&|| Time::ZERO + self.epoch.elapsed(), &mut self.proxy);
+        let now = Instant::now();
         let time = Time::ZERO + (now - self.epoch);
-        self.handle_notices(now);
-        self.upstream.receive(time, &mut self.proxy);
         // Before the requests are taken, so that none of these clients' is still to come.
         let mut departed = VecDeque::new();
         self.departed.take_all(&mut departed);
         self.clients.receive(&mut self.requests);
         let taken = self.requests.len();
-        self.pacer.note_read(now, taken, self.clients.connections());
+        self.pacer.note_read(began, taken, self.clients.connections());
         for (client, mut request) in self.requests.drain(..) {
             // With no certificate to show that it is a proxy, a client from elsewhere must not pose as many callers.
             if self.sentry.is_none()

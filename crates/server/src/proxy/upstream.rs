@@ -177,22 +177,22 @@ impl Upstream {
     }
 
     /// Tells the proxy of the responses that have arrived, and of the connections that were made or lost.
-    pub fn receive(&mut self, now: Time, proxy: &mut Proxy) {
+    pub fn receive(&mut self, clock: &impl Fn() -> Time, proxy: &mut Proxy) {
         let mut steps = VecDeque::new();
         self.advanced.take_all(&mut steps);
-        steps.into_iter().for_each(|id| proxy.handle_dial_step(now, id));
+        steps.into_iter().for_each(|id| proxy.handle_dial_step(clock(), id));
         let mut dials = VecDeque::new();
         self.dialled.take_all(&mut dials);
-        dials.into_iter().for_each(|dialled| self.finish_dial(now, dialled, proxy));
+        dials.into_iter().for_each(|dialled| self.finish_dial(clock(), dialled, proxy));
         for index in mem::take(&mut self.to_read) {
             let Some(link) = &mut self.links[index] else { continue };
-            match link.read(now, &mut self.scratch, proxy) {
+            match link.read(clock, &mut self.scratch, proxy) {
                 Ok(true) => self.to_read.push(index),
                 Ok(false) => {}
                 Err(_) => self.fail(index),
             }
         }
-        self.failed.drain(..).for_each(|id| proxy.handle_closed(now, id));
+        self.failed.drain(..).for_each(|id| proxy.handle_closed(clock(), id));
     }
 
     /// Writes the batches that are due, and returns when the next one will be.
@@ -298,11 +298,13 @@ impl Link {
     }
 
     /// Reads once, and hands the responses to the proxy. Returns whether the socket may hold more.
-    fn read(&mut self, now: Time, scratch: &mut [u8], proxy: &mut Proxy) -> io::Result<bool> {
+    fn read(&mut self, clock: &impl Fn() -> Time, scratch: &mut [u8], proxy: &mut Proxy) -> io::Result<bool> {
         let Some(stream) = &mut self.stream else { return Ok(false) };
         if stream.fill(scratch)? == Input::Ended {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
+        // A stamp that is dated before it was given would lengthen the deadlines that are restated by it.
+        let now = clock();
         while let Some(frame) = stream.next_frame(MAX_PEER_FRAME).map_err(io::Error::other)? {
             let response = Response::decode(frame).map_err(io::Error::other)?;
             self.unanswered = self.unanswered.saturating_sub(usize::from(!response.is_progress()));
