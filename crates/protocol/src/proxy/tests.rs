@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rightlink_tree::MAX_VALUE_BYTES;
-use rightlink_wire::{Scan, SessionId, Stamp, Write, WriteId};
+use rightlink_wire::{Scan, SessionId, Stamp, Validity, Write, WriteId};
 
 use super::*;
 use crate::admin::{AdminReply, RevocationsVersion};
@@ -11,6 +11,12 @@ use crate::admin::{AdminReply, RevocationsVersion};
 /// Returns a proxy that passes requests on, to a machine that never answers.
 fn stalled_proxy() -> Proxy {
     Proxy { revocations: Revocations::never_stale(), ..Proxy::new(1, &["a".into()]) }
+}
+
+/// Returns a request that names its deadline, so that the proxy needs no stamp to pass it on.
+fn dated(op: Op) -> Request {
+    let deadline = Reading { stamp: Stamp(60_000), run: Run(1) };
+    Request { validity: Validity::until(Some(deadline)), ..Request::new(1, op) }
 }
 
 /// So far beyond the write's stamp that a client would send the write again under a new id.
@@ -33,7 +39,8 @@ fn fail_write_after(mut lost: u32, kind: FailureKind) -> Response {
                     let version = RevocationsVersion { recoveries: Default::default(), edition: 1 };
                     let names = (!proxy.is_ready(now)).then(BTreeSet::new);
                     let reply = AdminReply::Revocations { version, names };
-                    proxy.handle_response(now, connection, Response::plain(id, reply.into()));
+                    let response = Response { stamp: Some(Stamp(5)), ..Response::plain(id, reply.into()) };
+                    proxy.handle_response(now, connection, response);
                 }
                 Effect::Revoked(_) => {
                     let request = Request::new(1, write.clone());
@@ -117,8 +124,7 @@ fn nothing_more_is_sent_for_a_client_that_has_been_shut_out() {
     let (mut proxy, mut now, mut effects) = (stalled_proxy(), Time::ZERO, Vec::new());
     let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
     let op = Op::Write { id, write: Write::Delete { key: "k".into() } };
-    let request = Request::new(1, op);
-    proxy.handle_request(now, ClientId(1), request);
+    proxy.handle_request(now, ClientId(1), dated(op));
     let mut attempts = 0;
     while !effects.iter().any(|effect| matches!(effect, Effect::Reply(..))) {
         for effect in effects.drain(..) {
@@ -176,7 +182,7 @@ fn a_short_deadline_does_not_let_a_client_send_more_values_that_no_machine_reads
     let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
     let op = Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
     let time_left = Some(Duration::from_millis(2));
-    let request = Request { time_left, ..Request::new(1, op) };
+    let request = Request { time_left, ..dated(op) };
     for now in (0..1000).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
         (0..4).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
         proxy.poll(now, &mut effects);

@@ -217,3 +217,12 @@ fn a_write_that_waits_at_a_deposed_leader_is_unknown_although_the_new_leader_ref
     assert!(world.finish(tag).is_unknown());
     assert!(world.sent.iter().any(|sent| sent.to == 2 && write_id(sent).is_some()));
 }
+
+#[test]
+fn a_new_clients_write_has_a_deadline_even_if_it_comes_with_an_id() {
+    let mut world = World::new(1, 3, 3);
+    let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(1), settled_below: 1 });
+    assert!(world.run(Op::Write { id, write: Write::Delete { key: "a".into() } }).is_ok());
+    let sent = world.sent.iter().find(|sent| write_id(sent) == id).unwrap();
+    assert!(sent.request.validity.deadline().is_some());
+}
