@@ -21,4 +21,6 @@ gRPC reports no steps, and fixes a channel's timers when it is made. So when a p
 
 ## What the fix broke
 
-An independent test of it showed that, after Python has probed a hung machine, each `os.fork()` waits about 2.5 s, and so do the other threads' calls. A fork waits for the check by which `_measure_link` times the link. That is open, and has no test.
+An independent test of it showed that, after Python had probed a hung machine, each `os.fork()` waited about 2.5 s, and so did the other threads' calls. A fork waits for every call of gRPC, including the check by which `_measure_link` times the link.
+That check is now cancelled when a fork waits. Shorter checks would not have done, since each must outlast a long link's round trip. A program that forks more often than once in two round trips therefore cannot measure such a link.
+The test is `test_a_fork_does_not_wait_for_the_measuring_of_a_hung_machines_link`.

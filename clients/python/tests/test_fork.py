@@ -1,14 +1,18 @@
 """A forked child works, or says why it cannot."""
 
+import gc
 import multiprocessing
+import socket
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import PATIENCE_S, Cluster
 
-from rightlink import Client, Invalid, Key
+from rightlink import Client, Invalid, Key, Refused
+from rightlink._fork import between_forks, require_unspoilt
 from rightlink._shield import shielded
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
@@ -67,3 +71,47 @@ def test_a_child_is_refused_if_a_call_outlasted_the_wait_for_it(shared: Cluster,
     code = exit_code_of(work)
     end.set()
     assert code == 0 and client.get(b"key") is None
+
+
+def test_a_fork_does_not_wait_for_the_measuring_of_a_hung_machines_link() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as hung, Client(f"127.0.0.1:{hung.getsockname()[1]}", timeout=0.5) as client:
+        with pytest.raises(Refused):
+            client.get(b"key")
+        waits = []
+        for _ in range(3):
+            time.sleep(0.3)
+            began = time.monotonic()
+            assert exit_code_of(require_unspoilt) == 0
+            waits.append(time.monotonic() - began)
+        assert min(waits) < 1
+
+
+def test_a_call_may_end_while_the_garbage_collector_interrupts_a_look_at_the_calls() -> None:
+    class Call:
+        """Lasts until it is collected."""
+
+        def __init__(self) -> None:
+            self.cycle, self.steps = self, (steps := threading.Barrier(2))
+            self.thread = threading.Thread(target=between_forks, args=[lambda: [steps.wait(), steps.wait()]], daemon=True)
+            self.thread.start()
+            steps.wait()
+
+        def __del__(self) -> None:
+            self.steps.wait()
+            self.thread.join()
+
+    thresholds = gc.get_threshold()
+    try:
+        for allocations in range(5):
+            gc.collect()
+            gc.set_threshold(0)
+            for _ in range(50):
+                Call()
+            # Python would otherwise reuse a dictionary, and not collect.
+            held: list[object] = [{} for _ in range(100)]
+            gc.set_threshold(gc.get_count()[0] + allocations)
+            require_unspoilt()
+            held.clear()
+    finally:
+        gc.set_threshold(*thresholds)
+        gc.collect()

@@ -106,6 +106,9 @@ class AsyncIo(Io):
 
         return await response_of(address, call)
 
+    async def await_first(self, address: str, begin: Callable[[], Any]) -> None:
+        await self.stream(address, begin).read()
+
     def stream(self, address: str, begin: Callable[[], Any]) -> AsyncStream:
         return AsyncStream(address, begin)
 

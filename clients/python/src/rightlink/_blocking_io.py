@@ -19,13 +19,16 @@ from typing import Any, ParamSpec, TypeVar
 
 import grpc
 
-from ._fork import between_forks, is_spoilt, require_unspoilt
+from ._fork import between_forks, is_fork_waiting, is_spoilt, require_unspoilt
 from ._io import Io, Job, WithMethod
 from ._setbacks import CallFailed, failure_of
 from ._shield import Ending, ending_of, shielded, start, unwrap
+from .store_pb2 import Failure
 
 T = TypeVar("T")
 P = ParamSpec("P")
+
+LOOK_FOR_FORK_S = 0.02
 
 # Streams that a forked child may not even cancel.
 _abandoned: list[object] = []
@@ -159,6 +162,30 @@ class BlockingIo(Io):
             return response, dict(ended.initial_metadata() or ())
 
         return await on_another_thread(address, call)
+
+    async def await_first(self, address: str, begin: Callable[[], Any]) -> None:
+        def call() -> None:
+            stream, ended = begin(), threading.Event()
+            failures: list[Failure] = []
+
+            def read() -> None:
+                try:
+                    next(stream, None)
+                except (grpc.RpcError, ValueError) as error:
+                    failures.append(failure_of(error, address))
+                finally:
+                    ended.set()
+
+            start(read)
+            while not ended.wait(LOOK_FOR_FORK_S):
+                if is_fork_waiting():
+                    stream.cancel()
+            # Whichever thread drops the stream then has nothing left to do in gRPC.
+            stream.cancel()
+            if failures:
+                raise CallFailed(failures[0])
+
+        await on_another_thread(address, call)
 
     def stream(self, address: str, begin: Callable[[], Any]) -> BlockingStream:
         return BlockingStream(address, begin)

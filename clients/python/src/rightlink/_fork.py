@@ -28,26 +28,35 @@ SPOILT = (
 # There is no lock, which a signal or the fork could leave held. A call enters itself and then looks for a fork, and a fork
 # does the reverse, so at least one of them sees the other.
 _forks: list[None] = []
-_calls: dict[object, tuple[int, int]] = {}
+_calls: set[object] = set()
+# The process whose calls those are.
+_caller = this_process()
 
 
 def between_forks(work: Callable[[], T]) -> T:
     """Does `work`, which calls gRPC, once no fork is under way."""
+    global _caller
+    if not _calls:
+        _caller = this_process()
     call = object()
     while True:
         while _forks:
             time.sleep(POLL_S)
         try:
-            _calls[call] = this_process()
+            _calls.add(call)
             if not _forks:
                 return work()
         finally:
-            _calls.pop(call, None)
+            _calls.discard(call)
+
+
+def is_fork_waiting() -> bool:
+    return bool(_forks)
 
 
 def is_spoilt() -> bool:
     """Returns whether an ancestor was in a call when it forked."""
-    return not set(_calls.copy().values()) <= {this_process()}
+    return bool(_calls) and _caller != this_process()
 
 
 def require_unspoilt() -> None:

@@ -47,6 +47,9 @@ class Io(Protocol):
     async def call_with_headers(self, address: str, begin: WithMethod, request: Any, patience: float) -> Any:
         """Calls a method of a channel, and returns the response with its headers. Raises `CallFailed`."""
 
+    async def await_first(self, address: str, begin: Callable[[], Any]) -> None:
+        """Waits for the first response of a stream. Raises `CallFailed`, also if it would otherwise hold up a fork."""
+
     def stream(self, address: str, begin: Callable[[], Any]) -> Stream[Any]:
         """Returns the responses of the call that `begin` makes to this address."""
 

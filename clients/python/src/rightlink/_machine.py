@@ -26,7 +26,7 @@ T = TypeVar("T")
 LONG_LINK_S = 0.25
 DIAL_TIMEOUT_MS, LONG_DIAL_TIMEOUT_MS = 2000, 10_000
 PING_TIMEOUT_MS, LONG_PING_TIMEOUT_MS = 750, 10_000
-# A link is measured by at most so many checks. Together they outlast a dial, and a fork can wait for any one.
+# A link is measured by at most so many checks. Together they outlast a dial.
 MEASURING_CHECKS, MEASURING_PATIENCE_S = 5, 2.5
 CHANNEL_OPTIONS = [
     # By default gRPC waits up to two minutes before it dials a machine again.
@@ -77,9 +77,9 @@ class Channel:
 
         self.methods = {name: method(self.grpc.unary_unary, name) for name in ["Batch", "GetStamp", "Where"]}
         self.methods |= {name: method(self.grpc.unary_stream, name) for name in ["Scan", "Changes", "Count", "Export"]}
-        self.methods["Check"] = self.grpc.unary_unary(
-            "/grpc.health.v1.Health/Check", HealthCheckRequest.SerializeToString, HealthCheckResponse.FromString
-        )
+        check = ("/grpc.health.v1.Health/Check", HealthCheckRequest.SerializeToString, HealthCheckResponse.FromString)
+        # The two are the same on the wire, but only a stream can be cancelled.
+        self.methods |= {"Check": self.grpc.unary_unary(*check), "CheckAsStream": self.grpc.unary_stream(*check)}
 
 
 class Responses(Generic[T]):
@@ -148,7 +148,7 @@ class Machine:
     async def check_health(self, patience: float) -> tuple[bool, str | None]:
         """Returns whether the machine is serving, and its cluster, unless it is in none."""
         began = time.monotonic()
-        health, headers = await self._check(patience)
+        health, headers = await self._io.call_with_headers(self.address, partial(self._begin, "Check"), HealthCheckRequest(), patience)
         self._note_round_trip(min(self.long_round_trip_s, time.monotonic() - began))
         self.sends_checksums = _checksum.HEADER in headers and not self.credentials
         return health.status == HealthCheckResponse.SERVING, headers.get(HEADER)
@@ -163,10 +163,11 @@ class Machine:
     async def _measure_link(self) -> None:
         """The first answer may have waited for the dial or for a paused machine, so the second corrects it."""
         answers = 0
+        begin = partial(self._begin, "CheckAsStream", lambda call: call(HealthCheckRequest(), timeout=MEASURING_PATIENCE_S), is_long=True)
         for _ in range(MEASURING_CHECKS):
             began, took = time.monotonic(), 0.0
             with suppress(CallFailed):
-                await self._check(MEASURING_PATIENCE_S, is_long=True)
+                await self._io.await_first(self.address, begin)
                 answers, took = answers + 1, time.monotonic() - began
             self._note_round_trip(took)
             if answers == 2 or (not took and time.monotonic() - began < LONG_LINK_S):
@@ -175,10 +176,6 @@ class Machine:
 
     def _note_round_trip(self, seconds: float) -> None:
         self.long_round_trip_s = seconds if seconds > LONG_LINK_S else 0.0
-
-    async def _check(self, patience: float, *, is_long: bool = False) -> Any:
-        begin = partial(self._begin, "Check", is_long=is_long)
-        return await self._io.call_with_headers(self.address, begin, HealthCheckRequest(), patience)
 
     async def close(self) -> None:
         self._is_closed = True

@@ -54,7 +54,7 @@ class Receipts:
         """Returns the receipts for a request about these keys."""
         groups = recent = self._recent
         if keys and len(self._held) > len(recent):
-            near = {group for group, (low, high) in self._spans.copy().items() if low <= keys[1] and keys[0] <= high}
+            near = {group for group, (low, high) in dict(self._spans).items() if low <= keys[1] and keys[0] <= high}
             if near := near.difference(recent):
                 latest_first = [group for group in list(self._held)[::-1] if group in near]
                 groups = recent + sorted(latest_first, key=lambda group: self._checked_through.get(group, b""))
@@ -85,7 +85,7 @@ class Receipts:
             return []
         answered = split(given)
         date, checked = max(map(date_of, answered)), self._checked_through
-        behind = [group for group, through in checked.copy().items() if through < date]
+        behind = [group for group, through in dict(checked).items() if through < date]
         shown = {each[TERM] for each in split(presented) + answered} if behind else set()
         left = []
         for group in behind:
