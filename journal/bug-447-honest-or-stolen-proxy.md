@@ -20,3 +20,5 @@ The mark costs three bytes in each write. Before format 9 the mark is lost where
 **Test.** `tests/known-issues/447-honest-or-stolen-proxy.py` shows both cases. `fixed/447-foreseen-first-attempt.py`, `test_a_first_attempt_that_a_thief_has_foreseen_and_undone_is_not_confirmed` and `only_a_writes_first_attempt_says_that_it_is_the_first` have the fix.
 
 Its Python test then failed in two runs of three. The first attempt was refused as too late, since its stamp was of another shard's clock, and the second had no mark. Both clients, and so gateways and proxies, now mark each attempt until one of them is in doubt. With only Python changed, 15 runs of 16 still failed.
+
+The Go example marked no attempt. It now does as Python does, which `clients/go/client_test.go` shows against a scripted server.

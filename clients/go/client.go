@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -37,6 +38,9 @@ const (
 
 // No other machine would give a different answer than one of these.
 var finalCodes = []codes.Code{codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated, codes.Aborted, codes.DataLoss}
+
+// Only a stolen proxy can have made a write before its first attempt, and its word would confirm a retry.
+var errForeseen = errors.New("a proxy has used the write's id, and the records do not show the write")
 
 // A client makes one call at a time, and keeps to one machine until that one fails it.
 type client struct {
@@ -123,7 +127,7 @@ func (c *client) retry(call func(context.Context, pb.StoreClient) error) error {
 		ctx, cancel := context.WithTimeout(named, attemptTimeout)
 		err := call(ctx, pb.NewStoreClient(c.machines[c.current]))
 		cancel()
-		if err == nil || slices.Contains(finalCodes, status.Code(err)) || time.Since(began) > callTimeout {
+		if err == nil || err == errForeseen || slices.Contains(finalCodes, status.Code(err)) || time.Since(began) > callTimeout {
 			return err
 		}
 		c.current = (c.current + 1) % len(c.machines)
@@ -158,11 +162,14 @@ func (c *client) put(key, value []byte) error {
 			id = &pb.WriteId{Session: c.session, Number: c.writes, Stamp: c.stamp.Stamp, SettledBelow: c.writes}
 		}
 		notAfter := max(0, int64(c.stamp.Stamp)+lapsesAt.Sub(c.stampedAt).Milliseconds())
-		deadline := &pb.Deadline{NotAfter: uint64(notAfter), Run: c.stamp.Run}
+		deadline := &pb.Deadline{NotAfter: uint64(notAfter), Run: c.stamp.Run, IsFirstAttempt: allRefused}
 		var trailer metadata.MD
 		_, err := store.Put(ctx, &pb.PutRequest{Key: key, Value: value, Id: id, Deadline: deadline}, grpc.Trailer(&trailer))
 		if status.Code(err) == codes.DeadlineExceeded {
 			c.stampedAt = time.Time{}
+		}
+		if allRefused && strings.Contains(status.Convert(err).Message(), errForeseen.Error()) {
+			err = errForeseen
 		}
 		allRefused = allRefused && slices.Contains(trailer.Get("rightlink-outcome"), "refused")
 		return err

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	pb "rightlink/storepb"
+)
+
+type failure struct{ outcome, message string }
+
+// A scriptedStore fails its first puts, confirms the rest, and notes which were marked as first attempts.
+type scriptedStore struct {
+	pb.UnimplementedStoreServer
+	failures []failure
+	marks    []bool
+}
+
+func (s *scriptedStore) GetStamp(context.Context, *pb.GetStampRequest) (*pb.GetStampResponse, error) {
+	return &pb.GetStampResponse{Stamp: 1}, nil
+}
+
+func (s *scriptedStore) Put(ctx context.Context, put *pb.PutRequest) (*pb.PutResponse, error) {
+	s.marks = append(s.marks, put.Deadline.IsFirstAttempt)
+	if len(s.marks) > len(s.failures) {
+		return &pb.PutResponse{}, nil
+	}
+	failure := s.failures[len(s.marks)-1]
+	grpc.SetTrailer(ctx, metadata.Pairs("rightlink-outcome", failure.outcome))
+	return nil, status.Error(codes.Unknown, failure.message)
+}
+
+func TestAPutIsMarkedAsFirstUntilItIsInDoubtAndEndsIfAThiefForesawIt(t *testing.T) {
+	refused, lost := failure{"refused", "busy"}, failure{"unknown", "no answer"}
+	doubted := failure{"unknown", "a proxy has used the write's id, and the records do not show the write"}
+	for _, story := range []struct {
+		failures    []failure
+		marks       []bool
+		isConfirmed bool
+	}{
+		{[]failure{refused, lost, doubted}, []bool{true, true, false, false}, true},
+		{[]failure{refused, doubted}, []bool{true, true}, false},
+	} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		store, server := &scriptedStore{failures: story.failures}, grpc.NewServer()
+		pb.RegisterStoreServer(server, store)
+		go server.Serve(listener)
+		client, err := connect("1@"+listener.Addr().String(), "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = client.put([]byte("key"), nil)
+		server.GracefulStop()
+		if (err == nil) != story.isConfirmed || !slices.Equal(store.marks, story.marks) {
+			t.Errorf("after %v, the marks were %v and the error %v", story.failures, store.marks, err)
+		}
+	}
+}
