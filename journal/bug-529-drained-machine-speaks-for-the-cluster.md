@@ -1,6 +1,6 @@
 # Bug 529: a drained machine of an old release spoke for the cluster
 
-Status: fixed.
+Status: fixed, but for a new client that hears only from such machines at first.
 
 **Found by** an independent test of the operator's tools.
 
@@ -20,4 +20,4 @@ A new client that hears only from such machines, or from three of them first, ca
 
 **Cost.** `audit` and `restore` wait a quarter of their timeout more for a frozen seed. In a cluster of format 7, a request that needs a later one is refused after three round trips.
 
-**Tests.** `a_machine_that_is_too_old_for_a_request_does_not_speak_for_the_others` and `a_stale_first_roster_keeps_no_restore_out_of_the_audit_trail`.
+**Tests.** `a_machine_that_is_too_old_for_a_request_does_not_speak_for_the_others` and `a_stale_first_roster_keeps_no_restore_out_of_the_audit_trail`. `known_529_*` shows what is left.

@@ -118,3 +118,14 @@ fn a_machine_that_is_too_old_for_a_request_does_not_speak_for_the_others() {
         }
     }
 }
+
+/// Expected to fail (bug 529). A client without receipts believes the first three machines that it asks.
+#[test]
+#[should_panic(expected = "drained machines spoke for the cluster")]
+fn known_529_a_new_client_is_served_although_it_first_asks_three_machines_that_are_too_old() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, 4, 4);
+        world.moods = vec![Mood::Outdated, Mood::Outdated, Mood::Outdated, Mood::Serves(1)];
+        assert!(world.run(get("a")).is_ok(), "drained machines spoke for the cluster");
+    }
+}
