@@ -17,8 +17,29 @@ One order is left: the client sends a lookup and a write on a new connection by 
 **We thought that Python's could not be fixed in a node.** Take two runs. In one, the client sends a put at second 0, the network holds it and its cancellation, the client gives up at 10, and another client's put is confirmed at 11. In the other, the client is idle and sends the put at 12. The node reads the same bytes at 12 in both, since a stamp serves for a minute. It must refuse the first and should serve the second.
 A ping before each such write would tell those two apart, at a round trip for each. It fails on the next pair: the put arrives at 9.9, and the ping's answer is held instead, which looks like a client that sent at 9.9 on a slow link. Refusing all such writes would stop every program of that release.
 
-**An independent reader refuted that.** The node need not serve the second run's bytes. If it refuses a stamp as outdated (`ABORTED`), that client fetches another and sends the write anew, until its deadline. One that has given up does not. So a leader could refuse a write without a deadline whenever its key may have changed since its stamp, provided that no attempt with its id was or will be applied. We have not tried it.
+**An independent reader refuted that.** The node need not serve the second run's bytes. If it refuses a stamp as outdated (`ABORTED`), that client fetches another and sends the write anew, until its deadline. One that has given up does not. So a leader could refuse a write without a deadline whenever its key may have changed since its stamp, provided that no attempt with its id was or will be applied.
+
+## The fix for Python
+
+The gateway now works out the deadline that the client did not send (`gateway/src/echo.rs` and `grpc/undated.rs`). A call that follows the answer to an HTTP/2 ping was sent after that ping, so its caller waits at least until the ping's time plus gRPC's timeout. That is the write's deadline. If half of it has gone when the call arrives, the write is refused with `ABORTED`, and a client that still waits sends it anew.
+A ping goes ahead of the answer to each health check and `GetStamp`, and of a busy client's batches about every 45 ms. The client checks a machine's health before each retry, so the retry of a write in doubt has nearly all its time. No leader, message or format is involved, so this works before `upgrade finalize`.
+
+| Option that was dropped unbuilt | Why |
+|---|---|
+| The leader refuses a write whose key may have changed since its stamp | Revisions are no stamps, so a new leader could not tell. A retry after a failover would end as unknown, and forwarding would need format 9 |
+| The deadline is the id's stamp plus the timeout | A retry keeps its stamp, so most failovers would leave writes unknown |
+| A doubtful put is made only if its key is absent | It would undo a later delete |
+| Idle connections are pinged too | That costs an idle machine several packets a second for each scanner |
+| Every caller without a `deadline` is treated so | A program of its own may take `ABORTED` as final, and would fail after each quiet spell |
+
+The client does not name itself. The gateway knows it by a batch from gRPC's Python library that has only writes with ids, and that presents receipts or follows a health check. A program of one's own that does all this must retry after `ABORTED`, which the changelog says.
+
+**Cost.** That client's first write after 1.1 s of quiet takes three round trips. Other writes have at least half of their attempt's time.
+
+**What we ran.** The package of `ddb46317` passes 110 of its own 113 tests against the new program. The other three compare trailers or the schema exactly, and both have grown since. With that package, 20 threads made about 45,000 puts through freezes and kills, with three shards, with and without TLS, and none failed.
+
+**What is left.** An HTTP/2 proxy of a third party answers the pings itself, so a delay before it is not seen.
 
 ## Tests
 
-`tests/known-issues/430-old-gateway-ignores-deadlines.py` has the old proxy, and a client that sends no deadline. `fixed/430-reboot-revives-an-old-commands-deadline.py` has the old command.
+`tests/known-issues/430-old-gateway-ignores-deadlines.py` has the old proxy. `fixed/430-reboot-revives-an-old-commands-deadline.py` has the old command, and `fixed/430-old-python-names-no-deadline.py` a client that sends no deadline. `clients/python/tests/test_undated.py` shows that such clients are still served.

@@ -10,7 +10,6 @@ In the controls, everything is of this release.
 """
 
 # fails always: proxy
-# fails always: python
 # passes: python control
 # passes: command control
 

@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::front::Front;
 use crate::grpc;
+use crate::grpc::undated::{Dating, is_of_python};
 use crate::socket::Socket;
 use crate::tab::{MAX_CANCELLED, MAX_STREAMS, Tab};
 use crate::visitor::Visitor;
@@ -46,19 +47,23 @@ pub async fn serve(
     let number = CallerNumber::new(share.party_number());
     let entrance = Arc::new((front, share.party().clone()));
     let tab = Tab::new(share);
-    let charged = tab.clone();
+    let dating = Arc::new(Dating::new());
+    let (charged, dated) = (tab.clone(), dating.clone());
     let service = service_fn(move |request: Request<Incoming>| {
         let (mut request, bill) = charged.charge_request(request);
         // Nothing else reads a body, and one that waited unread would not be charged for.
         if !grpc::is_call(&request) {
             *request.body_mut() = Body::empty();
         }
+        let dating = is_of_python(&request).then_some(&dated);
+        let to_ping = dating.filter(|dating| dating.note_call(request.uri().path())).cloned();
         let visitor = Visitor {
             pass: pass.clone(),
             bill: bill.clone(),
             lane: lane.clone(),
             number,
             readings: readings.clone(),
+            dating: dating.map(|dating| (dating.clone(), dating.echo.sent_after())),
         };
         request.extensions_mut().insert(identity.clone());
         request.extensions_mut().insert(Arc::new(visitor));
@@ -67,13 +72,15 @@ pub async fn serve(
         Box::pin(async move {
             drop(unstarted);
             let (front, party) = &*entrance;
-            Ok(bill.pass_to(front.answer(party, &mut request).await))
+            let response = front.answer(party, &mut request).await;
+            to_ping.iter().for_each(|dating| dating.echo.refresh());
+            Ok(bill.pass_to(response))
         })
     });
     let converse = async {
         let socket = TcpStream::from_std(socket)?;
         let Some(((session, pass), credentials)) = tls.zip(credentials) else {
-            return speak(Socket::new(socket, tab.clone()), service).await;
+            return speak(Socket::new(socket, tab.clone(), dating.echo.clone()), service).await;
         };
         // The door has done the handshake, so its connection takes the place of the acceptor's new one.
         let answered = session.into_answered().expect("the door only answers");
@@ -84,7 +91,7 @@ pub async fn serve(
         tokio::select! {
             biased;
             _ = void => Ok(pass.check()?),
-            ended = speak(Socket::new(socket, tab.clone()), service) => ended,
+            ended = speak(Socket::new(socket, tab.clone(), dating.echo.clone()), service) => ended,
         }
     };
     let ended = tokio::select! {

@@ -12,6 +12,7 @@
 mod browsers;
 mod cluster;
 mod connection;
+mod echo;
 mod front;
 mod gateway;
 mod grpc;

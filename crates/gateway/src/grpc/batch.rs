@@ -19,13 +19,16 @@ const MAX_FOUND_BYTES: usize = 3 << 20;
 const MAX_MESSAGE_BYTES: usize = 900;
 
 pub async fn perform(
-    caller: &Caller,
+    mut caller: Caller,
     request: BatchRequest,
     is_repeat: bool,
 ) -> Result<BatchResponse, Failure> {
     let shared = receipts::decode(&request.receipts)?;
     let found_bytes = AtomicUsize::new(0);
+    let dated = caller.date(&request);
+    let caller = &caller;
     let begin = |operation| {
+        dated.clone().transpose()?;
         let Asked { op, seen, deadline } = operation::any(operation)?;
         let seen = if seen.is_empty() { shared.clone() } else { seen };
         caller.begin(Asked { op, seen, deadline: deadline.or(request.deadline) })
@@ -44,7 +47,11 @@ pub async fn perform(
             OperationResult { failure: Some(failure), ..Default::default() }
         })
     });
-    Ok(BatchResponse { results: join_all(calls).await })
+    let results = join_all(calls).await;
+    if dated.is_some() {
+        caller.prepare_to_date_next();
+    }
+    Ok(BatchResponse { results })
 }
 
 /// Cuts the middle out of a long message. It is the keys that make one long, and its reason follows them.

@@ -1,7 +1,7 @@
 //! Who made a call and how long they will wait. The store is reached only through here.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::TryFutureExt;
 use rightlink_access::{Identity, UNINFORMED};
@@ -10,8 +10,8 @@ use rightlink_wire::{Op, Reading, Run, Stamp};
 use tonic::Request;
 
 use super::operation::Asked;
-use super::proto::{Deadline, Failure, OperationResult};
-use super::receipts;
+use super::proto::{BatchRequest, Deadline, Failure, OperationResult};
+use super::{receipts, undated};
 use crate::visitor::Visitor;
 
 /// A call holds a place in its lane, so one must not be able to ask for minutes.
@@ -21,6 +21,8 @@ pub struct Caller {
     identity: Arc<Identity>,
     visitor: Arc<Visitor>,
     client: Client,
+    /// For how long the gateway works on the call, if the caller has said.
+    timeout: Option<Duration>,
     /// It has given a timeout for each page, and so is told at once that its stream has begun.
     pub wants_opening: bool,
 }
@@ -33,12 +35,27 @@ impl Caller {
         let [deadline, page_timeout] = ["grpc-timeout", "rightlink-page-timeout"]
             .map(|name| parse_timeout(metadata.get(name)?.to_str().ok()?));
         let patience = deadline.into_iter().chain(page_timeout).min();
-        let client = match patience {
-            // Give up a little before the caller does, so that it hears whether anything was changed.
-            Some(patience) => visitor.client().with_timeout((patience - patience / 10).min(MAX_TIMEOUT)),
+        // Give up a little before the caller does, so that it hears whether anything was changed.
+        let timeout = patience.map(|patience| patience - patience / 10);
+        let client = match timeout {
+            Some(timeout) => visitor.client().with_timeout(timeout.min(MAX_TIMEOUT)),
             None => visitor.client(),
         };
-        (Caller { identity, visitor, client, wants_opening: page_timeout.is_some() }, message)
+        (Caller { identity, visitor, client, timeout, wants_opening: page_timeout.is_some() }, message)
+    }
+
+    /// Gives a batch of [undated] writes its deadline, or returns their refusal. It returns `None` for any other batch.
+    pub fn date(&mut self, batch: &BatchRequest) -> Option<Result<(), Failure>> {
+        let (_, sent_after) = self.visitor.dating.as_ref().filter(|(dating, _)| dating.applies_to(batch))?;
+        let end = undated::deadline(*sent_after, self.timeout?);
+        Some(end.map(|end| self.client = self.client.until(end.min(Instant::now() + MAX_TIMEOUT))))
+    }
+
+    /// Call this just before a batch of undated writes is answered.
+    pub fn prepare_to_date_next(&self) {
+        if let Some(((dating, _), timeout)) = self.visitor.dating.as_ref().zip(self.timeout) {
+            dating.prepare_for_next(timeout);
+        }
     }
 
     /// The client with which to do `op`, if the caller's role allows it.

@@ -88,7 +88,7 @@ impl store_server::Store for Service {
     async fn batch(&self, request: Request<BatchRequest>) -> Reply<BatchResponse> {
         let is_repeat = request.metadata().contains_key(EARLIER_ATTEMPTS);
         let (caller, request) = Caller::of(request);
-        Ok(Response::new(batch::perform(&caller, request, is_repeat).await?))
+        Ok(Response::new(batch::perform(caller, request, is_repeat).await?))
     }
 
     async fn get_stamp(&self, request: Request<GetStampRequest>) -> Reply<GetStampResponse> {
