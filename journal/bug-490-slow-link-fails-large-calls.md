@@ -1,6 +1,6 @@
 # Bug 490: large calls failed over a slow link
 
-Status: fixed, but for one very large value.
+Status: fixed.
 
 **Found by** an independent test of the clients and connectors.
 
@@ -12,8 +12,10 @@ Every error was true. Scans, exports, feeds and backups got through.
 **Fix.** Python's batches begin at 2 KiB, double while they are quick, and shrink so that all that is under way takes a quarter of a second (`_pace.py`). The window of `import` and `restore` grows likewise, and is halved by a write that takes a second. `where` has a `max_bytes`, which Python and the router fit as for a scan.
 A refusal is slow too, and would have had a dead range refuse a large `put_many` twenty records at a time. So a refused batch is followed by a full one.
 
-**Cost.** A new Python client takes about seven round trips to reach full batches, and each stretch of an import four. A cluster that takes over half a second to answer also gets small batches. We did not measure either. One value is never divided, so the link must still carry the largest in about a second.
+**Cost.** A new Python client takes about seven round trips to reach full batches, and each stretch of an import four. A cluster that takes over half a second to answer also gets small batches. We did not measure either.
 
-**Test.** `tests/known-issues/fixed/490-slow-link-fails-large-calls.py`. `490-largest-value-on-a-slow-link.py` shows what is left. A longer wait for the ping would mend that, and slow every failover.
+**Test.** `tests/known-issues/fixed/490-slow-link-fails-large-calls.py`.
+
+**One large value** cannot be divided, and at 256 kbit/s gRPC's ping timed out behind 64 KiB. A longer wait for every ping would slow every failover. So only the retry of one write of over 8 KiB that is in doubt takes the connection with [long timers](bug-526-long-link.md). The first attempt is still lost, and the value crosses the link at least twice.
 
 **What the fix broke.** An independent test showed that Python took a slow cluster for a slow link: with syncs of 300 ms, its batches stayed at 2 KiB, and `put_many` took nine times as long. The time of a call of the smallest size now counts as the cluster's own, as `test_pace.py` shows. `import` and `restore` still keep to their smallest window while each write takes over a second.

@@ -1,14 +1,16 @@
 """Over a link of 256 kbit/s, `import` must succeed, and so must Python's `put_many`, `get_many`, and `where` through a proxy.
 
-The controls have a link of 100 Mbit/s.
+So must its put of the largest value. The controls have a link of 100 Mbit/s.
 """
 
 # passes: put_many
 # passes: get_many
 # passes: where
 # passes: import
+# passes: largest
 # passes: put_many control
 # passes: where control
+# passes: largest control
 
 import subprocess
 import sys

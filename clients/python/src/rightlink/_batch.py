@@ -25,6 +25,8 @@ RESPONSE_BYTES = 3 << 18
 # What an operation and its result take on the link, besides the key and the value.
 FRAMING_BYTES = 32
 PIPELINE_DEPTH = 4
+# One write cannot be divided. If a larger one gets no answer, a ping may have waited behind it and ended the connection.
+SLOW_WRITE_BYTES = 8192
 # In this last share of its time, a write that has been refused is not sent again, since the answer might come too late.
 SHARE_FOR_ANSWER = 0.25
 
@@ -125,16 +127,18 @@ async def perform(machines: Machines, batch: Batch, deadline: float) -> Outcomes
             if not (pending := [place for place in pending if troubled[place].in_doubt]):
                 return True
         part = part_of(batch, pending)
+        is_slow = is_retry and len(pending) == 1 and troubled[pending[0]].in_doubt and part.ByteSize() > SLOW_WRITE_BYTES
         if kind != "get":
             # After a restart or a leap of the cluster's clock, only a new stamp gives a deadline that is accepted.
             if is_retry and (lapsed := [place for place in pending if troubled[place].has_lapsed]):
                 with suppress(CallFailed):
-                    await machines.ask_for_stamp(attrgetter(f"{kind}.key")(batch.operations[lapsed[0]]), machine, patience)
+                    key = attrgetter(f"{kind}.key")(batch.operations[lapsed[0]])
+                    await machines.ask_for_stamp(key, machine, patience, is_slow=is_slow)
                 if (patience := min(patience, deadline - time.monotonic())) <= 0:
                     return True
             part.deadline.CopyFrom(machines.clock.deadline(deadline))
             part.deadline.is_first_attempt = not is_retry or not any(troubled[place].in_doubt for place in pending)
-        results = await ask_with_receipts(machine, part, machines.receipts, patience)
+        results = await ask_with_receipts(machine, part, machines.receipts, patience, is_slow=is_slow)
         if is_retry and not any(result.HasField("failure") for result in results):
             machines.budget.refund()
         asked, pending, causes = pending, [], set()
@@ -184,14 +188,16 @@ def overdue_groups(batch: Batch, results: list[pb.OperationResult], receipts: Re
     return overdue if batch.operations[0].HasField("get") else []
 
 
-async def ask_with_receipts(machine: Machine, batch: Batch, receipts: Receipts, patience: float) -> list[pb.OperationResult]:
+async def ask_with_receipts(
+    machine: Machine, batch: Batch, receipts: Receipts, patience: float, *, is_slow: bool = False
+) -> list[pb.OperationResult]:
     """Keeps the receipts of the answers, and repeats the lookups whose groups must first be shown an earlier one."""
     # A batch has operations of one kind.
     keys = list(map(attrgetter(f"{batch.operations[0].WhichOneof('request')}.key"), batch.operations)) if batch.operations else []
     span = (min(keys), max(keys)) if keys else None
     deadline, batch.receipts = time.monotonic() + patience, receipts.to_present(span)
     try:
-        results = list((await machine.call(machine.batch, batch, patience)).results)
+        results = list((await machine.call(machine.slow_batch if is_slow else machine.batch, batch, patience)).results)
         while overdue := overdue_groups(batch, results, receipts, span):
             batch.receipts = receipts.of_groups(overdue)
             results = list((await machine.call(machine.batch, batch, deadline - time.monotonic())).results)

@@ -118,8 +118,8 @@ class Machine:
         # Only gRPC's own threads or the event loop take it, so no signal's handler can leave it held.
         self._lock = threading.Lock()
 
-        def method(name: str, request: Any, patience: float) -> Any:
-            return self._begin(name, lambda call: call(request, timeout=patience, metadata=binding.metadata))
+        def method(name: str, request: Any, patience: float, *, is_long: bool = False) -> Any:
+            return self._begin(name, lambda call: call(request, timeout=patience, metadata=binding.metadata), is_long=is_long)
 
         def long_method(name: str, request: Any, patience: float) -> Any:
             """The stream has no deadline. The machine applies the patience to each page that it reads."""
@@ -127,6 +127,8 @@ class Machine:
             return self._begin(name, lambda call: call(request, metadata=metadata))
 
         self.batch: Method = partial(method, "Batch")
+        # Their connection waits long for the answer to a ping.
+        self.slow_batch, self.slow_stamp = (partial(method, name, is_long=True) for name in ["Batch", "GetStamp"])
         self.scan: Method = partial(method, "Scan")
         self.stamp, self.where = partial(method, "GetStamp"), partial(method, "Where")
         self.changes, self.count, self.export = (partial(long_method, name) for name in ["Changes", "Count", "Export"])

@@ -171,8 +171,9 @@ class Machines:
             raise setbacks.error(trouble.text)
         return answers.pop()
 
-    async def ask_for_stamp(self, key: bytes, machine: Machine, patience: float) -> int:
-        reading: pb.GetStampResponse = await machine.call(machine.stamp, pb.GetStampRequest(key=key), patience)
+    async def ask_for_stamp(self, key: bytes, machine: Machine, patience: float, *, is_slow: bool = False) -> int:
+        method = machine.slow_stamp if is_slow else machine.stamp
+        reading: pb.GetStampResponse = await machine.call(method, pb.GetStampRequest(key=key), patience)
         self.clock.hear(reading)
         return reading.stamp
 
