@@ -36,7 +36,7 @@ The client does not name itself. The gateway knows it by a batch from gRPC's Pyt
 
 **Cost.** That client's first write after 1.1 s of quiet takes three round trips. Other writes have at least half of their attempt's time.
 
-**What we ran.** The package of `ddb46317` passes 110 of its own 113 tests against the new program. The other three compare trailers or the schema exactly, and both have grown since. With that package, 20 threads made about 45,000 puts through freezes and kills, with three shards, with and without TLS, and none failed.
+**What we ran.** With the package of `ddb46317`, the held put replaced the later one before the fix, and not afterwards. That package passes 110 of its own 113 tests against the new program. The other three compare trailers or the schema exactly, and both have grown since. With that package, 20 threads made about 45,000 puts through freezes and kills, with three shards, with and without TLS, and none failed.
 
 **What is left.** An HTTP/2 proxy of a third party answers the pings itself, so a delay before it is not seen.
 
