@@ -49,3 +49,12 @@ The three tests failed before the fix. On real nodes, obeying `status` now ends 
 Comparing the numbers of logged leaps alone fixed only the first case. For the last we rejected a tie-break: nothing on the disks says which word came last, so it would often pick the older values. The cost is that the operator must choose. If the later history has more leaps and neither has a leader, it is still the restored replicas that are kept and saved.
 
 Two histories can elect leaders in one term, and Raft then takes their entries for the same. But a leader signs its first entry, so the fork shows once that is applied. `two_vouched_histories_with_one_term_do_not_mix_unnoticed` checks this, and needed no fix.
+
+## After the operator has chosen
+
+An independent test of the operator's tools obeyed `status` and saved one of two vouched histories, beside a member that had lost its disk. In three runs of four the group then stayed down, and `status` gave no command.
+
+The empty replica had the reports of both histories, and is proven only with all that each voter had applied. It forgets a report when that voter restarts, but `remains` drops a replica without a restart. So it caught up for ever, under a leader that could commit nothing.
+It now passes over a voter whose heartbeat shows an empty replica (`unmatched_witnesses`), and the group goes on with the history that is left. No loss has to be accepted.
+
+`an_empty_replica_stops_waiting_for_a_history_that_an_operator_has_dropped` failed before that.

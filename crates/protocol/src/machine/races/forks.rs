@@ -665,6 +665,22 @@ fn either_of_two_vouched_histories_can_be_saved_if_neither_has_a_majority() {
     }
 }
 
+/// The empty replica has had the reports of both histories, and no log can match them both (bug 499).
+#[test]
+fn an_empty_replica_stops_waiting_for_a_history_that_an_operator_has_dropped() {
+    let [restored, emptied] = OTHERS;
+    let mut trio = with_two_vouched_histories([Some("wrong"), Some("right")], false);
+    trio.disk(emptied).restore(Disk::default());
+    restart_with_one_roster(&mut trio);
+    assert_eq!(trio.proof(emptied), ProofStatus::CatchingUp);
+
+    let (saved, chosen) = if may_be_saved(&trio)[0] { (FORKED, "right") } else { (restored, "wrong") };
+    trio.ask(saved, &AdminRequest::Recover(RecoveryRequest::Discard(GROUP))).unwrap();
+    trio.run_ms(5000);
+    assert_eq!(ALL.map(|id| trio.proof(id)), [const { ProofStatus::Proven }; 3]);
+    assert_eq!(trio.call(emptied, get()), found(chosen));
+}
+
 #[test]
 fn of_two_vouched_histories_the_one_with_a_majority_goes_on() {
     let mut trio = with_two_vouched_histories([Some("wrong"), Some("right")], true);

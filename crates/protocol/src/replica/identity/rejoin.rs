@@ -35,7 +35,7 @@ use crate::persist::LogRecord;
 use crate::replica::Core;
 use crate::roster::GroupEntry;
 use crate::storage::LogSeq;
-use crate::{MachineId, Moment, Time};
+use crate::{Index, MachineId, Moment, Time};
 
 /// Whether a replica may take part in its group.
 pub struct Rejoin {
@@ -333,14 +333,21 @@ impl Inquiry {
     }
 
     /// The sound voters that had applied what this log lacks. One with another history may look new enough without it.
-    /// An operator who vouches for this disk has chosen its history over that of a voter which cannot lead it.
+    /// An operator who vouches for this disk has chosen its history over that of a voter which cannot lead it. One who drops
+    /// a voter's replica has chosen likewise, and that voter's machine does not restart to show it.
     fn unmatched_witnesses(&self, core: &Core, env: &Env) -> Vec<MachineId> {
         let is_unmatched = |report: &Report| {
             !report.may_have_forgotten && !core.consensus.compare(report.applied).is_covered()
         };
+        let is_emptied = |voter| {
+            let mate = core.mates.live(voter, env);
+            mate.is_some_and(|mate| {
+                mate.ability == RejoinPhase::Asking && mate.applied.index < Index::FOUNDING
+            })
+        };
         let voters = self.witnesses(core, env).voters.into_iter();
         voters
-            .filter(|voter| self.reports.get(voter).is_some_and(is_unmatched))
+            .filter(|&voter| self.reports.get(&voter).is_some_and(is_unmatched) && !is_emptied(voter))
             .filter(|&voter| !self.trust.is_vouched() || self.trust.waits_for(voter, core, env))
             .collect()
     }
