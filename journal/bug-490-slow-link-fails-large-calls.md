@@ -19,3 +19,5 @@ A refusal is slow too, and would have had a dead range refuse a large `put_many`
 **One large value** cannot be divided, and at 256 kbit/s gRPC's ping timed out behind 64 KiB. A longer wait for every ping would slow every failover. So only the retry of one write of over 8 KiB that is in doubt takes the connection with [long timers](bug-526-long-link.md). The first attempt is still lost, and the value crosses the link at least twice.
 
 **What the fix broke.** An independent test showed that Python took a slow cluster for a slow link: with syncs of 300 ms, its batches stayed at 2 KiB, and `put_many` took nine times as long. The time of a call of the smallest size now counts as the cluster's own, as `test_pace.py` shows. `import` and `restore` still keep to their smallest window while each write takes over a second.
+
+**The Go example** had the same mistake, as an independent test found. It asked for a mebibyte in three seconds, and could not list a depot at 512 kbit/s. Its streams now begin at 8 KiB, and double or halve by how long they take. The test is in `clients/go/client_test.go`.

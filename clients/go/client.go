@@ -34,6 +34,8 @@ const (
 	stampLife      = time.Minute
 	// A write lapses this much before the client gives it up, in case the clocks differ.
 	clockMargin = 250 * time.Millisecond
+
+	leastStreamBytes, mostStreamBytes = 8 << 10, 1 << 20
 )
 
 // No other machine would give a different answer than one of these.
@@ -184,12 +186,22 @@ func (c *client) put(key, value []byte) error {
 	return fmt.Errorf("it may have been stored, or may yet be: %w", err)
 }
 
+// fitToLink has the next stream bring more if the one that began then was quick, and otherwise less.
+func fitToLink(next *pb.ScanRequest, began time.Time) {
+	if time.Since(began) < attemptTimeout/3 {
+		next.MaxBytes = min(2*next.MaxBytes, mostStreamBytes)
+	} else {
+		next.MaxBytes = max(next.MaxBytes/2, leastStreamBytes)
+	}
+}
+
 // scan visits the records from start up to but not including end, in order and each once.
 func (c *client) scan(start, end []byte, visit func(key, value []byte)) error {
 	// A stream brings only as much as fits well within an attempt, and the next begins at its last cursor.
-	rest := &pb.ScanRequest{Start: start, End: end, MaxBytes: 1 << 20}
+	rest := &pb.ScanRequest{Start: start, End: end, MaxBytes: leastStreamBytes}
 	for more := true; more; {
 		err := c.retry(func(ctx context.Context, store pb.StoreClient) error {
+			defer fitToLink(rest, time.Now())
 			pages, err := store.Scan(ctx, rest)
 			if err != nil {
 				return err

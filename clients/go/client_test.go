@@ -48,21 +48,46 @@ func TestAPutIsMarkedAsFirstUntilItIsInDoubtAndEndsIfAThiefForesawIt(t *testing.
 		{[]failure{refused, lost, doubted}, []bool{true, true, false, false}, true},
 		{[]failure{refused, doubted}, []bool{true, true}, false},
 	} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		store, server := &scriptedStore{failures: story.failures}, grpc.NewServer()
-		pb.RegisterStoreServer(server, store)
-		go server.Serve(listener)
-		client, err := connect("1@"+listener.Addr().String(), "")
-		if err != nil {
-			t.Fatal(err)
-		}
-		err = client.put([]byte("key"), nil)
+		store := &scriptedStore{failures: story.failures}
+		client, server := serve(t, store)
+		err := client.put([]byte("key"), nil)
 		server.GracefulStop()
 		if (err == nil) != story.isConfirmed || !slices.Equal(store.marks, story.marks) {
 			t.Errorf("after %v, the marks were %v and the error %v", story.failures, store.marks, err)
 		}
 	}
+}
+
+// A slowStore has one record, and a link that carries no more than 32 KiB in an attempt.
+type slowStore struct{ pb.UnimplementedStoreServer }
+
+func (slowStore) Scan(scan *pb.ScanRequest, pages pb.Store_ScanServer) error {
+	if scan.MaxBytes > 32<<10 {
+		return status.Error(codes.DeadlineExceeded, "the link is too slow")
+	}
+	return pages.Send(&pb.ScanResponse{Rows: []*pb.Row{{}}})
+}
+
+func TestAScanAsksForWhatASlowLinkCarries(t *testing.T) {
+	client, server := serve(t, slowStore{})
+	defer server.Stop()
+	rows := 0
+	if err := client.scan(nil, nil, func(_, _ []byte) { rows++ }); err != nil || rows != 1 {
+		t.Errorf("it found %d rows, with the error %v", rows, err)
+	}
+}
+
+func serve(t *testing.T, store pb.StoreServer) (*client, *grpc.Server) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	pb.RegisterStoreServer(server, store)
+	go server.Serve(listener)
+	client, err := connect("1@"+listener.Addr().String(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client, server
 }
