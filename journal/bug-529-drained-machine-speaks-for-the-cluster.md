@@ -21,3 +21,9 @@ A new client that hears only from such machines, or from three of them first, ca
 **Cost.** `audit` and `restore` wait a quarter of their timeout more for a frozen seed. In a cluster of format 7, a request that needs a later one is refused after three round trips.
 
 **Tests.** `a_machine_that_is_too_old_for_a_request_does_not_speak_for_the_others` and `a_stale_first_roster_keeps_no_restore_out_of_the_audit_trail`. `known_529_*` shows what is left.
+
+## What an independent test of the fix found
+
+**In format 7, `import` through two proxies failed while one machine of three was frozen.** Each proxy waited 1.85 s for a third opinion, by when its client held the write in doubt. After two such refusals, the third now has only 300 ms from the first. So two drained machines can speak for a cluster that is slower than that. The test is `a_frozen_machine_does_not_hold_up_the_refusal_of_a_request_that_is_too_new_for_the_others`.
+
+**Python still believed one machine.** It now asks up to three, as `test_a_machine_that_is_too_old_for_a_request_does_not_speak_for_the_others` shows.

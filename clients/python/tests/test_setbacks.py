@@ -4,7 +4,7 @@ import itertools
 
 from grpc import StatusCode
 
-from rightlink import OutcomeUnknown, Refused
+from rightlink import Invalid, OutcomeUnknown, Refused
 from rightlink._setbacks import Outdated, Setbacks
 from rightlink.store_pb2 import Failure
 
@@ -42,3 +42,17 @@ def test_machines_that_may_be_cut_off_are_believed_only_once_all_were_tried_and_
         for _ in range(5):
             read.note(Failure(code=UNAVAILABLE.code, refused=True, cause=cause), has_tried_all=has_tried_all)
         assert read.is_hopeless == (cause == "RANGE_DOWN" or (cause == "MAY_BE_CUT_OFF" and has_tried_all))
+
+
+def test_a_machine_that_is_too_old_for_a_request_does_not_speak_for_the_others() -> None:
+    for words in ["the operation is none that this machine knows", "the cluster is still in format 7"]:
+        too_new = Failure(code=StatusCode.INVALID_ARGUMENT.value[0], message=f"invalid: {words}", refused=True)
+        among_many, alone, in_outage = (Setbacks(writes=True) for _ in range(3))
+        for _ in range(3):
+            assert not among_many.is_hopeless
+            among_many.note(too_new)
+        alone.note(too_new, has_tried_all=True)
+        assert all(each.is_hopeless and isinstance(each.error(""), Invalid) for each in [among_many, alone])
+        in_outage.note(UNAVAILABLE)
+        in_outage.note(too_new, has_tried_all=True)
+        assert type(in_outage.error("")) is Refused

@@ -483,7 +483,12 @@ impl<T> Operation<T> {
 
     /// If a machine has called the range unavailable, how long the others have to say otherwise.
     fn opinions_due(&self, now: Time) -> Option<Time> {
-        Some((self.called_unavailable_at(now)? + TIME_TO_CONTRADICT).max(self.submitted + REFUSE_BY))
+        let first = self.called_unavailable_at(now)?;
+        // A cluster of an old format says so routinely, and its callers then fall back on older requests.
+        if self.setbacks.as_ref().is_some_and(|s| s.too_new > 1 && s.too_new == s.unavailable.len()) {
+            return Some(first + TIME_TO_DIAL);
+        }
+        Some((first + TIME_TO_CONTRADICT).max(self.submitted + REFUSE_BY))
     }
 
     /// The same, if there is no other machine to ask just now.

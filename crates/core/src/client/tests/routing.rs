@@ -129,3 +129,16 @@ fn known_529_a_new_client_is_served_although_it_first_asks_three_machines_that_a
         assert!(world.run(get("a")).is_ok(), "drained machines spoke for the cluster");
     }
 }
+
+#[test]
+fn a_frozen_machine_does_not_hold_up_the_refusal_of_a_request_that_is_too_new_for_the_others() {
+    for op in [get("a"), put("a")] {
+        let mut world = World::warm(3);
+        world.moods = vec![Mood::Outdated, Mood::Outdated, Mood::Frozen];
+        world.pass(5000);
+        for _ in 0..5 {
+            let Ended { took_ms, completion } = world.run(op.clone());
+            assert!(matches!(completion.result, Err(Error::Invalid(_))) && took_ms < 600, "{took_ms} ms");
+        }
+    }
+}
