@@ -14,6 +14,7 @@ use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::chain::Link;
+use super::provenance::Terms;
 
 /// Why records of earlier links are no longer in the cluster.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -32,13 +33,15 @@ pub struct Expired {
     pub horizon: TimeOfDay,
 }
 
-/// What the feed has reported of expiry, as it does from format 9 on.
+/// What the cluster has reported of expiry and of its history, as it does from format 9 on.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Reported {
     /// The records that earlier links have in these ranges are spared, if they are dated before `expired_before`.
     pub expired: Vec<Fences>,
     /// See [`Watch::expired_before`].
     pub expired_before: Option<TimeOfDay>,
+    /// Those of the groups that have had an election since the link before. A base has all.
+    pub terms: Option<Terms>,
 }
 
 /// What a backup knew of its cluster when it made a link, so that it can tell what has happened since. It keeps one only until

@@ -5,13 +5,16 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use rightlink_protocol::TimeOfDay;
+use rightlink_protocol::roster::Salvaged;
 use rightlink_tree::{Fences, High, Key};
 
 use super::chain::{Chain, Link, Point};
 use super::layers::{self, Layer, Section};
-use super::removals::{Fate, Removals};
+use super::provenance::Provenance;
+use super::removals::{Fate, Removals, range_set};
 use super::shares::Slot;
 use super::{Archive, Entry, Origin, Part, gaps_within, show_time};
+use crate::bulk::Record;
 use crate::crew::Crew;
 use crate::divide::divide;
 use crate::failure::{Exit, Result};
@@ -142,6 +145,7 @@ pub struct Stack {
     origin: Origin,
     keys: Fences,
     claim: Claim,
+    provenance: Option<Provenance>,
     pub layers: Vec<Layer>,
     removals: Removals,
 }
@@ -157,7 +161,7 @@ impl Stack {
         layers.insert(0, layer(&chain.base));
         let (claim, removals) =
             (Claim::of(links.last().unwrap_or(&chain.base)), Removals::new(&chain.base, links));
-        Ok(Stack { origin, keys, claim, layers, removals })
+        Ok(Stack { origin, keys, claim, provenance: Provenance::of(&chain.base, links), layers, removals })
     }
 
     /// Divides the keys that the base covers into ranges that each fit in memory.
@@ -263,7 +267,28 @@ impl View {
 
     /// Reads one of those ranges.
     pub fn read(&self, range: &Fences) -> Result<Part> {
-        self.0.iter().find(|stack| stack.keys.encloses(range)).expect("a range lies in one share").read(range)
+        self.stack_of(range).read(range)
+    }
+
+    fn stack_of(&self, range: &Fences) -> &Stack {
+        self.0.iter().find(|stack| stack.keys.encloses(range)).expect("a range lies in one share")
+    }
+
+    /// Returns those of these `records` of one range that [supersede](Provenance::supersedes) what was salvaged. A spared
+    /// record does not, since its last write may have been lost before any link had it.
+    pub fn superseding<'a>(
+        &self,
+        range: &Fences,
+        mut records: Vec<Record<'a>>,
+        salvaged: &Salvaged,
+    ) -> Result<Vec<Record<'a>>> {
+        let stack = self.stack_of(range);
+        records.retain(|(key, _)| stack.provenance.as_ref().is_some_and(|it| it.supersedes(key, salvaged)));
+        if !records.is_empty() {
+            let spared = range_set(&stack.merge(range)?.1);
+            records.retain(|(key, _)| !spared.covers(rightlink_tree::Point::At(key)));
+        }
+        Ok(records)
     }
 
     /// It has none if no share has any of its keys.

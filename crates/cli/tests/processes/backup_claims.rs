@@ -212,9 +212,13 @@ fn no_time_is_vouched_for_in_a_backup_that_does_not_say_when_it_ended() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_merge_fails_if_it_keeps_a_value_that_a_recovery_may_have_set_back() {
+async fn a_merge_replaces_what_a_recovery_set_back_and_fails_if_it_keeps_another_value() {
     let (cluster, scratch) = (Cluster::up(3, ""), TempDir::new().unwrap());
+    let earlier = TempDir::new().unwrap();
+    cluster.run("put parcel oldest").succeeds();
+    cluster.run(&format!("backup {}", earlier.path().display())).succeeds();
     cluster.run("put parcel old").succeeds();
+    cluster.run("put rewritten old").succeeds();
     cluster.at_rest(3).await;
     cluster.local.stop(&[2]).unwrap();
     until("the put is acknowledged", || cluster.run("put parcel new").code == Some(0)).await;
@@ -228,8 +232,15 @@ async fn a_merge_fails_if_it_keeps_a_value_that_a_recovery_may_have_set_back() {
         cluster.run("status").stdout.contains("All is well")
     })
     .await;
+    cluster.run(&format!("restore {} --merge", earlier.path().display())).fails(1, "was kept");
+    assert_eq!(cluster.run("get parcel").succeeds(), "old\n");
+    cluster.run("put rewritten since").succeeds();
     let merge = cluster.run(&format!("restore {} --merge", scratch.path().display()));
-    assert!(merge.fails(1, "may have set back 1 of them").stdout.contains("Restored 1 record"));
+    assert!(merge.fails(1, "may have set back 1 of them").stdout.contains("Restored 2 records"));
+    assert_eq!(
+        ["parcel", "rewritten"].map(|key| cluster.run(&format!("get {key}")).succeeds()),
+        ["new\n", "since\n"]
+    );
 }
 
 #[tokio::test]

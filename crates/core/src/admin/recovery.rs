@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, Records, Version};
+use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, Records, Revision, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::base::identity::history::{Ending, History};
@@ -229,6 +229,11 @@ pub enum RecoveryReply {
     Incomplete,
     History(History),
     Candidate(Box<Candidate>),
+    /// From format 9 on: all the nodes were adopted just now, and their records have revisions from `first` to `last`.
+    Adopted {
+        first: Revision,
+        last: Revision,
+    },
 }
 
 /// Roughly how many bytes it takes to encode something that has these fences, apart from its records.

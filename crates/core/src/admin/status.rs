@@ -150,7 +150,7 @@ pub struct ReplicaStatus {
     pub applied_term: Term,
     /// The last entry of its log.
     pub last_logged: Position,
-    /// How its log ends, if its group has been removed.
+    /// How its log ends, if its group has been removed. A leader gives the last terms that it has applied.
     pub ending: Option<Ending>,
     /// How many nodes it holds on each level, from the leaves up.
     pub nodes: Vec<u64>,
@@ -184,6 +184,8 @@ extension! {
     pub struct ReplicaStatusExt for ReplicaStatus {
         /// A committed entry that it must get before it is proven, since a machine outside the group has its receipt.
         50 => pub lacks_witnessed: Option<Position>,
+        /// It is halted, and a recovery would read only what its log has written: no leaves of an unfinished copy or of a stash.
+        141 => pub has_only_its_log: bool,
     }
 }
 

@@ -64,6 +64,7 @@ pub use self::identity::loss::{Lineage, Loss, Recovery, RecoveryNumber, RunId};
 use self::identity::origin::Origin;
 pub use self::identity::receipt_key::ReceiptKey;
 use self::identity::receipt_key::ReceiptKeyEntry;
+pub use self::identity::salvages::{Salvaged, Salvages};
 pub use self::parcel_index::IndexBuild;
 pub use self::repair::Outage;
 pub use self::shards::MAX_SHARDS;
@@ -118,6 +119,7 @@ extension! {
         /// The newest backup that has been reported has every write from before this time.
         60 => pub backed_up: Option<TimeOfDay>,
         61 => parcel_index: IndexBuild,
+        41 => salvages: Salvages,
         /// How often the retention has changed since the cluster reached format 9.
         62 => pub retention_changes: u64,
         90 => receipt_key: ReceiptKeyEntry,

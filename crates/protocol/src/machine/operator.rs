@@ -328,7 +328,7 @@ impl Machine {
             start: self.env.start,
             roster_edition: self.env.roster.edition,
             recoveries: self.env.roster.recoveries(),
-            replicas: self.replicas.shown(&self.env).map(|replica| replica.status(&self.env)).collect(),
+            replicas: self.replicas.statuses(&self.env),
             lacks_roster_proof: self.env.identity.roster_check.lacks_proof(),
             unheard: self.env.identity.roster_check.unheard(&self.env.roster),
             unsalvaged: self.replicas.unsalvaged(&self.env).collect(),

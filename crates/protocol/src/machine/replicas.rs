@@ -8,6 +8,7 @@ use rightlink_wire::Op;
 
 use super::identity::roll_call::RollCall;
 use crate::Format;
+use crate::admin::ReplicaStatus;
 use crate::base::raft::Membership;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::RecoveredReplica;
@@ -305,6 +306,11 @@ impl Replicas {
     /// The replicas that operators are told of. Most stashes go within moments, and need nobody.
     pub fn shown(&self, env: &Env) -> impl Iterator<Item = &Replica> {
         self.iter().filter(|replica| !replica.is_stash() || replica.is_unsalvaged(env))
+    }
+
+    pub fn statuses(&self, env: &Env) -> Vec<ReplicaStatus> {
+        let has_stash = self.iter().any(Replica::is_stash);
+        self.shown(env).map(|replica| replica.status(has_stash, env)).collect()
     }
 
     /// Brings the replica of a lost group up to date from the stashes, before a recovery reads it.

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::admin::recovery::overhead;
 use crate::admin::{AdminReply, AdminRequest, Position};
-use crate::roster::{Finding, Ranges, Recovery};
+use crate::roster::{Finding, Ranges, Recovery, Salvaged, Salvages};
 
 /// A new interior node goes into the log in one command, with those that one more page of children completes. With the
 /// longest keys this is still over 100 children.
@@ -47,6 +47,8 @@ type Extents = BTreeMap<Key, Fact>;
 #[derive(Default)]
 struct Tally {
     records: u64,
+    /// What each log entry has adopted, if it is of one known log.
+    salvaged: Vec<Salvaged>,
     /// The runs of leaves that were adopted, with the versions that they had.
     adopted: Vec<(Fences, Version)>,
     /// Until the last reading, the keys that are left to a later one.
@@ -90,7 +92,7 @@ impl Rebuild<'_> {
             _ = self.keep_progress(&tally, &below).await;
             return Err(obstacle);
         }
-        self.announce_adopted(&tally).await;
+        self.announce_adopted(&tally).await?;
         self.fill_with_nothing(tally.unfound.iter().collect(), &below).await?;
         self.link.tell(Progress::Salvaged { records: tally.records }).await;
         self.note_unreadable(&tally).await?;
@@ -188,45 +190,46 @@ impl Rebuild<'_> {
         let mut salvage = Salvage::new(self.link, self.machines, sources, gap);
         let (mut nodes, mut bytes) = (Vec::new(), 0);
         let end = loop {
-            let SalvagedLeaf { fences, records, unreadable_in, is_found, version } =
-                match salvage.next_leaf().await {
-                    Ok(Some(leaf)) => leaf,
-                    end => break end.map(drop),
-                };
+            let leaf = match salvage.next_leaf().await {
+                Ok(Some(leaf)) => leaf,
+                end => break end.map(drop),
+            };
+            let SalvagedLeaf { ref fences, ref records, ref unreadable_in, is_found, .. } = leaf;
             let is_damaged = !unreadable_in.is_empty();
             let is_passed_over = match &mut tally.to_reread {
                 Some(keys) if is_damaged => {
-                    keys.insert(&fences);
+                    keys.insert(fences);
                     true
                 }
                 Some(keys) => {
-                    keys.remove(&fences);
+                    keys.remove(fences);
                     false
                 }
-                None => is_damaged && !self.gives_up(&fences, unreadable_in, tally).await?,
+                None => is_damaged && !self.gives_up(fences, unreadable_in.clone(), tally).await?,
             };
             if !is_found && !is_passed_over {
-                if is_damaged && salvage.read_sound_parts(&fences).await {
+                if is_damaged && salvage.read_sound_parts(fences).await {
                     continue;
                 }
-                tally.unfound.insert(&fences);
+                tally.unfound.insert(fences);
             }
             let stays_a_gap = is_passed_over || !is_found;
-            let size = overhead(&fences) + records.bytes();
-            // The nodes of one adoption are neighbours.
-            if bytes > 0 && (stays_a_gap || bytes + size > self.piece_bytes) {
-                self.adopt_leaves(std::mem::take(&mut nodes), tally).await?;
+            let size = overhead(fences) + records.bytes();
+            // The nodes of one adoption are neighbours, and of one log.
+            let is_apart =
+                stays_a_gap || nodes.last().is_some_and(|last: &SalvagedLeaf| last.log != leaf.log);
+            if bytes > 0 && (is_apart || bytes + size > self.piece_bytes) {
+                self.adopt_leaves(std::mem::take(&mut nodes), extents, tally).await?;
                 bytes = 0;
             }
             if stays_a_gap {
                 continue;
             }
             (bytes, tally.records) = (bytes + size, tally.records + records.len() as u64);
-            let header = self.header(Level::LEAF, fences, extents);
-            nodes.push((version, NewNode { header, contents: Contents::Records(records) }));
+            nodes.push(leaf);
         };
         // Even if a source has failed, so that the next run need not read these leaves again.
-        let adopted = if nodes.is_empty() { Ok(()) } else { self.adopt_leaves(nodes, tally).await };
+        let adopted = if nodes.is_empty() { Ok(()) } else { self.adopt_leaves(nodes, extents, tally).await };
         end.and(adopted)
     }
 
@@ -300,7 +303,7 @@ impl Rebuild<'_> {
         }
         let last = parent(children);
         let is_root = last.header.is_root;
-        self.adopt(vec![last]).await.map(|()| is_root)
+        self.adopt(vec![last]).await.map(|_| is_root)
     }
 
     /// The facts of some neighbouring nodes at the beginning of `keys`, on the level of the `extents`.
@@ -327,25 +330,47 @@ impl Rebuild<'_> {
         Header { level, fences, version, right, is_root: false }
     }
 
-    async fn adopt_leaves(&self, leaves: Vec<(Option<Version>, NewNode)>, tally: &mut Tally) -> Attempt<()> {
-        self.adopt(leaves.iter().map(|(_, leaf)| leaf.clone()).collect()).await?;
-        for (version, leaf) in &leaves {
-            version.iter().for_each(|version| tally.note_adopted(&leaf.header.fences, version.of_run()));
+    async fn adopt_leaves(
+        &self,
+        leaves: Vec<SalvagedLeaf>,
+        extents: &Extents,
+        tally: &mut Tally,
+    ) -> Attempt<()> {
+        let node = |leaf: &SalvagedLeaf| NewNode {
+            header: self.header(Level::LEAF, leaf.fences.clone(), extents),
+            contents: Contents::Records(leaf.records.clone()),
+        };
+        let reply = self.adopt(leaves.iter().map(node).collect()).await?;
+        for SalvagedLeaf { fences, version, .. } in &leaves {
+            version.iter().for_each(|version| tally.note_adopted(fences, version.of_run()));
+        }
+        if let AdminReply::Recovery(RecoveryReply::Adopted { first, last }) = reply
+            && let Some(log) = leaves[0].log
+        {
+            let keys =
+                Fences { low: leaves[0].fences.low.clone(), ..leaves[leaves.len() - 1].fences.clone() };
+            let newest = leaves.iter().map(|leaf| leaf.records.newest_revision()).max().unwrap_or_default();
+            tally.salvaged.push(Salvaged::new(keys, log, newest, first..=last));
         }
         Ok(())
     }
 
-    async fn announce_adopted(&self, tally: &Tally) {
+    /// Tells the machines what has been adopted, and the roster too, for a later merge from a backup.
+    async fn announce_adopted(&self, tally: &Tally) -> Attempt<()> {
         for runs in tally.adopted.chunks(RUNS_PER_REQUEST) {
             // A machine that misses this only keeps a needless stash.
             let request = AdminRequest::Recover(RecoveryRequest::Adopted(runs.into()));
             self.link.ask(self.machines.iter().map(|to| (to.clone(), request.clone())).collect()).await;
         }
+        if tally.salvaged.is_empty() {
+            return Ok(());
+        }
+        self.note(Finding::Salvaged(Salvages::of(tally.salvaged.clone()))).await
     }
 
-    async fn adopt(&self, nodes: Vec<NewNode>) -> Attempt<()> {
+    async fn adopt(&self, nodes: Vec<NewNode>) -> Attempt<AdminReply> {
         let adopt = GroupRequest::Adopt(Adoption { recovery: self.recovery.number, nodes });
-        self.link.call(Call::to_group(self.machines, self.successor, adopt)).await.map(drop)
+        self.link.call(Call::to_group(self.machines, self.successor, adopt)).await
     }
 
     async fn note(&self, finding: Finding) -> Attempt<()> {
@@ -361,7 +386,7 @@ impl Rebuild<'_> {
         let unfound_part =
             |keys: Fences| tally.unfound.iter().filter_map(move |unfound| unfound.intersect(&keys));
         self.fill_with_nothing(tally.unreadable.iter().flat_map(unfound_part).collect(), extents).await?;
-        self.announce_adopted(tally).await;
+        self.announce_adopted(tally).await?;
         if tally.has_gaps { self.note_unreadable(tally).await } else { Ok(()) }
     }
 

@@ -196,7 +196,8 @@ impl Run {
         let mut replicas: Vec<_> = recovery.lost.iter().flat_map(|&group| view.replicas(group)).collect();
         replicas.sort_by_key(|(_, replica)| Reverse(replica.last_logged));
         let source = |(machine, replica): (_, &ReplicaStatus)| {
-            Source::Survivor(view.address(machine), replica.group, replica.last_logged)
+            let log = replica.ending.as_ref().filter(|_| replica.ext.has_only_its_log).map(Ending::whole);
+            Source::Survivor(view.address(machine), replica.group, log, replica.last_logged)
         };
         let mut endings = BTreeMap::new();
         for (_, replica) in &replicas {
@@ -215,7 +216,7 @@ impl Run {
     ) -> Attempt<()> {
         let newest = |group| {
             let logs = survivors.iter().filter_map(|source| match *source {
-                Source::Survivor(_, lost, last_logged) if lost == group => Some(last_logged),
+                Source::Survivor(_, lost, _, last_logged) if lost == group => Some(last_logged),
                 _ => None,
             });
             (group, logs.max().unwrap_or_default())

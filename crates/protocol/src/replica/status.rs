@@ -6,7 +6,7 @@ use super::raft::group_peers::NoHorizon;
 use super::{Core, Replica};
 use crate::admin::{Coverage, OpenHandoff, ProofStatus, RepairStatus, ReplicaStatus};
 use crate::base::codec;
-use crate::base::identity::history::History;
+use crate::base::identity::history::{Ending, History};
 use crate::env::Env;
 use crate::message::query::LeaderStatus;
 use crate::ops::identity::recover;
@@ -16,9 +16,12 @@ use crate::recovery::RecoveryReply;
 /// Bound what one replica adds to its machine's status.
 const RUNS_SHOWN: usize = 256;
 const RUN_BYTES_SHOWN: usize = 16 << 10;
+/// A backup stores these after each election.
+const TERMS_SHOWN: usize = 16;
 
 impl Replica {
-    pub fn status(&self, env: &Env) -> ReplicaStatus {
+    /// Describes a replica whose machine may also keep a [stash](super::identity::stash).
+    pub fn status(&self, is_beside_stash: bool, env: &Env) -> ReplicaStatus {
         let Core { consensus, state, .. } = &self.core;
         let leads = self.outlook(env) == LeaderStatus::Leading;
         let oldest_handoff = state.ledger.handoffs.outgoing().first();
@@ -53,8 +56,7 @@ impl Replica {
             applied: consensus.applied().index,
             applied_term: consensus.applied().term,
             last_logged: consensus.last(),
-            // A recovery sends the endings of hundreds of groups in one request.
-            ending: self.is_halted().then(|| consensus.ending().into_short()),
+            ending: self.ending_to_show(leads),
             nodes: state.nodes.count_by_level(),
             records: self.records_to_show(env) as u64,
             bytes: state.nodes.total().bytes as u64,
@@ -70,7 +72,12 @@ impl Replica {
             unreadable: self.mender.first_unreadable_run(&self.core, env),
             load: env.load.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
             repair: self.repair_status(env),
-            ext: crate::admin::ReplicaStatusExt { lacks_witnessed: unmet.map(|receipt| receipt.position) },
+            ext: crate::admin::ReplicaStatusExt {
+                lacks_witnessed: unmet.map(|receipt| receipt.position),
+                has_only_its_log: self.is_halted()
+                    && !is_beside_stash
+                    && state.staged.fetched_leaves().next().is_none(),
+            },
         }
     }
 
@@ -104,6 +111,18 @@ impl Replica {
         let leaves = runs.flat_map(|run| state.nodes.overlapping(Level::LEAF, &run.fences));
         let leaving = leaves.filter(|node| node.leaving).filter_map(|node| Some(node.leaf()?.size().records));
         state.nodes.total().records + leaving.sum::<usize>()
+    }
+
+    fn ending_to_show(&self, leads: bool) -> Option<Ending> {
+        let consensus = &self.core.consensus;
+        if self.is_halted() {
+            // A recovery sends the endings of hundreds of groups in one request.
+            return Some(consensus.ending().into_short());
+        }
+        let mut applied =
+            leads.then(|| Ending::of(consensus.history(), consensus.applied().index, std::iter::empty()))?;
+        applied.keep_latest_terms(TERMS_SHOWN);
+        Some(applied)
     }
 
     fn repair_status(&self, env: &Env) -> RepairStatus {

@@ -12,11 +12,11 @@ use rightlink_census::Census;
 use rightlink_protocol::Format;
 use rightlink_tree::{Fences, Key};
 
-use super::contents;
 use super::copy::{Copied, Copier, Served};
 use super::follow::INTERVAL;
 use super::links::{decode, explain};
 use super::observer::{Survey, time_of_day};
+use super::{contents, terms};
 use crate::archive::removals::{Reported, Watch};
 use crate::archive::shares::Slot;
 use crate::archive::{Archive, Entry, Manifest, Origin, Reading, Start, gaps_within};
@@ -153,7 +153,8 @@ impl FullCopy<'_> {
             served.is_some() || gaps_within(&parts, keys).is_empty(),
             "only a partial backup leaves keys out"
         );
-        let start = manifest.start.map(|start| conclude(start, &readings, origin)).transpose()?;
+        let start =
+            manifest.start.map(|start| conclude(start, &readings, origin, self.target)).transpose()?;
         let parts = archive
             .write_manifest(&Manifest { origin, parts: Some(parts), start })?
             .parts
@@ -169,7 +170,7 @@ impl FullCopy<'_> {
 }
 
 /// Returns how a backup goes on whose parts were read in this way, and that ends now.
-fn conclude(mut start: Start, readings: &[Reading], origin: Origin) -> Result<Start> {
+fn conclude(mut start: Start, readings: &[Reading], origin: Origin, target: &Target) -> Result<Start> {
     start.ended = SystemTime::now();
     if start.cursor.is_empty() {
         return Ok(start);
@@ -182,7 +183,9 @@ fn conclude(mut start: Start, readings: &[Reading], origin: Origin) -> Result<St
     start.cursor = cursor.encode();
     if readings.iter().all(|reading| reading.is_reported) {
         let expired_before = origin.retention.map(|span| time_of_day(start.ended).earlier_by(span));
-        (start.watch, start.reported) = (None, Some(Reported { expired_before, ..Reported::default() }));
+        // They are asked for last, since the copy may have been resumed after a rollback.
+        let terms = Some(block_on(async { Ok(terms::ask(&start.cursor, None, &target.fleet()?).await) })?);
+        (start.watch, start.reported) = (None, Some(Reported { expired: Vec::new(), expired_before, terms }));
     }
     Ok(start)
 }

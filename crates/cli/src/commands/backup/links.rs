@@ -12,12 +12,12 @@ use rightlink_wire::ChangePage;
 
 use super::follow::INTERVAL;
 use super::observer::{News, Observer};
-use super::{reported, survivors};
+use super::{reported, survivors, terms};
 use crate::archive::Archive;
 use crate::archive::Origin;
 use crate::archive::chain::{Link, Point};
 use crate::archive::layers::{LINK_PART_BYTES, divide_records};
-use crate::archive::removals::{is_one_key, range_set};
+use crate::archive::removals::{Reported, is_one_key, range_set};
 use crate::archive::tip::Tip;
 use crate::archive::view::Claim;
 use crate::crew::Crew;
@@ -269,12 +269,13 @@ impl<'a> Linker<'a> {
         reported::add_causes(&mut causes, &pages);
         let is_reported = self.tip.link.reported.is_some()
             || complete_to.is_some() && self.is_all_reported && self.observer.relieve();
+        let reported = if is_reported { Some(self.report(&pages, &cursor).await) } else { None };
         let link = Link {
             origin,
             number: number + 1,
             point,
             cursor,
-            reported: is_reported.then(|| reported::expiry_after(&self.tip.link, &pages)),
+            reported,
             replaced: pages.iter_mut().flat_map(|page| page.replaced.drain(..)).collect(),
             parts: Vec::new(),
             causes,
@@ -293,6 +294,14 @@ impl<'a> Linker<'a> {
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
         Ok(None)
+    }
+
+    /// Returns what the cluster reports for the next link, which has these pages and this cursor.
+    async fn report(&self, pages: &[ChangePage], cursor: &[u8]) -> Reported {
+        let last = &self.tip.link;
+        let has_terms = last.reported.as_ref().is_some_and(|reported| reported.terms.is_some());
+        let terms = terms::ask(cursor, has_terms.then_some(&last.cursor), &self.fleet).await;
+        Reported { terms: Some(terms), ..reported::expiry_after(last, pages) }
     }
 }
 

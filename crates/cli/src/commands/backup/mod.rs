@@ -8,6 +8,7 @@ mod observer;
 mod report;
 mod reported;
 mod survivors;
+mod terms;
 
 use indicatif::HumanBytes;
 use rightlink_census::Census;

@@ -17,7 +17,7 @@ pub fn add_causes(causes: &mut Causes, pages: &[ChangePage]) {
 
 /// Returns what the link after `last`, which has these pages, says of expiry.
 pub fn expiry_after(last: &Link, pages: &[ChangePage]) -> Reported {
-    let mut reported = Reported { expired: Vec::new(), expired_before: last.expired_before() };
+    let mut reported = Reported { expired_before: last.expired_before(), ..Reported::default() };
     for removals in pages.iter().flat_map(|page| &page.removals) {
         let latest = removals.expired.iter().map(Retention::date_above).max();
         let horizon = latest.min(Some(TimeOfDay(removals.expired_before)));

@@ -14,7 +14,9 @@ pub struct Difference<'a> {
     pub lacking: Vec<Record<'a>>,
     /// The first of the cluster's keys that the part has not, or has with another value.
     pub stranger: Option<Key>,
-    /// The keys that both have, with different values.
+    /// The part's records whose keys the cluster has with other values, in order.
+    pub differing: Vec<Record<'a>>,
+    /// What to say of those.
     pub conflicts: Conflicts,
 }
 
@@ -61,6 +63,7 @@ pub async fn compare<'a>(
             if saved != Some((key, value)) {
                 difference.stranger.get_or_insert_with(|| key.into());
                 saved.into_iter().for_each(|_| difference.conflicts.add(Conflicts::of(key, at_risk)));
+                difference.differing.extend(saved);
             }
         }
         let Some(cursor) = page.cursor else { break };

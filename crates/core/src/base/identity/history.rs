@@ -191,8 +191,12 @@ impl Ending {
 
     /// Whether the log is known to have begun with these entries.
     pub fn covers(&self, prefix: Prefix) -> bool {
-        prefix.index <= Index::FOUNDING
-            || (prefix.index <= self.last && self.terms.up_to(prefix.index) == Some(prefix))
+        prefix.index <= Index::FOUNDING || (prefix.index <= self.last && self.may_lead_to(prefix))
+    }
+
+    /// Whether the log begins with these entries, or will if its last term goes on that far.
+    pub fn may_lead_to(&self, prefix: Prefix) -> bool {
+        self.terms.up_to(prefix.index) == Some(prefix)
     }
 
     /// Returns a receipt's prefix in the form in which it can be compared with this log.

@@ -153,6 +153,16 @@ impl Cursor {
         page.replaced.sort_by(|left, right| left.low.cmp(&right.low));
     }
 
+    /// Returns the least revision of `key` that the reader has yet to see, and the receipt of its last page.
+    pub fn place_of(&self, key: &[u8]) -> Option<(Revision, Receipt)> {
+        let Piece { since, receipt } = self.range.contains(key).then(|| self.piece_at(&key.into()))?;
+        Some((since, receipt?))
+    }
+
+    pub fn receipts(&self) -> impl Iterator<Item = Receipt> {
+        self.pieces.values().filter_map(|piece| piece.receipt)
+    }
+
     /// Returns the receipts of the last pages that covered these keys, which must begin in the cursor's range.
     fn receipts_of(&self, keys: &Fences) -> Vec<Receipt> {
         let pieces = self.pieces_inside(keys).map(|(_, &piece)| piece).chain([self.piece_at(&keys.low)]);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::MachineId;
 use crate::admin::{MachineStatus, Position, ReplicaStatus};
 use crate::base::codec;
-use crate::roster::{Roster, RunId};
+use crate::roster::{Roster, RunId, Salvages};
 
 /// Bounds one list of ranges, since every amendment of the roster carries it. It holds some 300 with usual keys.
 const MAX_RANGES_BYTES: usize = 16 << 10;
@@ -24,6 +24,8 @@ pub enum Finding {
     Unreadable(Ranges),
     /// The keys for which the run found no leaf, and is about to make empty ones of this version.
     Unfound(Version, Ranges),
+    /// What the run has had adopted. It needs format 9.
+    Salvaged(Salvages),
 }
 
 /// The machines on which replicas of the lost groups were found, and how far the log of each replica went.
@@ -104,6 +106,7 @@ pub fn note(roster: &mut Roster, run: RunId, finding: Finding) {
         // This counts even then, since the run can go on making leaves until the later one has fenced its successor.
         (Finding::Unfound(version, ranges), _) => roster.recoveries.remains.note_unfound(version, ranges),
         (_, None) => {}
+        (Finding::Salvaged(salvages), Some(_)) => roster.ext.salvages = salvages,
         (Finding::Survivors(survivors), Some(recovery)) => recovery.survivors.merge(survivors),
         (Finding::AtRisk(ranges), Some(recovery)) => recovery.at_risk = ranges,
         (Finding::Unreadable(ranges), Some(recovery)) => recovery.unreadable = ranges,

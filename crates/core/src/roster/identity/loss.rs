@@ -244,6 +244,8 @@ impl Roster {
 
     /// Gives the open recovery to this run, and opens one if there is none.
     pub(crate) fn open_recovery(&mut self, run: RunId) -> &mut Recovery {
+        // With a wrong clock, this run's successor may give new writes the revisions that salvaged records had before.
+        self.ext.salvages = Default::default();
         let runs = &mut self.recoveries.lineage.runs;
         runs.extend((runs.last() != Some(&run)).then_some(run));
         let recovery = self.recoveries.open.get_or_insert_default();

@@ -9,3 +9,4 @@ pub mod loss;
 pub(crate) mod origin;
 pub(crate) mod receipt_key;
 mod remains;
+pub(super) mod salvages;

@@ -80,6 +80,7 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
     if !planted!(KeepWriteIdsAfterLoss) {
         state.ledger.sessions.raise_floor(recovery.first_stamp());
     }
+    let (first, mut is_repeat) = (state.ledger.last_revision().next(), false);
     for (position, NewNode { header, contents }) in nodes.into_iter().enumerate() {
         let is_above_root = top(&state.nodes).is_some_and(|(top, is_root)| is_root && top < header.level);
         if is_above_root || state.nodes.overlapping(header.level, &header.fences).next().is_some() {
@@ -89,6 +90,7 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
                 .is_some_and(|own| own.encloses(&header.fences))
             {
                 // This request was sent twice, and the node may have been written to since.
+                is_repeat = true;
                 continue;
             }
             return superseded();
@@ -97,6 +99,10 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
         let duties =
             Duties { unposted: !header.is_root, unlinked: position == 0 && !header.fences.low.is_empty() };
         state.nodes.insert(Node { duties, ..build(header, contents, at, &mut state.ledger) });
+    }
+    let last = state.ledger.last_revision();
+    if state.ledger.format() >= Format::V9 && !is_repeat && first <= last {
+        return reply(RecoveryReply::Adopted { first, last });
     }
     Applied::Done(AdminReply::Done.into())
 }
