@@ -113,10 +113,10 @@ impl Driver {
                     }
                 }
                 Action::Tell(progress) => {
-                    if let Progress::Planned(Plan { present, lost, .. })
-                    | Progress::ForkPlanned(ForkPlan { present, lost, .. }) = &progress
+                    if let Progress::Planned(Plan { present, .. })
+                    | Progress::ForkPlanned(ForkPlan { present, .. }) = &progress
                     {
-                        if let Err(reason) = await_clocks(present, lost, fleet).await {
+                        if let Err(reason) = await_clocks(present, fleet).await {
                             break Failure::Refused(reason);
                         }
                         self.has_plan = true;

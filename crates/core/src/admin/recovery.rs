@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, Records, Revision, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::base::dated::TimeOfDay;
 use crate::base::identity::history::{Ending, History};
 use crate::base::raft::Position;
 use crate::roster::{Applicant, Finding, Loss, RecoveryNumber, Roster, RunId, SpentGroups};
@@ -57,6 +58,8 @@ pub enum ForkRequest {
     /// Gives this start of a machine that has entered the operator's word for its disk, and the roster with the new electorate.
     /// Each of its replicas must first catch up with the newest log that a survivor has of that group.
     Found { start: Start, roster: Box<Roster>, newest_logs: BTreeMap<GroupId, Position> },
+    /// Asks a node that has no status yet for its time of day.
+    ReadClock,
 }
 
 impl From<ForkRequest> for super::AdminRequest {
@@ -234,6 +237,7 @@ pub enum RecoveryReply {
         first: Revision,
         last: Revision,
     },
+    Clock(TimeOfDay),
 }
 
 /// Roughly how many bytes it takes to encode something that has these fences, apart from its records.

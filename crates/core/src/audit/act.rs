@@ -131,7 +131,7 @@ impl Act {
             Fork(ForkRequest::Enter(new) | ForkRequest::Found { roster: new, .. }) => {
                 Act::Fork { from: roster.id_to_leave(), to: new.cluster }
             }
-            Fork(ForkRequest::Inspect)
+            Fork(ForkRequest::Inspect | ForkRequest::ReadClock)
             | Live(_, GroupRequest::List(_))
             | Remains(..)
             | OlderCopy(..)

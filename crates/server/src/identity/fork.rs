@@ -3,9 +3,11 @@
 //! A member changes cluster by saving a new identity, in one atomic write, and starting again. That start renames the data
 //! folder. The mark and the watermark are named after the cluster, so it begins new ones.
 
+use std::time::UNIX_EPOCH;
+
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::codec;
 use rightlink_protocol::recovery::{Candidate, ForkRequest, RecoveryReply, RecoveryRequest};
+use rightlink_protocol::{TimeOfDay, codec};
 use rightlink_wire::{FailureKind, Op, Outcome};
 
 use crate::identity::directory::Contents;
@@ -56,6 +58,10 @@ pub fn answer_as_spare(op: &Op, host: &Host) -> Option<Answer> {
                 edition: 0,
             };
             Answer::Reply(AdminReply::Recovery(RecoveryReply::Candidate(Box::new(own))).into())
+        }
+        ForkRequest::ReadClock => {
+            let now = TimeOfDay(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
+            Answer::Reply(AdminReply::Recovery(RecoveryReply::Clock(now)).into())
         }
         ForkRequest::Enter(claim) if host.node.may_leave.is_some_and(|old| claim.begins_fork_of(old)) => {
             match Identity::within(*claim, &host.me.address) {

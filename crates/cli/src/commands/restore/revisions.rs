@@ -2,10 +2,12 @@
 //!
 //! Those revisions followed the time of day. If clocks disagree, nothing says which is right, and a counter that followed a fast one
 //! would spoil the next restore. So no clock moves a counter further than a write would. The restore waits instead, until the
-//! counter has passed the time at which it began, by the latest of the clocks.
+//! counter has passed the time at which it began, by the latest of the clocks. Before format 9 it cannot see the counters, and
+//! waits for the machines' clocks.
 
 use std::time::{Duration, Instant};
 
+use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error};
 use rightlink_protocol::admin::RevisionCounter;
 use rightlink_protocol::client::feed::Cursor;
@@ -49,7 +51,31 @@ impl Floor {
         Ok(())
     }
 
-    /// Does so for the group that has `key`, and returns where its keys end. It is refused unless that is done soon.
+    /// Does the same for all keys in format 8, where each counter follows the median of its group's clocks.
+    pub async fn await_clocks(&self, fleet: &Fleet, crew: &Crew<'_>) -> Result {
+        let census = Census::take(fleet).await?;
+        // Each reading is from before this moment, so a slow census only makes the wait longer.
+        let start = revision_at(self.began_at).max(self.past_backup);
+        let nodes = Vec::from_iter(census.roster.nodes().map(|(machine, _)| machine));
+        let up = census.up().filter(|status| nodes.contains(&status.machine));
+        let mut clocks = Vec::from_iter(up.map(|status| status.time_of_day));
+        clocks.sort();
+        // One slow clock is outvoted only while all machines are up.
+        let outvoted = usize::from(clocks.len() > 2 && clocks.len() == nodes.len());
+        let Some(&earliest) = clocks.get(outvoted) else { return Ok(()) };
+        let wait = Duration::from_nanos(start.0.saturating_sub(revision_at(earliest).0));
+        if wait > crew.patience() {
+            let reason = match revision_at(self.began_at) < self.past_backup {
+                true => "the backup's revisions are ahead of the cluster's clocks. Run `rightlink upgrade finalize` first".into(),
+                false => obstacle(start, Revision::NONE, [earliest, clocks[clocks.len() - 1]]),
+            };
+            return Err(Crew::failure(Error::Refused { kind: None, reason }));
+        }
+        tokio::time::sleep(wait).await;
+        Ok(())
+    }
+
+    /// Raises the counter of the group that has `key`, and returns where its keys end. It is refused unless that is done soon.
     async fn raise_from(&self, key: &Key, client: &Client) -> std::result::Result<High, Error> {
         let deadline = Instant::now() + SILENT_WAIT;
         loop {

@@ -64,6 +64,9 @@ impl Machine {
                 let candidate = RecoveryReply::Candidate(Box::new(self.candidate()));
                 return Ok(Sequel::Reply(AdminReply::Recovery(candidate)));
             }
+            ForkRequest::ReadClock => {
+                return Ok(Sequel::Reply(AdminReply::Recovery(RecoveryReply::Clock(self.env.time_of_day))));
+            }
             _ if !self.obeys_fork() => {
                 return Err(invalid(format!("this machine was not started with --leave-cluster {old}")));
             }
