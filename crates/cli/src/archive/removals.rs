@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rightlink_protocol::audit::EntryId;
 use rightlink_protocol::{Retention, TimeOfDay};
-use rightlink_tree::{Fences, Key, RangeSet};
+use rightlink_tree::{Fences, Key, RangeSet, Revision};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,8 @@ pub struct Watch {
     pub giving_up: Vec<Fences>,
     /// Scans with earlier dates may have expired, and taken along a write that no link had copied yet.
     pub expired_before: Option<TimeOfDay>,
+    /// The keys that are being read again, each with the revision from which their deletes are still to be asked for.
+    pub rewound: Vec<(Fences, Revision)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -236,6 +236,56 @@ async fn a_delete_is_obeyed_although_it_comes_just_before_a_backup_copies_what_a
     Site { cluster, saved, target, path }.assert_saved().await;
 }
 
+/// Bug 541. There is more to copy than one link holds.
+#[tokio::test]
+async fn a_delete_is_obeyed_although_the_copy_of_what_a_retention_has_left_is_interrupted() {
+    let (cluster, target) = (Cluster::of_release(release::FORMAT_8), Cluster::up(1, ""));
+    set_stopped_retention(&fleet_of(&cluster)).await;
+    cluster.run("delete --from 0 --yes").succeeds();
+    let (old, client) = (scans_aged(200, 5), cluster.client().await);
+    let (mut saved, path) = (records_of(&[&old]), format!("{}/backup", target.dir().display()));
+    put_all(&client, &saved).await;
+    for depot in 1..130 {
+        let large = scans_aged(depot, 5).into_iter().map(|key| (key, vec![0; 60_000].into()));
+        put_all(&client, &large.collect()).await;
+    }
+    cluster.run(&format!("backup {path}")).succeeds();
+    cluster.run("upgrade finalize --yes").succeeds();
+    let increment = format!("backup {path} --incremental");
+    cluster.run(&increment).succeeds();
+    let mut second = cluster.command(&increment).spawn().unwrap();
+    while !fs::exists(format!("{path}/0000000003.link")).unwrap() {
+        assert_eq!(second.try_wait().unwrap(), None);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    second.kill().and_then(|()| second.wait()).unwrap();
+    client.delete(old[3].clone()).await.unwrap();
+    saved.remove(&old[3]);
+    cluster.run(&increment).succeeds();
+    target.run(&format!("restore {path} --merge --from 200")).succeeds();
+    assert_holds_exactly(&target, &saved).await;
+}
+
+/// Expected to fail (bug 341). The group has dropped its note of the delete.
+#[tokio::test]
+#[should_panic(expected = "the deleted scan is restored")]
+async fn known_341_an_expired_scan_leaves_the_backup_although_thousands_of_deletes_follow_its_own() {
+    let old = scans_aged(2, 5);
+    let site = Site::new(records_of(&[&old])).await;
+    site.expire_all_but(0).await;
+    let client = site.cluster.client().await;
+    client.clear(old[5].clone(), Some(old[6].clone())).await.unwrap();
+    let bound = |time| ScanKey::new(2, time, "P").encode();
+    for round in 0..100 {
+        let clears =
+            (60 * round..60 * round + 60).map(|n| client.clear(bound(2 * n), Some(bound(2 * n + 1))));
+        futures::future::try_join_all(clears).await.unwrap();
+    }
+    site.cluster.run(&format!("backup {} --incremental", site.path)).succeeds();
+    site.target.run(&format!("restore {}", site.path)).succeeds();
+    assert!(!all_records(&site.target).await.contains_key(&old[5]), "the deleted scan is restored");
+}
+
 /// Bug 341.
 #[tokio::test]
 async fn a_scan_that_is_deleted_just_before_or_after_its_expiry_leaves_the_backup() {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, ScanKey, Until, Update};
 use rightlink_protocol::client::feed::Cursor;
+use rightlink_tree::{Fences, Revision};
 use rightlink_wire::ChangePage;
 
 use super::follow::INTERVAL;
@@ -64,8 +65,8 @@ pub struct Linker<'a> {
     is_outdated: bool,
     /// Whether the last pass was whole.
     was_whole: bool,
-    /// Whether this pass has [set its cursor back](survivors), and has stored no link yet.
-    is_rewound: bool,
+    /// The places from which this pass has [set its cursor back](survivors), until it stores a link.
+    rewound: Option<Vec<(Fences, Revision)>>,
     /// Whether every page of this pass has reported its removals.
     is_all_reported: bool,
     observer: Observer,
@@ -96,7 +97,7 @@ impl<'a> Linker<'a> {
                 tip,
                 is_outdated: false,
                 was_whole: false,
-                is_rewound: false,
+                rewound: None,
                 is_all_reported: false,
                 observer,
                 added: Added::default(),
@@ -158,12 +159,10 @@ impl<'a> Linker<'a> {
         let (mut cursor, was_whole) = (self.tip.link.cursor.clone(), std::mem::take(&mut self.was_whole));
         // It takes every range to be up, and must not keep the others from being saved while one is down.
         let lapsed = self.observer.lapsed().filter(|&(_, by)| was_whole && Instant::now() >= by);
-        (self.is_rewound, self.is_all_reported) = (lapsed.is_some(), true);
-        // Keys that are read anew report no deletes, so the next pass goes on from the same place as this one would have.
-        let unrewound = lapsed.map(|_| cursor.clone());
+        (self.rewound, self.is_all_reported) = (None, true);
         if let Some((lapsed, _)) = lapsed {
             match survivors::rewind(&cursor, lapsed, client, &self.fleet, self.target.timeout).await {
-                Ok(rewound) => cursor = rewound,
+                Ok((rewound, places)) => (cursor, self.rewound) = (rewound, Some(places)),
                 Err(failure) => return Ok(Pass::Refused(Failure { exit: Exit::Refused, ..failure })),
             }
         }
@@ -203,11 +202,8 @@ impl<'a> Linker<'a> {
             }
             give_up_at = Instant::now() + INTERVAL;
         }
-        let end = match unrewound {
-            Some(cursor) if outage.is_none() => {
-                self.store(pages, cursor, None).await?.or(Some(Pass::Outdated))
-            }
-            _ if outage.is_some() && (pages.is_empty() || self.is_rewound) => None,
+        let end = match outage {
+            Some(_) if pages.is_empty() || self.rewound.is_some() => None,
             _ => self.store(pages, feed.cursor(), outage.is_none().then_some(began)).await?,
         };
         Ok(end.or(outage.map(if has_read { Pass::Partial } else { Pass::Refused })).unwrap_or(Pass::Whole))
@@ -251,8 +247,8 @@ impl<'a> Linker<'a> {
     async fn store(
         &mut self,
         mut pages: Vec<ChangePage>,
-        cursor: Vec<u8>,
-        complete_to: Option<SystemTime>,
+        mut cursor: Vec<u8>,
+        mut complete_to: Option<SystemTime>,
     ) -> std::result::Result<Option<Pass>, Stop> {
         let Link { origin, number, point, .. } = self.tip.link;
         let of_users = pages.iter().filter(|page| !page.is_reserved()).flat_map(|page| &page.replaced);
@@ -260,11 +256,18 @@ impl<'a> Linker<'a> {
         if let Some(end) = self.look(unexplained.iter().next().is_some()).await? {
             return Ok(Some(end));
         }
-        let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
         self.is_outdated = true;
-        if std::mem::take(&mut self.is_rewound) {
-            self.observer.handle_rewind();
+        if let Some(places) = self.rewound.take() {
+            self.observer.handle_rewind(places);
         }
+        // Keys that are read anew report no deletes. So once all have been, the next pass takes them up where they were.
+        let rewound = complete_to.map(|_| self.observer.take_rewound()).unwrap_or_default();
+        if !rewound.is_empty() {
+            let mut earlier = decode(&cursor).map_err(Stop::ForGood)?;
+            rewound.iter().for_each(|(keys, since)| earlier.go_back_to(keys, *since));
+            (cursor, complete_to) = (earlier.encode(), None);
+        }
+        let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
         let mut causes = self.observer.explain(&unexplained, point.ended);
         reported::add_causes(&mut causes, &pages);
         let is_reported = self.tip.link.reported.is_some()
@@ -293,7 +296,7 @@ impl<'a> Linker<'a> {
         (self.is_outdated, self.was_whole) = (false, complete_to.is_some());
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
-        Ok(None)
+        Ok((!rewound.is_empty()).then_some(Pass::Outdated))
     }
 
     /// Returns what the cluster reports for the next link, which has these pages and this cursor.

@@ -250,9 +250,17 @@ impl Observer {
         Some(&self.watch.as_ref()?.lapsed[..]).filter(|lapsed| !lapsed.is_empty()).zip(self.lapsed_by)
     }
 
-    /// Notes that the next link's cursor reads again what those have left. That link is the last to spare their keys.
-    pub fn handle_rewind(&mut self) {
-        self.untold.expired.extend(self.watch.iter_mut().flat_map(|watch| watch.lapsed.drain(..)));
+    /// Notes that the next link's cursor reads again what those have left. That link is the last to spare their keys,
+    /// which had got to these `places`.
+    pub fn handle_rewind(&mut self, places: Vec<(Fences, Revision)>) {
+        let Some(watch) = &mut self.watch else { return };
+        self.untold.expired.append(&mut watch.lapsed);
+        watch.rewound.extend(places);
+    }
+
+    /// Returns those places, once all their keys have been read again.
+    pub fn take_rewound(&mut self) -> Vec<(Fences, Revision)> {
+        self.watch.as_mut().map(|watch| std::mem::take(&mut watch.rewound)).unwrap_or_default()
     }
 
     /// Returns why records have left these ranges, which the feed has replaced as a whole, for a link that ends now. If there are
@@ -273,7 +281,9 @@ impl Observer {
         let horizons = possible.chain(&causes.expired).map(|expired| expired.horizon).chain(by_our_clock);
         (watch.giving_up, watch.expired_before) =
             (giving_up.iter().collect(), horizons.max().max(watch.expired_before));
-        self.watch.take_if(|watch| self.is_relieved && self.edition.is_some() && watch.lapsed.is_empty());
+        self.watch.take_if(|watch| {
+            self.is_relieved && self.edition.is_some() && watch.lapsed.is_empty() && watch.rewound.is_empty()
+        });
         causes
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rightlink_census::Fleet;
 use rightlink_client::Client;
-use rightlink_tree::{Fences, High};
+use rightlink_tree::{Fences, High, Revision};
 
 use super::links::decode;
 use crate::archive::removals::Expired;
@@ -15,15 +15,16 @@ use crate::bulk::first_key;
 use crate::commands::set::retention::await_logs;
 use crate::failure::Result;
 
-/// Returns `cursor`, set back wherever the cluster still has records that these retentions covered. No group may go by them any more.
+/// Returns `cursor`, set back wherever the cluster still has records that these retentions covered.
+/// No group may go by them any more. It also returns the places that those keys had.
 pub async fn rewind(
     cursor: &[u8],
     lapsed: &[Expired],
     client: &Client,
     fleet: &Fleet,
     timeout: Duration,
-) -> Result<Vec<u8>> {
-    let mut cursor = decode(cursor)?;
+) -> Result<(Vec<u8>, Vec<(Fences, Revision)>)> {
+    let (mut cursor, mut places) = (decode(cursor)?, Vec::new());
     await_logs(fleet, timeout).await?;
     for Expired { retention, horizon } in lapsed {
         let mut rest = cursor.range().clone();
@@ -34,11 +35,13 @@ pub async fn rewind(
         {
             rest.low = key;
             if let Some(range) = next_range(&rest).filter(|range| range.contains(&rest.low)) {
-                cursor.rewind(&range);
+                places.extend(cursor.rewind(&range));
                 let High::Key(next) = range.high else { break };
                 rest.low = next;
             }
         }
     }
-    Ok(cursor.encode())
+    // Two retentions may cover the same keys.
+    places.retain(|&(_, since)| since != Revision::NONE);
+    Ok((cursor.encode(), places))
 }

@@ -90,7 +90,7 @@ fn spared_after(looks: [(u64, Option<Retention>, Vec<AuditEntry>); 2]) -> Vec<Ti
         trail.extend(entries);
         let expired = retention.map(|retention| furthest(&retention, [clocks(now)]));
         observer.absorb(Survey { expired, ..survey(now, trail.clone()) });
-        observer.handle_rewind();
+        observer.handle_rewind(Vec::new());
         let causes = observer.explain(&RangeSet::default(), SystemTime::UNIX_EPOCH);
         horizons = causes.expired.iter().map(|expired| expired.horizon).collect();
     }
