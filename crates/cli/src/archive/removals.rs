@@ -64,6 +64,8 @@ pub struct Watch {
     pub expired_before: Option<TimeOfDay>,
     /// The keys that are being read again, each with the revision from which their deletes are still to be asked for.
     pub rewound: Vec<(Fences, Revision)>,
+    /// The last retention that was seen in force. No earlier request can still take effect.
+    pub last_in_force: Option<Retention>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

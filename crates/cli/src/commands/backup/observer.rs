@@ -12,7 +12,7 @@ use rightlink_protocol::admin::Setting;
 use rightlink_protocol::audit::{Act, AuditEntry};
 use rightlink_protocol::roster::RecoveryNumber;
 use rightlink_protocol::{ClockReading, Format, Retention, TimeOfDay};
-use rightlink_tree::{Fences, GroupId, RangeSet};
+use rightlink_tree::{Fences, GroupId, RangeSet, Revision};
 use rightlink_wire::Stamp;
 
 use crate::archive::Origin;
@@ -26,6 +26,8 @@ use crate::target::Target;
 const LAG_OF_A_SETTING: Duration = Duration::from_secs(60);
 /// From format 9 on, every machine needs a lease for that. So it ends this long after the roster has changed.
 const LAG_UNDER_A_LEASE: Duration = Retention::LEASE.saturating_add(Duration::from_secs(1));
+/// Sound clocks' anchors differ by less, and the margin of [`expired_by`] covers it.
+const JITTER_MICROS: i128 = 60_000_000;
 
 /// What the cluster's machines say at one time.
 pub struct Survey {
@@ -51,12 +53,11 @@ impl Survey {
             return Err(Crew::failure(trail.unread[0].1.clone()));
         }
         let roster = &census.roster;
-        let readings = census.up().filter_map(|status| {
-            Some(ClockReading { time_of_day: status.time_of_day, elapsed: status.clock? })
-        });
-        let own = ClockReading { time_of_day: time_of_day(SystemTime::now()), ..now };
-        let expired =
-            roster.settings.retention.as_ref().map(|retention| furthest(retention, readings.chain([own])));
+        if census.up().all(|status| is_unread(status.machine) || status.ext.awaits_trail) {
+            return Err(Exit::Refused.because("the machines that answer have yet to fetch it."));
+        }
+        let latest = census.up().filter_map(|status| status.clock).fold(now.elapsed, Stamp::max);
+        let expired = roster.settings.retention.as_ref().map(|retention| expired_by(retention, latest));
         Ok(Survey {
             edition: roster.edition,
             recoveries: roster.recoveries().into(),
@@ -73,6 +74,7 @@ impl Survey {
         Watch {
             recoveries: self.recoveries,
             retention: self.retention(),
+            last_in_force: self.retention(),
             retention_changes: self.retention_changes,
             known_entries: self.entries.iter().filter(is_watched).map(|entry| entry.id).collect(),
             ..Watch::default()
@@ -97,6 +99,7 @@ impl Survey {
         let known = settings().chain(before(since).filter(|entry| given_up(entry).is_some()));
         Watch {
             recoveries: self.recoveries,
+            last_in_force: retention.clone(),
             retention,
             known_entries: known.map(|entry| entry.id).collect(),
             ..Watch::default()
@@ -130,21 +133,13 @@ fn later(time: Stamp, by: Duration) -> Stamp {
 }
 
 /// Returns how far a retention can have got by this time. It never runs ahead of the cluster's clock, whatever the wall clocks show.
+/// But a power cut may have set that clock back since, by far less than the tolerance.
 fn expired_by(retention: &Retention, end: Stamp) -> Expired {
     // That clock leaps in a recovery, after which nothing expires until the retention is set again.
     let has_leapt = RecoveryNumber::before(end) > RecoveryNumber::before(retention.anchor.elapsed);
-    let end = if has_leapt { retention.anchor.elapsed } else { end };
+    let end = if has_leapt { retention.anchor.elapsed } else { later(end, Retention::CLOCK_TOLERANCE) };
     let micros = (retention.anchor.offset() + i128::from(end.0) * 1000).clamp(0, u64::MAX.into());
     Expired { retention: retention.clone(), horizon: TimeOfDay(micros as u64).earlier_by(retention.span) }
-}
-
-/// Returns how far a retention that is in force can have got. Expiry goes by the earlier of two clocks, and either may have gone
-/// back since. So this goes by the later one. A power cut takes far less than the tolerance from the cluster's clock.
-fn furthest(retention: &Retention, readings: impl IntoIterator<Item = ClockReading>) -> Expired {
-    let by_reading = |now: ClockReading| {
-        expired_by(retention, later(now.elapsed, retention.delay(now).min(Retention::CLOCK_TOLERANCE)))
-    };
-    readings.into_iter().map(by_reading).max_by_key(|expired| expired.horizon).expect("there is a reading")
 }
 
 /// What a look at the cluster has found.
@@ -296,15 +291,16 @@ fn note_retentions(watch: &mut Watch, survey: &Survey) -> bool {
     settings.sort_by_key(|&(id, _)| id);
     for (id, retention) in settings {
         let is_new = watch.known_entries.insert(id);
-        // A setting that was known may have taken effect only since, unless a later one had. If none was in force, any
-        // later one counts.
-        let had_effect = !is_new && watch.retention.as_ref().is_none_or(|last| Some(last) == retention);
+        // A setting that was known may have taken effect only since, unless a later one had. A request to turn it off
+        // never shows that, since one that was refused looks the same.
+        let had_effect = !is_new && retention.is_some() && retention == watch.last_in_force.as_ref();
         in_force.retain(|&(_, was_new)| was_new || !had_effect);
-        in_force.push((retention, is_new));
+        in_force.extend((!had_effect).then_some((retention, is_new)));
         last_setting = Some((id.stamp(), retention));
     }
     let (current, changes) = (survey.retention(), survey.retention_changes);
     let previous = std::mem::replace(&mut watch.retention, current.clone());
+    watch.last_in_force = current.clone().or(watch.last_in_force.take());
     let may_have_changed = match std::mem::replace(&mut watch.retention_changes, changes) {
         None => in_force.iter().any(|&(_, is_new)| is_new),
         known => known != changes,
@@ -313,18 +309,17 @@ fn note_retentions(watch: &mut Watch, survey: &Survey) -> bool {
         return false;
     }
     let terms = |retention: Option<&Retention>| retention.map(|it| (it.span, it.depots.clone()));
-    let is_current = |retention: Option<&Retention>| terms(retention) == terms(current.as_ref());
+    // The same terms reach less far if they are set again by a clock that has gone back.
+    let offset = |retention: Option<&Retention>| retention.map(|it| it.anchor.offset());
+    let is_current = |it: Option<&Retention>| {
+        terms(it) == terms(current.as_ref())
+            && offset(it) <= offset(current.as_ref()).map(|own| own + JITTER_MICROS)
+    };
     let latest = later(survey.now.elapsed, changes.map_or(LAG_OF_A_SETTING, |_| LAG_UNDER_A_LEASE));
     let asked = last_setting.filter(|&(_, retention)| is_current(retention));
     let end = asked.map_or(latest, |(time, _)| later(time, LAG_OF_A_SETTING).min(latest));
     let all = in_force.into_iter().filter_map(|(retention, _)| retention).chain(&previous);
-    for retention in all.filter(|&it| !is_current(Some(it))) {
-        // Links may have spared beyond the cluster's clock, and all of that must be read again.
-        let [least, most] =
-            [end, later(end, Retention::CLOCK_TOLERANCE)].map(|end| expired_by(retention, end));
-        let horizon = watch.expired_before.unwrap_or_default().clamp(least.horizon, most.horizon);
-        watch.lapsed.push(Expired { horizon, ..least });
-    }
+    watch.lapsed.extend(all.filter(|&it| !is_current(Some(it))).map(|it| expired_by(it, end)));
     watch.lapsed_by = watch.lapsed_by.max(end);
     true
 }

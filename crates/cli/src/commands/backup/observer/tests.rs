@@ -5,6 +5,7 @@ use rightlink_wire::Author;
 use super::*;
 
 const DAY: u64 = 86_400;
+const MARGIN: u64 = Retention::CLOCK_TOLERANCE.as_secs();
 
 /// Returns what true clocks show so many seconds after the founding.
 fn clocks(second: u64) -> ClockReading {
@@ -57,7 +58,7 @@ fn horizons(mut observer: Observer, entries: Vec<AuditEntry>) -> Vec<TimeOfDay> 
 #[test]
 fn a_backup_of_an_earlier_release_spares_what_every_retention_since_its_beginning_removed() {
     let (set, lifted) = (setting(11 * DAY, Some(retention(1, 11 * DAY))), setting(15 * DAY, None));
-    let expected = [clocks(14 * DAY + 60).time_of_day];
+    let expected = [clocks(14 * DAY + 60 + MARGIN).time_of_day];
     assert_eq!(horizons(observer(None), vec![set, lifted.clone()]), expected);
     assert_eq!(horizons(observer(Some(Duration::from_secs(DAY))), vec![lifted]), expected);
     let before_it_began = vec![setting(DAY, Some(retention(1, DAY))), setting(2 * DAY, None)];
@@ -68,27 +69,28 @@ fn a_backup_of_an_earlier_release_spares_what_every_retention_since_its_beginnin
 fn the_end_of_a_retention_does_not_depend_on_the_wall_clock_of_the_machine_that_was_asked() {
     let lifted = AuditEntry { time: clocks(12 * DAY).time_of_day, ..setting(15 * DAY, None) };
     let entries = vec![lifted, setting(13 * DAY, Some(retention(1, 13 * DAY)))];
-    assert_eq!(horizons(observer(None), entries), [clocks(14 * DAY + 60).time_of_day]);
+    assert_eq!(horizons(observer(None), entries), [clocks(14 * DAY + 60 + MARGIN).time_of_day]);
 }
 
 /// Bug 523.
 #[test]
 fn all_that_links_have_spared_is_read_again_when_the_retention_ends() {
     let (mut observer, now) = (observer(None), 21 * DAY);
-    let ahead = ClockReading { elapsed: clocks(now).elapsed, ..clocks(now + 200) };
-    let spared = furthest(&retention(1, 0), [ahead]);
+    let spared = expired_by(&retention(1, 0), clocks(now).elapsed);
     observer.absorb(Survey { expired: Some(spared.clone()), ..survey(now, Vec::new()) });
     observer.explain(&range_set([&Fences::all()]), SystemTime::UNIX_EPOCH);
     observer.absorb(survey(now + 1, Vec::new()));
-    assert_eq!(observer.lapsed().unwrap().0[0].horizon, spared.horizon);
+    assert!(observer.lapsed().unwrap().0[0].horizon >= spared.horizon);
 }
 
-/// Returns the horizons that a link spares after two looks. Each has a time, the retention in force and the trail's new entries.
-fn spared_after(looks: [(u64, Option<Retention>, Vec<AuditEntry>); 2]) -> Vec<TimeOfDay> {
+/// Returns the horizons that a link spares after some looks. Each has a time, the retention in force and the trail's new entries.
+fn spared_after(
+    looks: impl IntoIterator<Item = (u64, Option<Retention>, Vec<AuditEntry>)>,
+) -> Vec<TimeOfDay> {
     let (mut observer, mut trail, mut horizons) = (observer(None), Vec::new(), Vec::new());
     for (now, retention, entries) in looks {
         trail.extend(entries);
-        let expired = retention.map(|retention| furthest(&retention, [clocks(now)]));
+        let expired = retention.map(|retention| expired_by(&retention, clocks(now).elapsed));
         observer.absorb(Survey { expired, ..survey(now, trail.clone()) });
         observer.handle_rewind(Vec::new());
         let causes = observer.explain(&RangeSet::default(), SystemTime::UNIX_EPOCH);
@@ -128,11 +130,21 @@ fn what_a_retention_removes_is_spared_although_it_took_effect_after_a_later_one_
     assert_late_retention_is_spared(|set_at| Some(retention(30, set_at)));
 }
 
-/// Expected to fail (bug 535). Nothing tells which of two requests has turned the retention off.
+/// Bug 535.
 #[test]
-#[should_panic(expected = "what it removed is not spared")]
-fn known_535_what_a_retention_removes_is_spared_although_it_took_effect_after_its_lifting_was_refused() {
+fn what_a_retention_removes_is_spared_although_it_took_effect_after_its_lifting_was_refused() {
     assert_late_retention_is_spared(|_| None);
+}
+
+#[test]
+fn a_retention_that_was_seen_to_begin_and_to_end_is_not_counted_again() {
+    let (first, next) = (retention(1, DAY), retention(30, 23 * DAY));
+    let horizons = spared_after([
+        (21 * DAY, Some(first.clone()), vec![setting(DAY, Some(first))]),
+        (22 * DAY, None, vec![setting(22 * DAY, None)]),
+        (23 * DAY, Some(next.clone()), vec![setting(23 * DAY, Some(next))]),
+    ]);
+    assert_eq!(horizons, []);
 }
 
 /// Expected to fail (bug 532). Nothing tells that the second request was obeyed.
@@ -146,21 +158,23 @@ fn known_532_a_retention_ends_with_the_next_one() {
 
 /// Bug 476.
 #[test]
-fn what_has_expired_stays_spared_when_either_clock_goes_back() {
-    let horizon = |by_wall, elapsed| {
-        let now = ClockReading { elapsed: clocks(elapsed).elapsed, ..clocks(by_wall) };
-        furthest(&retention(1, 0), [now]).horizon
-    };
-    let expected = clocks(DAY).time_of_day;
-    assert_eq!([horizon(2 * DAY, 2 * DAY - 20), horizon(2 * DAY - 3600, 2 * DAY)], [expected; 2]);
-    assert_eq!(horizon(400 * DAY, 2 * DAY), clocks(DAY + Retention::CLOCK_TOLERANCE.as_secs()).time_of_day);
+fn what_has_expired_stays_spared_when_all_clocks_go_back() {
+    for step in [0, 20, MARGIN] {
+        assert!(
+            expired_by(&retention(1, 0), clocks(2 * DAY - step).elapsed).horizon >= clocks(DAY).time_of_day
+        );
+    }
 }
 
-/// Expected to fail (bug 476).
+/// Bug 476.
 #[test]
-#[should_panic(expected = "the horizon has gone back")]
-fn known_476_what_has_expired_stays_spared_when_all_clocks_go_back() {
-    let [before, after] =
-        [2 * DAY, 2 * DAY - 20].map(|now| furthest(&retention(1, 0), [clocks(now)]).horizon);
-    assert!(after >= before, "the horizon has gone back");
+fn what_has_expired_stays_spared_when_the_retention_is_set_again_by_a_clock_that_went_back() {
+    let (first, now) = (retention(1, DAY), 22 * DAY);
+    let anchor = ClockReading { elapsed: clocks(now).elapsed, ..clocks(now - 3600) };
+    let again = Retention { anchor, ..first.clone() };
+    let horizons = spared_after([
+        (21 * DAY, Some(first.clone()), vec![setting(DAY, Some(first))]),
+        (now, Some(again.clone()), vec![setting(now, Some(again))]),
+    ]);
+    assert!(horizons.iter().any(|&it| it >= clocks(now - DAY).time_of_day));
 }
