@@ -1,8 +1,8 @@
-"""A merge keeps a value that was set back, since nothing shows that its backup is later. Here an earlier release has made the
-backup. The control has the same recovery and merge, with a backup of this release.
+"""A merge keeps a value that was set back, since nothing shows that its backup is later. Here the upgrade is not finalized.
+The control has the same recovery and merge in format 9.
 """
 
-# fails always: previous
+# fails always: unfinalized
 # passes: control
 
 import runpy

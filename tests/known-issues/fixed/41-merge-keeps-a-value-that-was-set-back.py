@@ -22,7 +22,6 @@ import sys
 from pathlib import Path
 
 from partitions import Site, show
-from rawclient import BIN
 from verdict import give_up, judge
 
 with Site() as site:
@@ -49,7 +48,16 @@ with Site() as site:
         site.start(2, flags=flag[1].split())
         return bool(site.cli(*command[1].split()).returncode == 0)
 
-    site.found(3)
+    if "unfinalized" in sys.argv:
+        site.start(0, 1, 2, program=os.environ["PREVIOUS_PROGRAM"])
+        init = [os.environ["PREVIOUS_PROGRAM"], *site.command("init")[1:]]
+        site.until(lambda: subprocess.run(init, capture_output=True).returncode == 0, "the cluster was not founded")
+        site.until_well()
+        site.kill(0, 1, 2)
+        site.start(0, 1, 2)
+        site.until_well()
+    else:
+        site.found(3)
     # With one machine down, the survivor is part of every majority.
     site.stop(0)
     insist("put", "0/1/P", "old")
@@ -72,8 +80,7 @@ with Site() as site:
         follower.kill()
         follower.wait()
     else:
-        program = os.environ["PREVIOUS_PROGRAM"] if "previous" in sys.argv else BIN
-        subprocess.run([program, *site.command("backup", place)[1:]], check=True)
+        insist("backup", place)
     if "prune" in sys.argv:
         insist("backup", place, "--prune-before", "2100-01-01T00:00:00Z")
     site.kill(0, 1)

@@ -4,10 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_protocol::TimeOfDay;
 use rightlink_protocol::base::identity::history::{Ending, Prefix};
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::roster::Salvaged;
+use rightlink_protocol::{Index, TimeOfDay};
 use rightlink_tree::GroupId;
 
 use super::chain::Link;
@@ -26,7 +26,8 @@ pub fn latest_terms(base: &Link, links: &[Link]) -> Terms {
 pub struct Provenance {
     /// Each record is as it was at this place in the change feed, or later.
     cursor: Cursor,
-    terms: Terms,
+    /// How far the backup has read each group's log, and the terms that led there.
+    logs: BTreeMap<GroupId, (Index, Ending)>,
     expired_before: Option<TimeOfDay>,
 }
 
@@ -34,24 +35,27 @@ impl Provenance {
     pub fn of(base: &Link, links: &[Link]) -> Option<Provenance> {
         let last = links.last().unwrap_or(base);
         let cursor = Cursor::decode(&last.cursor).ok()?;
-        Some(Provenance { cursor, terms: latest_terms(base, links), expired_before: last.expired_before() })
+        let unread =
+            latest_terms(base, links).into_iter().map(|(group, terms)| (group, (Index::default(), terms)));
+        let mut logs = BTreeMap::from_iter(unread);
+        for receipt in cursor.receipts() {
+            if let Some((read, terms)) = logs.get_mut(&receipt.group)
+                && terms.may_lead_to(terms.resolve(Prefix::of(&receipt)))
+            {
+                *read = Prefix::of(&receipt).index.max(*read);
+            }
+        }
+        Some(Provenance { cursor, logs, expired_before: last.expired_before() })
     }
 
-    /// Whether `key` was read from a log that begins with the whole log from which it was `salvaged`.
+    /// Whether the backup's history has the whole log from which `key` was `salvaged`, and the backup has read the key since. Within
+    /// one history a key's revisions rise, even if it changes group.
     pub fn supersedes(&self, key: &[u8], salvaged: &Salvaged) -> bool {
-        let (Some((since, receipt)), Some(terms)) =
-            (self.cursor.place_of(key), self.terms.get(&salvaged.group))
-        else {
-            return false;
-        };
-        let read = terms.resolve(Prefix::of(&receipt));
+        let Salvaged { group, log, newest, .. } = *salvaged;
         // Its last write may have expired before any link had it.
         let may_have_expired = TimeOfDay::of_key(key).is_some_and(|date| Some(date) < self.expired_before);
         !may_have_expired
-            && receipt.group == salvaged.group
-            && salvaged.newest < since
-            && salvaged.log.index <= read.index
-            && terms.may_lead_to(salvaged.log)
-            && terms.may_lead_to(read)
+            && self.logs.get(&group).is_some_and(|(read, terms)| log.index <= *read && terms.may_lead_to(log))
+            && self.cursor.has_seen(key, newest)
     }
 }

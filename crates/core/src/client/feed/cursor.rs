@@ -160,10 +160,9 @@ impl Cursor {
         page.replaced.sort_by(|left, right| left.low.cmp(&right.low));
     }
 
-    /// Returns the least revision of `key` that the reader has yet to see, and the receipt of its last page.
-    pub fn place_of(&self, key: &[u8]) -> Option<(Revision, Receipt)> {
-        let Piece { since, receipt } = self.range.contains(key).then(|| self.piece_at(&key.into()))?;
-        Some((since, receipt?))
+    /// Whether the reader has seen every change of `key` up to this revision.
+    pub fn has_seen(&self, key: &[u8], revision: Revision) -> bool {
+        self.range.contains(key) && revision < self.piece_at(&key.into()).since
     }
 
     pub fn receipts(&self) -> impl Iterator<Item = Receipt> {
