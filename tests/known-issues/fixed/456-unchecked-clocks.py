@@ -1,0 +1,85 @@
+"""A cluster is lost, and goes on with clocks that are wrong by an hour. The command may refuse until they are set right. Each
+write of a key must get a greater revision than the one before.
+
+- `spares` forks a survivor that has missed a write, with two slow spares.
+- `fast` recovers with a survivor and one fast machine. That cluster is lost too, and an earlier backup is restored.
+- `unfinalized` restores into a slow cluster of format 8.
+"""
+
+# passes: spares
+# passes: fast
+# passes: unfinalized
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+
+from clocks import ahead_by
+from partitions import Site, show
+from verdict import judge
+
+BACKUP, PREVIOUS, VARIANT = f"{tempfile.mkdtemp()}/backup", os.environ["PREVIOUS_PROGRAM"], sys.argv[1]
+WRONG = ahead_by(3600 if VARIANT == "fast" else -3600)
+revisions = []
+
+
+def write(site: Site) -> None:
+    said = site.until(lambda: site.cli("put", "1/1790000000000000/claim", "taken", "--json").stdout, "no put succeeded")
+    revisions.append(int(json.loads(said)["revision"]))
+
+
+def insist(site: Site, command: Callable[[], list[str] | None], wrong: list[int], flags: tuple[str, ...] = ()) -> None:
+    """Starts the `wrong` nodes, and runs the command until it succeeds. If it asks for that, their clocks are set right."""
+
+    def attempt() -> bool:
+        if not (words := command()):
+            return False
+        show(done := site.cli(*words))
+        if "the clocks disagree" in done.stderr:
+            site.stop(*wrong)
+            site.start(*wrong, flags=flags)
+        return bool(done.returncode == 0)
+
+    site.start(*wrong, flags=flags, env=WRONG)
+    site.until(attempt, "the command did not succeed", seconds=90)
+
+
+with Site() as site:
+    site.found(3)
+    write(site)
+    cluster = site.status()["cluster"]
+    show(site.cli("backup", BACKUP))
+    site.kill(2)
+    # A recovery leaps a few seconds past what has survived.
+    time.sleep(6)
+    write(site)
+    site.kill(0, 1)
+    if VARIANT == "spares":
+        leave = "--leave-cluster", cluster
+        site.start(2, flags=leave)
+        insist(site, lambda: ["fork", *map(site.address, (2, 3, 4)), "--cluster-id", cluster, "--yes"], [3, 4], leave)
+        write(site)
+    elif VARIANT == "fast":
+        shutil.rmtree(site.data(0))
+        site.start(2)
+        insist(site, site.advice, [0])
+        write(site)
+
+with Site() as site:
+    if VARIANT == "fast":
+        site.found(3)
+        insist(site, lambda: ["restore", BACKUP], [])
+        write(site)
+    elif VARIANT == "unfinalized":
+        site.start(0, program=PREVIOUS, env=WRONG)
+        init = [PREVIOUS, *site.command("init")[1:]]
+        site.until(lambda: subprocess.run(init, capture_output=True).returncode == 0, "the cluster was not founded")
+        site.stop(0)
+        insist(site, lambda: ["restore", BACKUP], [0])
+        write(site)
+judge(revisions != sorted(set(revisions)), f"the writes of the key got the revisions {revisions}")
