@@ -4,7 +4,7 @@ use futures_util::future::{BoxFuture, FutureExt};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rightlink_core::Time;
 use rightlink_core::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
-use rightlink_tree::Fences;
+use rightlink_tree::{Fences, RangeSet};
 use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Receipt, Scan, Seen};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -118,6 +118,18 @@ impl Feed {
     /// Returns the place after the updates that have been returned. Store it once you have applied them.
     pub fn cursor(&self) -> Vec<u8> {
         self.poller.cursor().encode()
+    }
+
+    /// Returns the keys whose last request failed.
+    #[doc(hidden)]
+    pub fn held_back(&self) -> &RangeSet {
+        self.poller.held_back()
+    }
+
+    /// Tells a new feed what an earlier one found held back, so that no other keys wait for those.
+    #[doc(hidden)]
+    pub fn set_apart(&mut self, held_back: &RangeSet) {
+        self.poller.set_apart(held_back);
     }
 
     /// Asks for smaller pages than the largest.

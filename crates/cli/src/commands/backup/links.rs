@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, ScanKey, Until, Update};
 use rightlink_protocol::client::feed::Cursor;
-use rightlink_tree::{Fences, Revision};
+use rightlink_tree::{Fences, RangeSet, Revision};
 use rightlink_wire::ChangePage;
 
 use super::follow::INTERVAL;
@@ -30,6 +30,8 @@ use crate::target::Target;
 /// A link ends with the page that reaches this size.
 const LINK_BYTES: usize = 128 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A refusal comes only after a timeout. The keys that follow the first have at least this long to be answered.
+const GRACE: Duration = Duration::from_secs(1);
 const ACCEPTED_LOSS: &str =
     "the cluster has accepted a loss since, and the backup may have writes that it lacks";
 const UNREPORTED: &str = "a proxy of an earlier release does not pass on why records have gone. Upgrade it.";
@@ -69,6 +71,8 @@ pub struct Linker<'a> {
     rewound: Option<Vec<(Fences, Revision)>>,
     /// Whether every page of this pass has reported its removals.
     is_all_reported: bool,
+    /// The keys that passes have found held back. A pass may end among those, and the next must get further.
+    held_back: RangeSet,
     observer: Observer,
     added: Added,
     pub fleet: Fleet,
@@ -99,6 +103,7 @@ impl<'a> Linker<'a> {
                 was_whole: false,
                 rewound: None,
                 is_all_reported: false,
+                held_back: RangeSet::default(),
                 observer,
                 added: Added::default(),
                 fleet,
@@ -170,6 +175,7 @@ impl<'a> Linker<'a> {
         let refused = |error| Stop::ForGood(explain(origin, error));
         let to = keys.high.key().map(|high| &high[..]);
         let mut feed = client.changes(&keys.low, to, Some(&cursor), Until::CaughtUp).map_err(refused)?;
+        feed.set_apart(&self.held_back);
         let (mut pages, mut bytes, mut outage, mut has_read) = (Vec::new(), 0, None, false);
         let mut give_up_at = Instant::now() + INTERVAL;
         // A range that is down may be refused a leaf at a time, and must not keep the others' changes from being stored.
@@ -181,7 +187,10 @@ impl<'a> Linker<'a> {
                 Update::HeldBack { keys, error } => {
                     let problem =
                         format!("{} cannot be read: {}.", ScanKey::show_range(&keys), error.reason());
-                    outage.get_or_insert(Exit::Refused.because(problem));
+                    if outage.is_none() {
+                        give_up_at = give_up_at.max(Instant::now() + GRACE);
+                        outage = Some(Exit::Refused.because(problem));
+                    }
                     continue;
                 }
             };
@@ -202,6 +211,7 @@ impl<'a> Linker<'a> {
             }
             give_up_at = Instant::now() + INTERVAL;
         }
+        self.held_back = feed.held_back().clone();
         let end = match outage {
             Some(_) if pages.is_empty() || self.rewound.is_some() => None,
             _ => self.store(pages, feed.cursor(), outage.is_none().then_some(began)).await?,

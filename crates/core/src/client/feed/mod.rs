@@ -10,7 +10,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rightlink_tree::{Fences, GroupId, High, Key};
+use rightlink_tree::{Fences, GroupId, High, Key, RangeSet};
 use rightlink_wire::{ChangePage, Changes, Receipt, Seen};
 
 pub use self::cursor::{Cursor, DamagedCursor};
@@ -51,6 +51,8 @@ pub struct Poller {
     queues: [Queue; 2],
     /// The key of the latest change. The next is most likely to be near it.
     latest: Option<Key>,
+    /// The keys whose last request failed.
+    held_back: RangeSet,
 }
 
 /// A request that is due. Its answer goes back to the [`Poller`], together with its span.
@@ -94,8 +96,14 @@ impl Span {
 
 impl Poller {
     pub fn new(cursor: Cursor, until: Until) -> Poller {
-        let mut poller =
-            Poller { cursor, until, waiting: BTreeMap::new(), queues: Default::default(), latest: None };
+        let mut poller = Poller {
+            cursor,
+            until,
+            waiting: BTreeMap::new(),
+            queues: Default::default(),
+            latest: None,
+            held_back: RangeSet::default(),
+        };
         for keys in poller.cursor.extents() {
             poller.add(Span {
                 keys,
@@ -107,6 +115,26 @@ impl Poller {
             });
         }
         poller
+    }
+
+    /// Notes what an earlier feed found [held back](Poller::held_back), so that no other keys are asked about only after those.
+    pub fn set_apart(&mut self, held_back: &RangeSet) {
+        let mut next = Some(self.cursor.range().low.clone());
+        while let Some(low) = next.filter(|low| self.waiting.contains_key(low)) {
+            let mut span = self.remove(&low);
+            let run = held_back.overlapping(&span.keys).next();
+            span.is_down = run.as_ref().is_some_and(|run| run.contains(&low));
+            let end = run.and_then(|run| if span.is_down { run.high.key().cloned() } else { Some(run.low) });
+            self.split_off(&mut span, end.as_deref(), Time::ZERO);
+            next = span.keys.high.key().cloned();
+            self.add(span);
+        }
+        self.held_back = held_back.clone();
+    }
+
+    /// Returns the keys whose last request failed.
+    pub fn held_back(&self) -> &RangeSet {
+        &self.held_back
     }
 
     /// Returns the place after all the pages that have been accepted.
@@ -147,6 +175,9 @@ impl Poller {
             return Err(wrong);
         }
         self.queues[usize::from(span.is_down)].in_flight -= 1;
+        if span.is_down {
+            self.held_back.remove(&span.keys);
+        }
         self.split_off(&mut span, page.end.as_deref(), now);
         self.cursor.advance(&span.keys, page, receipt);
         let last_record = page.records.iter().next_back().map(|record| record.key.into());
@@ -173,6 +204,7 @@ impl Poller {
             refused.filter(|refused| refused.contains(&span.keys.low)).and_then(|refused| refused.high.key());
         self.split_off(&mut span, end.map(|end| &end[..]), now);
         let keys = span.keys.clone();
+        self.held_back.insert(&keys);
         self.repeat(Span { due: now + LONGEST_PAUSE, group: None, is_down: true, ..span });
         keys
     }

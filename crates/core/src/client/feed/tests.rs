@@ -36,6 +36,22 @@ fn the_pieces_of_a_long_first_read_become_one_in_two_more() {
     assert!(sizes[0] > 3000 && sizes[2] < 32, "{sizes:?}");
 }
 
+/// Bug 550.
+#[test]
+fn the_keys_after_those_that_an_earlier_feed_found_down_are_asked_about_at_once() {
+    let (mut poller, mut down) = (Poller::new(Cursor::new(b"", None), Until::CaughtUp), RangeSet::default());
+    (0..100).for_each(|n| down.insert(&Fences::new(&[2 * n], Some(&[2 * n + 1]))));
+    poller.set_apart(&down);
+    let mut served = 0;
+    while let Some(Poll { span, .. }) = poller.poll(Time::ZERO) {
+        if down.overlapping(&span.keys).next().is_none() {
+            poller.handle_page(Time::ZERO, span, &page(None, 5), None).unwrap();
+            served += 1;
+        }
+    }
+    assert_eq!((served, poller.held_back()), (101, &down));
+}
+
 #[test]
 fn a_range_that_is_down_holds_back_only_itself() {
     let mut poller = Poller::new(Cursor::new(b"a", None), Until::Dropped);
