@@ -232,7 +232,8 @@ impl Replica<'_> {
     async fn read_sound_parts(&mut self, leaf: &Fences, remnants: &mut Vec<Remnant>) -> Result {
         let mut rest = Some(leaf.clone());
         while let Some(wanted) = rest {
-            let request = AdminRequest::Recover(RecoveryRequest::SoundPart(self.group, wanted.clone()));
+            let request =
+                AdminRequest::Recover(RecoveryRequest::SoundPartOfRemains(self.group, wanted.clone()));
             let RecoveryReply::SoundPart { keys, part, .. } = self.ask(request).await? else {
                 return Err(unexpected(self.connection.address()));
             };

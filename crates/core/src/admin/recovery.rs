@@ -46,6 +46,8 @@ pub enum RecoveryRequest {
     Fork(ForkRequest),
     /// Tells the machine that the successor has adopted these keys from leaves of these versions, so it need keep no earlier ones.
     Adopted(Vec<(Fences, Version)>),
+    /// The same as `SoundPart`, for a replica that `Remains` has read. It may have another history than its group.
+    SoundPartOfRemains(GroupId, Fences),
 }
 
 /// A request of `rightlink fork`. Its connection names no cluster, since the machines may be in several.

@@ -136,6 +136,7 @@ impl Act {
             | Remains(..)
             | OlderCopy(..)
             | SoundPart(..)
+            | SoundPartOfRemains(..)
             | History(_) => return None,
         })
     }

@@ -157,8 +157,10 @@ impl<'a> Salvage<'a> {
         };
         let (mut parts, mut rest) = (VecDeque::new(), Some(keys.clone()));
         while let Some(wanted) = rest {
-            let call =
-                Call::new(slice::from_ref(machine), RecoveryRequest::SoundPart(*group, wanted.clone()));
+            let call = Call::new(
+                slice::from_ref(machine),
+                RecoveryRequest::SoundPartOfRemains(*group, wanted.clone()),
+            );
             let Ok(AdminReply::Recovery(RecoveryReply::SoundPart { keys, part, .. })) =
                 self.link.call(call).await
             else {

@@ -47,7 +47,8 @@ impl Machine {
                 Sequel::Reply(AdminReply::Done)
             }
             RecoveryRequest::Discard(group) => self.discard(group)?,
-            RecoveryRequest::SoundPart(group, keys) => self.read_sound_part(group, &keys)?,
+            RecoveryRequest::SoundPart(group, keys) => self.read_sound_part(group, &keys, false)?,
+            RecoveryRequest::SoundPartOfRemains(group, keys) => self.read_sound_part(group, &keys, true)?,
             RecoveryRequest::History(group) => {
                 let history = replica_to_read(group, &self.replicas, &self.env)?.core().consensus.history();
                 Sequel::Reply(AdminReply::Recovery(RecoveryReply::History(history.clone())))
@@ -112,8 +113,15 @@ impl Machine {
         self.reply_with_sound_part(part)
     }
 
-    fn read_sound_part(&mut self, group: GroupId, keys: &Fences) -> Result<Sequel, Outcome> {
-        let replica = replica_to_read(group, &self.replicas, &self.env)?;
+    /// What is read as remains is put in order with no other replica's pages, so it may be of any history.
+    fn read_sound_part(
+        &mut self,
+        group: GroupId,
+        keys: &Fences,
+        as_remains: bool,
+    ) -> Result<Sequel, Outcome> {
+        let remains = self.replicas.get(group).filter(|replica| as_remains && replica.is_halted());
+        let replica = remains.map_or_else(|| replica_to_read(group, &self.replicas, &self.env), readable)?;
         let state = &replica.core().state;
         let mut part = recover::read_sound_part(keys, &state.nodes, &mut self.env.storage.pages);
         if replica.is_halted() {
