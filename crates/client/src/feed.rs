@@ -126,10 +126,10 @@ impl Feed {
         self.poller.held_back()
     }
 
-    /// Tells a new feed what an earlier one found held back, so that no other keys wait for those.
+    /// Tells a new feed what an earlier one found held back, so that no other keys wait for those. The `seed` shuffles them.
     #[doc(hidden)]
-    pub fn set_apart(&mut self, held_back: &RangeSet) {
-        self.poller.set_apart(held_back);
+    pub fn set_apart(&mut self, held_back: &RangeSet, seed: u64) {
+        self.poller.set_apart(held_back, seed);
     }
 
     /// Asks for smaller pages than the largest.

@@ -175,7 +175,7 @@ impl<'a> Linker<'a> {
         let refused = |error| Stop::ForGood(explain(origin, error));
         let to = keys.high.key().map(|high| &high[..]);
         let mut feed = client.changes(&keys.low, to, Some(&cursor), Until::CaughtUp).map_err(refused)?;
-        feed.set_apart(&self.held_back);
+        feed.set_apart(&self.held_back, rand::random());
         let (mut pages, mut bytes, mut outage, mut has_read) = (Vec::new(), 0, None, false);
         let mut give_up_at = Instant::now() + INTERVAL;
         // A range that is down may be refused a leaf at a time, and must not keep the others' changes from being stored.

@@ -9,9 +9,11 @@ mod pace;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, High, Key, RangeSet};
 use rightlink_wire::{ChangePage, Changes, Receipt, Seen};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::cursor::{Cursor, DamagedCursor};
 use self::pace::{LONGEST_PAUSE, Pace};
@@ -118,7 +120,8 @@ impl Poller {
     }
 
     /// Notes what an earlier feed found [held back](Poller::held_back), so that no other keys are asked about only after those.
-    pub fn set_apart(&mut self, held_back: &RangeSet) {
+    /// The `seed` decides their own order, since this feed too may be dropped before all have had their turn.
+    pub fn set_apart(&mut self, held_back: &RangeSet, seed: u64) {
         let mut next = Some(self.cursor.range().low.clone());
         while let Some(low) = next.filter(|low| self.waiting.contains_key(low)) {
             let mut span = self.remove(&low);
@@ -127,6 +130,9 @@ impl Poller {
             let end = run.and_then(|run| if span.is_down { run.high.key().cloned() } else { Some(run.low) });
             self.split_off(&mut span, end.as_deref(), Time::ZERO);
             next = span.keys.high.key().cloned();
+            if span.is_down {
+                span.due = Time::ZERO + Duration::from_millis(xxh3_64_with_seed(&low, seed) % 64);
+            }
             self.add(span);
         }
         self.held_back = held_back.clone();

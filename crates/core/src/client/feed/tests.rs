@@ -41,9 +41,9 @@ fn the_pieces_of_a_long_first_read_become_one_in_two_more() {
 fn the_keys_after_those_that_an_earlier_feed_found_down_are_asked_about_at_once() {
     let (mut poller, mut down) = (Poller::new(Cursor::new(b"", None), Until::CaughtUp), RangeSet::default());
     (0..100).for_each(|n| down.insert(&Fences::new(&[2 * n], Some(&[2 * n + 1]))));
-    poller.set_apart(&down);
+    poller.set_apart(&down, 1);
     let mut served = 0;
-    while let Some(Poll { span, .. }) = poller.poll(Time::ZERO) {
+    while let Some(Poll { span, .. }) = poller.poll(Time::ZERO + LONGEST_PAUSE) {
         if down.overlapping(&span.keys).next().is_none() {
             poller.handle_page(Time::ZERO, span, &page(None, 5), None).unwrap();
             served += 1;
