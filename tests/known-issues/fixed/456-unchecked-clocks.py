@@ -2,7 +2,7 @@
 write of a key must get a greater revision than the one before.
 
 - `spares` forks a survivor that has missed a write, with two slow spares.
-- `fast` recovers with a survivor and one fast machine. That cluster is lost too, and an earlier backup is restored.
+- `fast` does so with one fast spare. That cluster is lost too, and an earlier backup is restored.
 - `unfinalized` restores into a slow cluster of format 8.
 """
 
@@ -12,12 +12,10 @@ write of a key must get a greater revision than the one before.
 
 import json
 import os
-import shutil
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
 
 from clocks import ahead_by
 from partitions import Site, show
@@ -33,12 +31,10 @@ def write(site: Site) -> None:
     revisions.append(int(json.loads(said)["revision"]))
 
 
-def insist(site: Site, command: Callable[[], list[str] | None], wrong: list[int], flags: tuple[str, ...] = ()) -> None:
+def insist(site: Site, words: list[str], wrong: list[int], flags: tuple[str, ...] = ()) -> None:
     """Starts the `wrong` nodes, and runs the command until it succeeds. If it asks for that, their clocks are set right."""
 
     def attempt() -> bool:
-        if not (words := command()):
-            return False
         show(done := site.cli(*words))
         if "the clocks disagree" in done.stderr:
             site.stop(*wrong)
@@ -59,27 +55,22 @@ with Site() as site:
     time.sleep(6)
     write(site)
     site.kill(0, 1)
-    if VARIANT == "spares":
-        leave = "--leave-cluster", cluster
+    if VARIANT != "unfinalized":
+        leave, spares = ("--leave-cluster", cluster), [3] if VARIANT == "fast" else [3, 4]
         site.start(2, flags=leave)
-        insist(site, lambda: ["fork", *map(site.address, (2, 3, 4)), "--cluster-id", cluster, "--yes"], [3, 4], leave)
-        write(site)
-    elif VARIANT == "fast":
-        shutil.rmtree(site.data(0))
-        site.start(2)
-        insist(site, site.advice, [0])
+        insist(site, ["fork", *map(site.address, [2, *spares]), "--cluster-id", cluster, "--yes"], spares, leave)
         write(site)
 
 with Site() as site:
     if VARIANT == "fast":
         site.found(3)
-        insist(site, lambda: ["restore", BACKUP], [])
+        insist(site, ["restore", BACKUP], [])
         write(site)
     elif VARIANT == "unfinalized":
         site.start(0, program=PREVIOUS, env=WRONG)
         init = [PREVIOUS, *site.command("init")[1:]]
         site.until(lambda: subprocess.run(init, capture_output=True).returncode == 0, "the cluster was not founded")
         site.stop(0)
-        insist(site, lambda: ["restore", BACKUP], [0])
+        insist(site, ["restore", BACKUP], [0])
         write(site)
 judge(revisions != sorted(set(revisions)), f"the writes of the key got the revisions {revisions}")
