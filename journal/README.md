@@ -478,7 +478,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [500](bug-500-restart-stashes-deleted-records.md) | A survivor's restart stashed deleted records, and the advised merge brought them back | fixed |
 | [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
 | [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | fixed |
-| [476](bug-476-horizon-goes-back.md) | An increment dropped expired scans after a clock went back | fixed from format 9 on |
+| [476](bug-476-horizon-goes-back.md) | An increment dropped expired scans after a clock went back | fixed |
 | [512](bug-512-range-delete-during-a-full-copy.md) | A backup can miss a range delete during its full copy | fixed |
 | [485](bug-485-partial-backup-through-a-proxy.md) | A partial backup through a proxy left out live ranges | fixed |
 | [507](keys-that-read-as-scans.md) | Retention takes a binary key for a scan's | open |
@@ -512,6 +512,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [539](bug-539-dropped-expiry-spares-live-scans.md) | Once a note of an expiry was dropped, deleted live scans were restored | fixed |
 | [540](bug-540-notes-outgrow-their-bounds.md) | Notes of removals could outgrow a node's memory and a full disk's reserve | fixed |
 | [541](bug-541-delete-during-the-changeover.md) | A backup missed a delete just before it copied what a retention had left | fixed from format 9 on |
+| [550](bug-550-damaged-leaf-holds-back-a-backup.md) | One damaged leaf kept a continued backup from saving the keys after it | fixed |
+| [551](bug-551-kept-replica-with-a-damaged-page.md) | `remains --save` left out the sound pages of a kept replica's damaged leaf | fixed |
 | [542](bug-542-partial-backup-skips-a-segment.md) | One damaged leaf made a partial backup leave out its whole segment | fixed |
 | [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |
 | [501](bug-501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |

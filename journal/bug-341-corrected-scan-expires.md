@@ -28,9 +28,17 @@ It must keep a wrong value in one of them, or drop a right one, which is bug 333
 
 Registering does not suffice either. Let a backup have N scans, and then stop. Each of them is written again with a random value, and expires. The next increment can be right only if the cluster still has all N values, however long after their retention it comes. N is bounded only by the backup's size, since scans that expired long ago can be written again. So the cluster would have to keep expired values for as long as a backup is stopped, or refuse writes that it accepts today, or refuse to continue the backup. The last leaves the same old values in the only backup that has those scans.
 
+## An attempt to refute that
+
+A second reader looked for a gap in that argument, and found none for a backup that may stop. It holds for deletes too: any subset of N expired scans may have been deleted, which takes N bits, so bounded notes must forget some.
+
+It does not cover a backup that keeps up. If removal lagged ten seconds behind the refusal of puts, `--follow` would read every correction. We did not build that. Removal already takes up to the 15 s that D61 allows, and the lag would help neither after an outage nor with `--incremental`.
+
+The part about an interrupted increment had nothing to do with the argument, and [is fixed](bug-541-delete-during-the-changeover.md).
+
 ## Test
 
-`backup_losses::a_point_does_not_claim_the_writes_of_scans_that_may_have_expired`. It fails with `ddb46317`. `a_scan_that_is_deleted_just_before_or_after_its_expiry_leaves_the_backup` is for deletes. The case `341` of the known issues shows the old value.
+`backup_losses::a_point_does_not_claim_the_writes_of_scans_that_may_have_expired`. It fails with `ddb46317`. `a_scan_that_is_deleted_just_before_or_after_its_expiry_leaves_the_backup` is for deletes. The case `341` of the known issues shows the old value, and `known_341_*` a delete that thousands follow.
 
 ## Cost
 

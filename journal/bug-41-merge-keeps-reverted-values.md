@@ -77,9 +77,9 @@ An independent test of it showed two losses and a refusal:
 
 We mended the last two, by emptying the list at each recovery and by keeping a refused value. Then the first was found. Both attempts have now destroyed data in a way that their authors had not ruled out, whereas the bug destroys none and says so. So the code and its tests are gone, and a merge again replaces nothing.
 
-## What is left to try
+## Why no merge is always right
 
-Nothing that cannot destroy data. A key has one value, so whatever brings the backup's back removes the survivor's. That is so whether a merge does it, or the recovery reads the backup before it serves. And for a backup that a released program has made, two runs cannot be told apart:
+A key has one value, so whatever brings the backup's back removes the survivor's. That is so whether a merge does it, or the recovery reads the backup before it serves. And for a backup that a released program has made, two runs cannot be told apart:
 
 | | First run | Second run |
 |---|---|---|
@@ -95,4 +95,25 @@ Backups that stored each record's revision and history could tell these two apar
 
 The remedies that destroy nothing exist already. Both values survive, one in the cluster and one in the backup, and the merge exits with 1.
 
-An independent reader objected that this shows only that no merge is right in every run. The second run takes two rollbacks, and the usual one, a stale survivor beside a later backup, takes none. A merge could also first save each value that it replaces, so that a wrong proof would destroy nothing. We have not tried that.
+An independent reader objected that this shows only that no merge is right in every run. The second run takes two rollbacks, and the usual one, a stale survivor beside a later backup, takes none. A merge could also first save each value that it replaces, so that a wrong proof would destroy nothing.
+
+## The third attempt
+
+It is the second with four changes, and is the present code.
+
+- **A merge first saves what it replaces** (`restore/replace.rs`). It finishes a partial backup of those values inside the backup's place, reads each part back, and only then makes its conditional puts. If it cannot write there, it replaces nothing. So a wrong proof now leaves both values, as the bug did.
+- **A survivor's log counts only if all its leaves come from that log.** One with an unfinished copy, or beside a stash, proves nothing. Nor does a stranded handoff. Each entry of the list names the log of its own survivor, and not the group's newest.
+- **The list has the very revisions that adoptions gave,** and no upper bound. So neighbouring adoptions can share an entry although clients wrote between them, and 16 KiB hold about 3,000 of them, where they held 300.
+- **The proof has two independent halves.** Some receipt of the survivor's group must lie on a log that begins with the survivor's, which shows that there is one history. Within that, the key's place in the feed must be past the survivor's newest revision. So it holds after a fork, and for keys that have moved. At first we asked for the key's own receipt, and replaced only 846 of 5,001 values after an import.
+
+A full copy asks the leaders for their terms when it ends, and a link only those that have had an election since the last one.
+
+**Test.** The seven variants of `fixed/41-merge-keeps-a-value-that-was-set-back.py` fail without it, and the case of bug 450 still passes. The scenario `rule11-unfinished-copy-is-salvaged` demands that nothing is listed.
+We also killed a survivor under load, corrected 15,000 keys, and wrote about 250 of them again during the recovery. In two runs no such write was replaced. The first brought back all the other values, and the second, with shards, 8,630 of 14,714. We did not trace why the rest had no proof.
+
+**Cost.** It takes up to 16 KiB in the roster after a recovery, and about 200 bytes for each leader in a status. A link waits up to two seconds for terms after an election. A merge writes into its backup's place, and D69 has an exception.
+
+## What is left
+
+A leader that fails under load may have logged entries that its group then replaces. Its log is then no prefix of the backup's, just as in the second run of the table above, and only a rollback, which nothing records, tells the two apart.
+There is also no proof before `upgrade finalize`, from `remains`, after 16 elections, for an earlier run of a recovery, or beyond the list's room. The merge then keeps the value and exits with 1. `41-merge-without-a-proof.py` shows that.

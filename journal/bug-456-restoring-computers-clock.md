@@ -18,8 +18,14 @@ No vote can mend the first: a slow node that restores beside a sound one reads t
 
 **Test.** `tests/known-issues/fixed/456-restoring-computers-clock.py`. Seven of its eleven variants fail with the first fix.
 
-**The same in a recovery.** A later independent test had two members return with empty disks and slow clocks, which outvoted the survivor's. `vouch --accept-loss` and `fork` now read the clocks before they change anything. They wait until at most one node is behind their start, by the latest of the commanding computer's clock and the survivors'. If that would take over ten seconds they are refused, so a fast clock among those keeps the range down until it is set right. A fork's empty spares do not tell their time. The test is `456-slow-clocks-outvote-a-survivor.py`.
+**The same in a recovery.** A later independent test had two members return with empty disks and slow clocks, which outvoted the survivor's. `vouch --accept-loss` and `fork` now read the clocks before they change anything. They wait until at most one node is behind their start, by the latest of the commanding computer's clock and the survivors'. If that would take over ten seconds they are refused, so a fast clock among those keeps the range down until it is set right. The test is `456-slow-clocks-outvote-a-survivor.py`.
 
 **What is left.** No restore can keep D118 whatever the clocks say. Take two runs that back a cluster up, lose it, and restore the backup into equal new clusters, at equal readings of all clocks. In the second, the lost cluster's clocks had jumped ahead after the backup, and it had taken a write. Nothing that survives tells the runs apart, so the restore gives out the same revisions in both, and the jump can be chosen to pass them. Revisions that ignored the clocks would not help: the second run may instead have restored the backup once before, taken writes, and had its clocks set back. The same holds for a recovery from a survivor that missed those writes. `456-lost-cluster-was-ahead.py` shows it.
 
-Two cases are narrower than that argument. A recovery that hears two clocks goes by the later. If that clock is fast and is no survivor's, a later restore of an earlier backup falls below it. And before `upgrade finalize` the request cannot be made.
+**Three narrower cases, now fixed.** `456-unchecked-clocks.py` has a variant for each, and all three failed before.
+
+- A group that hears two clocks goes by the later in a recovery, so one fast clock took it ahead, and a later restore of an earlier backup fell below it. A recovery now waits until all clocks but one, counting its computer's, have passed the latest of all. So one fast clock on any machine holds it up until that is set right. To have the group go by the earlier clock would let one slow clock lower revisions at once.
+- A fork's empty spares now tell their time.
+- Before `upgrade finalize` a restore cannot read the counters. It waits for the machines' clocks to pass its start and the backup's last revision. It cannot if it reaches only a proxy.
+
+The first variant also showed that a recovery's leaps take revisions about three seconds ahead of true clocks. A restore of an earlier backup within those seconds falls below them, so the test waits.

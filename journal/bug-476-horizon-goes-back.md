@@ -1,6 +1,6 @@
 # Bug 476: an increment dropped expired scans after a clock went back
 
-Status: fixed from format 9 on.
+Status: fixed.
 
 **Found by** an independent check of recorded requests.
 
@@ -10,10 +10,10 @@ Status: fixed from format 9 on.
 
 **Fix.** From format 9 on, [the feed reports which keys have expired](why-a-record-went.md), and the backup consults no clock.
 
-Before that, for the retention in force, the backup goes by the latest of the cluster's clock, the machines' wall clocks and its own. A wall clock counts for at most five minutes more than the cluster's clock.
+Before that, the backup spares all that the cluster's clock would have expired five minutes from now, whatever the wall clocks show. Expiry never runs ahead of that clock, and a power cut takes far less from it. A retention that is set again with an earlier anchor counts as one that has ended.
 
-**Cost.** Before format 9, while expiry is delayed or stopped, a scan that is overdue and is deleted by its key may stay in the backup.
+A first fix went by the latest of all clocks at hand, which failed if all of them went back.
 
-**What is left.** Until `upgrade finalize`, the horizon still goes back if all those clocks do, or if the retention is set again or lifted between a clock's step back and the next increment. An expiry of format 8 leaves no trace, and its effects are frozen.
+**Cost.** Before format 9, a scan that is deleted while it is overdue, or in its last five minutes, may stay in the backup. That is listed with [bug 532](bug-532-ended-retention-hides-deletes.md).
 
-**Test.** `backup_losses::expired_records_stay_in_a_backup_although_the_retention_is_set_again_by_a_clock_that_went_back`. For format 8, `what_has_expired_stays_spared_when_either_clock_goes_back` and `known_476_*` in `backup/observer/tests.rs`.
+**Test.** `backup_losses::expired_records_stay_in_a_backup_although_the_retention_is_set_again_by_a_clock_that_went_back`. For format 8, `what_has_expired_stays_spared_when_*` in `backup/observer/tests.rs`.

@@ -10,6 +10,6 @@ Status: fixed from format 9 on.
 
 **Fix.** From format 9 on, a backup spares only [what groups report](why-a-record-went.md).
 
-**What is left.** It still shows before `upgrade finalize`, and in the first increment that this release adds to an older backup. Ending each retention at the next request would be wrong whenever that request was refused, and the backup would then lose scans.
+**What is left.** It still shows before `upgrade finalize`, and in the first increment that this release adds to an older backup. Ending each retention at the next request would be wrong whenever that request was refused, and the backup would then lose scans. As it is, the bug only keeps too much.
 
 **Test.** `tests/known-issues/fixed/438-refused-retention-hides-a-delete-from-a-backup.py`, and the case of [bug 536](bug-536-trail-lacks-a-retention.md), which shows that format 9 needs no trail. `known_532_*` in `backup/observer/tests.rs` is expected to fail.

@@ -8,8 +8,10 @@ Status: fixed from format 9 on.
 
 **Cause.** Of the requests that a backup knew, it took only the last for one that might yet take effect.
 
-**Fix.** From format 9 on, a backup spares only [what groups report](why-a-record-went.md). Before that, it counts every request that is later than the one in force.
+**Fix.** From format 9 on, a backup spares only [what groups report](why-a-record-went.md). Before that, it counts every request that is later than the last retention that it saw in force. A request to turn it off ends none, since a refused one looks like the one that did.
 
-**What is left.** Until `upgrade finalize`, it still shows if no retention was in force. A refused request to turn it off looks like the one that did. Counting every earlier retention then would hide deletes in plain use, as in [bug 532](bug-532-ended-retention-hides-deletes.md).
+**Cost.** That errs on the side of keeping scans. When the retention changes, one increment also counts those from before the backup began, unless it has seen a later one in force. It then misses deletes as in [bug 532](bug-532-ended-retention-hides-deletes.md), and copies those scans again.
 
-**Test.** `what_a_retention_removes_is_spared_although_it_took_effect_after_a_later_one_was_refused` in `backup/observer/tests.rs`. `known_535_*` there is expected to fail.
+**What is left.** Until `upgrade finalize`, the backup knows of a retention that was set and lifted between two increments only from the trail, which [new disks may lack](bug-536-trail-lacks-a-retention.md). Nothing else in format 8 records it. To assume one at every change of the roster would hide deletes in plain use.
+
+**Test.** `what_a_retention_removes_is_spared_although_it_took_effect_after_*` in `backup/observer/tests.rs`. `known_535_*` there is expected to fail.

@@ -8,8 +8,8 @@ Status: fixed from format 9 on.
 
 **Cause.** To copy them, the backup sets its cursor back to the beginning, and the feed reports no deletes to a reader that has seen nothing.
 
-**Fix.** That pass claims no new point, and stores the cursor from before it. The next pass follows at once, and hears of every delete since.
+**Fix.** Each link of that copy stores the places that those keys had. The pass that ends it claims no new point, and sets them back there. The next pass follows at once, and hears of every delete since. At first only the process knew those places, so an interruption lost them.
 
-**Test.** `a_delete_is_obeyed_although_it_comes_just_before_a_backup_copies_what_a_retention_has_left`.
+**Test.** `a_delete_is_obeyed_although_it_comes_just_before_a_backup_copies_what_a_retention_has_left`, and `a_delete_is_obeyed_although_the_copy_of_what_a_retention_has_left_is_interrupted`.
 
-**Cost.** The changes of those seconds are stored twice. If the pass stores a link and is then interrupted, the earlier cursor is lost and the delete is missed. That is listed with [bug 341](bug-341-corrected-scan-expires.md).
+**Cost.** The changes of those keys during the copy are stored twice.

@@ -25,6 +25,7 @@ To refuse that cursor would end every following backup and every reader at each 
 
 D61 has gained a condition: the roster's group must be well too. A group that cannot confirm the retention must stop expiring ([bug 352](bug-352-cut-off-group-expires.md)), so this is a cost of that fix.
 It also has a second exception: while expiry has stopped, a put whose key has expired is stored ([bug 457](bug-457-expired-line-stops-an-import.md)).
+D69 has an exception that `ddb46317` lacked, since the fix of [bug 41](bug-41-merge-keeps-reverted-values.md) is to replace a value that a recovery has set back.
 
 ## Not settled
 

@@ -8,7 +8,7 @@ use rightlink_census::{Census, Presence};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::recovery::{Failure, Waivers};
 use rightlink_sim::world::World;
-use rightlink_tree::GroupId;
+use rightlink_tree::{Fences, GroupId};
 
 use crate::line::Line;
 use crate::stage::Stage;
@@ -41,6 +41,15 @@ impl Stage {
         let said = list(&self.world.status(World::run_for)?).join(" ");
         let words = line.expectation().ok_or_else(|| malformed("an expectation is missing"))?;
         said.contains(words).then_some(()).ok_or_else(|| Flop::Unmet(format!("status says: {said}")))
+    }
+
+    /// `salvaged-logs => N` demands that the roster lists N runs of leaves that a merge may replace.
+    pub fn require_salvaged_logs(&mut self, line: &mut Line<'_>) -> Result<()> {
+        let runs = self.world.roster().salvages().overlapping(&Fences::all()).count();
+        if line.expectation() != Some(&runs.to_string()) {
+            return Err(Flop::Unmet(format!("{runs} runs are listed")));
+        }
+        Ok(())
     }
 
     /// `save-remains => N` saves every unsalvaged replica that `status` lists. They must have N different keys.

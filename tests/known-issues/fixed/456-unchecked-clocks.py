@@ -63,6 +63,8 @@ with Site() as site:
 
 with Site() as site:
     if VARIANT == "fast":
+        # Even with true clocks, the fork's leaps have taken its revisions some seconds ahead.
+        time.sleep(6)
         site.found(3)
         insist(site, ["restore", BACKUP], [])
         write(site)

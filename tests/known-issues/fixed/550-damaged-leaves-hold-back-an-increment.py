@@ -1,4 +1,4 @@
-"""Two neighbouring leaves that were written since the last increment are damaged on every replica. A following backup must
+"""Neighbouring leaves that were written since the last increment are damaged on every replica. A following backup must
 still save the keys after them.
 """
 

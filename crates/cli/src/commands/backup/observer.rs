@@ -53,9 +53,6 @@ impl Survey {
             return Err(Crew::failure(trail.unread[0].1.clone()));
         }
         let roster = &census.roster;
-        if census.up().all(|status| is_unread(status.machine) || status.ext.awaits_trail) {
-            return Err(Exit::Refused.because("the machines that answer have yet to fetch it."));
-        }
         let latest = census.up().filter_map(|status| status.clock).fold(now.elapsed, Stamp::max);
         let expired = roster.settings.retention.as_ref().map(|retention| expired_by(retention, latest));
         Ok(Survey {

@@ -147,6 +147,14 @@ fn a_retention_that_was_seen_to_begin_and_to_end_is_not_counted_again() {
     assert_eq!(horizons, []);
 }
 
+/// Expected to fail (bug 535). A retention of one day was set and lifted between the looks, and the second reads an empty trail.
+#[test]
+#[should_panic(expected = "what it removed is not spared")]
+fn known_535_what_a_retention_removes_is_spared_although_the_trail_lacks_it() {
+    let horizons = spared_after([(21 * DAY, None, Vec::new()), (22 * DAY, None, Vec::new())]);
+    assert!(horizons.iter().any(|&it| it >= clocks(20 * DAY).time_of_day), "what it removed is not spared");
+}
+
 /// Expected to fail (bug 532). Nothing tells that the second request was obeyed.
 #[test]
 #[should_panic(expected = "it is taken to have lasted")]
