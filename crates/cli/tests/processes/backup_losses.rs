@@ -254,6 +254,9 @@ async fn a_delete_is_obeyed_although_the_copy_of_what_a_retention_has_left_is_in
     let increment = format!("backup {path} --incremental");
     cluster.run(&increment).succeeds();
     let mut second = cluster.command(&increment).spawn().unwrap();
+    until("it waits to copy them", || fs::exists(format!("{path}/0000000002.link")).unwrap()).await;
+    client.delete(old[2].clone()).await.unwrap();
+    saved.remove(&old[2]);
     while !fs::exists(format!("{path}/0000000003.link")).unwrap() {
         assert_eq!(second.try_wait().unwrap(), None);
         std::thread::sleep(Duration::from_millis(1));
