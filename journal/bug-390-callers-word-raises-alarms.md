@@ -20,12 +20,12 @@ Reporting a backup takes the new role `backup`, or an admin.
 
 **The second design works, once guesses are counted.** In format 9 a receipt's index is shifted by 22 bits, which take a SipHash of its group, hash and index. Later receipts are still greater, so released clients, plain gRPC callers and feed cursors carry the tag unchanged. A field of its own would have had 64 bits, but a rollback that only those callers saw would have raised no alarm.
 
-- The key is in the roster, and so in every image. `init` draws it, or the roster's leader after an upgrade. It comes from the operating system, since a machine's own random numbers follow from its public start.
+- The key is in the roster, and so in every image. `init` draws it from the operating system, since a machine's own random numbers follow from its public start. After an upgrade it is derived, as told below.
 - A caller is given the roster without the key. A recovery hands such copies back to machines, so each remembers the last key and asks for a new edition that has it.
 - A refusal never depends on the tag. Only the alarm does, and only where the caller is known: a group that is asked about a receipt by another leaves that to the asker.
 - A caller that presents a wrong tag is not believed again by that machine's process. A stolen proxy could invent callers, so it has eight guesses. That is one chance in 500,000 for each pair of a forwarding machine and a leader's. A count for the whole machine would have let one thief silence everybody.
 
-**What the tags do not cover.** Before `upgrade finalize` there is no key, and a caller's word is taken. A receipt from before the key is refused without an alarm. Eight stolen certificates behind one proxy silence its other callers, who are still refused.
+**What the tags do not cover.** Before `upgrade finalize` there is no key, and a caller's word is taken. A receipt from before the key is refused without an alarm.
 
 **Cost.** Each answer takes a SipHash of 24 bytes, which we did not measure, and a native receipt up to six bytes more. The alarm of a missed recovery and its first refusal come half a second later, and a false one can still be raised while half the machines are away. A backup job needs a new certificate.
 
@@ -33,4 +33,11 @@ Reporting a backup takes the new role `backup`, or an admin.
 `tests/known-issues/fixed/390-callers-word-raises-an-alarm.py` invents receipts, and `a_caller_has_one_guess_and_silences_no_other_behind_its_proxy` guesses. `clients_that_saw_a_write_are_refused_once_it_is_rolled_back_and_the_alarm_is_raised` still has its true alarm on three machines.
 
 **What an independent test of the tags showed.** A client that still presented a sound receipt from before the key raised no alarm for a lost one. Only the receipts that the group lacks are judged now, and `a_sound_receipt_without_a_tag_does_not_silence_the_alarm_of_a_lost_one` failed without that. Where another group asks, all are still judged.
-The key is also not in an image from before `upgrade finalize`. A second finalize draws another, and cannot tell the first one's receipts from invented ones. That is left, and has no test.
+
+**A second finalize silenced the alarm,** as the same test showed. The key is not in an image from before `upgrade finalize`. The second finalize drew another, and took the first one's receipts for invented ones.
+The only secrets in such an image are the machines' private keys. So the first machine of the roster now derives the key from its own and the cluster's id, by HMAC, when it starts and when it seals its directory. Without TLS the key is the cluster's id, since any caller can then pose as a peer and read the roster.
+If that machine has been drained or given a new private key between the two, the keys still differ. We rejected taking callers' word for a while after each finalize, which would bring back the false alarm and still miss a late reader.
+`tests/known-issues/fixed/390-second-finalize-silences-the-alarm.py` failed without this, with TLS and without.
+
+**Eight forgers silenced the other callers of their proxy.** From then on the alarm now takes two different lost receipts with right tags. Of 8,192 guesses, two are right once in 500,000 times, as one is of eight, and only then does the machine stop listening.
+One receipt cannot be enough: an honest proxy with many forgers and one true receipt sends just what a stolen proxy does whose last guess is right. `a_caller_has_one_guess_and_silences_no_other_behind_its_proxy` covers it.

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, fs, io};
 
+use ::ring::hmac;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, kx_group};
@@ -128,6 +129,13 @@ impl Credentials {
     /// Returns the names that the authority had revoked when the holder got its directory.
     pub fn revoked_names(&self) -> Result<BTreeSet<String>, AccessError> {
         read_names(&self.0.dir.join(REVOKED_FILE))
+    }
+
+    /// Returns a secret that follows from the private key and `purpose` alone, and tells nothing of the key.
+    pub fn derive_secret(&self, purpose: &str) -> [u8; 16] {
+        let [.., key] = &self.current().texts;
+        let code = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key.as_bytes()), purpose.as_bytes());
+        *code.as_ref().first_chunk().expect("the code has 32 bytes")
     }
 
     /// Rises whenever other files come into use.

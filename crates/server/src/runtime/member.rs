@@ -11,6 +11,7 @@ use mio::event::Event;
 use rightlink_access::Guard;
 use rightlink_disk::Disk;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::roster::ReceiptKey;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{
@@ -138,10 +139,7 @@ impl Member {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         machine.handle_format(disk.format());
         machine.handle_cores(cores);
-        let mut key = [0; 16];
-        let drawn = getrandom::fill(&mut key).map_err(|error| std::io::Error::other(error.to_string()));
-        drawn.map_err(ServerError::while_trying_to("draw a random key"))?;
-        machine.offer_receipt_key(rightlink_protocol::roster::ReceiptKey(key));
+        offer_receipt_key(&mut machine, &node);
         machine.declare_zone(host.me.zone.clone());
         machine.want_shards(node.shards);
         node.naming.learn(machine.roster().requires_cluster_id());
@@ -412,6 +410,8 @@ impl Member {
         let format = self.machine.directory_format();
         if self.disk.format() < format {
             self.disk.raise_format(format)?;
+            // The certificate may have been renewed since the start.
+            offer_receipt_key(&mut self.machine, &self.node);
             tracing::info!(event = "sealed", %format, "only releases that read this format can open the directory now");
         }
         self.peers.raise_format(now, format);
@@ -492,4 +492,14 @@ impl Member {
     pub fn leads_any_group(&self) -> bool {
         self.machine.leads_any_group()
     }
+}
+
+/// Derives the key from the node's private key, the only secret that outlives a return to images from before the cluster had
+/// one. Without TLS there are no secrets, since any caller can pose as a peer.
+fn offer_receipt_key(machine: &mut Machine, node: &Node) {
+    let cluster = machine.roster().cluster;
+    machine.offer_receipt_key(ReceiptKey(match node.guard() {
+        Some(guard) => guard.credentials().derive_secret(&format!("the receipts of cluster {cluster}")),
+        None => u128::from(cluster.0).to_le_bytes(),
+    }));
 }

@@ -3,26 +3,46 @@
 //! A refusal never depends on a tag. Only the alarm does. A receipt has room for a short tag, so each caller gets one guess:
 //! once it has presented a wrong tag, its word counts for nothing here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Receipt, Seen};
+use rightlink_wire::{CallerNumber, Receipt, Seen};
 
 use crate::base::places::Holder;
 use crate::env::Env;
 use crate::roster::{Change, ReceiptKey, Roster};
 use crate::{Format, MachineId, PartyId};
 
-/// A proxy could invent callers, so none of its callers is believed once so many have presented a wrong tag.
-const FORGERS_OF_A_PROXY: usize = 8;
+/// A proxy could invent callers. So once this many of its callers have presented a wrong tag, one right tag may be luck, and
+/// it takes two.
+const FORGERS_FOR_ONE_TAG: usize = 8;
+/// This many guesses are as unlikely to hit two tags. After them, none of the proxy's callers is believed.
+const FORGERS_FOR_TWO_TAGS: usize = 8192;
 
 #[derive(Default)]
 pub struct ReceiptTags {
     /// The key of the last roster that had one. A recovery hands out rosters that have none.
     last_key: Option<ReceiptKey>,
-    /// The driver's random key, for a cluster that has yet to have one.
+    /// The driver's key, for a cluster that has yet to have one.
     pub spare_key: Option<ReceiptKey>,
-    forgers: BTreeMap<Holder, Vec<PartyId>>,
+    guesses: BTreeMap<Holder, Guesses>,
+}
+
+/// What one party and the callers behind it have presented.
+#[derive(Default)]
+struct Guesses {
+    forgers: BTreeSet<Option<CallerNumber>>,
+    /// The first receipt whose right tag may have been luck.
+    hit: Option<Receipt>,
+}
+
+impl Guesses {
+    /// Notes a receipt whose tag is right, and says whether that is beyond the party's luck.
+    fn is_proof(&mut self, receipt: Receipt) -> bool {
+        // The tag does not cover the number of the recovery.
+        let receipt = Receipt { recovery: 0, ..receipt };
+        self.forgers.len() < FORGERS_FOR_ONE_TAG || *self.hit.get_or_insert(receipt) != receipt
+    }
 }
 
 impl ReceiptTags {
@@ -46,27 +66,34 @@ impl ReceiptTags {
         roster: &Roster,
     ) -> bool {
         let Some(key) = self.key(roster) else { return true };
-        let Some((machine, caller)) = sender else { return false };
-        let forgers = self.forgers.entry((machine, caller.split().0)).or_default();
-        if forgers.contains(&caller) || forgers.len() >= FORGERS_OF_A_PROXY {
+        let Some((machine, sender)) = sender else { return false };
+        let (party, caller) = sender.split();
+        let guesses = self.guesses.entry((machine, party)).or_default();
+        if guesses.forgers.contains(&caller) || guesses.forgers.len() >= FORGERS_FOR_TWO_TAGS {
             return false;
         }
-        let mut of_group = seen.receipts().iter().filter(|receipt| receipt.group == group);
-        let Some(unproven) = of_group.find(|&&receipt| key.tag(receipt) != receipt) else { return true };
+        let mut of_group = seen.receipts().iter().copied().filter(|receipt| receipt.group == group);
+        let Some(unproven) = of_group.clone().find(|&receipt| key.tag(receipt) != receipt) else {
+            return of_group.any(|receipt| guesses.is_proof(receipt));
+        };
         // One without a tag is no guess. It may have been given before the cluster had a key.
         if unproven.has_tag() {
-            forgers.push(caller);
+            guesses.forgers.insert(caller);
         }
         false
     }
 
     /// Has the roster take a key if it has none, or send its key again if this machine's copy has come without it.
-    pub fn tick(leads_roster: bool, env: &mut Env) {
+    ///
+    /// The first machine that is not missing gives the key. So a cluster that goes back to images without one takes the same
+    /// again, and still knows the receipts that it has lost.
+    pub fn tick(env: &mut Env) {
         let (tags, roster) = (&mut env.identity.receipt_tags, &env.roster);
         tags.last_key = tags.key(roster);
+        let giver = || roster.machines.iter().find(|(_, entry)| !entry.missing).map(|(&id, _)| id);
         if roster.receipt_key().is_none()
-            && (leads_roster || roster.is_receipt_key_withheld())
             && roster.format() >= Format::V9
+            && (roster.is_receipt_key_withheld() || giver() == Some(env.me))
             && roster.recovery().is_none()
             && !roster.is_unfinished_fork()
             && let Some(key) = tags.last_key.or(tags.spare_key)
@@ -83,8 +110,6 @@ impl ReceiptTags {
 
 #[cfg(test)]
 mod tests {
-    use rightlink_wire::CallerNumber;
-
     use super::*;
     use crate::roster::Applicant;
     use crate::{ClientId, ClusterId, Start};
@@ -98,6 +123,7 @@ mod tests {
         let mut tags = ReceiptTags::default();
         let plain = Receipt { group: GroupId(1), index: 9, hash: 5, recovery: 0 };
         let given = tags.tag(plain, &roster);
+        let another = tags.tag(Receipt { index: 10, ..plain }, &roster);
         let mut believes = |caller, receipts: &[Receipt]| {
             let sender = (MachineId(1), ClientId(7 << 48).party().with_caller(CallerNumber::new(caller)));
             tags.believes(Some(sender), &Seen::new(0, receipts.into()), plain.group, &roster)
@@ -108,5 +134,9 @@ mod tests {
         assert!(believes(2, &[given]));
         (3..20).for_each(|invented_caller| assert!(!believes(invented_caller, &[forged])));
         assert!(!believes(20, &[given]));
+        assert!(!believes(21, &[given, Receipt { recovery: 1, ..given }]), "one lucky guess counts twice");
+        assert!(believes(22, &[another]) && believes(22, &[another]), "the forgers silence the others");
+        (100..9000).for_each(|invented_caller| assert!(!believes(invented_caller, &[forged])));
+        assert!(!believes(22, &[another]));
     }
 }

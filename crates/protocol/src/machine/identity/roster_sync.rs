@@ -58,10 +58,7 @@ impl RosterSync {
             self.abandon_stillborn(replicas, env);
             abandon_unfounded(replicas, env);
             report_incarnations(replicas, env);
-            ReceiptTags::tick(
-                replicas.get(env.roster.home()).is_some_and(|home| home.core().is_current()),
-                env,
-            );
+            ReceiptTags::tick(env);
             self.electorate.tick(replicas, env);
             self.herald.tick(replicas, env);
             self.departure.tick(replicas, env);
@@ -183,7 +180,7 @@ fn report_incarnations(replicas: &Replicas, env: &mut Env) {
 }
 
 impl Machine {
-    /// Takes a secret random key, which becomes that of the cluster's receipts if it has none when this machine leads its roster.
+    /// Takes a secret key, which may become that of the cluster's receipts. It should be the same at each start.
     pub fn offer_receipt_key(&mut self, key: ReceiptKey) {
         self.env.identity.receipt_tags.spare_key = Some(key);
     }
