@@ -531,3 +531,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [526](bug-526-long-link.md) | Over a long link, clients never reached a healthy cluster | fixed |
 | [527](bug-527-go-example-reads-certificates-once.md) | The Go example read its certificates once | fixed |
 | [547](bug-547-stale-scan-beside-a-replaced-process.md) | A simulated scan returned an old value after an image was restored beside a replaced process | fixed |
+| [547](bug-547-stale-scan-beside-a-replaced-process.md) | A simulated scan returned an old value after an image was restored beside a replaced process | open |
+| [552](bug-552-status-overlooks-an-interrupted-finalize.md) | `status` said that all was well after an interrupted finalize | fixed |
+| [553](bug-553-old-release-is-taken-for-a-partition.md) | `status` blamed the network for a machine of the last release | fixed |

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rightlink_client::{Error, FailureKind};
+use rightlink_client::{AdminConnection, Error, FailureKind};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Counters, MachineStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Roster, is_roster_group};
 use rightlink_protocol::{ClockReading, ClusterId, Condition, MachineId, TimeOfDay};
@@ -34,6 +34,8 @@ pub struct Census {
     pub machines: BTreeMap<MachineId, Presence>,
     /// The [keepers](Roster::keepers), which are not in the cluster.
     pub keepers: BTreeMap<MachineId, Presence>,
+    /// What each machine that is up has said in its greeting that it writes and reads.
+    pub(crate) formats: BTreeMap<MachineId, rightlink_wire::Format>,
     /// The drained nodes that run a release which the cluster no longer hears. Only a [confirmed](Census::take_confirmed) census looks.
     pub shut_out: Vec<Address>,
     /// Empty unless this census has been [compared](Census::after) with an earlier one.
@@ -93,6 +95,7 @@ impl Census {
             roster,
             machines,
             keepers: BTreeMap::new(),
+            formats: BTreeMap::new(),
             shut_out: Vec::new(),
             lags: Vec::new(),
             suspicion: None,
@@ -190,7 +193,7 @@ impl Census {
             presence.status().is_some_and(|status| status.machine == *id)
         };
         self.machines.extend(answers.into_iter().filter(is_its_own));
-        Census { keepers: self.keepers, ..Census::new(self.roster, self.machines) }
+        Census { keepers: self.keepers, formats: self.formats, ..Census::new(self.roster, self.machines) }
     }
 
     fn electing(&self) -> impl Iterator<Item = GroupId> {
@@ -295,11 +298,13 @@ impl Census {
             listed.chain(roster.keepers().clone()).partition(|&(id, _)| is_skipped(id));
         let cluster = roster.cluster;
         let probe = |(id, address): (MachineId, Address)| async move {
-            (id, Presence::at(&address, cluster, fleet).await, address)
+            let mut connection = fleet.connect_to_probe(&address);
+            (id, Presence::on(&mut connection, cluster).await, connection.format(), address)
         };
+        let mut formats = BTreeMap::new();
         let mut answers: BTreeMap<_, _> =
             skipped.iter().chain(&probes).map(|&(id, _)| (id, Presence::Down)).collect();
-        for (listed, presence, address) in for_each(probes, probe).await {
+        for (listed, presence, format, address) in for_each(probes, probe).await {
             // The disk of a removed machine runs only at its own address, which another may have been given since.
             let id = presence.status().map_or(listed, |status| status.machine);
             if roster.has_removed_machine(id) {
@@ -307,10 +312,13 @@ impl Census {
             } else if id != listed {
                 continue;
             }
+            if presence.status().is_some() && roster.machines.contains_key(&id) {
+                formats.extend(format.map(|format| (id, format)));
+            }
             answers.insert(id, presence);
         }
         let (machines, keepers) = answers.into_iter().partition(|(id, _)| roster.machines.contains_key(id));
-        Census { keepers, ..Census::new(roster, machines) }
+        Census { keepers, formats, ..Census::new(roster, machines) }
     }
 
     pub fn up(&self) -> impl Iterator<Item = &MachineStatus> {
@@ -517,7 +525,10 @@ async fn shut_out(roster: &Roster, fleet: &Fleet) -> Vec<Address> {
 impl Presence {
     /// Asks whoever listens at `address`.
     async fn at(address: &str, cluster: ClusterId, fleet: &Fleet) -> Presence {
-        let mut connection = fleet.connect_to_probe(address);
+        Presence::on(&mut fleet.connect_to_probe(address), cluster).await
+    }
+
+    async fn on(connection: &mut AdminConnection, cluster: ClusterId) -> Presence {
         match connection.call(AdminRequest::Status).await {
             Ok(AdminReply::Status(status)) => Presence::Up(status),
             Ok(AdminReply::StandsAside) => Presence::StandsAside,

@@ -15,6 +15,7 @@ mod remains;
 mod repairs;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -50,6 +51,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(receipts::missed_recovery(census));
     problems.extend(forked_replicas(census));
     problems.extend(remains::choices(census));
+    problems.extend(upgrade::earlier_releases(census));
     problems.extend(quorum::restarts(census));
     problems.extend(outages(census, &stopped));
     problems.extend(out_of_sight(census));
@@ -80,6 +82,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     if problems.is_empty() {
         problems.extend(unfetched_trails(census));
     }
+    problems.extend(upgrade::unfinished(census));
     distinct(problems)
 }
 
@@ -314,7 +317,8 @@ fn missing_voters(serving: &[&Group]) -> Option<String> {
 }
 
 fn members_out_of_touch(census: &Census) -> impl Iterator<Item = String> {
-    census.out_of_touch().into_iter().map(|(machine, groups)| {
+    let machines = census.out_of_touch().into_iter();
+    machines.filter(|&(machine, _)| !upgrade::is_left_behind(census, machine)).map(|(machine, groups)| {
         format!(
             "{} answers here, but is out of touch with other members of {} ({}). Nothing is lost, but another failure \
              there may stop a range. Check its disk and its links to them, and stop none of the others.",

@@ -32,6 +32,9 @@ pub fn exclusions(group: &Group) -> Vec<Vec<MachineId>> {
 
 /// Names the voter that is apart from the most others, if any is.
 pub fn describe(census: &Census, group: &Group) -> Option<String> {
+    if group.voters().iter().any(|&voter| super::upgrade::is_left_behind(census, voter)) {
+        return Some("Some of them run an earlier release.".into());
+    }
     let cuts = group.voters().iter().map(|&voter| (voter, beyond_reach(group, voter)));
     let (voter, others) =
         cuts.filter(|(_, others)| !others.is_empty()).max_by_key(|(_, others)| others.len())?;

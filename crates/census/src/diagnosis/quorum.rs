@@ -14,8 +14,8 @@ fn shortfall(census: &Census, quorum: Quorum) -> Option<Shortfall> {
 /// Reports the machines that have restarted and cannot pass their check, or that a restart would end like that.
 pub(super) fn restarts(census: &Census) -> Option<String> {
     census.roster.electorate()?;
-    let waiting: Vec<_> =
-        census.up().filter(|status| status.lacks_roster_proof).map(|status| status.machine).collect();
+    let waiting = census.up().filter(|status| status.lacks_roster_proof).map(|status| status.machine);
+    let waiting = Vec::from_iter(waiting.filter(|&machine| !super::upgrade::is_left_behind(census, machine)));
     let cause = shortfall(census, Quorum::Read).map(|shortfall| {
         format!(
             "A restart needs {} of the {} machines, each with its own watermark, and only {} can answer (missing: {}).",

@@ -47,6 +47,7 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     cluster.local.kill(&[2]).unwrap();
     cluster.run("upgrade finalize --yes").fails(3, &format!("{} gives no report", cluster.local.address(2)));
     assert_outlasts_a_crash(&cluster, 7, true);
+    assert!(!cluster.run("status").succeeds().contains("An upgrade has not been finished"));
     assert_eq!(formats_on_disk(&cluster), [7; 4]);
 
     let (client, first) = (cluster.client().await, cluster.local.address(0));
@@ -58,6 +59,7 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     until("its peers have sealed their directories too", || formats_on_disk(&cluster) == [9; 4]).await;
     assert_outlasts_a_crash(&cluster, 7, false);
     assert!(cluster.run("upgrade status").succeeds().contains("Run it again"));
+    assert!(cluster.run("status").succeeds().contains("! An upgrade has not been finished"));
 
     cluster.run("upgrade finalize --yes").succeeds();
     assert_eq!(cluster.run("upgrade status --json").json()["finalized"], true);
