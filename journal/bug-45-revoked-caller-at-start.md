@@ -102,6 +102,11 @@ For each of the others there is an honest run in which the node has seen just th
 | A node that runs on behind a partition serves by its old list | The others are down, and D21 promises its healthy ranges |
 | A restarted node believes a revoked machine at its own host | Of three machines, the one that knows is dead, and the other two must serve |
 
-The last proof holds only where the thief completes a majority. In a larger cluster a node could hold every peer's messages until it had the lists of a majority from their own connections. Its check of the roster takes a verdict that peers relay, so that would be a new protocol, and we have not tried it.
+That last proof holds only where the thief completes a majority. An independent reader suggested that in a larger cluster a node hold every peer's messages until it has the lists of a majority from their own connections.
+
+**We built the weakest form of that, and left it out.** A restarted node of more than three took nothing but pings until it had heard as many machines as make a majority of its roster, whether that listed them or not.
+On real processes, one node of seven was stopped, three others were drained, one was killed, and the first was started again. Three of the four machines were then up, but the node reached only three of the seven that it knew. It was still waiting when the run ended after 10 s, and nothing could have ended that wait but more machines. Without the hold it had passed its check.
+So this is the honest run for a cluster of any size: the others were drained or have died while the node was down, and only the peer's roster can tell it so. A hold with a time limit would only let honest peers win the race, at a node that reaches them. It would add its limit to each start after a power cut, and we did not build it.
+The full form would also connect each of 300 machines to 150 others after a power cut, which [the collectors](restart-quorums.md) are there to avoid.
 
 `tests/known-issues/45-returning-node-goes-by-its-old-list.py` shows the first, second and fourth, and `fixed/45-uninformed-node-refuses-the-revoked.py` has the mended ones.
