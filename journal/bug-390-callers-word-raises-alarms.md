@@ -40,4 +40,4 @@ If that machine has been drained or given a new private key between the two, the
 `tests/known-issues/fixed/390-second-finalize-silences-the-alarm.py` failed without this, with TLS and without.
 
 **Eight forgers silenced the other callers of their proxy.** From then on the alarm now takes two different lost receipts with right tags. Of 8,192 guesses, two are right once in 500,000 times, as one is of eight, and only then does the machine stop listening.
-One receipt cannot be enough: an honest proxy with many forgers and one true receipt sends just what a stolen proxy does whose last guess is right. `a_caller_has_one_guess_and_silences_no_other_behind_its_proxy` covers it.
+One receipt cannot be enough: an honest proxy with many forgers and one true receipt sends just what a stolen proxy does whose last guess is right. `a_caller_has_one_guess_and_silences_no_other_behind_its_proxy` covers it, and `tests/known-issues/fixed/390-forgers-silence-their-proxy.py` failed without it.

@@ -68,8 +68,8 @@ with Site(watermarks=True) as site:
         site.restore_watermark(f"image-computer-{machine}/second-disk", machine)
     start("cba")
     finalize()
-    answer = lambda: str(connect().one(get(b"key") + blob(24, receipt)))
-    site.until(lambda: "rolled back" in answer(), "the receipt was not refused")
+    lookup = get(b"key") + blob(24, receipt)
+    site.until(lambda: "rolled back" in str(connect().one(lookup)), "the receipt was not refused")
     is_raised = "Rolled back" in site.cli("status").stdout
 said = "`status` raises the alarm" if is_raised else "`status` raises no alarm"
 judge(is_raised == ("invented" in sys.argv), said, said)
