@@ -20,8 +20,14 @@ A source that is silent is passed over, but one at least must have answered.
 `/readyz` no longer waits for the trail while the disk is full. `audit` and `drain` still count such a machine as lacking it, and `status` reports the full disk. So `/readyz` alone does not show that a full disk has the trail.
 
 **A late answer.** A reader suspected that an answer to a machine's earlier start could end the fetch, although it leaves out all that the old disk had. It can, and that is open.
-We addressed each answer to the start that asked, and had any other drop it. That mended it, but `rule9-image-beside-a-replaced-process-that-was-cut-off` then read a replaced value with seed 0. We do not know why, and left the change out.
+We addressed each answer to the start that asked, and had any other drop it. That mended it, but `rule9-image-beside-a-replaced-process-that-was-cut-off` then read a replaced value with seed 0. That script was at fault ([bug 547](bug-547-stale-scan-beside-a-replaced-process.md)).
 
 **Two machines that lack it.** Also open: while the only machine with the whole trail is silent, two others end their fetch on each other's word. An independent test replaced its disk as soon as all was well, and kept about 1,100 of 4,000 acts. After a wait of 5 s it kept all.
 
-**Tests.** `an_answer_for_an_earlier_start_does_not_end_the_fetch_of_the_trail` (expected to fail), `tests/known-issues/fixed/528-restart-on-a-full-disk.py`, `a_long_trail_outlives_disks_that_are_each_replaced_as_soon_as_all_is_well` and `tests/known-issues/fixed/528-disks-in-turn-lose-the-trail.py`.
+**A second attempt mended both, and was left out too.** Besides addressing the answers, it had a machine remember the sources that it passed over. When one returned, the machine was unready until it had fetched from it, and `status` knew of that at once.
+On real processes it kept all 3,000 acts, of which fewer than 600 are kept without it. But it changes what is sent after each restart, and so what the simulator's seeds do.
+Seed 33 of the range deletes then left a replica of group 4294147025 on a machine, and in seed 99203073 records outlived the retention. We had no time to learn whether the change causes those or uncovers them.
+
+The first process case never showed the bug. It made its acts by range deletes, so the replicas took as long to catch up as the trail did. It now announces certificates, which are in no group's log.
+
+**Tests.** `an_answer_for_an_earlier_start_does_not_end_the_fetch_of_the_trail` and `tests/known-issues/528-ready-without-the-whole-trail.py` (both expected to fail), `tests/known-issues/fixed/528-restart-on-a-full-disk.py`, `a_long_trail_outlives_disks_that_are_each_replaced_as_soon_as_all_is_well` and `tests/known-issues/fixed/528-disks-in-turn-lose-the-trail.py`.
