@@ -265,6 +265,7 @@ impl Peers {
         // This needs no timer of its own: a machine that has links has heartbeats to send.
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_EVERY;
+            self.close_unanswered_links(now);
             self.close_idle_links(now);
             // Links that rest on the old certificate would be cut when it expires, and that starts elections.
             if self.dialler.as_mut().is_some_and(Dialler::has_new_credentials) {
@@ -399,6 +400,16 @@ impl Peers {
         }
         self.wanted.remove(&id);
         self.events.push_back(PeerEvent::LinkClosed(id, start));
+    }
+
+    /// Envelopes may wait for the answer to our greeting. TCP then has nothing to send, and would never notice that the link is dead.
+    fn close_unanswered_links(&mut self, now: Instant) {
+        let is_overdue = |link: &Link| link.stage == Stage::Greeted && now >= link.born + GIVE_UP_AFTER;
+        let overdue: Vec<_> =
+            self.links.iter().filter(|(_, link)| is_overdue(link)).map(|(slot, _)| slot).collect();
+        for slot in overdue {
+            self.settle(now, slot, Err(io::Error::from(ErrorKind::TimedOut).into()));
+        }
     }
 
     fn close_idle_links(&mut self, now: Instant) {

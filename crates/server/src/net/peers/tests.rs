@@ -168,6 +168,20 @@ fn a_call_overtakes_a_dial_that_has_not_got_through() {
 }
 
 #[test]
+fn a_greeting_whose_answer_is_lost_is_given_up_and_the_peer_is_dialled_again() {
+    let (mut a, mut b) = (End::new(1), End::new(2));
+    b.is_distracted = true;
+    a.send(b.name(), b"lost");
+    until([&mut a, &mut b], |[_, b]| b.notices.backlog() == 1);
+    let mut never_answered = VecDeque::new();
+    b.notices.take_all(&mut never_answered);
+    (b.is_distracted, a.clock_lead) = (false, GIVE_UP_AFTER);
+    until([&mut a], |[a]| a.heard == [PeerEvent::LinkClosed(MachineId(2), None)]);
+    a.send(b.name(), b"ping");
+    until([&mut a, &mut b], |[_, b]| b.heard == [frame(1, b"ping")]);
+}
+
+#[test]
 fn a_death_is_reported_and_so_is_each_refused_dial() {
     let (mut a, b) = linked_pair();
     let name = b.name();
