@@ -380,6 +380,23 @@ fn a_format_that_reads_a_field_twice_is_refused() {
 }
 
 #[test]
+fn a_format_is_refused_if_a_part_of_the_time_would_be_ignored() {
+    let parse = |format| {
+        let command = Reading::augment_args(Command::new("import").no_binary_name(true));
+        command.try_get_matches_from(["--time-format", format]).map_err(|refusal| refusal.to_string())
+    };
+    assert!(parse("%F %H:%M:%s").unwrap_err().contains("The second is %S"));
+    for format in ["%F %I:%M:%S PM", "%F %l:%M", "%F %H:%M pm", "%F %R P.M."] {
+        assert!(parse(format).unwrap_err().contains("%p"), "{format}");
+    }
+    for format in ["%F %I:%M:%S %p", "%F %l:%M%P", "%F %r", "%F %T", "am %d.%m.%Y um %R"] {
+        assert!(parse(format).is_ok(), "{format}");
+    }
+    let dashed = value_of("17,2027-01-02T08:00UTC\u{2013}05:00,1Z9,v", "--time-format %FT%RUTC\u{2013}05:00");
+    assert!(dashed.is_err(), "{dashed:?}");
+}
+
+#[test]
 fn a_literal_zone_is_utc_only_if_it_has_no_other_offset() {
     for (time, format, zone) in [
         ("2027-01-02 09:00:00 GMT +01:00", "%F_%T_GMT_+01:00", "+01:00"),

@@ -34,7 +34,7 @@ fn parse_zone(zone: &str) -> Result<TimeZone, &'static str> {
     )
 }
 
-/// Refuses a format that reads a field twice, as `%H:%m` does the month. The parser would keep the later reading.
+/// Refuses a format of which the parser would ignore a part, such as the first month of `%F %H:%m`.
 fn parse_format(format: &str) -> Result<TimeFormat, String> {
     let without_percents = format.replace("%%", " ");
     let mut parts = without_percents.split('%');
@@ -43,14 +43,20 @@ fn parse_format(format: &str) -> Result<TimeFormat, String> {
         let mut rest = part.trim_start_matches(|c: char| !c.is_ascii_alphabetic()).chars();
         fields += match rest.next() {
             Some('F' | 'D') => "Ymd",
-            Some('T' | 'r') => "HMS",
+            Some('T') => "HMS",
+            Some('r') => "HMSp",
             Some('R') => "HM",
             Some('Y' | 'y') => "Y",
             Some('m' | 'b' | 'B' | 'h') => "m",
             Some('d' | 'e') => "d",
-            Some('H' | 'I' | 'k' | 'l') => "H",
+            Some('H' | 'k') => "H",
+            Some('I' | 'l') => "HI",
+            Some('p' | 'P') => "p",
             Some('M') => "M",
             Some('S') => "S",
+            Some('s') => {
+                return Err("%s is a count of seconds, which --time-unit reads. The second is %S".into());
+            }
             _ => "",
         };
         literals.extend(["%", rest.as_str()]);
@@ -58,30 +64,39 @@ fn parse_format(format: &str) -> Result<TimeFormat, String> {
     if let Some(field) = fields.chars().find(|&field| fields.matches(field).count() > 1) {
         return Err(format!("it reads %{field} twice. The month is %m, and the minute is %M"));
     }
+    let names_pm = words(&literals.replace('.', "")).any(|word| word.eq_ignore_ascii_case("PM"));
+    if names_pm || (fields.contains('I') && !fields.contains('p')) {
+        return Err("it does not read the half of the day. AM or PM is %p, and the hour of 24 is %H".into());
+    }
     Ok(TimeFormat { text: format.into(), is_utc: names_utc(&literals), offset: literal_offset(&literals) })
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c: char| !c.is_alphabetic())
 }
 
 /// Whether the text has a word or an offset that stands for UTC, and no other offset.
 fn names_utc(text: &str) -> bool {
     let is_utc = |word: &str| ["Z", "UTC", "GMT"].iter().any(|name| word.eq_ignore_ascii_case(name));
-    (text.split(|c: char| !c.is_alphabetic()).any(is_utc)
-        || ["+00", "-00:00", "-0000"].iter().any(|zero| text.contains(zero)))
+    (words(text).any(is_utc) || ["+00", "-00:00", "-0000"].iter().any(|zero| text.contains(zero)))
         && literal_offset(text).is_none()
 }
 
 /// Finds an offset other than zero, such as +01:00, -0530 or +1. A `%` stands for each field, and digits that run into one
 /// are a part of its number, as in `-20%y`.
 fn literal_offset(text: &str) -> Option<Offset> {
-    text.match_indices(['+', '-', '\u{2212}']).find_map(|(at, sign)| {
-        let signed = text[at + sign.len()..].trim_start();
-        let rest = signed.trim_start_matches(|c: char| c == ':' || c.is_ascii_digit());
-        let digits: String =
-            signed.strip_suffix(rest)?.chars().filter(char::is_ascii_digit).take(4).collect();
-        let number =
-            i32::from(digits.parse::<u16>().ok().filter(|&number| number > 0 && !rest.starts_with('%'))?);
-        let minutes = if digits.len() <= 2 { number * 60 } else { number / 100 * 60 + number % 100 };
-        Offset::from_seconds(if sign == "+" { 60 } else { -60 } * minutes).ok()
-    })
+    text.match_indices(|c| matches!(c, '+' | '-' | '\u{2010}'..='\u{2015}' | '\u{2212}')).find_map(
+        |(at, sign)| {
+            let signed = text[at + sign.len()..].trim_start();
+            let rest = signed.trim_start_matches(|c: char| c == ':' || c.is_ascii_digit());
+            let digits: String =
+                signed.strip_suffix(rest)?.chars().filter(char::is_ascii_digit).take(4).collect();
+            let number =
+                i32::from(digits.parse::<u16>().ok().filter(|&number| number > 0 && !rest.starts_with('%'))?);
+            let minutes = if digits.len() <= 2 { number * 60 } else { number / 100 * 60 + number % 100 };
+            Offset::from_seconds(if sign == "+" { 60 } else { -60 } * minutes).ok()
+        },
+    )
 }
 
 #[derive(Clone)]
