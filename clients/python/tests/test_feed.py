@@ -4,7 +4,7 @@ import signal
 from collections.abc import Iterable
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, rightlink
 
 from rightlink import Client, Invalid, Key, StaleCursor, Update
 
@@ -33,6 +33,24 @@ def test_a_reader_ends_with_an_exact_copy(client: Client, cluster: Cluster) -> N
         next(client.changes(Key(1), Key(2), cursor=cursor[:-1]))
     with cluster.client() as other, pytest.raises(StaleCursor):
         next(other.changes(Key(1), Key(2), cursor=cursor))
+
+
+def test_a_reader_that_dies_after_emptying_a_range_is_sent_it_again(cluster: Cluster) -> None:
+    with cluster.client() as client:
+        client.put_many({Key(1, time, "P"): b"v" for time in range(10)})
+        copy: dict[Key, bytes] = {}
+        before = stored = apply(client.changes(Key(1), Key(2)), copy)
+        # After a range delete, a leader has only the leaf to go by.
+        rightlink("delete", "--from", "1", "--to", "1/2", "--yes", *cluster.reach())
+        for update in client.changes(Key(1), Key(2), cursor=stored):
+            if update.replaced:
+                break
+            stored = update.cursor
+        assert len(update.records) == 8
+        assert stored != before, "the cursor claims records that the reader is about to drop"
+        apply([update._replace(records=[])], copy)
+        apply(client.changes(Key(1), Key(2), cursor=stored), copy)
+        assert copy == dict(client.scan(Key(1), Key(2)))
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])

@@ -19,6 +19,7 @@ const BEGIN_AGAIN: &str = "Discard your copy, and begin again without a cursor";
 #[derive(Clone, Debug)]
 pub enum Update {
     /// Remove your copy of the page's `replaced` ranges, and then store its `entries`. It may have neither.
+    /// Unless that is one transaction, first store [`Feed::cursor_while_applying`].
     Page(Box<ChangePage>),
     /// These keys could not be read. The cursor stays where it was for them, and the others go on.
     HeldBack { keys: Fences, error: Error },
@@ -47,8 +48,7 @@ impl Client {
         until: Until,
     ) -> Result<Feed, Error> {
         let is_resumed = cursor.is_some();
-        let cursor = cursor.map_or(Ok(Cursor::new(from, to)), Cursor::decode);
-        let cursor = cursor.map_err(|damaged| Error::Invalid { reason: damaged.to_string() })?;
+        let cursor = cursor.map_or(Ok(Cursor::new(from, to)), decode)?;
         if *cursor.range() != Fences::new(from, to) {
             let reason = format!("the cursor is for another range, {}", ScanKey::show_range(cursor.range()));
             return Err(Error::Invalid { reason });
@@ -80,6 +80,10 @@ impl Client {
         }
         Ok(feed.poller.cursor().found().encode())
     }
+}
+
+fn decode(cursor: &[u8]) -> Result<Cursor, Error> {
+    Cursor::decode(cursor).map_err(|damaged| Error::Invalid { reason: damaged.to_string() })
 }
 
 impl Feed {
@@ -130,6 +134,17 @@ impl Feed {
     #[doc(hidden)]
     pub fn set_apart(&mut self, held_back: &RangeSet, seed: u64) {
         self.poller.set_apart(held_back, seed);
+    }
+
+    /// Returns the cursor to store in place of `stored` before `page` is applied, if it differs. A reader that stops after emptying a
+    /// range lacks records that have not changed, and a later feed from `stored` might not send those.
+    pub fn cursor_while_applying(stored: &[u8], page: &ChangePage) -> Result<Option<Vec<u8>>, Error> {
+        if page.refilled().next().is_none() {
+            return Ok(None);
+        }
+        let mut cursor = decode(stored)?;
+        page.refilled().for_each(|keys| cursor.rewind(keys));
+        Ok(Some(cursor.encode()).filter(|rewound| rewound != stored))
     }
 
     /// Asks for smaller pages than the largest.

@@ -104,6 +104,15 @@ impl ChangePage {
         self.records.iter().filter_map(|record| Some((record.key, record.value?, record.public_revision())))
     }
 
+    /// Returns the replaced ranges in which records are left.
+    pub fn refilled(&self) -> impl Iterator<Item = &Fences> {
+        let mut keys = self.entries().map(|(key, ..)| key).peekable();
+        self.replaced.iter().filter(move |range| {
+            while keys.next_if(|key| **key < range.low[..]).is_some() {}
+            keys.peek().is_some_and(|key| range.contains(key))
+        })
+    }
+
     /// Returns the keys for which it speaks, of those that were `asked` for.
     pub fn covered(&self, asked: &Fences) -> Fences {
         Fences::new(&asked.low, self.end.as_deref().or(asked.high.key().map(|high| &high[..])))

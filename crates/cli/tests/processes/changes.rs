@@ -1,6 +1,11 @@
 //! The change feed, from the command line and the Rust client.
 
+use std::io::Read;
+use std::process::Stdio;
+
 use rightlink_client::{Until, Update};
+use rightlink_protocol::client::feed::Cursor;
+use rightlink_tree::Revision;
 use serde_json::Value;
 
 use crate::support::*;
@@ -95,6 +100,30 @@ fn an_unfinished_line_in_the_output_file_is_removed_before_the_next_run_prints()
     cluster.run("put b second").succeeds();
     std::fs::write(&log, format!("{whole}put\tb\tsec")).unwrap();
     assert_eq!(changes(), format!("{whole}put\tb\tsecond\n"));
+}
+
+#[test]
+fn a_range_that_an_interrupted_run_has_emptied_is_printed_whole_by_the_next() {
+    let cluster = Cluster::up(1, "");
+    let path = cluster.dir().join("cursor");
+    let changes = format!("changes --from a --to z --cursor {}", path.display());
+    cluster.run("put b kept").succeeds();
+    cluster.run("put c deleted").succeeds();
+    cluster.run(&changes).succeeds();
+    cluster.run("delete c").succeeds();
+    // This leader has only the leaf to go by. One with a tail may answer the next run, and name only the deleted key.
+    cluster.local.kill(&[0]).unwrap();
+    cluster.local.start(&[0]).unwrap();
+    let mut interrupted = cluster.command(&changes).stdout(Stdio::piped()).spawn().unwrap();
+    let mut first_line = [0; 12];
+    interrupted.stdout.as_mut().unwrap().read_exact(&mut first_line).unwrap();
+    assert_eq!(&first_line, b"replace\ta\tz\n");
+    interrupted.kill().unwrap();
+    interrupted.wait().unwrap();
+
+    let cursor = Cursor::decode(&std::fs::read(&path).unwrap()).unwrap();
+    assert_eq!(cursor.furthest(), Revision::NONE, "the cursor claims records that the reader has dropped");
+    assert_eq!(cluster.run(&changes).succeeds(), "replace\ta\tz\nput\tb\tkept\n");
 }
 
 #[test]

@@ -42,12 +42,13 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
     let feed =
         client.changes(&start, end.as_deref(), cursor, until)?.presenting(receipts::decode(&receipts)?);
     let mut reader = Reader {
+        cursor: SentCursor { bytes: feed.cursor().into(), ..SentCursor::default() },
+        announced: None,
         feed: feed.with_page_bytes(PAGE_BYTES),
         log,
         caller,
         whole,
         charged,
-        cursor: SentCursor::default(),
         drought: Drought { since: Instant::now(), ending: None },
     };
     // The first is sent even if it is empty, since it tells the caller that its cursor was accepted.
@@ -84,6 +85,8 @@ struct Reader {
     /// The most bytes that the feed has held so far.
     charged: usize,
     cursor: SentCursor,
+    /// A page for which the last response has prepared the caller's cursor.
+    announced: Option<Update>,
     drought: Drought,
 }
 
@@ -97,7 +100,7 @@ struct Drought {
 /// What is known of the cursor that was sent last.
 #[derive(Default)]
 struct SentCursor {
-    bytes: usize,
+    bytes: Bytes,
     at: Option<Instant>,
     row_bytes_since: usize,
 }
@@ -107,23 +110,36 @@ impl SentCursor {
     fn attach(&mut self, response: &mut ChangesResponse, cursor: impl FnOnce() -> Vec<u8>) {
         self.row_bytes_since +=
             response.rows.iter().map(|row| row.key.len() + row.value.len()).sum::<usize>();
-        let is_cheap = self.bytes <= SMALL_CURSOR_BYTES.max(self.row_bytes_since);
+        let is_cheap = self.bytes.len() <= SMALL_CURSOR_BYTES.max(self.row_bytes_since);
         if is_cheap || response.is_last || self.at.is_none_or(|at| at.elapsed() >= HEARTBEAT) {
             response.cursor = cursor().into();
-            *self = SentCursor { bytes: response.cursor.len(), at: Some(Instant::now()), row_bytes_since: 0 };
+            *self =
+                SentCursor { bytes: response.cursor.clone(), at: Some(Instant::now()), row_bytes_since: 0 };
         }
     }
 }
 
 impl Reader {
     async fn respond(&mut self, patience: Duration) -> Result<ChangesResponse, Failure> {
-        let mut response = next_response(&mut self.feed, &mut self.drought, patience).await?;
+        let update = match self.announced.take() {
+            None => next_update(&mut self.feed, &mut self.drought, patience).await?,
+            announced => announced,
+        };
+        let mut response = ChangesResponse::default();
+        if let Some(Update::Page(page)) = &update
+            && let Some(cursor) = Feed::cursor_while_applying(&self.cursor.bytes, page)?
+        {
+            response.cursor = cursor.into();
+            (self.cursor.bytes, self.announced) = (response.cursor.clone(), update);
+        } else {
+            response = response_of(update, &mut self.drought);
+            self.cursor.attach(&mut response, || self.feed.cursor());
+        }
         response.receipts = receipts::encode(self.log.take());
-        self.cursor.attach(&mut response, || self.feed.cursor());
         pieces_in(&response.cursor)?;
         // The stream may outlast its caller's certificate.
         self.caller.admit(&mut self.whole)?;
-        let held = self.feed.bytes_in_flight() + CURSOR_GROWTH * self.cursor.bytes;
+        let held = self.feed.bytes_in_flight() + CURSOR_GROWTH * self.cursor.bytes.len();
         if held > self.charged {
             self.caller.keep(held - std::mem::replace(&mut self.charged, held))?;
         }
@@ -132,40 +148,46 @@ impl Reader {
 }
 
 /// Returns the next update, but passes over empty pages for as long as `patience`.
-async fn next_response(
+async fn next_update(
     feed: &mut Feed,
     drought: &mut Drought,
     patience: Duration,
-) -> Result<ChangesResponse, Error> {
-    let (mut response, began) = (ChangesResponse::default(), Instant::now());
+) -> Result<Option<Update>, Error> {
+    let began = Instant::now();
     loop {
         let update = feed.next_update().await?;
-        if matches!(update, Some(Update::Page(_))) {
+        if let Some(Update::Page(page)) = &update {
             drought.since = Instant::now();
-        }
-        match update {
-            Some(Update::Page(page)) if page.is_empty() && began.elapsed() < patience => continue,
-            Some(Update::Page(page)) => {
-                response.replaced = page.replaced.iter().map(range).collect();
-                response.rows.extend(page.entries().map(|(key, value, revision)| ChangedRow {
-                    key: Bytes::copy_from_slice(key),
-                    value: Bytes::copy_from_slice(value),
-                    revision: revision.0,
-                }));
+            if page.is_empty() && began.elapsed() < patience {
+                continue;
             }
-            Some(Update::HeldBack { keys, error }) => {
-                let (cause, reason) = (Cause::of(&error), error.reason().into());
-                response.held_back = Some(HeldBack { keys: Some(range(&keys)), reason, cause: cause.into() });
-                if matches!(cause, Cause::MayBeCutOff | Cause::Busy)
-                    && drought.since.elapsed() >= LONGEST_DROUGHT
-                {
-                    drought.ending = Some(error);
-                }
-            }
-            None => response.is_last = true,
         }
-        return Ok(response);
+        return Ok(update);
     }
+}
+
+fn response_of(update: Option<Update>, drought: &mut Drought) -> ChangesResponse {
+    let mut response = ChangesResponse::default();
+    match update {
+        Some(Update::Page(page)) => {
+            response.replaced = page.replaced.iter().map(range).collect();
+            response.rows.extend(page.entries().map(|(key, value, revision)| ChangedRow {
+                key: Bytes::copy_from_slice(key),
+                value: Bytes::copy_from_slice(value),
+                revision: revision.0,
+            }));
+        }
+        Some(Update::HeldBack { keys, error }) => {
+            let (cause, reason) = (Cause::of(&error), error.reason().into());
+            response.held_back = Some(HeldBack { keys: Some(range(&keys)), reason, cause: cause.into() });
+            if matches!(cause, Cause::MayBeCutOff | Cause::Busy) && drought.since.elapsed() >= LONGEST_DROUGHT
+            {
+                drought.ending = Some(error);
+            }
+        }
+        None => response.is_last = true,
+    }
+    response
 }
 
 fn range(keys: &Fences) -> KeyRange {

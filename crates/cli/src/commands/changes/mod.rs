@@ -77,6 +77,7 @@ pub async fn run(
         match update {
             Update::Page(page) if page.is_empty() => {}
             Update::Page(page) => {
+                saver.prepare_for(&page).map_err(|error| file_error(Exit::Unknown, error))?;
                 let lines = lines(&page, json, notation);
                 if whole_lines::print(lines.as_bytes(), file.as_ref(), |bytes| saver.note_printed(bytes))?
                     == Reader::Gone

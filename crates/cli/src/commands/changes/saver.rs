@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use rightlink_client::Feed;
+use rightlink_client::{ChangePage, Feed};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, fstat, fsync};
 use rustix::io::{ioctl_fionread, retry_on_intr};
@@ -42,6 +42,17 @@ impl Saver {
 
     pub fn note_printed(&self, bytes: usize) {
         self.printed_bytes.fetch_add(bytes as u64, SeqCst);
+    }
+
+    /// Makes the saved cursor fit a reader that is given only some of the page's lines.
+    pub fn prepare_for(&mut self, page: &ChangePage) -> io::Result<()> {
+        if page.refilled().next().is_none() {
+            return Ok(());
+        }
+        self.wait()?;
+        let cursor =
+            Feed::cursor_while_applying(&std::fs::read(&self.path)?, page).map_err(io::Error::other)?;
+        cursor.map_or(Ok(()), |cursor| save(&cursor, &self.path))
     }
 
     pub fn save_if_due(&mut self, feed: &Feed) -> io::Result<()> {
@@ -113,8 +124,10 @@ pub fn lock(path: &Path) -> Result<File, TryLockError> {
 
 /// Replaces the file in one step, so that a crash leaves the old cursor or the new one.
 pub fn save(cursor: &[u8], path: &Path) -> io::Result<()> {
-    let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    let dir = path.with_file_name(".");
+    let mut file = NamedTempFile::new_in(&dir)?;
     file.write_all(cursor)?;
     file.as_file().sync_data()?;
-    Ok(file.persist(path).map(drop)?)
+    file.persist(path)?;
+    File::open(dir)?.sync_all()
 }
