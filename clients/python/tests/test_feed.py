@@ -40,13 +40,14 @@ def test_a_reader_that_dies_after_emptying_a_range_is_sent_it_again(cluster: Clu
         client.put_many({Key(1, time, "P"): b"v" for time in range(10)})
         copy: dict[Key, bytes] = {}
         before = stored = apply(client.changes(Key(1), Key(2)), copy)
+        client.delete(Key(1, 5, "P"))
         # After a range delete, a leader has only the leaf to go by.
         rightlink("delete", "--from", "1", "--to", "1/2", "--yes", *cluster.reach())
         for update in client.changes(Key(1), Key(2), cursor=stored):
-            if update.replaced:
+            if update.records:
                 break
             stored = update.cursor
-        assert len(update.records) == 8
+        assert len(update.records) == 7
         assert stored != before, "the cursor claims records that the reader is about to drop"
         apply([update._replace(records=[])], copy)
         apply(client.changes(Key(1), Key(2), cursor=stored), copy)

@@ -143,7 +143,9 @@ impl Feed {
             return Ok(None);
         }
         let mut cursor = decode(stored)?;
-        page.refilled().for_each(|keys| cursor.rewind(keys));
+        for keys in page.refilled() {
+            cursor.rewind(keys);
+        }
         Ok(Some(cursor.encode()).filter(|rewound| rewound != stored))
     }
 
