@@ -10,7 +10,7 @@ use super::trio::{GROUP, RequestId, Trio, found};
 use crate::MachineId;
 use crate::persist::Cache;
 use crate::roster::Settings;
-use crate::state::Node;
+use crate::state::{Node, Nodes};
 
 const MOST_PAGES: usize = 5;
 const CHECKPOINT_MS: u32 = 100;
@@ -38,9 +38,12 @@ fn put(trio: &mut Trio, leaf: usize, n: usize) -> RequestId {
     trio.submit(trio.roles()[0], Op::Write { id: None, write })
 }
 
+fn nodes(trio: &Trio, id: MachineId) -> &Nodes {
+    &trio.machine(id).replicas.get(GROUP).unwrap().core().state.nodes
+}
+
 fn most_pages(trio: &Trio, id: MachineId) -> usize {
-    let nodes = &trio.machine(id).replicas.get(GROUP).unwrap().core().state.nodes;
-    nodes.iter().filter_map(Node::leaf).map(|leaf| leaf.pages().count()).max().unwrap()
+    nodes(trio, id).iter().filter_map(Node::leaf).map(|leaf| leaf.pages().count()).max().unwrap()
 }
 
 /// Writes to each of the leaves once, and lets a checkpoint pass. Returns the requests.
@@ -140,4 +143,41 @@ fn a_start_finds_the_leaves_that_were_left_untidy() {
     trio.disk(slow).holds_reads = false;
     trio.restart(slow);
     trio.run_until(|trio| most_pages(trio, slow) <= MOST_PAGES);
+}
+
+/// Overwrites every record while no disk reads, so that each leaf seems to hold twice as many as it does.
+fn cluster_with_leaves_that_seem_overfull() -> Trio {
+    let mut trio = cluster_with(200);
+    trio.roles().into_iter().for_each(|id| trio.disk(id).holds_reads = true);
+    for leaves in Vec::from_iter(0..200).chunks(20) {
+        let keys = leaves.iter().flat_map(|&leaf| (0..32).map(move |n| (leaf, n)));
+        let requests: Vec<_> = keys.map(|(leaf, n)| put(&mut trio, leaf, n)).collect();
+        requests.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+    }
+    trio
+}
+
+/// Bug 481: a new leader read them all at once.
+#[test]
+fn leaves_that_seem_overfull_are_read_a_few_at_a_time() {
+    let mut trio = cluster_with_leaves_that_seem_overfull();
+    let [leader, ..] = trio.roles();
+    assert!(nodes(&trio, leader).overfull().len() > 150);
+    let reads = trio.machine(leader).env.storage.pages.unfinished_reads();
+    assert!((1..100).contains(&reads), "{reads} pages are being read");
+
+    trio.disk(leader).holds_reads = false;
+    trio.run_ms(20);
+    assert!(nodes(&trio, leader).overfull().is_empty());
+}
+
+#[test]
+fn a_growing_edge_does_not_wait_for_all_the_leaves_that_seem_overfull() {
+    let mut trio = cluster_with_leaves_that_seem_overfull();
+    let [leader, ..] = trio.roles();
+    let requests: Vec<_> = (200..400).map(|leaf| put(&mut trio, leaf, 0)).collect();
+    requests.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+    let nodes = nodes(&trio, leader);
+    let (_, next) = nodes.overfull().first().unwrap();
+    assert!(nodes.get(next).unwrap().fences().contains(b"0399/00"));
 }

@@ -3,7 +3,8 @@
 //! The parts stay in the group, linked from left to right and marked as unposted. Nothing waits for the
 //! second half, which is in [`super::post`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use rightlink_tree::{Header, Key, Level, Point, Records, Revision, Version, interior_cuts, leaf_cuts};
 use serde::{Deserialize, Serialize};
@@ -12,8 +13,12 @@ use crate::base::codec;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::ops::{Applied, Command, Proposals};
+use crate::persist::Unread;
 use crate::state::{Body, Duties, Leaf, Node, NodeKey, Nodes};
 use crate::{Index, Moment};
+
+/// A leader reads so many leaves at once to see whether they must split.
+const READS_AT_ONCE: usize = 32;
 
 /// The leader chooses the cuts and the log carries them, so every replica splits at the same keys.
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,37 +108,59 @@ fn insert_parts(mut whole: Node, cuts: &[Key], at: Index, nodes: &mut Nodes) {
 }
 
 /// The leader's half: proposes a split for each node that has grown too large.
+///
+/// A follower takes every write to a leaf on disk for a new key, so a new leader may have to read all its leaves to learn
+/// their sizes. It reads a few at a time, and the fullest first, so that a leaf which keeps growing soon has its turn.
 #[derive(Default)]
 pub struct Splitter {
     proposed: BTreeMap<NodeKey, Version>,
+    reading: BTreeSet<NodeKey>,
 }
 
 impl Splitter {
     pub fn poll(&mut self, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) {
         self.proposed
             .retain(|key, version| nodes.get(key).is_some_and(|node| node.header.version == *version));
-        let due = nodes.overfull().iter().filter(|key| !self.proposed.contains_key(key));
-        for key in due.cloned().collect::<Vec<_>>() {
-            if let Some(split) = plan(key, nodes, env) {
-                self.proposed.insert(split.node.clone(), split.version);
+        for key in std::mem::take(&mut self.reading) {
+            if nodes.is_overfull(&key) {
+                self.examine(key, nodes, proposals, env);
+            }
+        }
+        let mut after = Bound::Unbounded;
+        while let Some((excess, key)) = nodes.overfull().range((after, Bound::Unbounded)).next().cloned() {
+            if !self.proposed.contains_key(&key) && !self.reading.contains(&key) {
+                let leaf = nodes.get(&key).and_then(Node::leaf);
+                if self.reading.len() >= READS_AT_ONCE && leaf.is_some_and(|leaf| leaf.image().is_none()) {
+                    break;
+                }
+                self.examine(key.clone(), nodes, proposals, env);
+            }
+            after = Bound::Excluded((excess, key));
+        }
+    }
+
+    fn examine(&mut self, key: NodeKey, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) {
+        match plan(&key, nodes, env) {
+            Ok(Some(split)) => {
+                self.proposed.insert(key, split.version);
                 env.moments |= Moment::SplitProposed;
                 proposals.push(&Command::Split(split));
             }
+            Err(Unread::Reading(_)) => _ = self.reading.insert(key),
+            Ok(None) | Err(Unread::Damaged(_)) => {}
         }
     }
 }
 
-/// `None` while a leaf is being read, or if reading it shows that it is not too large after all.
-fn plan(key: NodeKey, nodes: &mut Nodes, env: &mut Env) -> Option<Split> {
-    let (node, settings) = (nodes.get(&key)?, &env.roster.settings);
-    let cuts = match node.children() {
-        Some(children) => interior_cuts(children, settings.fanout as usize),
-        None => {
-            let records =
-                nodes.fetch(Point::At(&key.1), &mut env.storage.pages, &mut env.storage.cache)?.1.ok()?;
-            let limits = settings.leaf_limits();
-            limits.exceeded_by(records.len(), records.bytes()).then(|| leaf_cuts(records, limits))?
-        }
-    };
-    Some(Split::new(nodes.get(&key)?, cuts, env))
+/// `None` if reading a leaf shows that it is not too large after all.
+fn plan(key: &NodeKey, nodes: &mut Nodes, env: &mut Env) -> Result<Option<Split>, Unread> {
+    let (node, settings) = (nodes.get(key).expect("the node is here"), &env.roster.settings);
+    if let Some(children) = node.children() {
+        return Ok(Some(Split::new(node, interior_cuts(children, settings.fanout as usize), env)));
+    }
+    let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
+    let (leaf, records) = nodes.fetch(Point::At(&key.1), pages, cache).expect("the leaf is here");
+    let (records, limits) = (records?, settings.leaf_limits());
+    let is_too_large = limits.exceeded_by(records.len(), records.bytes());
+    Ok(is_too_large.then(|| Split::new(leaf, leaf_cuts(records, limits), env)))
 }

@@ -1,5 +1,6 @@
 //! The nodes that one group is home to, and the indexes that say which of them need attention.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -28,6 +29,9 @@ const GIANT_SEGMENT_BYTES: usize = 4 << 20;
 
 /// A node's level and low key. A low key never changes.
 pub type NodeKey = (Level, Key);
+
+/// How far a node is beyond its limit: the number of times that it has doubled since. The fullest come first.
+pub type Excess = Reverse<u8>;
 
 pub struct Nodes {
     group: GroupId,
@@ -59,7 +63,7 @@ struct Indexes {
     /// The leaves in segments, beyond one in each.
     further_leaves: usize,
     metadata_bytes: usize,
-    overfull: BTreeSet<NodeKey>,
+    overfull: BTreeSet<(Excess, NodeKey)>,
     sparse: BTreeSet<NodeKey>,
     crowded: BTreeSet<NodeKey>,
     with_duties: BTreeSet<NodeKey>,
@@ -79,7 +83,7 @@ struct Entry {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Needs {
-    overfull: bool,
+    overfull: Option<Excess>,
     sparse: bool,
     crowded: bool,
     has_duties: bool,
@@ -248,8 +252,13 @@ impl Nodes {
         self.index.metadata_bytes
     }
 
-    pub fn overfull(&self) -> &BTreeSet<NodeKey> {
+    /// The nodes that seem too large. The size of a leaf on disk is only an estimate.
+    pub fn overfull(&self) -> &BTreeSet<(Excess, NodeKey)> {
         &self.index.overfull
+    }
+
+    pub fn is_overfull(&self, key: &NodeKey) -> bool {
+        self.get(key).is_some_and(|node| self.index.entry(node).needs.overfull.is_some())
     }
 
     /// The nodes that seem to hold next to nothing, and that have a left neighbour somewhere.
@@ -562,11 +571,9 @@ impl Indexes {
         }
         let size = node.leaf().map(Leaf::size).unwrap_or_default();
         let overfull = match &node.body {
-            Body::Leaf(leaf) => {
-                self.leaf_limits.exceeded_by(size.records, size.bytes)
-                    && (!node.is_segment() || leaf.is_sealed_in_vain())
-            }
-            Body::Interior(children) => children.len() > self.fanout,
+            Body::Leaf(leaf) => self.excess(size).filter(|_| !node.is_segment() || leaf.is_sealed_in_vain()),
+            // It needs no read, so it waits for no leaf.
+            Body::Interior(children) => (children.len() > self.fanout).then_some(Reverse(u8::MAX)),
         };
         let sparse = match &node.body {
             Body::Leaf(_) => size.records == 0,
@@ -577,6 +584,13 @@ impl Indexes {
         let needs = Needs { overfull, sparse, crowded, has_duties: node.duties.any() };
         let further_leaves = node.further_leaves(size, self.leaf_limits);
         Entry { size, further_leaves, metadata_bytes: node.metadata_bytes(), needs }
+    }
+
+    #[inline(always)]
+    fn excess(&self, Size { records, bytes }: Size) -> Option<Excess> {
+        let limits = self.leaf_limits;
+        let times = || (records / limits.records.max(1)).max(bytes / limits.bytes.max(1));
+        limits.exceeded_by(records, bytes).then(|| Reverse(times().ilog2() as u8))
     }
 
     fn track<R>(&mut self, node: &mut Node, change: impl FnOnce(&mut Node) -> R) -> R {
@@ -598,8 +612,11 @@ impl Indexes {
     }
 
     fn reindex(&mut self, node: &Node, before: Needs, after: Needs) {
+        if before.overfull != after.overfull {
+            assert!(before.overfull.is_none_or(|excess| self.overfull.remove(&(excess, node.key()))));
+            assert!(after.overfull.is_none_or(|excess| self.overfull.insert((excess, node.key()))));
+        }
         let sets = [
-            (&mut self.overfull, before.overfull, after.overfull),
             (&mut self.sparse, before.sparse, after.sparse),
             (&mut self.crowded, before.crowded, after.crowded),
             (&mut self.with_duties, before.has_duties, after.has_duties),
