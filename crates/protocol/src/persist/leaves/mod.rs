@@ -6,3 +6,4 @@ pub(crate) mod filter;
 mod hang;
 pub(crate) mod pages;
 mod parts;
+mod read_window;

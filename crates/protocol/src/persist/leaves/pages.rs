@@ -12,6 +12,7 @@ use super::encoded::EncodedPages;
 use super::filter::KeyFilter;
 use super::hang::Hang;
 use super::parts::ArrivedParts;
+use super::read_window::{READ_COUNTS_FOR, ReadWindow};
 use crate::Time;
 use crate::base::planted::planted;
 use crate::roster::Settings;
@@ -22,10 +23,8 @@ use crate::storage::{DiskRequest, PageId, Stack, StoreWrite};
 const UNCLAIMED: Duration = Duration::from_secs(1);
 /// A machine that has no memory to spare keeps only this much of such pages. That is a few segments.
 const LEAST_UNCLAIMED_BYTES: usize = 8 << 20;
-/// Reads of less than this are bounded well enough by their number.
+/// Reads of less than this are bounded well enough by the [`ReadWindow`].
 const LARGE_BYTES: usize = 256 << 10;
-/// A large read keeps others waiting for no longer than this, since it may hang.
-const LARGE_READ_LASTS: Duration = Duration::from_millis(500);
 /// A large read that nobody has asked for in this long loses its place in the queue.
 const PLACE_LASTS: Duration = Duration::from_secs(5);
 /// The disk counts as failing its reads once failures outnumber successes by this many. One bad sector causes fewer.
@@ -142,8 +141,10 @@ pub struct Pages {
     /// When the latest read of a canary that has finished began.
     canary_read_at: Time,
     ticked_at: Time,
-    requests: Vec<DiskRequest>,
+    requests: ReadWindow,
     arrived: BTreeMap<PageId, (Arc<Records>, Time)>,
+    /// By how much `arrived` has grown since it was last shed.
+    arrived_growth_bytes: usize,
     arrived_encoded: BTreeMap<PageId, (Bytes, Time)>,
     /// A page has one read at a time, so the parts that one poll wants of it are asked for together.
     wanted_parts: BTreeMap<PageId, BTreeSet<PartRequest>>,
@@ -203,7 +204,7 @@ impl Pages {
         let page = self.adopt(PageId(self.last_id + 1));
         self.encoded.expect(page.id(), bytes);
         let request = LayoutRequest { stack, limits: self.leaf_limits(), sealed };
-        self.requests.push(DiskRequest::LayOut(page.id(), Box::new(request)));
+        self.requests.push(page.id(), DiskRequest::LayOut(page.id(), Box::new(request)), 0);
         page
     }
 
@@ -247,7 +248,7 @@ impl Pages {
         } else if self.is_damaged(id) {
             Err(Unread::Damaged(id))
         } else {
-            self.begin_read(id, DiskRequest::ReadEncoded);
+            self.begin_read(id, 0, DiskRequest::ReadEncoded);
             Err(Unread::Reading(id))
         }
     }
@@ -367,7 +368,7 @@ impl Pages {
             }
             self.large_reads.insert(unasked, bytes);
         }
-        missing.iter().for_each(|&id| self.begin_read(id, read));
+        missing.iter().for_each(|&id| self.begin_read(id, bytes / missing.len(), read));
         // Those at hand wait for the rest. If they lapsed in turn, there might never be all of them at once.
         for id in ids {
             self.arrived.entry(id).and_modify(|(_, at)| *at = self.ticked_at.max(*at));
@@ -375,10 +376,14 @@ impl Pages {
         Err(Unread::Reading(last))
     }
 
-    /// Whether another large read may begin. What it brings is copied a few times as it is decoded and used.
+    /// Whether another large read may begin.
     fn has_room_to_read(&self, allowances: usize) -> bool {
-        self.large_reads.values().sum::<usize>()
-            < allowances * LEAST_UNCLAIMED_BYTES.max(self.spare_bytes / 8)
+        self.large_reads.values().sum::<usize>() < allowances * self.read_allowance()
+    }
+
+    /// Returns how many bytes may be read at a time. They are copied a few times as they are decoded and used.
+    fn read_allowance(&self) -> usize {
+        LEAST_UNCLAIMED_BYTES.max(self.spare_bytes / 8)
     }
 
     /// Reserves this tick's allowance for the reads that have waited longest, whichever group asks first.
@@ -404,7 +409,7 @@ impl Pages {
     /// Has the page read from the device, only to see whether it is damaged. That it was sound a moment ago says nothing.
     pub fn verify(&mut self, id: PageId) {
         if !self.unstored.contains_key(&id) && !self.is_damaged(id) {
-            self.begin_read(id, DiskRequest::Verify);
+            self.begin_read(id, 0, DiskRequest::Verify);
         }
     }
 
@@ -416,19 +421,24 @@ impl Pages {
         self.damaged.contains(&id)
     }
 
-    /// Asks the disk for a page, unless it has been asked already.
-    fn begin_read(&mut self, id: PageId, request: impl FnOnce(PageId) -> DiskRequest) {
+    /// Asks the disk for a page of at least so many `bytes`, unless it has been asked already.
+    fn begin_read(&mut self, id: PageId, bytes: usize, request: impl FnOnce(PageId) -> DiskRequest) {
         if !self.stuck.contains_key(&id) {
-            self.begin_read_even_if_stuck(id, request);
+            self.begin_read_even_if_stuck(id, bytes, request);
         }
     }
 
     /// Returns whether the read has begun.
-    fn begin_read_even_if_stuck(&mut self, id: PageId, request: impl FnOnce(PageId) -> DiskRequest) -> bool {
+    fn begin_read_even_if_stuck(
+        &mut self,
+        id: PageId,
+        bytes: usize,
+        request: impl FnOnce(PageId) -> DiskRequest,
+    ) -> bool {
         let begins = !self.reading.contains_key(&id) && !self.encoded.is_unstored(id);
         if begins {
             self.reading.insert(id, self.ticked_at);
-            self.requests.push(request(id));
+            self.requests.push(id, request(id), bytes.max(self.leaf_limits().bytes));
         }
         begins
     }
@@ -436,7 +446,9 @@ impl Pages {
     /// A page that [`Pages::request`] has just found at hand.
     pub fn take(&mut self, id: PageId) -> Arc<Records> {
         let records = self.share(id);
-        self.arrived.remove(&id);
+        if self.arrived.remove(&id).is_some() {
+            self.arrived_growth_bytes = self.arrived_growth_bytes.saturating_sub(records.memory());
+        }
         records
     }
 
@@ -573,6 +585,7 @@ impl Pages {
         };
         self.failed_reads = self.failed_reads.saturating_sub(1);
         self.damaged.remove(&id);
+        self.arrived_growth_bytes += records.memory();
         self.arrived.insert(id, (Arc::new(records), now));
         false
     }
@@ -613,6 +626,7 @@ impl Pages {
 
     /// Returns when the read began.
     fn end_read(&mut self, now: Time, id: PageId) -> Time {
+        self.requests.end(id);
         let began = self.reading.remove(&id).or_else(|| self.stuck.remove(&id)).unwrap_or_default();
         if !self.stuck.contains_key(&id) {
             self.hangs.remove(&id);
@@ -642,8 +656,9 @@ impl Pages {
 
     pub fn tick(&mut self, now: Time) {
         self.ticked_at = now;
+        self.requests.tick(now);
         self.large_reads
-            .retain(|id, _| self.reading.get(id).is_some_and(|&since| now - since < LARGE_READ_LASTS));
+            .retain(|id, _| self.reading.get(id).is_some_and(|&since| now - since < READ_COUNTS_FOR));
         self.reserve_for_deferred();
         if self.reading.is_empty() {
             self.progress_at = now;
@@ -665,12 +680,19 @@ impl Pages {
     /// can leave a hundred megabytes of them. Large reads then keep to that memory too.
     pub fn fit_into(&mut self, spare_bytes: usize) {
         self.spare_bytes = spare_bytes;
-        let most_bytes = spare_bytes.max(LEAST_UNCLAIMED_BYTES);
+        // Whoever is waiting for the others may not have had a turn yet.
+        let ticked_at = self.ticked_at;
+        self.shed(spare_bytes, |_, at| at < ticked_at);
+    }
+
+    /// Keeps about `most_bytes` of the pages that are unclaimed, to judge by when each came or was last asked for.
+    fn shed(&mut self, most_bytes: usize, is_unclaimed: impl Fn(&Records, Time) -> bool) {
+        self.arrived_growth_bytes = 0;
+        let most_bytes = most_bytes.max(LEAST_UNCLAIMED_BYTES);
         if self.arrived.values().map(|(page, _)| page.memory()).sum::<usize>() <= most_bytes {
             return;
         }
-        // Whoever is waiting for the others may not have had a turn yet.
-        let unclaimed = self.arrived.iter().filter(|(_, (_, at))| *at < self.ticked_at);
+        let unclaimed = self.arrived.iter().filter(|(_, (page, at))| is_unclaimed(page, *at));
         let mut by_age = Vec::from_iter(unclaimed.map(|(&id, (page, at))| (*at, id, page.memory())));
         by_age.sort_unstable();
         let mut kept_bytes = 0;
@@ -701,7 +723,7 @@ impl Pages {
         let due = self.damaged.range(from..).chain(self.damaged.range(..from)).take(RETRIES_PER_INTERVAL);
         for id in due.copied().collect::<Vec<_>>() {
             self.retry_from = id.0 + 1;
-            self.begin_read(id, DiskRequest::Verify);
+            self.begin_read(id, 0, DiskRequest::Verify);
         }
     }
 
@@ -751,12 +773,18 @@ impl Pages {
         while let Some((id, parts)) = self.wanted_parts.pop_first() {
             if !self.stuck.contains_key(&id) || self.hangs.contains_key(&id) {
                 let request = |id| DiskRequest::ReadParts(id, parts.iter().cloned().collect());
-                if self.begin_read_even_if_stuck(id, request) {
+                if self.begin_read_even_if_stuck(id, parts.len() * self.leaf_limits().bytes, request) {
                     self.asked_parts.insert(id, parts);
                 }
             }
         }
-        self.requests.drain(..).for_each(&mut request);
+        // Large reads are limited by the tick. Small ones are not, so their pages cannot wait for it to be dropped.
+        if self.arrived_growth_bytes > self.read_allowance() {
+            self.shed(self.spare_bytes / 4, |page, _| page.bytes() < LARGE_BYTES);
+        }
+        while let Some(next) = self.requests.pop(self.read_allowance()) {
+            request(next);
+        }
         // Each write costs several syncs, so behind a slow one they gather. A checkpoint would wait for them all.
         let has_canary = self.canary.as_ref().is_some_and(|canary| self.unstored.contains_key(&canary.id()));
         let is_due = self.unsubmitted_bytes >= stage_bytes || has_canary || self.encoded.has_unsubmitted();
@@ -844,10 +872,44 @@ mod tests {
         pages.tick(Time::ZERO);
         assert!(!pages.is_still(waiting));
         assert_eq!(reads_once_all_have_asked(&mut pages), 4);
-        pages.tick(Time::ZERO + LARGE_READ_LASTS);
+        pages.tick(Time::ZERO + READ_COUNTS_FOR);
         assert_eq!(reads_once_all_have_asked(&mut pages), 8);
         pages.fit_into(usize::MAX);
         assert_eq!(reads_once_all_have_asked(&mut pages), 31);
+    }
+
+    /// Bug 481: a burst of conditional writes had thousands of leaves read at once.
+    #[test]
+    fn the_disk_is_given_small_reads_in_order_and_only_as_others_end_or_hang() {
+        let mut pages = Pages::default();
+        (1..=1000).for_each(|id| _ = pages.request_sized([PageId(id)].into_iter(), 64 << 10));
+        let handed_over = |pages: &mut Pages| {
+            let mut ids = Vec::new();
+            pages.poll(usize::MAX, |request| match request {
+                DiskRequest::Read(id) => ids.push(id.0),
+                other => panic!("{other:?}"),
+            });
+            ids
+        };
+        assert_eq!(handed_over(&mut pages), Vec::from_iter(1..=128));
+        pages.handle_read(Time::ZERO, PageId(7), Some(Records::default()));
+        assert_eq!(handed_over(&mut pages), [129]);
+        assert!(pages.is_still(Unread::Reading(PageId(1000))));
+        pages.tick(Time::ZERO + READ_COUNTS_FOR);
+        assert_eq!(handed_over(&mut pages), Vec::from_iter(130..=257));
+    }
+
+    /// Bug 481: a burst of counts had pages read much faster than it could use them.
+    #[test]
+    fn small_pages_that_nobody_takes_do_not_pile_up_between_two_ticks() {
+        let (mut pages, mut page) = (Pages::default(), Records::default());
+        page.push(Record::new(b"key", Some(&[0; 64 << 10])));
+        for id in 1..=1000 {
+            pages.handle_read(Time::ZERO, PageId(id), Some(page.clone()));
+            pages.poll(usize::MAX, drop);
+        }
+        assert_eq!(pages.request((950..=1000).map(PageId)), Ok(()));
+        assert!((1..700).all(|id| pages.request([PageId(id)].into_iter()).is_err()));
     }
 
     /// Bug 506: groups are polled in order, and the first took each tick's whole allowance.
@@ -930,6 +992,7 @@ mod tests {
     #[test]
     fn every_damaged_page_is_read_again_though_many_before_it_stay_damaged() {
         let (mut pages, mut now) = (Pages::default(), Time::ZERO);
+        pages.fit_into(usize::MAX);
         let last = PageId(3 * RETRIES_PER_INTERVAL as u64);
         (1..=last.0).for_each(|id| assert!(pages.handle_read(now, PageId(id), None)));
         for _ in 0..3 {
