@@ -34,8 +34,16 @@ A leader with no memory to spare now keeps only the latest 2 MiB, and its reader
 Counting entries only fourfold, with the leaders' queues as they were, left a peak of 329 MiB. With the first three rows and the dropping of pages, 11 floods of 5 s peaked at 233 to 305 MiB.
 The cost is that writes are refused sooner while memory is short, and that a member may need a snapshot after an election. The flood's goodput varied fourfold between runs of either program, so we know of no difference.
 
+**A new leader.** An independent stress test saw a new leader take 1,407 MiB after overwrites of large values. A follower takes each write to a leaf on disk for a new key, so every overwritten leaf seems too large. A leader reads such leaves to see whether they must split, and a new one asked for all of them at once. With 10,000 values of 60 KB and a bound of 264 MiB, it took 2,155.
+It now reads 32 at a time, and took 82. It takes the fullest first, since in key order a growing edge would wait behind the whole backlog. Values of 15 KB did not show the bug.
+
+**Other readers.** We then read every caller of `Pages`. The background ones each have a limit, but a client's request begins its read before anything counts it, and the disk's threads outrun a busy machine. On the same bound, a burst of 12,000 small conditional writes to large leaves took 360 MiB, and one of counts took 813.
+The disk is now given only an eighth of the spare memory to read at a time, in order, and small pages that nobody takes are dropped at each poll and not only at each tick. The two bursts then took 82 and 144 MiB.
+We did not let a page keep its place in that window until it is used. Pages whose requests had timed out would then slow the queue, and make more of them time out.
+The cost is that a request which waits long for its turn may need its pages read again, and that a leaf which seems a little too large waits for its split while 32 fuller ones are read.
+
 **What is left.** Floods of 20 s, on four cores that a compiler shared, still passed the bound in three runs of six, by up to 23 MiB, and one of 25 s by 49 before large reads were limited. Each of those three peaks had 91 to 126 MiB of pages that had been read.
 Limiting large reads, first those under way and then those of a tick, did not end that. By reading, one leaf needs them all: late keys widen a page's clip, so that the parts of a busy edge inherit many large pages after all.
 A fix would clip each page as it arrives, and not hold all of a leaf's pages at once.
 
-**Tests.** `tests/known-issues/481-*`, which may fail. `an_edge_that_is_not_cached_keeps_no_pages_of_the_leaves_that_it_has_left_behind`, `a_leader_with_no_memory_to_spare_serves_older_changes_from_its_disk` and `shedding_keeps_the_newest_pages_and_all_that_have_just_arrived` must pass. So must `large_reads_take_turns_while_memory_is_short_unless_they_hang`, and the last three tests of `races/memory.rs`, which each fail without their rule.
+**Tests.** `tests/known-issues/481-*`, which may fail. The two cases `tests/known-issues/fixed/481-*` are the new leader and the bursts, and `pages.rs` and `races/page_stacks.rs` have tests of their rules. `an_edge_that_is_not_cached_keeps_no_pages_of_the_leaves_that_it_has_left_behind`, `a_leader_with_no_memory_to_spare_serves_older_changes_from_its_disk` and `shedding_keeps_the_newest_pages_and_all_that_have_just_arrived` must pass. So must `large_reads_take_turns_while_memory_is_short_unless_they_hang`, and the last three tests of `races/memory.rs`, which each fail without their rule.
