@@ -155,4 +155,8 @@ A lone full follower still takes every range delete, since one that refused woul
 
 ## Small range deletes fill a small disk
 
-An independent test of full disks sent 7,000 small range deletes with long bounds to nodes with 96 MiB of disk. The index and its mirror grew to 21 MiB each and took the ballast. A delete of all records then exited with 0 and freed nothing, in three runs of three. Disks of 400 MiB refused nothing. No fix was tried, and there is no test.
+An independent test of full disks sent 7,000 small range deletes with long bounds to nodes with 96 MiB of disk. The index and its mirror grew to 21 MiB each and took the ballast. A delete of all records then exited with 0 and freed nothing, in three runs of three. Disks of 400 MiB refused nothing.
+
+`tests/known-issues/62-small-range-deletes-fill-the-disks.py` shows it: one or two of three stores stayed stuck in four runs of four. In a trace, 3,000 accepted deletes added 9 MiB to the index and its mirror, and 10 MiB of pages, although they took only 6 MiB of log, by which the room is judged. The last megabyte or two of the ballast then went while every request was being refused, which by reading is their entries in the audit trail.
+
+We had a leader refuse such a delete before it makes that entry. Two stores stayed stuck in both runs that finished, so the change was not kept. The remaining suspect, which we did not confirm, is that the large delete's own checkpoint does not fit: it writes a tombstone with a long key for each leaf and each note, and the ballast allows only for the pages. A fix would size the ballast by the index too. The log also held 25 MiB that a checkpoint had covered, which a stuck store cannot claim.
