@@ -282,7 +282,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [181](bug-181-a-group-is-founded-twice.md) | A founder that had left its group founded it again, and a fork counted it as intact | fixed |
 | [214, 215](bug-214-ready-before-enrolled.md) | A machine was ready before it was enrolled, and `status` gave no `fork` command beside a newcomer | fixed |
 | [130](bug-130-old-members-take-over-the-roster.md) | Old members can take over the roster's group | fixed |
-| [152](bug-152-survey-keeps-every-range.md) | A survey kept every range of every other group | partly fixed |
+| [152](bug-152-survey-keeps-every-range.md) | A survey kept every range of every other group | open |
 | [202](crowded-box.md) | Hundreds of nodes on one computer refused requests while the cluster changed | fixed |
 | [302](bug-302-proof-before-its-sync.md) | Power cuts during a promotion could stop a group | fixed |
 | [315](bug-315-truthful-vouch-loses-a-write.md) | A truthful `vouch` lost the last write | fixed |

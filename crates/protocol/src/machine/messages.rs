@@ -232,7 +232,7 @@ impl Machine {
             Message::Here => {}
             Message::Survey(message) => {
                 env.wants_tick = true;
-                self.survey.handle(from, message, &self.replicas.current_states(env), &self.copies, env)
+                self.survey.handle(from, message, &self.replicas.current_states(env), env)
             }
             Message::Relay(_) if env.is_held(Chore::Relays) => {}
             Message::Relay(message) => self.relays.handle(from, message, &mut self.copies, env),

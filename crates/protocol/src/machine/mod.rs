@@ -505,7 +505,7 @@ impl Machine {
         Witness::tick(env);
         self.audit_spread.tick(env);
         self.relays.tick(&mut self.copies, env);
-        self.survey.tick(&self.replicas.current_states(env), &self.copies, env);
+        self.survey.tick(&self.replicas.current_states(env), env);
         let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.digest());
         self.gossiper.tick(digest, self.replicas.has_no_majority(env), env);
         self.stop_other_shards();

@@ -15,7 +15,6 @@
 
 mod canvass;
 mod findings;
-mod holders;
 pub(crate) mod report;
 mod surveyor;
 
@@ -26,7 +25,6 @@ use rightlink_tree::{Fact, Point, Version};
 use self::canvass::Canvass;
 use self::findings::{Findings, Inquiries};
 use self::surveyor::Surveyor;
-use super::Copies;
 use crate::MachineId;
 use crate::env::Env;
 use crate::message::Message;
@@ -83,16 +81,9 @@ impl Survey {
     }
 
     /// `led` are the groups that this machine can speak for.
-    pub fn handle(
-        &mut self,
-        from: MachineId,
-        message: SurveyMessage,
-        led: &[&GroupState],
-        copies: &Copies,
-        env: &mut Env,
-    ) {
+    pub fn handle(&mut self, from: MachineId, message: SurveyMessage, led: &[&GroupState], env: &mut Env) {
         match message {
-            SurveyMessage::Inquiry(topic, aim, way) => self.handle_inquiry(topic, aim, way, copies, env),
+            SurveyMessage::Inquiry(topic, aim, way) => self.handle_inquiry(topic, aim, way, env),
             SurveyMessage::Finding(finding, life, way) => {
                 self.findings.keep((*finding).clone(), env.now + life.max(SHORTEST_LIFE));
                 self.pass_back(*finding, life, way, env);
@@ -113,21 +104,14 @@ impl Survey {
         }
     }
 
-    fn handle_inquiry(
-        &mut self,
-        topic: Topic,
-        aim: OwnedPoint,
-        mut way: Way,
-        copies: &Copies,
-        env: &mut Env,
-    ) {
+    fn handle_inquiry(&mut self, topic: Topic, aim: OwnedPoint, mut way: Way, env: &mut Env) {
         if let Some((finding, until)) = self.findings.recall(topic, aim.point(), env.now).cloned() {
             return self.pass_back(finding, until - env.now, way, env);
         }
         if let Some(elder) = env.choose_elder() {
             way.push(env.me);
             send(elder, SurveyMessage::Inquiry(topic, aim, way), env);
-        } else if let Some(finding) = self.surveyor.find(topic, aim.point(), copies, env) {
+        } else if let Some(finding) = self.surveyor.find(topic, aim.point(), env) {
             // Most reports come in while a survey is young.
             let life = self.surveyor.age(env.now).min(LONGEST_LIFE);
             send(env.me, SurveyMessage::Finding(Box::new(finding), life, way), env);
@@ -141,11 +125,11 @@ impl Survey {
         }
     }
 
-    pub fn tick(&mut self, led: &[&GroupState], copies: &Copies, env: &mut Env) {
+    pub fn tick(&mut self, led: &[&GroupState], env: &mut Env) {
         self.findings.expire(env.now);
         self.inquiries.expire(env.now);
         self.canvass.report(led, env);
-        self.surveyor.tick(copies, env);
+        self.surveyor.tick(env);
     }
 }
 

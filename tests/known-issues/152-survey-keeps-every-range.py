@@ -1,4 +1,4 @@
-"""One lookup of a key whose group is down must not make a machine keep every range of every other group.
+"""One lookup of a key whose group is down makes a machine keep every range of every other group, without a limit.
 
 A month of moving edges leaves millions of ranges, which would pass the bound on its memory. That takes too long to set
 up here, so this judges the growth for each range: the bound could hold five million only at about 50 bytes each.
@@ -6,7 +6,7 @@ up here, so this judges the growth for each range: the bound could hold five mil
 In the control, no machine is killed, and so no survey is made.
 """
 
-# passes
+# fails sometimes
 # passes: control
 
 import struct
