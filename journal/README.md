@@ -531,6 +531,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [526](bug-526-long-link.md) | Over a long link, clients never reached a healthy cluster | fixed |
 | [527](bug-527-go-example-reads-certificates-once.md) | The Go example read its certificates once | fixed |
 | [547](bug-547-stale-scan-beside-a-replaced-process.md) | A simulated scan returned an old value after an image was restored beside a replaced process | fixed |
-| [547](bug-547-stale-scan-beside-a-replaced-process.md) | A simulated scan returned an old value after an image was restored beside a replaced process | open |
 | [552](bug-552-status-overlooks-an-interrupted-finalize.md) | `status` said that all was well after an interrupted finalize | fixed |
 | [553](bug-553-old-release-is-taken-for-a-partition.md) | `status` blamed the network for a machine of the last release | fixed |
+| [555](bug-555-unanswered-greeting.md) | A cut during a greeting parted two machines for good | fixed |
+| [556](bug-556-feed-stops-within-a-replaced-range.md) | A feed that stopped within a replaced range lost records from its copy | fixed |
+| [557](bug-557-time-format-ignores-a-part.md) | `import` ignored a part of some time formats | fixed |

@@ -33,4 +33,4 @@ A node with a cache of 32 MiB or less also never returned its heap's gaps as it 
 Deferred reads now keep their place in a queue, and each tick reserves its allowance for the oldest. The test is `a_large_read_gets_its_turn_behind_a_flood_that_always_asks_first`.
 Deferring only while memory is short would have left the starvation for that case. The tick cannot begin the reads itself, since a page may have been freed meanwhile.
 
-**Not shown.** No whole run over 25 million records has ended with the fix. In one, our script set the retention when 60% of the index was built, since `set parcel-index on` had stopped waiting on the crowded computer and exited with 0. No request failed, and the peak was 250 MiB in the first minute and a half of that retention. In another, the whole build took 41 minutes and peaked at 226 MiB. We stopped its retention at about 77%, with a peak of 274 MiB of the 288. We had no room for three nodes with 100 million, which take about 20 GB.
+**Not shown.** No whole run over 25 million records has ended with the fix. In one, our script set the retention when 60% of the index was built, since `set parcel-index on` had stopped waiting on the crowded computer and exited with 0. No request failed, and the peak was 250 MiB in the first minute and a half of that retention. In another, the whole build took 41 minutes and peaked at 226 MiB. We stopped its retention at about 77%, with a peak of 274 MiB of the 288. In a third, on `ce2608af`, the build took 32 minutes and peaked at 217 MiB. A retention then removed all the records within 75 s, with a peak of 264 MiB, and none of 33 runs of the light load failed. That run did not wait for the index's entries to go. We had no room for three nodes with 100 million, which take about 20 GB.
