@@ -536,3 +536,5 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [555](bug-555-unanswered-greeting.md) | A cut during a greeting parted two machines for good | fixed |
 | [556](bug-556-feed-stops-within-a-replaced-range.md) | A feed that stopped within a replaced range lost records from its copy | fixed |
 | [557](bug-557-time-format-ignores-a-part.md) | `import` ignored a part of some time formats | fixed |
+| [548](bug-548-copy-of-a-shared-dictionary.md) | A Python call raised `RuntimeError` beside other threads' calls | fixed |
+| [549](bug-549-first-relayed-write-has-no-deadline.md) | A new client's write had no deadline if it came with an id | fixed |

@@ -386,14 +386,23 @@ fn a_format_is_refused_if_a_part_of_the_time_would_be_ignored() {
         command.try_get_matches_from(["--time-format", format]).map_err(|refusal| refusal.to_string())
     };
     assert!(parse("%F %H:%M:%s").unwrap_err().contains("The second is %S"));
-    for format in ["%F %I:%M:%S PM", "%F %l:%M", "%F %H:%M pm", "%F %R P.M."] {
+    for format in ["%F %I:%M:%S PM", "%F %l:%M", "%F %H:%M pm", "%F %R P.M.", "%F %R AM", "%F %R p. m."] {
         assert!(parse(format).unwrap_err().contains("%p"), "{format}");
     }
-    for format in ["%F %I:%M:%S %p", "%F %l:%M%P", "%F %r", "%F %T", "am %d.%m.%Y um %R"] {
+    for format in ["%F %T.%3f.%3f", "%F %H:%M:%W", "%F %H:%M:%C", "%F %j %T"] {
+        assert!(parse(format).is_err(), "{format}");
+    }
+    for format in ["%a %Y-%j %T%.f%z", "%F %I:%M:%S %p", "%F %l:%M%P", "%F %r", "%F %T", "am %d.%m.%Y um %R"]
+    {
         assert!(parse(format).is_ok(), "{format}");
     }
-    let dashed = value_of("17,2027-01-02T08:00UTC\u{2013}05:00,1Z9,v", "--time-format %FT%RUTC\u{2013}05:00");
-    assert!(dashed.is_err(), "{dashed:?}");
+    for sign in ['\u{2013}', '\u{ff0b}'] {
+        let read = value_of(
+            format!("17,2027-01-02T08:00UTC{sign}05:00,1Z9,v"),
+            &format!("--time-format %FT%RUTC{sign}05:00"),
+        );
+        assert!(read.is_err(), "{read:?}");
+    }
 }
 
 #[test]

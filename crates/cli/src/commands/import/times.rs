@@ -46,8 +46,9 @@ fn parse_format(format: &str) -> Result<TimeFormat, String> {
             Some('T') => "HMS",
             Some('r') => "HMSp",
             Some('R') => "HM",
-            Some('Y' | 'y') => "Y",
+            Some('Y' | 'y' | 'G' | 'g') => "Y",
             Some('m' | 'b' | 'B' | 'h') => "m",
+            Some('j' | 'U' | 'V' | 'W') => "md",
             Some('d' | 'e') => "d",
             Some('H' | 'k') => "H",
             Some('I' | 'l') => "HI",
@@ -57,7 +58,9 @@ fn parse_format(format: &str) -> Result<TimeFormat, String> {
             Some('s') => {
                 return Err("%s is a count of seconds, which --time-unit reads. The second is %S".into());
             }
-            _ => "",
+            Some('f' | 'N') => "f",
+            Some('a' | 'A' | 'u' | 'w' | 'z' | 'Z' | 'Q' | 'n' | 't') | None => "",
+            Some(other) => return Err(format!("%{other} cannot be read")),
         };
         literals.extend(["%", rest.as_str()]);
     }
@@ -65,7 +68,11 @@ fn parse_format(format: &str) -> Result<TimeFormat, String> {
         return Err(format!("it reads %{field} twice. The month is %m, and the minute is %M"));
     }
     let names_pm = words(&literals.replace('.', "")).any(|word| word.eq_ignore_ascii_case("PM"));
-    if names_pm || (fields.contains('I') && !fields.contains('p')) {
+    let ending = words(literals.rsplit('%').next().unwrap_or_default()).collect::<String>().to_lowercase();
+    if names_pm
+        || ["a", "am", "p", "pm"].contains(&&*ending)
+        || (fields.contains('I') && !fields.contains('p'))
+    {
         return Err("it does not read the half of the day. AM or PM is %p, and the hour of 24 is %H".into());
     }
     Ok(TimeFormat { text: format.into(), is_utc: names_utc(&literals), offset: literal_offset(&literals) })
@@ -85,18 +92,19 @@ fn names_utc(text: &str) -> bool {
 /// Finds an offset other than zero, such as +01:00, -0530 or +1. A `%` stands for each field, and digits that run into one
 /// are a part of its number, as in `-20%y`.
 fn literal_offset(text: &str) -> Option<Offset> {
-    text.match_indices(|c| matches!(c, '+' | '-' | '\u{2010}'..='\u{2015}' | '\u{2212}')).find_map(
-        |(at, sign)| {
-            let signed = text[at + sign.len()..].trim_start();
-            let rest = signed.trim_start_matches(|c: char| c == ':' || c.is_ascii_digit());
-            let digits: String =
-                signed.strip_suffix(rest)?.chars().filter(char::is_ascii_digit).take(4).collect();
-            let number =
-                i32::from(digits.parse::<u16>().ok().filter(|&number| number > 0 && !rest.starts_with('%'))?);
-            let minutes = if digits.len() <= 2 { number * 60 } else { number / 100 * 60 + number % 100 };
-            Offset::from_seconds(if sign == "+" { 60 } else { -60 } * minutes).ok()
-        },
-    )
+    text.match_indices(|c| {
+        matches!(c, '+' | '-' | '\u{2010}'..='\u{2015}' | '\u{2212}' | '\u{ff0b}' | '\u{ff0d}')
+    })
+    .find_map(|(at, sign)| {
+        let signed = text[at + sign.len()..].trim_start();
+        let rest = signed.trim_start_matches(|c: char| c == ':' || c.is_ascii_digit());
+        let digits: String =
+            signed.strip_suffix(rest)?.chars().filter(char::is_ascii_digit).take(4).collect();
+        let number =
+            i32::from(digits.parse::<u16>().ok().filter(|&number| number > 0 && !rest.starts_with('%'))?);
+        let minutes = if digits.len() <= 2 { number * 60 } else { number / 100 * 60 + number % 100 };
+        Offset::from_seconds(if matches!(sign, "+" | "\u{ff0b}") { 60 } else { -60 } * minutes).ok()
+    })
 }
 
 #[derive(Clone)]
