@@ -269,7 +269,7 @@ fn epilogue(plan: &Plan, world: &mut World, workload: &mut Workload, rng: &mut R
         incident::stage(world, workload, rng)?;
         demand_progress(world, workload, rng)?;
     }
-    world.demand_all_is_well()
+    world.demand_true_status()
 }
 
 fn demand_progress(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {

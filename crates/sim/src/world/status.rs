@@ -33,21 +33,25 @@ impl World {
         Ok(census)
     }
 
-    /// Fails unless `status` says that all is well. The cluster must have settled. If a restart waits for electors that are
-    /// lost, `status` must say that instead, and advise a fork.
+    /// Fails unless `status` says that all is well. The cluster must have settled.
     pub fn demand_all_is_well(&mut self) -> Result<(), Violation> {
         let problems = diagnosis::problems(&self.status(World::run_for)?);
-        if self.refuses_for_lost_electorate() {
-            return match &problems[..] {
-                [wait, advice]
-                    if wait.starts_with("Restarted, and waiting") && advice.contains("rightlink fork") =>
-                {
-                    Ok(())
-                }
-                _ => Err(Broken::Status.by(format!("the electors are lost, and it says {problems:?}"))),
-            };
-        }
         problems.first().map_or(Ok(()), |problem| Err(Broken::Status.by(format!("a false alarm: {problem}"))))
+    }
+
+    /// Does the same, unless a restart waits for electors that are lost. `status` must then say that, and advise a fork.
+    pub(crate) fn demand_true_status(&mut self) -> Result<(), Violation> {
+        if !self.refuses_for_lost_electorate() {
+            return self.demand_all_is_well();
+        }
+        match &diagnosis::problems(&self.status(World::run_for)?)[..] {
+            [wait, advice]
+                if wait.starts_with("Restarted, and waiting") && advice.contains("rightlink fork") =>
+            {
+                Ok(())
+            }
+            problems => Err(Broken::Status.by(format!("the electors are lost, and it says {problems:?}"))),
+        }
     }
 
     /// Waits until the machine has passed its restart check, which it must, so that a refusal which follows is the disks'.

@@ -390,6 +390,22 @@ fn a_crowded_segment_is_split_beside_a_full_follower() -> Result {
     stage.finish(RECORDS + 400)
 }
 
+/// With pauses between the puts, the time of a checkpoint decides which of the two relieves it.
+#[test]
+fn a_segment_that_fills_gradually_is_split_or_sealed_again_beside_a_full_follower() -> Result {
+    let mut stage = Stage::filled(Format::NEWEST)?;
+    stage.world.inject(Fault::Disk(stage.follower(), DiskHealth::Exhausted))?;
+    stage.world.run_for(SECOND)?;
+    let reliefs = |stage: &Stage| stage.count(Moment::SegmentUnsealed) + stage.count(Moment::SegmentSealed);
+    let before = reliefs(&stage);
+    for first in [1001, 1003, 1005, 1007] {
+        stage.put((first..1800).step_by(8))?;
+        stage.world.run_for(SECOND / 4)?;
+    }
+    assert!(reliefs(&stage) > before);
+    stage.finish(RECORDS + 400)
+}
+
 /// Bug 468: unsealed leaves used up the memory, and every put was then refused.
 #[test]
 fn puts_go_on_beside_a_full_follower_for_longer_than_their_leaves_would_fit_in_memory() -> Result {

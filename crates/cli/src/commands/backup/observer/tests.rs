@@ -80,7 +80,9 @@ fn all_that_links_have_spared_is_read_again_when_the_retention_ends() {
     observer.absorb(Survey { expired: Some(spared.clone()), ..survey(now, Vec::new()) });
     observer.explain(&range_set([&Fences::all()]), SystemTime::UNIX_EPOCH);
     observer.absorb(survey(now + 1, Vec::new()));
-    assert!(observer.lapsed().unwrap().0[0].horizon >= spared.horizon);
+    let read_again = observer.lapsed().unwrap().0[0].horizon;
+    assert!(read_again >= spared.horizon);
+    assert_eq!(read_again, clocks(now + 1 - DAY + 60 + MARGIN).time_of_day);
 }
 
 /// Returns the horizons that a link spares after some looks. Each has a time, the retention in force and the trail's new entries.
@@ -168,9 +170,8 @@ fn known_532_a_retention_ends_with_the_next_one() {
 #[test]
 fn what_has_expired_stays_spared_when_all_clocks_go_back() {
     for step in [0, 20, MARGIN] {
-        assert!(
-            expired_by(&retention(1, 0), clocks(2 * DAY - step).elapsed).horizon >= clocks(DAY).time_of_day
-        );
+        let spared = expired_by(&retention(1, 0), clocks(2 * DAY - step).elapsed);
+        assert_eq!(spared.horizon, clocks(DAY + MARGIN - step).time_of_day);
     }
 }
 
