@@ -14,3 +14,5 @@ The trace shows that the append of m3 never completed. With m3 down during the p
 **Fix.** The script lets m3 sync the write before the power fails, and so does its sibling `-that-was-frozen`. Both make all their earlier demands, and pass with 300 seeds.
 
 **Test.** `rule9-image-and-replaced-process-beside-a-member-without-the-write` is the run that seed 128 had met by chance, with no false word. All three machines must go on refusing, also to a new client, and `status` must ask for a word only if they were not restored.
+
+**A second reading** replayed seed 128. The old value came only after the word for both m1 and m3. A word for m3 alone would be true, so the script now gives it and demands a refusal even then. `rule9-image-and-frozen-process-*` does the same with a clock that stands still. Both pass with 100 seeds.

@@ -47,6 +47,8 @@ A cell has the slowest answer during the fault and in the 5 s after it, with fai
 
 Nearly all failures were shed or expired unsent. Two zones have 67% of the cores, so this load is at their limit. The third cluster's peak may have been its proxies', which would leave its nodes more room. Faults of one leader or host were not run.
 
+The simulator did not show it. With a zone of 18 slow machines cut off for 8 s at about 70% of their peak, ten seeds of twelve failed no request, and the other two were failing some before the cut.
+
 ## The second sitting
 
 This is `698f49ec` with the release profile, less its debug information. It took turns with `53923e61` and `cf68eff`, all under the current generator and client, so the release's figures are not those of its own client. `cf68eff` has no TLS, and was not run on 18 cores.
