@@ -5,7 +5,7 @@ An independent test of the clients found it. With new nodes and a proxy of `ddb4
 ## Why it is open
 
 We found no fix outside the old program. A node sees only the proxy's deadline and the write's id. The id's stamp may be a minute old, so it does not tell when the caller gave up.
-A client can tell such a gateway by its stamps, which name no run. But refusing to write through it would stop every upgraded client of a cluster that has yet to be upgraded. The bug ends with the upgrade of the last node and proxy.
+A client can tell such a gateway by its stamps, which name no run. But refusing to write through it would stop every upgraded client of a cluster that has yet to be upgraded. This part ends with the upgrade of the last node and proxy.
 
 ## Old clients
 
@@ -40,6 +40,10 @@ The client does not name itself. The gateway knows it by a batch from gRPC's Pyt
 
 **What is left.** An HTTP/2 proxy of a third party answers the pings itself, so a delay before it is not seen.
 
+An independent test of this fix showed that the gateway does not always know the client. A proxy restarted while the client was idle, and gRPC reconnected by itself, so no health check came. The cluster had format 7, which has no receipts. The held put then replaced a confirmed one. In format 8 it did not. By its code, the client of `53923e61` presents no receipts in any format.
+Such a batch has the same fields as one from a program with its own stubs. Dating them all would stop the loss, but would refuse those programs after each quiet spell. There was no time left to try it, or to seek another mark of the client.
+The same test found that the fix refuses writes that it should serve, which is [bug 559](bug-559-undated-writes-are-refused.md).
+
 ## Tests
 
-`tests/known-issues/430-old-gateway-ignores-deadlines.py` has the old proxy. `fixed/430-reboot-revives-an-old-commands-deadline.py` has the old command, and `fixed/430-old-python-names-no-deadline.py` a client that sends no deadline. `clients/python/tests/test_undated.py` shows that such clients are still served.
+`tests/known-issues/430-old-gateway-ignores-deadlines.py` has the old proxy, and the batch with neither a health check nor receipts. `fixed/430-reboot-revives-an-old-commands-deadline.py` has the old command, and `fixed/430-old-python-names-no-deadline.py` a client that sends no deadline. `clients/python/tests/test_undated.py` shows that such clients are still served.

@@ -4,12 +4,14 @@ The network keeps back the bytes of the put and never delivers its cancellation.
 
   proxy    The proxy is of the previous release.
   python   The client sends no deadline, as the Python of that release does.
+  bare     Nor does it check health or present receipts, as that Python does not in format 7 once gRPC has reconnected.
   command  The command is of that release, and all machines reboot meanwhile.
 
 In the controls, everything is of this release.
 """
 
 # fails always: proxy
+# fails always: bare
 # passes: python control
 # passes: command control
 
@@ -23,11 +25,13 @@ import uuid
 from contextlib import suppress
 from pathlib import Path
 
+import grpc
 from partitions import Site
 from rawclient import BIN
 from verdict import give_up, judge
 
 from rightlink import Client, OutcomeUnknown, _checksum
+from rightlink import store_pb2 as pb
 
 PREVIOUS = os.environ["PREVIOUS_PROGRAM"]
 PROXY_PORT, RELAY_PORT = 13500, 13501
@@ -59,6 +63,15 @@ def without_deadline(request, encode=_checksum.encode):
     return encode(request)
 
 
+def give_up_bare_put():
+    channel, store = grpc.insecure_channel(f"127.0.0.1:{RELAY_PORT}"), "/rightlink.store.v1.Store/"
+    answer = channel.unary_unary(store + "GetStamp")(pb.GetStampRequest(key=b"key").SerializeToString(), 30)
+    id = pb.WriteId(session=1, number=1, stamp=pb.GetStampResponse.FromString(answer).stamp)
+    batch = pb.BatchRequest(operations=[pb.Operation(put=pb.PutRequest(key=b"key", value=b"given up", id=id))])
+    with suppress(grpc.RpcError):
+        channel.unary_unary(store + "Batch")(batch.SerializeToString(), 10)
+
+
 def reboot(site):
     """Starts each node again in a mount namespace of its own, where it sees another boot's id."""
     site.kill(0, 1, 2)
@@ -86,6 +99,8 @@ with Site() as site:
         put = site.command("put", "key", "given up", "--timeout", "20s", "--cluster", f"127.0.0.1:{RELAY_PORT}")
         subprocess.run([PREVIOUS if OLD_PART else BIN, *put[1:]])
         reboot(site)
+    elif "bare" in sys.argv:
+        give_up_bare_put()
     else:
         if OLD_PART == "python":
             _checksum.encode = without_deadline
@@ -95,6 +110,6 @@ with Site() as site:
         give_up("the put was not kept back")
     Client([proxy], timeout=60).put(b"key", b"confirmed")
     delivered.set()
-    time.sleep(3)
+    time.sleep(10 if "bare" in sys.argv else 3)
     stored = site.cli("get", "key").stdout.strip()
     judge(stored != "confirmed", f"the key has {stored!r}")
