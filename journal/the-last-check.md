@@ -1,6 +1,6 @@
 # The last check of the promises
 
-A checker who wrote none of the store ran this on a release build of `d88c33b3`. Another made [a second pass](#the-second-pass) on the final source, and [docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
+A checker who wrote none of the store ran this on a release build of `d88c33b3`. Another made [a second pass](#the-second-pass) on `bd1bd5e6`, and a third made [a partial one](#the-third-pass) after further fixes. [docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
 In the first pass, no run lost a write or gave a wrong answer, except the two stories of bug 17, which must. The stories shared 32 cores with the tortures and the whole test suite, at a load of 260 to 620, so they say little about waits.
 
 ## Promises that changed
@@ -123,3 +123,29 @@ These are the changes to `crates/sim` and `tools/audit` from `d88c33b3` to `00aa
 | `lost-files` removes folders too, and `split-storm` demands a copy for each shard | As strict |
 | `moved-hosts` keeps the answer, and `failed-seeds.txt` is in another order | The same tests |
 | Three new stories, and the tests of bugs 283 and 302 | Additions |
+
+## The third pass
+
+A checker who wrote none of the store ran this on release builds, and changed no judge. Time ran out, so it is much smaller than planned, and nothing ran on the final source.
+The stories, the torture and the seeds shared twelve cores, on a computer whose load was seen at 170 and at 360. Their seed was 99400000.
+
+| Run | Commit | Size | Result |
+|---|---|---|---|
+| Every story | `883e7928` | 133 stories, 2,345,000 operations, 2,052 faults | 123 held, both harms were reported, two are bug 17, and six are below |
+| `thousand`, among those | `883e7928` | Only 600 nodes, since it had twelve cores. 15,763 operations, 33 faults | Held, which says nothing of B13 |
+| Torture with TLS, two proxies, three shards and the parcel index | `883e7928` | 12 minutes, 2.5 million answers, 122 faults and 429 of proxies | Passed. But 76% of its standard workload failed, against 18% in the second pass. We did not show that the crowding was the cause |
+| Seeds | `883e7928` | 1,000 of the 10,000 that were planned: 99400000..99401000 | Two failed |
+| `tools/rolling-upgrade` from `ddb46317` and `53923e61` | `7128165d` | Each with TLS and without | All four failed |
+| A record of the commands, both Python clients and plain gRPC, directly and through proxies, with an independent judge | `7128165d` | 150 seconds of faults on five nodes of two shards | Not yet read |
+| The torture and the six stories below, again | `7128165d` | | Stopped to make room for the test suite |
+
+| Failure | What happened | Verdict |
+|---|---|---|
+| Seed 99400686 | A replica panicked with "a snapshot amends a segment that is not here" | [Bug 560](bug-560-snapshot-amends-a-missing-segment.md), open |
+| Seed 99400367 | One replica of group 4 was still waiting for the word of both other members when the run ended | Not traced. It may be a bug or a case of the fault model |
+| `upgrade`, `upgrade-tls` and `one-fault` | Two, one and one requests were not served within five seconds. The examples are scans by the command, which succeeded after 12.1, 9.9 and 5.4 s | Perhaps starved |
+| `edges` | Only ten edges moved, and the story needs 20 | Perhaps starved, as in both earlier passes |
+| `parcels-in-motion` | No entry of the index moved to another group, so the story could not set its trap | Cause unknown |
+| `interrupted-copies` | `vouch --accept-loss` on a survivor with 113 MiB did not end in 150 s | Cause unknown. The first pass saw the same under load |
+
+Both seeds pass on `7128165d`. That shows no fix, since any change to the protocol changes what a seed does.
