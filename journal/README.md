@@ -440,7 +440,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [379](bug-379-add-only-role-deletes.md) | An add-only role could send a delete | fixed |
 | [380](bug-380-empty-variable-cancels-the-file.md) | An empty variable cancelled `tls` or `cluster-id` in the settings file | fixed |
 | [382](bug-382-two-commands-on-one-authority.md) | Two `cert` commands at once could destroy the authority's key | fixed |
-| [383](bug-383-small-requests-stall-a-machine.md) | One scanner's fills or feed requests stalled whole machines | fixed |
+| [383](bug-383-small-requests-stall-a-machine.md) | One scanner's fills or feed requests stalled whole machines | partly fixed |
 | [384](bug-384-count-freezes-the-gateway.md) | A reader's counts froze the gateway | fixed |
 | [385](bug-385-requests-pass-the-memory-bound.md) | Cursors, lists of depots and replies to `where` passed the memory bound | fixed |
 | [386](bug-386-connection-outlives-its-intermediate.md) | Connections outlived an expired intermediate | fixed |
