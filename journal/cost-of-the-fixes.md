@@ -71,3 +71,42 @@ By the medians of the three runs:
 - **Under overload, a few requests had no answer in time,** in two runs of three. `ddb46317` had none such. We do not know the cause.
 
 The manual had a p99 of 6 to 7 ms with TLS, from `698f49ec` with LTO in runs of 6 s. `ddb46317` did not reach that here either, so not all of that difference is the cost of these fixes.
+
+## Up to `d85b7810`
+
+We timed `ddb46317` and `d85b7810` alternately, three times each, with the build settings, the kind of computer and the four `tools/measure` commands of the previous section. We did not time bulk loads again. Each commit used its own generator, and the later one counts an answer that comes after its timeout as a failure (bug 465).
+
+All six runs ended, and no answer was wrong. Requests failed only at the peak.
+
+| Load | Figure | `ddb46317` | `d85b7810` |
+|---|---|---|---|
+| The pipelined peak | Thousands a second | 920, 978, 831 | 857, 792, 821 |
+| | Thousands shed, of 16,000 | 6,762, 6,158, 7,640 | 7,390, 8,043, 7,738 |
+| | Requests that expired unsent | 0, 6, 130 | 79, 0, 1 |
+| | Requests with no answer in 5 s | 0, 0, 0 | 0, 0, 0 |
+| | Nodes' processor time for an operation, µs | 6.3, 5.3, 5.9 | 5.9, 6.2, 6.1 |
+| | MB written by a node | 1,026, 1,106, 802 | 936, 801, 871 |
+| 500,000 a second, pipelined | Median insert | 3.58, 3.74, 4.13 | 4.61, 4.89, 6.08 |
+| | Median lookup | 2.58, 2.69, 2.99 | 2.80, 2.98, 3.69 |
+| | p99 | 8.6, 31.1, 43.5 | 109.6, 28.2, 112.1 |
+| | The generator's own lateness, p99 | 1.1, 1.6, 0.6 | 100.4, 5.7, 2.2 |
+| | Longest stall | 42, 103, 135 | 177, 63, 914 |
+| | Processor time, µs | 11.7, 11.7, 11.6 | 11.4, 11.3, 11.8 |
+| | MB written by a node | 508, 502, 489 | 844, 808, 736 |
+| 100,000 a second from TLS scanners | Median insert | 4.22, 3.92, 4.38 | 4.93, 5.21, 5.63 |
+| | Median lookup | 3.02, 2.75, 3.15 | 2.93, 3.07, 3.28 |
+| | p99 | 39.2, 96.3, 30.0 | 145.4, 82.9, 56.8 |
+| | The generator's own lateness, p99 | 0.4, 0.4, 0.4 | 0.4, 0.4, 0.5 |
+| | Longest stall | 104, 298, 81 | 314, 161, 132 |
+| | Processor time, µs | 56.0, 61.4, 57.9 | 54.9, 57.6, 58.8 |
+| | MB written by a node | 147, 149, 145 | 434, 418, 385 |
+| One client, 300 inserts a second | Median insert | 1.30, 1.18, 1.36 | 1.42, 1.85, 2.06 |
+| | p99 | 3.3, 3.4, 3.7 | 4.5, 5.9, 6.0 |
+| | MB written by a node | 18, 18, 18 | 90, 90, 90 |
+
+`ddb46317` was itself slower than in the previous section: its peak fell from 991 to 920 thousand, and its p99 with TLS rose from 12 to 39 ms. So only the columns of one table show what the fixes cost. By the medians of the three runs:
+
+- **The peak is 11% lower,** though the ranges overlap. It was lower in each pair of runs, which it was not at `5cb3a07e`.
+- **An insert takes longer in every run:** by 0.55 ms or 42% for an idle client, 1.15 ms or 31% at 500,000 a second, and 0.99 ms or 23% with TLS. At `5cb3a07e` these were 24%, 31% and 12%.
+- **The tails are longer,** though the ranges overlap under load. With TLS the p99 went from 39 to 83 ms, and at 500,000 a second from 31 to 110 ms. The generator was itself late in one of the two worst runs there. It was not late in the other, which had a stall of 914 ms. We did not look for the cause.
+- **Under load, the processor time for an operation is about the same.** Below the peak a node writes 1.6 to 5 times as many bytes, about as at `5cb3a07e`.
