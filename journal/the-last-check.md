@@ -127,7 +127,7 @@ These are the changes to `crates/sim` and `tools/audit` from `d88c33b3` to `00aa
 ## The third pass
 
 A checker who wrote none of the store ran this on release builds, and changed no judge. Time ran out, so it is much smaller than planned, and nothing ran on the final source.
-The stories, the torture and the seeds shared twelve cores, on a computer whose load was seen at 170 and at 360. Their seed was 99400000.
+On `883e7928`, the stories, the torture and the seeds shared twelve cores, on a computer whose load was seen at 170 and at 360. Their seed was 99400000.
 
 | Run | Commit | Size | Result |
 |---|---|---|---|
@@ -135,15 +135,17 @@ The stories, the torture and the seeds shared twelve cores, on a computer whose 
 | `thousand`, among those | `883e7928` | Only 600 nodes, since it had twelve cores. 15,763 operations, 33 faults | Held, which says nothing of B13 |
 | Torture with TLS, two proxies, three shards and the parcel index | `883e7928` | 12 minutes, 2.5 million answers, 122 faults and 429 of proxies | Passed. But 76% of its standard workload failed, against 18% in the second pass. We did not show that the crowding was the cause |
 | Seeds | `883e7928` | 1,000 of the 10,000 that were planned: 99400000..99401000 | Two failed |
-| `tools/rolling-upgrade` from `ddb46317` and `53923e61` | `7128165d` | Each with TLS and without | All four failed |
-| A record of the commands, both Python clients and plain gRPC, directly and through proxies, with an independent judge | `7128165d` | 150 seconds of faults on five nodes of two shards | Not yet read |
-| The torture and the six stories below, again | `7128165d` | | Stopped to make room for the test suite |
+| `tools/rolling-upgrade` from `ddb46317` and `53923e61` | `7128165d` | Each with TLS and without | All four passed five stages and failed in the sixth |
+| A record of the commands, both Python clients and plain gRPC, directly and through proxies, with an independent judge | `7128165d` | 150 seconds of faults on five nodes of two shards: 455,517 events, 29 faults | Held |
+| The six stories below, again with the same seed and less beside them | `7128165d` | 171,259 operations, 159 faults | All held, which does not explain their failures |
+| The same torture, with the seed 99500000 | `7128165d` | 3 minutes, 966,331 answers, 38 faults | Passed. Of its standard workload 39% failed |
 
 | Failure | What happened | Verdict |
 |---|---|---|
 | Seed 99400686 | A replica panicked with "a snapshot amends a segment that is not here" | [Bug 560](bug-560-snapshot-amends-a-missing-segment.md), open |
 | Seed 99400367 | One replica of group 4 was still waiting for the word of both other members when the run ended | Not traced. It may be a bug or a case of the fault model |
 | `upgrade`, `upgrade-tls` and `one-fault` | Two, one and one requests were not served within five seconds. The examples are scans by the command, which succeeded after 12.1, 9.9 and 5.4 s | Perhaps starved |
+| The rolling upgrades | After interrupting `finalize`, the script waited a minute for `status` to name no problem. `status` said, truly, that the upgrade was unfinished | The script's fault, since the fix of bug 552. Its change in `d85b7810` was not part of this check |
 | `edges` | Only ten edges moved, and the story needs 20 | Perhaps starved, as in both earlier passes |
 | `parcels-in-motion` | No entry of the index moved to another group, so the story could not set its trap | Cause unknown |
 | `interrupted-copies` | `vouch --accept-loss` on a survivor with 113 MiB did not end in 150 s | Cause unknown. The first pass saw the same under load |
