@@ -1018,3 +1018,12 @@ The sweeps of bugs 503 and 504 still accept any number of failing seeds, and tha
 |---|---|---|
 | `moved-hosts` | `curl` 7.88.1 lost 40 of 500 refusals of calls that named no cluster ([the race](the-last-check.md)) | The recorder's gRPC client makes the same call, once. It got status 9 in 500 of 500. The story fails if the call is given the cluster's id |
 | `revoked-proxy` | Since [bug 381](bug-381-proxy-swallows-later-writes.md), a different write under a used id is not confirmed even before the revocation, so the story could not set its trap | It keeps its 16 writes, and adds 16 that the proxy has sent exactly and then undone. Without the revocation it fails 16 times |
+
+## A seed's roster of another history (bug 390)
+
+`a_restarted_machine_takes_a_newer_roster_from_a_seed_that_its_own_does_not_list` failed once in CI, and then in 7 of 24 runs on a busy machine.
+It copied a new cluster's roster, raised the edition by 1,000, and had a seed give that out. Since the fix of [bug 390](bug-390-callers-word-raises-alarms.md), a new cluster makes a second edition by itself, for the key of its receipts.
+If that came after the copy, the seed's roster was of another history than the machine's, and the machine was right to refuse it. Each of four failures that we read had edition 2 against a copy of edition 1.
+
+Waiting for the key would leave a race, since a founder that learns the roster as a caller asks for one more edition. So the seed's roster is now of the next era, as after the recovery that the test stands for.
+The demand and the limit are the same. It passed 600 of 600 runs on the busy machine, and fails if the seeds are not asked.

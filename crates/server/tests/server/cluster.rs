@@ -5,6 +5,7 @@ use std::fs;
 use bytes::Bytes;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::roster::Roster;
 use rightlink_server::Options;
 use rightlink_wire::{FailureKind, Op, Outcome, Write};
 use tempfile::{TempDir, tempdir};
@@ -86,7 +87,9 @@ fn a_restarted_machine_takes_a_newer_roster_from_a_seed_that_its_own_does_not_li
     let (_root, nodes) = three_nodes();
     put(&nodes[0], "kept");
     let mut newer = roster_of(&nodes[0]);
-    newer.edition += 1000;
+    // The cluster may make more editions before it stops. Only a later era, as after a recovery, follows them all.
+    newer.edition += 1 << 40;
+    assert_eq!(Roster::era_of(newer.edition), 1);
     let [mut options, ..] = nodes.map(Node::stop);
     options.join = vec![stand_in_member(newer.clone())];
     let node = Node::start(options);
