@@ -539,4 +539,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [557](bug-557-time-format-ignores-a-part.md) | `import` ignored a part of some time formats | fixed |
 | [548](bug-548-copy-of-a-shared-dictionary.md) | A Python call raised `RuntimeError` beside other threads' calls | fixed |
 | [549](bug-549-first-relayed-write-has-no-deadline.md) | A new client's write had no deadline if it came with an id | fixed |
-| [560](bug-560-snapshot-amends-a-missing-segment.md) | A snapshot amends a segment that the replica lacks | open |
+| [560](bug-560-snapshot-amends-a-missing-segment.md) | A snapshot amends a segment that the replica lacks | fixed |

@@ -20,6 +20,7 @@ mod incarnations;
 mod index_pace;
 mod late_commands;
 mod late_loads;
+mod late_snapshots;
 mod layouts;
 mod memory;
 mod mending;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use super::receiver::is_overtaken;
 use super::{SnapshotHeader, SnapshotItem};
 use crate::base::identity::history::{History, Prefix};
 use crate::base::raft::Position;
@@ -104,6 +105,10 @@ impl Incoming {
     /// Stages some of what has arrived, and decodes no more than that takes.
     pub fn stage(&mut self, core: &mut Core, env: &mut Env) -> ControlFlow<End> {
         for _ in 0..env.limits.nodes_a_step {
+            // Bug 560: the replica's own nodes may then be newer than the stream, and no longer the ones that it amends.
+            if is_overtaken(core) {
+                return Continue(());
+            }
             while self.items.is_empty()
                 && let Some(piece) = self.pieces.pop_front()
             {

@@ -162,7 +162,7 @@ impl Intake {
         let ended = fetch.streams.iter_mut().enumerate().find_map(|(place, stream)| {
             if let ControlFlow::Break(end) = stream.stage(core, env) { Some((place, end)) } else { None }
         });
-        if core.state.staged.progress().is_some_and(|copy| copy.is_overtaken_at(core.consensus.committed())) {
+        if is_overtaken(core) {
             return self.abandon(core);
         }
         match ended {
@@ -264,6 +264,11 @@ impl Fetch {
             self.streams.push(Incoming::new(helper, part, progress.since(), core, env));
         }
     }
+}
+
+/// Says whether the log has brought the replica as far as its copy, which must then stage no more and be given up.
+pub(super) fn is_overtaken(core: &Core) -> bool {
+    core.state.staged.progress().is_some_and(|copy| copy.is_overtaken_at(core.consensus.committed()))
 }
 
 /// A full disk fetches a snapshot only if that will free room, and keeps enough for the checkpoint that installs it.
