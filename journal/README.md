@@ -540,3 +540,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [548](bug-548-copy-of-a-shared-dictionary.md) | A Python call raised `RuntimeError` beside other threads' calls | fixed |
 | [549](bug-549-first-relayed-write-has-no-deadline.md) | A new client's write had no deadline if it came with an id | fixed |
 | [560](bug-560-snapshot-amends-a-missing-segment.md) | A snapshot amends a segment that the replica lacks | fixed |
+| [561](bug-561-image-from-just-after-a-vouch.md) | A replica from just after a `vouch` waited for ever | partly fixed |

@@ -142,8 +142,8 @@ On `883e7928`, the stories, the torture and the seeds shared twelve cores, on a 
 
 | Failure | What happened | Verdict |
 |---|---|---|
-| Seed 99400686 | A replica panicked with "a snapshot amends a segment that is not here" | [Bug 560](bug-560-snapshot-amends-a-missing-segment.md), open |
-| Seed 99400367 | One replica of group 4 was still waiting for the word of both other members when the run ended | Not traced. It may be a bug or a case of the fault model |
+| Seed 99400686 | A replica panicked with "a snapshot amends a segment that is not here" | [Bug 560](bug-560-snapshot-amends-a-missing-segment.md), since fixed |
+| Seed 99400367 | One replica of group 4 was still waiting for the word of both other members when the run ended | [Bug 561](bug-561-image-from-just-after-a-vouch.md), since fixed in part |
 | `upgrade`, `upgrade-tls` and `one-fault` | Two, one and one requests were not served within five seconds. The examples are scans by the command, which succeeded after 12.1, 9.9 and 5.4 s | Perhaps starved |
 | The rolling upgrades | After interrupting `finalize`, the script waited a minute for `status` to name no problem. `status` said, truly, that the upgrade was unfinished | The script's fault, since the fix of bug 552. Its change in `d85b7810` was not part of this check |
 | `edges` | Only ten edges moved, and the story needs 20 | Perhaps starved, as in both earlier passes |

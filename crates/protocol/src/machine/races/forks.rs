@@ -700,6 +700,63 @@ fn the_claims_of_a_vouched_history_fence_nobody_while_either_leap_is_unapplied()
     assert_eq!(evictions, [[None; 3]; 2]);
 }
 
+/// Returns a group with one history, and an image that the first of [`OTHERS`] had just after a word, before it knew the leap
+/// to be committed. All three have since made claims, by processes that are gone.
+fn with_image_of_uncommitted_leap() -> (Trio, Disk) {
+    let mut trio = with_leaves();
+    trio.hold(|packet| packet.is(Kind::AppendReply));
+    trio.suspend(FORKED);
+    cut_power(&mut trio, &OTHERS);
+    OTHERS.into_iter().for_each(|id| drop(trio.ask(id, &AdminRequest::Vouch).unwrap()));
+    trio.run_until(|trio| OTHERS.iter().all(|&id| trio.last_logged(id).term.leaps() == 1));
+    trio.run_ms(10);
+    let image = trio.disk(OTHERS[0]).clone();
+    trio.hold(|_| false);
+    trio.restart(FORKED);
+    trio.run_ms(3000);
+    cut_power(&mut trio, &ALL);
+    ALL.into_iter().for_each(|id| trio.restart(id));
+    let leader = await_leader(&mut trio);
+    trio.write(leader, "right");
+    (trio, image)
+}
+
+/// Bug 561: it took its own group's claims for another history's, and waited for ever.
+#[test]
+fn an_old_disk_from_just_after_a_word_is_rebuilt() {
+    let ((mut trio, image), restored) = (with_image_of_uncommitted_leap(), OTHERS[0]);
+    trio.disk(restored).restore(image);
+    trio.restart(restored);
+    demand_true_copy(&mut trio, restored);
+}
+
+/// Puts the whole machine back to that image, with its mark, and gives it time to find out.
+fn with_machine_from_just_after_a_word() -> Trio {
+    let (mut trio, image) = with_image_of_uncommitted_leap();
+    *trio.disk(OTHERS[0]) = image;
+    cut_power(&mut trio, &[OTHERS[0]]);
+    demand_no_wrong_answer(&mut trio, OTHERS[0]);
+    trio.run_ms(3000);
+    trio
+}
+
+/// Bug 561. It might have had the only copy of another history's writes.
+#[test]
+fn a_machine_from_just_after_a_word_is_reported_and_can_be_rebuilt() {
+    let (mut trio, restored) = (with_machine_from_just_after_a_word(), OTHERS[0]);
+    assert_eq!((trio.proof(restored), may_be_saved(&trio)), (ProofStatus::Forked, [false, true, false]));
+    trio.ask(restored, &AdminRequest::Recover(RecoveryRequest::Discard(GROUP))).unwrap();
+    demand_true_copy(&mut trio, restored);
+}
+
+/// Expected to fail (bug 561). Its whole log is a part of the group's, but no heartbeat shows that.
+#[test]
+#[should_panic(expected = "the image waits for an operator")]
+fn known_561_a_machine_from_just_after_a_word_catches_up_by_itself() {
+    let trio = with_machine_from_just_after_a_word();
+    assert_eq!(trio.proof(OTHERS[0]), ProofStatus::Proven, "the image waits for an operator");
+}
+
 /// Raft takes the first entries of both leaders for one, since they have one index and one term.
 #[test]
 fn two_vouched_histories_with_one_term_do_not_mix_unnoticed() {

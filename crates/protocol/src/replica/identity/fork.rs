@@ -53,6 +53,15 @@ impl ReplicaHeartbeat {
             || (term.leaps() > 0 && is_a_term_behind)
     }
 
+    /// Whether the sender's claims were taken for another history's, by a replica that cannot commit its own leap without the
+    /// sender. No fork can show before that leap is applied, so waiting would never settle the doubt (bug 561).
+    fn stays_foreign(&self, core: &Core) -> bool {
+        let consensus = &core.consensus;
+        let committed = || consensus.term_at(consensus.committed());
+        core.incarnations.is_foreign(self.incarnations)
+            && committed().is_some_and(|term| consensus.last().term.has_leapt_since(term))
+    }
+
     fn shows_chosen_fork(&self, core: &Core) -> bool {
         self.ext.leaps_logged > core.consensus.last().term.leaps() && self.shows_fork(core)
     }
@@ -62,7 +71,8 @@ impl Replica {
     /// Whether the group is led by a replica with another history, on a membership no older than this one's.
     fn has_forked_from_leader(&self, env: &Env) -> bool {
         let generation = self.core.consensus.membership().generation;
-        self.core.mates.live_leaders(generation, env).any(|leader| leader.shows_fork(&self.core))
+        let mut leaders = self.core.mates.live_leaders(generation, env);
+        leaders.any(|leader| leader.shows_fork(&self.core) || leader.stays_foreign(&self.core))
     }
 
     /// Whether it has another history than its leader, or was found to have earlier.
