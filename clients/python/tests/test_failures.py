@@ -111,7 +111,11 @@ def test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place(cluster
     arrived = [last_page]
     code, trailers = failure(lambda: arrived.extend(pages))
     cut_off = REFUSED | {"rightlink-cause": "MAY_BE_CUT_OFF"}
-    assert (code, trailers) == (StatusCode.UNAVAILABLE, cut_off | {"rightlink-cursor-bin": arrived[-1].cursor})
+    stopped_at = trailers.pop("rightlink-cursor-bin")
+    assert (code, trailers) == (StatusCode.UNAVAILABLE, cut_off)
+    # Empty pages are not sent, so it may have stopped beyond the last page's cursor, but not beyond a record.
+    assert stopped_at >= arrived[-1].cursor
+    assert [row.key for page in arrived for row in page.rows] == [each for each in records if each < stopped_at]
     assert failure(lambda: caller.call("Put", key=key)) == (StatusCode.UNAVAILABLE, cut_off)
     with pytest.raises(Refused, match="Nothing was changed"):
         Client(cluster.addresses, timeout=5).put(key, b"")
