@@ -6,12 +6,15 @@
 # passes
 
 import os
+import time
 
 from computers import Site
 from rawclient import BIN
 from verdict import judge
 
 PREVIOUS = os.environ["PREVIOUS_PROGRAM"]
+# The previous release logs that it hears nobody only when it has run for so long.
+LONELY_AFTER_SECONDS = 30
 
 with Site(watermarks=True) as site:
     site.program = PREVIOUS
@@ -28,6 +31,7 @@ with Site(watermarks=True) as site:
     site.start("c-image", computer="restored")
     site.program = BIN
     site.until(lambda: "3 of 3 machines" in site.cli("status", at="a").stdout, "the old release did not start")
+    time.sleep(LONELY_AFTER_SECONDS)
     site.until(lambda: "no other machine has been heard" in site.log("c-image"), "the old release was heard")
     problems = [line for line in site.cli("status").stdout.splitlines() if line.startswith("!")]
     said = "\n".join(problems)
