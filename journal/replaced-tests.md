@@ -1027,3 +1027,10 @@ If that came after the copy, the seed's roster was of another history than the m
 
 Waiting for the key would leave a race, since a founder that learns the roster as a caller asks for one more edition. So the seed's roster is now of the next era, as after the recovery that the test stands for.
 The demand and the limit are the same. It passed 600 of 600 runs on the busy machine, and fails if the seeds are not asked.
+
+## Two races that repeated runs showed
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place` | It expected the trailer of a failed scan to repeat the last page's cursor. Empty pages are not sent, and in one of about 35 runs the scan had passed one before its machines died. The trailer rightly named the next leaf, with no record in between | The trailer must not be before that cursor, and the rows that arrived must be exactly the records before it |
+| `fixed/553-old-release-is-taken-for-a-partition.py` | Its set-up gave a line of the log 30 s to appear, and the old release writes that line after 30 s. The wait took 29.8 to 30.1 s, and no run failed | It sleeps for those 30 s before it looks. The verdict is the same |
