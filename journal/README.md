@@ -541,3 +541,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [549](bug-549-first-relayed-write-has-no-deadline.md) | A new client's write had no deadline if it came with an id | fixed |
 | [560](bug-560-snapshot-amends-a-missing-segment.md) | A snapshot amends a segment that the replica lacks | fixed |
 | [561](bug-561-image-from-just-after-a-vouch.md) | A replica from just after a `vouch` waited for ever | partly fixed |
+| [562](bug-562-outage-hides-the-keys-after-damage.md) | After an outage, two damaged leaves kept a following backup from saving the keys after them | fixed |
+| [563](bug-563-increment-gives-up-within-damage.md) | `backup --incremental` never got past a long run of damaged leaves | fixed |
+| [564](bug-564-greeting-shares-the-dials-deadline.md) | Without TLS, machines over about 1.25 s apart never linked | fixed |

@@ -4,7 +4,7 @@ use futures_util::future::{BoxFuture, FutureExt};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rightlink_core::Time;
 use rightlink_core::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
-use rightlink_tree::{Fences, RangeSet};
+use rightlink_tree::Fences;
 use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Receipt, Scan, Seen};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -124,15 +124,15 @@ impl Feed {
         self.poller.cursor().encode()
     }
 
-    /// Returns the keys whose last request failed.
+    /// Returns the ranges whose last request failed, in order.
     #[doc(hidden)]
-    pub fn held_back(&self) -> &RangeSet {
+    pub fn held_back(&self) -> Vec<Fences> {
         self.poller.held_back()
     }
 
     /// Tells a new feed what an earlier one found held back, so that no other keys wait for those. The `seed` shuffles them.
     #[doc(hidden)]
-    pub fn set_apart(&mut self, held_back: &RangeSet, seed: u64) {
+    pub fn set_apart(&mut self, held_back: &[Fences], seed: u64) {
         self.poller.set_apart(held_back, seed);
     }
 

@@ -1,20 +1,25 @@
 """Neighbouring leaves that were written since the last increment are damaged on every replica. A following backup must
-still save the keys after them.
+still save the keys after them. So must one `--incremental`, with a run of more leaves than it waits timeouts (bug 563).
 """
 
 # passes
+# passes: incremental
 
 import secrets
 import subprocess
+import sys
 import time
 
 from pages import damage, files_with
 from partitions import Site
 from verdict import judge
 
+follows = "incremental" not in sys.argv
+
 with Site() as site, Site(13500) as target:
-    place, values = f"{site.dir}/backup", [secrets.token_urlsafe(400) for _ in range(1000)]
-    damaged = [value[200:216] for value in values[300:400:20]]
+    place = f"{site.dir}/backup"
+    values = [secrets.token_urlsafe(400) for _ in range(1000 if follows else 2000)]
+    damaged = [value[200:216] for value in values[300 : 400 if follows else 1800 : 20]]
 
     def must(*words: str, rows: str = "") -> None:
         site.until(lambda: site.cli(*words, input=rows).returncode == 0, f"`{words[0]}` failed")
@@ -30,7 +35,10 @@ with Site() as site, Site(13500) as target:
         damage(site.data(0), value)
     site.start(0)
     must("put", "9/1790000000000000/p", "later")
-    site.running[9] = subprocess.Popen(site.command("backup", place, "--follow"))
+    if follows:
+        site.running[9] = subprocess.Popen(site.command("backup", place, "--follow"))
+    else:
+        site.cli("backup", place, "--incremental", "--timeout", "1s")
     deadline, is_saved = time.time() + 90, False
     while not is_saved and time.time() < deadline:
         time.sleep(1)

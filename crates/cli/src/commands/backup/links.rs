@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, ScanKey, Until, Update};
 use rightlink_protocol::client::feed::Cursor;
-use rightlink_tree::{Fences, RangeSet, Revision};
+use rightlink_tree::{Fences, Revision};
 use rightlink_wire::ChangePage;
 
 use super::follow::INTERVAL;
@@ -72,7 +72,9 @@ pub struct Linker<'a> {
     /// Whether every page of this pass has reported its removals.
     is_all_reported: bool,
     /// The keys that passes have found held back. A pass may end among those, and the next must get further.
-    held_back: RangeSet,
+    held_back: Vec<Fences>,
+    /// Whether a group that is up has refused keys in this pass that the last did not get to. It refuses damage a leaf at a time.
+    has_got_further: bool,
     observer: Observer,
     added: Added,
     pub fleet: Fleet,
@@ -103,7 +105,8 @@ impl<'a> Linker<'a> {
                 was_whole: false,
                 rewound: None,
                 is_all_reported: false,
-                held_back: RangeSet::default(),
+                held_back: Vec::new(),
+                has_got_further: false,
                 observer,
                 added: Added::default(),
                 fleet,
@@ -122,7 +125,7 @@ impl<'a> Linker<'a> {
         Claim::of(&self.tip.link)
     }
 
-    /// Makes passes until one is whole, or until an outage has lasted for too long.
+    /// Makes passes until one is whole, or until an outage has kept them from getting further for too long.
     pub fn catch_up(&mut self) -> Result<Added> {
         let progress = Progress::begin("Copying what has changed", None);
         block_on(async {
@@ -137,6 +140,7 @@ impl<'a> Linker<'a> {
                     },
                     Ok(Pass::Outdated) => {}
                     Ok(Pass::Partial(outage) | Pass::Refused(outage)) => {
+                        give_up_at = give_up_at.filter(|_| !self.has_got_further);
                         if Instant::now() >= *give_up_at.get_or_insert(Instant::now() + self.crew.patience())
                         {
                             return Err(outage.and(
@@ -159,6 +163,7 @@ impl<'a> Linker<'a> {
         client: &Client,
         progress: Option<&Progress>,
     ) -> std::result::Result<Pass, Stop> {
+        self.has_got_further = false;
         self.take_place()?;
         self.look(false).await?;
         let (mut cursor, was_whole) = (self.tip.link.cursor.clone(), std::mem::take(&mut self.was_whole));
@@ -185,6 +190,9 @@ impl<'a> Linker<'a> {
             let page = match update {
                 Update::Page(page) => *page,
                 Update::HeldBack { keys, error } => {
+                    self.has_got_further |=
+                        matches!(error, Error::Refused { kind: Some(FailureKind::Busy), .. })
+                            && !self.held_back.contains(&keys);
                     let problem =
                         format!("{} cannot be read: {}.", ScanKey::show_range(&keys), error.reason());
                     if outage.is_none() {
@@ -211,7 +219,7 @@ impl<'a> Linker<'a> {
             }
             give_up_at = Instant::now() + INTERVAL;
         }
-        self.held_back = feed.held_back().clone();
+        self.held_back = feed.held_back();
         let end = match outage {
             Some(_) if pages.is_empty() || self.rewound.is_some() => None,
             _ => self.store(pages, feed.cursor(), outage.is_none().then_some(began)).await?,

@@ -11,7 +11,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, High, Key, RangeSet};
+use rightlink_tree::{Fences, GroupId, High, Key};
 use rightlink_wire::{ChangePage, Changes, Receipt, Seen};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -53,8 +53,8 @@ pub struct Poller {
     queues: [Queue; 2],
     /// The key of the latest change. The next is most likely to be near it.
     latest: Option<Key>,
-    /// The keys whose last request failed.
-    held_back: RangeSet,
+    /// The ranges whose last request failed, by their first keys. Neighbours stay apart, since each may be refused by itself.
+    held_back: BTreeMap<Key, Fences>,
 }
 
 /// A request that is due. Its answer goes back to the [`Poller`], together with its span.
@@ -104,7 +104,7 @@ impl Poller {
             waiting: BTreeMap::new(),
             queues: Default::default(),
             latest: None,
-            held_back: RangeSet::default(),
+            held_back: BTreeMap::new(),
         };
         for keys in poller.cursor.extents() {
             poller.add(Span {
@@ -121,26 +121,27 @@ impl Poller {
 
     /// Notes what an earlier feed found [held back](Poller::held_back), so that no other keys are asked about only after those.
     /// The `seed` decides their own order, since this feed too may be dropped before all have had their turn.
-    pub fn set_apart(&mut self, held_back: &RangeSet, seed: u64) {
+    pub fn set_apart(&mut self, held_back: &[Fences], seed: u64) {
         let mut next = Some(self.cursor.range().low.clone());
         while let Some(low) = next.filter(|low| self.waiting.contains_key(low)) {
             let mut span = self.remove(&low);
-            let run = held_back.overlapping(&span.keys).next();
-            span.is_down = run.as_ref().is_some_and(|run| run.contains(&low));
-            let end = run.and_then(|run| if span.is_down { run.high.key().cloned() } else { Some(run.low) });
-            self.split_off(&mut span, end.as_deref(), Time::ZERO);
+            let passed = held_back.partition_point(|run| run.high.key().is_some_and(|high| *high <= low));
+            let run = held_back.get(passed);
+            span.is_down = run.is_some_and(|run| run.contains(&low));
+            let end = run.and_then(|run| if span.is_down { run.high.key() } else { Some(&run.low) });
+            self.split_off(&mut span, end.map(|end| &end[..]), Time::ZERO);
             next = span.keys.high.key().cloned();
             if span.is_down {
                 span.due = Time::ZERO + Duration::from_millis(xxh3_64_with_seed(&low, seed) % 64);
+                self.held_back.insert(low, span.keys.clone());
             }
             self.add(span);
         }
-        self.held_back = held_back.clone();
     }
 
-    /// Returns the keys whose last request failed.
-    pub fn held_back(&self) -> &RangeSet {
-        &self.held_back
+    /// Returns the ranges whose last request failed, in order.
+    pub fn held_back(&self) -> Vec<Fences> {
+        self.held_back.values().cloned().collect()
     }
 
     /// Returns the place after all the pages that have been accepted.
@@ -181,9 +182,7 @@ impl Poller {
             return Err(wrong);
         }
         self.queues[usize::from(span.is_down)].in_flight -= 1;
-        if span.is_down {
-            self.held_back.remove(&span.keys);
-        }
+        self.held_back.remove(&span.keys.low);
         self.split_off(&mut span, page.end.as_deref(), now);
         self.cursor.advance(&span.keys, page, receipt);
         let last_record = page.records.iter().next_back().map(|record| record.key.into());
@@ -210,7 +209,7 @@ impl Poller {
             refused.filter(|refused| refused.contains(&span.keys.low)).and_then(|refused| refused.high.key());
         self.split_off(&mut span, end.map(|end| &end[..]), now);
         let keys = span.keys.clone();
-        self.held_back.insert(&keys);
+        self.held_back.insert(keys.low.clone(), keys.clone());
         self.repeat(Span { due: now + LONGEST_PAUSE, group: None, is_down: true, ..span });
         keys
     }

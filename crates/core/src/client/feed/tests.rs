@@ -39,17 +39,44 @@ fn the_pieces_of_a_long_first_read_become_one_in_two_more() {
 /// Bug 550.
 #[test]
 fn the_keys_after_those_that_an_earlier_feed_found_down_are_asked_about_at_once() {
-    let (mut poller, mut down) = (Poller::new(Cursor::new(b"", None), Until::CaughtUp), RangeSet::default());
-    (0..100).for_each(|n| down.insert(&Fences::new(&[2 * n], Some(&[2 * n + 1]))));
+    let mut poller = Poller::new(Cursor::new(b"", None), Until::CaughtUp);
+    let down = Vec::from_iter((0..100).map(|n| Fences::new(&[2 * n], Some(&[2 * n + 1]))));
     poller.set_apart(&down, 1);
     let mut served = 0;
     while let Some(Poll { span, .. }) = poller.poll(Time::ZERO + LONGEST_PAUSE) {
-        if down.overlapping(&span.keys).next().is_none() {
+        if !down.iter().any(|keys| keys.overlaps(&span.keys)) {
             poller.handle_page(Time::ZERO, span, &page(None, 5), None).unwrap();
             served += 1;
         }
     }
-    assert_eq!((served, poller.held_back()), (101, &down));
+    assert_eq!((served, poller.held_back()), (101, down));
+}
+
+/// Bug 562. Each feed is dropped at its first refusal, and the first follows an outage of all keys.
+#[test]
+fn each_feed_gets_past_one_more_damaged_leaf() {
+    let damaged = Vec::from_iter([0, 1, 2, 7].map(|n| Fences::new(&[n], Some(&[n + 1]))));
+    let (mut cursor, mut held_back) = (Cursor::new(&[0], None), vec![Fences::new(&[0], None)]);
+    let mut last_served = None;
+    for seed in 0..=damaged.len() as u64 {
+        let (mut poller, mut refused) = (Poller::new(cursor, Until::CaughtUp), Vec::new());
+        poller.set_apart(&held_back, seed);
+        while let Some(Poll { span, .. }) = poller.poll(Time::ZERO + LONGEST_PAUSE) {
+            match damaged.iter().find(|leaf| leaf.overlaps(&span.keys)) {
+                Some(leaf) if leaf.contains(&span.keys.low) => refused.push((span, leaf)),
+                next => {
+                    last_served = last_served.max(Some(span.keys.low.clone()));
+                    let end = next.map(|leaf| Bytes::copy_from_slice(&leaf.low));
+                    poller.handle_page(Time::ZERO, span, &page(end, 5), None).unwrap();
+                }
+            }
+        }
+        for (span, leaf) in refused {
+            poller.handle_failure(Time::ZERO, span, Some(leaf));
+        }
+        (cursor, held_back) = (poller.cursor().clone(), poller.held_back());
+    }
+    assert_eq!((last_served, held_back), (Some([8][..].into()), damaged));
 }
 
 #[test]

@@ -86,6 +86,8 @@ pub struct Link {
     pub stage: Stage,
     checksums: Checksums,
     pub born: Instant,
+    /// When our greeting was sent, if we dialled.
+    pub greeted_at: Instant,
     pub last_used: Instant,
     said_goodbye: bool,
     heard_goodbye: bool,
@@ -134,6 +136,7 @@ impl Link {
             stage,
             checksums,
             born: now,
+            greeted_at: now,
             last_used: now,
             said_goodbye: false,
             heard_goodbye: false,
@@ -142,7 +145,7 @@ impl Link {
     }
 
     /// Sends our greeting if the dial has got through, and says whether it has.
-    pub fn finish_dialling(&mut self, me: &Me) -> Result<bool, LinkError> {
+    pub fn finish_dialling(&mut self, now: Instant, me: &Me) -> Result<bool, LinkError> {
         if let Some(error) = self.stream.socket().take_error()? {
             return Err(error.into());
         }
@@ -150,7 +153,7 @@ impl Link {
             Ok(_) => {
                 let offers_checksums = matches!(self.checksums, Checksums::Offered(_));
                 me.hello_to(self.peer, offers_checksums).encode_frame(self.stream.output());
-                self.stage = Stage::Greeted;
+                (self.stage, self.greeted_at) = (Stage::Greeted, now);
                 Ok(true)
             }
             Err(error) if error.kind() == ErrorKind::NotConnected => Ok(false),

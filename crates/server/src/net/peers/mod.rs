@@ -322,7 +322,7 @@ impl Peers {
         let Some(link) = self.links.get_mut(slot) else { return Ok(()) };
         let (id, stage) = (link.peer, link.stage);
         if stage == Stage::Connecting {
-            if link.finish_dialling(&self.me)? {
+            if link.finish_dialling(now, &self.me)? {
                 self.peer(id).dial = None;
                 self.take_into_use(slot);
             }
@@ -404,7 +404,7 @@ impl Peers {
 
     /// Envelopes may wait for the answer to our greeting. TCP then has nothing to send, and would never notice that the link is dead.
     fn close_unanswered_links(&mut self, now: Instant) {
-        let is_overdue = |link: &Link| link.stage == Stage::Greeted && now >= link.born + GIVE_UP_AFTER;
+        let is_overdue = |link: &Link| link.stage == Stage::Greeted && now >= link.greeted_at + GIVE_UP_AFTER;
         let overdue: Vec<_> =
             self.links.iter().filter(|(_, link)| is_overdue(link)).map(|(slot, _)| slot).collect();
         for slot in overdue {

@@ -181,6 +181,25 @@ fn a_greeting_whose_answer_is_lost_is_given_up_and_the_peer_is_dialled_again() {
     until([&mut a, &mut b], |[_, b]| b.heard == [frame(1, b"ping")]);
 }
 
+/// Bug 564. The clock moves only here, so each of the two round trips takes three quarters of the time that it may.
+#[test]
+fn a_slow_dial_leaves_the_greeting_its_own_time() {
+    let (mut a, b) = (End::new(1), End::new(2));
+    let (began, round_trip) = (Instant::now(), GIVE_UP_AFTER * 3 / 4);
+    let (id, address) = b.name();
+    let stream = Stream::new(mio::net::TcpStream::connect(address.parse().unwrap()).unwrap());
+    a.send(b.name(), b"ping");
+    a.peers.begin_link(began, id, Link::dialled(began, id, stream));
+    let slot = a.peers.peers[&id].dial.unwrap();
+    while a.peers.links[slot].stage == Stage::Connecting {
+        a.peers.read(began + round_trip, slot).unwrap();
+    }
+    a.peers.close_unanswered_links(began + 2 * round_trip);
+    assert!(a.peers.links.get(slot).is_some());
+    a.peers.close_unanswered_links(began + round_trip + GIVE_UP_AFTER);
+    assert!(a.peers.links.get(slot).is_none());
+}
+
 #[test]
 fn a_death_is_reported_and_so_is_each_refused_dial() {
     let (mut a, b) = linked_pair();
