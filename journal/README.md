@@ -359,6 +359,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [482](bug-482-overload-keeps-edges-on-filling-disks.md) | An overloaded cluster left edges on a disk that was short of room | fixed |
 | [506](bug-506-large-index-builds-slowly.md) | The build of a large index slows tenfold, and a retention passes the memory bound | partly fixed |
 | [558](bug-558-tls-clients-reconnect-at-once.md) | Requests fail while thousands of TLS clients reconnect | open |
+| [559](bug-559-undated-writes-are-refused.md) | A Python write without a deadline is refused although its caller still waits | open |
 | [514](bug-514-index-group-is-copied-slowly.md) | A group of the index is copied slowly after a burst | partly fixed |
 | [399](bug-399-short-scans-pass-the-memory-bound.md) | Short scans of sealed records passed the memory bound | fixed |
 | [400](bug-400-import-makes-giant-segments.md) | An import between sealed records made giant segments | fixed |

@@ -21,7 +21,7 @@ A ping before each such write would tell those two apart, at a round trip for ea
 
 ## The fix for Python
 
-The gateway now works out the deadline that the client did not send (`gateway/src/echo.rs` and `grpc/undated.rs`). A call that follows the answer to an HTTP/2 ping was sent after that ping, so its caller waits at least until the ping's time plus gRPC's timeout. That is the write's deadline. If half of it has gone when the call arrives, the write is refused with `ABORTED`, and a client that still waits sends it anew.
+The gateway now works out the deadline that the client did not send (`gateway/src/echo.rs` and `grpc/undated.rs`). A call that follows the answer to an HTTP/2 ping was sent after that ping, so its caller waits at least until the ping's time plus gRPC's timeout. That is the write's deadline. If the connection has been quiet for half of it, the write is refused with `ABORTED`, and a client that still waits sends it anew.
 A ping goes ahead of the answer to each health check and `GetStamp`, and of a busy client's batches about every 45 ms. The client checks a machine's health before each retry, so the retry of a write in doubt has nearly all its time. No leader, message or format is involved, so this works before `upgrade finalize`.
 
 | Option that was dropped unbuilt | Why |
@@ -32,18 +32,26 @@ A ping goes ahead of the answer to each health check and `GetStamp`, and of a bu
 | Idle connections are pinged too | That costs an idle machine several packets a second for each scanner |
 | Every caller without a `deadline` is treated so | A program of its own may take `ABORTED` as final, and would fail after each quiet spell |
 
-The client does not name itself. The gateway knows it by a batch from gRPC's Python library that has only writes with ids, and that presents receipts or follows a health check. A program of one's own that does all this must retry after `ABORTED`, which the changelog says.
-
-**Cost.** That client's first write after 1.1 s of quiet takes three round trips. Other writes have at least half of their attempt's time.
+**Cost.** That client's first write after 1.1 s of quiet takes three round trips. Other writes may lose up to half of their attempt's time to quiet.
 
 **What we ran.** With the package of `ddb46317`, the held put replaced the later one before the fix, and not afterwards. That package passes 110 of its own 113 tests against the new program. The other three compare trailers or the schema exactly, and both have grown since. With that package, 20 threads made about 45,000 puts through freezes and kills, with three shards, with and without TLS, and none failed.
 
 **What is left.** An HTTP/2 proxy of a third party answers the pings itself, so a delay before it is not seen.
 
-An independent test of this fix showed that the gateway does not always know the client. A proxy restarted while the client was idle, and gRPC reconnected by itself, so no health check came. The cluster had format 7, which has no receipts. The held put then replaced a confirmed one. In format 8 it did not. By its code, the client of `53923e61` presents no receipts in any format.
-Such a batch has the same fields as one from a program with its own stubs. Dating them all would stop the loss, but would refuse those programs after each quiet spell. There was no time left to try it, or to seek another mark of the client.
-The same test found that the fix refuses writes that it should serve, which is [bug 559](bug-559-undated-writes-are-refused.md).
+The test of this fix also found that it refused writes that it should serve, which is [bug 559](bug-559-undated-writes-are-refused.md).
+
+## Knowing the client
+
+The client does not name itself. At first the gateway knew it by a batch from gRPC's Python library that has only writes with ids, and that presents receipts or follows a health check.
+An independent test showed that this misses it at times. A proxy restarted while the client was idle, and gRPC reconnected by itself, so no health check came. The cluster had format 7, which has no receipts. The held put then replaced a confirmed one. In format 8 it did not. By its code, the client of `53923e61` presents no receipts in any format.
+
+Such a batch has the same fields as one from a program with its own stubs. We tried dating them all. That stopped the loss, but such a program's batch was then refused after a quiet spell, so we dropped it.
+
+**The connection's first frame tells them apart** (`gateway/src/preface.rs`). Both earlier clients set `grpc.http2.lookahead_bytes` and turn off gRPC's own sizing, so their settings name a window of exactly 1 MiB. gRPC by itself names 4 MiB, or 64 KiB without that sizing. We saw the same with grpcio 1.62, which is the oldest that the package takes, and with 1.71 and 1.86.
+Behind a balancer the settings are not the client's, and lack one that gRPC's library always sends. There the first rule still applies.
+
+We repeated the tester's case in format 7 with the packages of `53923e61` and `ddb46317`, each with grpcio 1.62 and 1.86. The held put replaced the confirmed one in all four runs before the change, and in none after it.
 
 ## Tests
 
-`tests/known-issues/430-old-gateway-ignores-deadlines.py` has the old proxy, and the batch with neither a health check nor receipts. `fixed/430-reboot-revives-an-old-commands-deadline.py` has the old command, and `fixed/430-old-python-names-no-deadline.py` a client that sends no deadline. `clients/python/tests/test_undated.py` shows that such clients are still served.
+`tests/known-issues/430-old-gateway-ignores-deadlines.py` has the old proxy. `fixed/430-reboot-revives-an-old-commands-deadline.py` has the old command, and `fixed/430-old-python-names-no-deadline.py` a client that sends no deadline, with and without a health check and receipts. `clients/python/tests/test_undated.py` shows that such clients are still served.

@@ -11,7 +11,6 @@ In the controls, everything is of this release.
 """
 
 # fails always: proxy
-# fails always: bare
 # passes: python control
 # passes: command control
 
@@ -64,7 +63,9 @@ def without_deadline(request, encode=_checksum.encode):
 
 
 def give_up_bare_put():
-    channel, store = grpc.insecure_channel(f"127.0.0.1:{RELAY_PORT}"), "/rightlink.store.v1.Store/"
+    # The client of each earlier release opens its channels with these.
+    options = [("grpc.http2.bdp_probe", 0), ("grpc.http2.lookahead_bytes", 1 << 20)]
+    channel, store = grpc.insecure_channel(f"127.0.0.1:{RELAY_PORT}", options), "/rightlink.store.v1.Store/"
     answer = channel.unary_unary(store + "GetStamp")(pb.GetStampRequest(key=b"key").SerializeToString(), 30)
     id = pb.WriteId(session=1, number=1, stamp=pb.GetStampResponse.FromString(answer).stamp)
     batch = pb.BatchRequest(operations=[pb.Operation(put=pb.PutRequest(key=b"key", value=b"given up", id=id))])

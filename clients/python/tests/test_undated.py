@@ -7,7 +7,8 @@ from typing import Any
 import grpc
 import pytest
 from cluster import Cluster, insist
-from plain import plain
+from grpc_health.v1.health_pb2 import HealthCheckRequest
+from plain import Plain, plain
 
 from rightlink import Client, Key
 from rightlink import store_pb2 as pb
@@ -76,3 +77,14 @@ def test_a_plain_callers_batch_is_served_after_a_quiet_spell(shared: Cluster, cl
     time.sleep(2 * QUIET_S)
     [result] = caller.call("Batch", 3 * QUIET_S, operations=[pb.Operation(put=pb.PutRequest(key=Key(3), id=id))]).results
     assert not result.HasField("failure")
+
+
+def test_behind_a_balancer_the_client_is_known_by_its_health_check(shared: Cluster, client: Client) -> None:
+    insist(client, {Key(4): b"first"})
+    # This leaves out the setting of gRPC's own, which a balancer does not send either.
+    caller = Plain(grpc.insecure_channel(shared.addresses[0], [("grpc.http2.true_binary", 0)]))
+    caller.channel.unary_unary("/grpc.health.v1.Health/Check", HealthCheckRequest.SerializeToString)(HealthCheckRequest())
+    id = pb.WriteId(session=4, number=1, stamp=caller.call("GetStamp", key=Key(4)).stamp)
+    time.sleep(2 * QUIET_S)
+    [result] = caller.call("Batch", 3 * QUIET_S, operations=[pb.Operation(put=pb.PutRequest(key=Key(4), id=id))]).results
+    assert result.failure.code == ABORTED

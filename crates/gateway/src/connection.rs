@@ -63,7 +63,7 @@ pub async fn serve(
             lane: lane.clone(),
             number,
             readings: readings.clone(),
-            dating: dating.map(|dating| (dating.clone(), dating.echo.sent_after())),
+            arrival: dating.map(Dating::arrival),
         };
         request.extensions_mut().insert(identity.clone());
         request.extensions_mut().insert(Arc::new(visitor));
@@ -80,7 +80,7 @@ pub async fn serve(
     let converse = async {
         let socket = TcpStream::from_std(socket)?;
         let Some(((session, pass), credentials)) = tls.zip(credentials) else {
-            return speak(Socket::new(socket, tab.clone(), dating.echo.clone()), service).await;
+            return speak(Socket::new(socket, tab.clone(), dating.clone()), service).await;
         };
         // The door has done the handshake, so its connection takes the place of the acceptor's new one.
         let answered = session.into_answered().expect("the door only answers");
@@ -91,7 +91,7 @@ pub async fn serve(
         tokio::select! {
             biased;
             _ = void => Ok(pass.check()?),
-            ended = speak(Socket::new(socket, tab.clone(), dating.echo.clone()), service) => ended,
+            ended = speak(Socket::new(socket, tab.clone(), dating.clone()), service) => ended,
         }
     };
     let ended = tokio::select! {

@@ -4,6 +4,7 @@
 //! to a ping on a connection was sent after that ping. hyper tells nothing of pings, so the [socket](crate::socket) sends
 //! its own and looks for their answers.
 
+use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
@@ -13,74 +14,90 @@ use bytes::Bytes;
 /// The head of HTTP/2's frame: a length of 8, the type, no flags and no stream.
 const PING_HEAD: [u8; 9] = [0, 0, 8, 6, 0, 0, 0, 0, 0];
 
-/// One connection's. It has at most one ping under way.
+/// Pings overlap, since on a slow link an answer waits behind the requests that were sent before it.
+const MAX_UNANSWERED: usize = 64;
+
+/// One connection's.
 pub struct Echo(Mutex<State>);
 
-struct State {
-    sent_after: Instant,
-    ping: Ping,
+/// A ping and its answer.
+#[derive(Clone, Copy)]
+pub struct RoundTrip {
+    pub began: Instant,
+    pub ended: Instant,
 }
 
-enum Ping {
-    None,
-    Wanted,
-    /// `last_read` is the latest eight bytes, since the answer may span two reads.
-    Sent {
-        at: Instant,
-        payload: u64,
-        last_read: u64,
-    },
-    /// Requests that came before the answer may have yet to be taken up.
-    Answered {
-        at: Instant,
-    },
+struct State {
+    latest: RoundTrip,
+    /// It becomes the latest once the requests that came before its answer have been taken up.
+    next: Option<RoundTrip>,
+    is_wanted: bool,
+    /// The oldest is first, and is answered first.
+    unanswered: VecDeque<Ping>,
+    /// The latest eight bytes, since an answer may span two reads.
+    last_read: u64,
+}
+
+struct Ping {
+    at: Instant,
+    payload: u64,
 }
 
 impl Echo {
     /// Call this before the connection's settings are sent, since gRPC's libraries wait for those.
     pub fn new() -> Echo {
-        Echo(Mutex::new(State { sent_after: Instant::now(), ping: Ping::None }))
+        let now = Instant::now();
+        let latest = RoundTrip { began: now, ended: now };
+        let unanswered = VecDeque::new();
+        Echo(Mutex::new(State { latest, next: None, is_wanted: false, unanswered, last_read: 0 }))
     }
 
-    /// Returns a time before which no request was sent that has yet to be taken up.
-    pub fn sent_after(&self) -> Instant {
-        self.state().sent_after
+    /// Returns a round trip before whose beginning no request was sent that has yet to be taken up.
+    pub fn latest(&self) -> RoundTrip {
+        self.state().latest
+    }
+
+    /// Returns when the last ping was sent, whether or not it has been answered.
+    pub fn pinged_at(&self) -> Instant {
+        let state = self.state();
+        state.unanswered.back().map_or(state.latest.began, |ping| ping.at)
     }
 
     /// Has a ping go ahead of the next response, so that its answer precedes any request that this response leads to.
     /// The connection must be of HTTP/2.
     pub fn refresh(&self) {
-        if let ping @ Ping::None = &mut self.state().ping {
-            *ping = Ping::Wanted;
-        }
+        self.state().is_wanted = true;
     }
 
     /// Returns the frame of a ping, if one is wanted.
     pub fn take_ping(&self) -> Option<Bytes> {
-        let ping @ Ping::Wanted = &mut self.state().ping else { return None };
+        let mut state = self.state();
+        if !state.is_wanted || state.unanswered.len() == MAX_UNANSWERED {
+            return None;
+        }
         let payload = RandomState::new().hash_one(());
-        *ping = Ping::Sent { at: Instant::now(), payload, last_read: 0 };
+        state.is_wanted = false;
+        state.unanswered.push_back(Ping { at: Instant::now(), payload });
         Some([&PING_HEAD[..], &payload.to_be_bytes()].concat().into())
     }
 
-    /// Takes the next bytes from the caller, and returns where the ping's answer ends, if it ends among them.
+    /// Takes the next bytes from the caller, up to the end of a ping's answer, and returns where that is if it is among them.
     pub fn find_answer(&self, bytes: &[u8]) -> Option<usize> {
-        let mut state = self.state();
-        let Ping::Sent { at, payload, last_read } = &mut state.ping else { return None };
+        let State { next, unanswered, last_read, .. } = &mut *self.state();
+        let &Ping { at, payload } = unanswered.front()?;
         let last = bytes.iter().position(|&byte| {
             *last_read = *last_read << 8 | u64::from(byte);
-            last_read == payload
+            *last_read == payload
         })?;
-        state.ping = Ping::Answered { at: *at };
+        unanswered.pop_front();
+        *next = Some(RoundTrip { began: at, ended: Instant::now() });
         Some(last + 1)
     }
 
     /// Says that every request which has been read has been taken up.
     pub fn note_taken_up(&self) {
         let mut state = self.state();
-        if let Ping::Answered { at } = state.ping {
-            *state = State { sent_after: at, ping: Ping::None };
-        }
+        state.latest = state.next.take().unwrap_or(state.latest);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -92,13 +109,28 @@ impl Echo {
 fn an_answer_counts_wherever_it_is_split_but_not_for_the_requests_before_it() {
     for split in 0..17 {
         let echo = Echo::new();
-        let (opened, later) = (echo.sent_after(), Instant::now());
+        let (opened, later) = (echo.latest().began, Instant::now());
         echo.refresh();
         let stream = [&echo.take_ping().unwrap()[..], b"a request"].concat();
         assert_eq!(echo.find_answer(&stream[..split]), None);
         assert_eq!(echo.find_answer(&stream[split..]), Some(17 - split));
-        assert_eq!(echo.sent_after(), opened);
+        assert_eq!(echo.latest().began, opened);
         echo.note_taken_up();
-        assert!(echo.sent_after() >= later);
+        assert!(echo.latest().began >= later);
+    }
+}
+
+#[test]
+fn an_answer_counts_for_its_own_ping_and_not_for_a_later_one() {
+    let echo = Echo::new();
+    let pings = [(); 2].map(|()| {
+        echo.refresh();
+        (echo.take_ping().unwrap(), echo.pinged_at())
+    });
+    let stream = [&pings[0].0[..], &pings[1].0[..]].concat();
+    for (start, (_, sent_at)) in [0, 17].into_iter().zip(pings) {
+        assert_eq!(echo.find_answer(&stream[start..]), Some(17));
+        echo.note_taken_up();
+        assert_eq!(echo.latest().began, sent_at);
     }
 }

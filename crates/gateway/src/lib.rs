@@ -19,6 +19,7 @@ mod grpc;
 mod http;
 mod lanes;
 mod member;
+mod preface;
 mod refusal;
 mod socket;
 mod tab;

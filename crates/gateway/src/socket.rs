@@ -14,7 +14,7 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::echo::Echo;
+use crate::grpc::undated::Dating;
 use crate::tab::{BYTES_PER_TURN, Tab};
 
 pub struct Socket<S> {
@@ -23,7 +23,7 @@ pub struct Socket<S> {
     read_this_turn: usize,
     /// During a pause, how many requests had been taken up when a read was last put off.
     requests_at_pause: Option<usize>,
-    echo: Arc<Echo>,
+    dating: Arc<Dating>,
     /// What was read beyond a ping's answer.
     unread: Bytes,
     /// The rest of a ping.
@@ -33,14 +33,14 @@ pub struct Socket<S> {
 }
 
 impl<S> Socket<S> {
-    pub fn new(inner: S, tab: Arc<Tab>, echo: Arc<Echo>) -> Socket<S> {
+    pub fn new(inner: S, tab: Arc<Tab>, dating: Arc<Dating>) -> Socket<S> {
         let (unread, unsent) = Default::default();
         Socket {
             inner,
             tab,
             read_this_turn: 0,
             requests_at_pause: None,
-            echo,
+            dating,
             unread,
             unsent,
             is_between_frames: false,
@@ -52,7 +52,7 @@ impl<S: AsyncWrite + Unpin> Socket<S> {
     /// Writes a ping, if one is wanted and may go here. Call this before each other write.
     fn poll_ping(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         if std::mem::take(&mut self.is_between_frames) && self.unsent.is_empty() {
-            self.unsent = self.echo.take_ping().unwrap_or_default();
+            self.unsent = self.dating.echo.take_ping().unwrap_or_default();
         }
         while !self.unsent.is_empty() {
             match ready!(Pin::new(&mut self.inner).poll_write(cx, &self.unsent))? {
@@ -75,17 +75,20 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
             // A runtime with one thread would run this task again long before those that it has just spawned.
             ready!(self.tab.poll_started(cx));
             (self.read_this_turn, self.requests_at_pause) = (0, None);
-            self.echo.note_taken_up();
+            self.dating.echo.note_taken_up();
         }
         let room = buf.remaining().min(BYTES_PER_TURN - self.read_this_turn);
         let mut part = ReadBuf::new(buf.initialize_unfilled_to(room));
         match self.unread.len() {
-            0 => ready!(Pin::new(&mut self.inner).poll_read(cx, &mut part))?,
+            0 => {
+                ready!(Pin::new(&mut self.inner).poll_read(cx, &mut part))?;
+                self.dating.preface.note(part.filled());
+            }
             unread => part.put_slice(&self.unread.split_to(unread.min(room))),
         }
         let mut bytes = part.filled().len();
         self.read_this_turn += bytes;
-        if let Some(end) = self.echo.find_answer(part.filled()) {
+        if let Some(end) = self.dating.echo.find_answer(part.filled()) {
             self.unread = [&part.filled()[end..], &self.unread].concat().into();
             (bytes, self.read_this_turn) = (end, BYTES_PER_TURN);
         }

@@ -2,14 +2,13 @@
 //! gateway that must stop when they lose their rights.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use rightlink_access::{Denied, Pass};
 use rightlink_client::{Client, Principal};
 use rightlink_server::Readings;
 use rightlink_wire::{CallerNumber, FailureKind, Via};
 
-use crate::grpc::undated::Dating;
+use crate::grpc::undated::Arrival;
 use crate::tab::Bill;
 
 /// The caller of one request. The request's operations hold this until they end.
@@ -22,8 +21,8 @@ pub struct Visitor {
     /// Its party's.
     pub number: Option<CallerNumber>,
     pub readings: Readings,
-    /// Only for a call from Python: its connection's, and the earliest time at which the call can have been sent.
-    pub dating: Option<(Arc<Dating>, Instant)>,
+    /// Only for a call from Python.
+    pub arrival: Option<Arrival>,
 }
 
 impl Visitor {

@@ -1,6 +1,7 @@
 """A put that a Python client without deadlines has given up must not land after a later one."""
 
 # passes: python
+# passes: bare
 
 import runpy
 from pathlib import Path

@@ -11,6 +11,7 @@ use super::caller::Caller;
 use super::operation::Asked;
 use super::proto::operation::Request;
 use super::proto::{BatchRequest, BatchResponse, Failure, OperationResult};
+use super::undated::Undated;
 use super::{operation, receipts};
 
 /// gRPC libraries drop a response beyond 4 MiB, and with it the outcomes of the batch's writes.
@@ -25,16 +26,20 @@ pub async fn perform(
 ) -> Result<BatchResponse, Failure> {
     let shared = receipts::decode(&request.receipts)?;
     let found_bytes = AtomicUsize::new(0);
-    let dated = caller.date(&request);
+    let undated = caller.date(&request);
+    let undated = undated.as_ref();
     let caller = &caller;
     let begin = |operation| {
-        dated.clone().transpose()?;
+        undated.map_or(Ok(()), Undated::admit)?;
         let Asked { op, seen, deadline } = operation::any(operation)?;
         let seen = if seen.is_empty() { shared.clone() } else { seen };
         caller.begin(Asked { op, seen, deadline: deadline.or(request.deadline) })
     };
     let end = |result: Result<OperationResult, Failure>| {
-        let result = result?;
+        let result = result.map_err(|failure| match undated {
+            Some(undated) => undated.amend(failure),
+            None => failure,
+        })?;
         let value = result.value.map(|value| fit(value, &found_bytes, caller)).transpose()?;
         Ok(OperationResult { value, ..result })
     };
@@ -48,8 +53,8 @@ pub async fn perform(
         })
     });
     let results = join_all(calls).await;
-    if dated.is_some() {
-        caller.prepare_to_date_next();
+    if let Some(undated) = undated {
+        undated.prepare_for_next();
     }
     Ok(BatchResponse { results })
 }

@@ -11,7 +11,8 @@ use tonic::Request;
 
 use super::operation::Asked;
 use super::proto::{BatchRequest, Deadline, Failure, OperationResult};
-use super::{receipts, undated};
+use super::receipts;
+use super::undated::Undated;
 use crate::visitor::Visitor;
 
 /// A call holds a place in its lane, so one must not be able to ask for minutes.
@@ -44,18 +45,11 @@ impl Caller {
         (Caller { identity, visitor, client, timeout, wants_opening: page_timeout.is_some() }, message)
     }
 
-    /// Gives a batch of [undated] writes its deadline, or returns their refusal. It returns `None` for any other batch.
-    pub fn date(&mut self, batch: &BatchRequest) -> Option<Result<(), Failure>> {
-        let (_, sent_after) = self.visitor.dating.as_ref().filter(|(dating, _)| dating.applies_to(batch))?;
-        let end = undated::deadline(*sent_after, self.timeout?);
-        Some(end.map(|end| self.client = self.client.until(end.min(Instant::now() + MAX_TIMEOUT))))
-    }
-
-    /// Call this just before a batch of undated writes is answered.
-    pub fn prepare_to_date_next(&self) {
-        if let Some(((dating, _), timeout)) = self.visitor.dating.as_ref().zip(self.timeout) {
-            dating.prepare_for_next(timeout);
-        }
+    /// Gives a batch of [undated](super::undated) writes its deadline. It returns `None` for any other batch.
+    pub fn date(&mut self, batch: &BatchRequest) -> Option<Undated> {
+        let undated = self.visitor.arrival.as_ref()?.date(batch, self.timeout?)?;
+        self.client = self.client.until(undated.deadline().min(Instant::now() + MAX_TIMEOUT));
+        Some(undated)
     }
 
     /// The client with which to do `op`, if the caller's role allows it.
