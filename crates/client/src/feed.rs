@@ -4,7 +4,7 @@ use futures_util::future::{BoxFuture, FutureExt};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rightlink_core::Time;
 use rightlink_core::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
-use rightlink_tree::Fences;
+use rightlink_tree::{Fences, Revision};
 use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Receipt, Scan, Seen};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -143,8 +143,9 @@ impl Feed {
             return Ok(None);
         }
         let mut cursor = decode(stored)?;
+        // A group replaces each leaf that has ever had a delete for such a reader. One that has seen nothing is told of no delete.
         for keys in page.refilled() {
-            cursor.rewind(keys);
+            cursor.go_back_to(keys, Revision::OF_FORMAT_7);
         }
         Ok(Some(cursor.encode()).filter(|rewound| rewound != stored))
     }

@@ -122,7 +122,11 @@ fn a_range_that_an_interrupted_run_has_emptied_is_printed_whole_by_the_next() {
     interrupted.wait().unwrap();
 
     let cursor = Cursor::decode(&std::fs::read(&path).unwrap()).unwrap();
-    assert_eq!(cursor.furthest(), Revision::NONE, "the cursor claims records that the reader has dropped");
+    assert_eq!(
+        cursor.furthest(),
+        Revision::OF_FORMAT_7,
+        "the cursor claims records that the reader has dropped"
+    );
     assert_eq!(cluster.run(&changes).succeeds(), "replace\ta\tz\nput\tb\tkept\n");
 }
 
