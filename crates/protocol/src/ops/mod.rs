@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::growth::Growth;
 use self::identity::recover;
-pub use self::proposals::{Probe, Proposals};
+pub use self::proposals::{Offset, Probe, Proposals};
 pub use self::records::logged::{LoggedWrite, Target, WriteEffect};
 use self::records::{clear_in_place, expire, logged};
 use self::tree::{handoff, merge, post, retire, seal, split};
@@ -112,9 +112,17 @@ pub enum Command<'a> {
     RaiseDate(u32, IncarnationDigest),
 }
 
+#[cfg(test)]
+thread_local! {
+    /// How many commands this thread has decoded.
+    pub static DECODED: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// Decodes the commands of one entry.
 pub fn commands(mut encoded: &[u8]) -> impl Iterator<Item = Command<'_>> {
     std::iter::from_fn(move || {
+        #[cfg(test)]
+        DECODED.set(DECODED.get() + usize::from(!encoded.is_empty()));
         (!encoded.is_empty())
             .then(|| logged::normalize(codec::decode_next(&mut encoded).expect("a leader encoded it")))
     })

@@ -21,6 +21,7 @@ pub struct Proposals {
     unsent: VecDeque<Batch>,
     sent: VecDeque<(Index, Bytes, Waiters)>,
     bytes: usize,
+    applied_until: Offset,
     /// The bytes and the commands of the last entry, as a guess at the next.
     last_size: (usize, usize),
     /// How many commands have been accepted, and how many of those applied.
@@ -31,6 +32,10 @@ pub struct Proposals {
 /// A place in the order of a leader's commands. See [`Proposals::probe`].
 #[derive(Clone, Copy)]
 pub struct Probe(u64);
+
+/// A place among the bytes of all the commands that a leader has accepted.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Offset(pub u64);
 
 /// For each command of an entry, the query that it came from.
 pub type Waiters = Vec<Option<Query>>;
@@ -49,6 +54,7 @@ impl Proposals {
             unsent: VecDeque::new(),
             sent: VecDeque::new(),
             bytes: 0,
+            applied_until: Offset::default(),
             last_size: (0, 0),
             accepted: 0,
             applied: 0,
@@ -106,8 +112,30 @@ impl Proposals {
 
     /// Decodes the commands that are not applied yet.
     pub fn pending_commands(&self) -> impl Iterator<Item = Command<'_>> {
+        self.pending_commands_from(self.applied_until).map(|(_, command)| command)
+    }
+
+    /// Decodes those of them that were accepted after [`Proposals::accepted_until`] had returned `from`. Each comes with an
+    /// offset within its entry, since an entry is applied as a whole.
+    pub fn pending_commands_from(&self, from: Offset) -> impl Iterator<Item = (Offset, Command<'_>)> {
         let unsent = self.unsent.iter().map(|batch| &batch.commands[..]);
-        self.sent.iter().map(|(_, commands, _)| &commands[..]).chain(unsent).flat_map(super::commands)
+        let mut end = self.applied_until.0;
+        let entries = self.sent.iter().map(|(_, commands, _)| &commands[..]).chain(unsent);
+        let parts = entries.filter_map(move |entry| {
+            let start = end;
+            end += entry.len() as u64;
+            let first = from.0.max(start);
+            (first < end).then(|| (Offset(first), &entry[(first - start) as usize..]))
+        });
+        parts.flat_map(|(at, part)| super::commands(part).map(move |command| (at, command)))
+    }
+
+    pub fn applied_until(&self) -> Offset {
+        self.applied_until
+    }
+
+    pub fn accepted_until(&self) -> Offset {
+        Offset(self.applied_until.0 + self.bytes as u64)
     }
 
     pub fn is_backlog(&self) -> bool {
@@ -151,6 +179,7 @@ impl Proposals {
             "the entry to apply is not the one that was proposed"
         );
         self.bytes -= bytes;
+        self.applied_until.0 += bytes as u64;
         self.applied += waiters.len() as u64;
         Some(waiters)
     }

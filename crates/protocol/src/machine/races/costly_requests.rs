@@ -4,10 +4,41 @@ use rightlink_tree::{Fences, RowsBuilder};
 use rightlink_wire::{Changes, Conditional, Fill, Op, Outcome, Scan, Write};
 
 use super::trio::Trio;
+use crate::base::raft::Kind;
+use crate::ops::DECODED;
 use crate::roster::Settings;
 
 fn key(number: u32) -> Vec<u8> {
     [17, number].map(u32::to_be_bytes).concat()
+}
+
+fn put_if_absent(key: &[u8]) -> Write {
+    Write::PutIfAbsent { key: key.to_vec().into(), value: "v".into() }
+}
+
+fn fill(key: &[u8]) -> Write {
+    let mut rows = RowsBuilder::default();
+    rows.push(key, b"v");
+    Write::Fill(Fill::new(rows.finish()))
+}
+
+#[test]
+fn a_leader_looks_at_each_unapplied_command_once_however_many_polls_bring_conditional_writes() {
+    for write in [fill, put_if_absent] {
+        let mut trio = Trio::with(Settings::default());
+        let [leader, ..] = trio.roles();
+        trio.hold(|packet| packet.is(Kind::AppendReply));
+        let (before, mut requests) = (DECODED.get(), Vec::new());
+        for number in 0..1000 {
+            requests.push(trio.submit(leader, Op::Write { id: None, write: write(&key(number)) }));
+            trio.run_ms(u32::from(number % 20 == 19));
+        }
+        let decoded = DECODED.get() - before;
+        assert!(decoded < 2000, "{decoded} commands were decoded for 1,000 writes");
+        assert!(!requests.iter().any(|&request| trio.is_answered(request)), "they were to stay unapplied");
+        trio.hold(|_| false);
+        requests.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+    }
 }
 
 #[test]
@@ -46,13 +77,7 @@ fn a_burst_of_fills_takes_about_as_long_as_one_of_conditional_puts() {
         requests.into_iter().for_each(|request| drop(trio.wait(request)));
         began.elapsed()
     };
-    let put = |key: &[u8]| Write::PutIfAbsent { key: key.to_vec().into(), value: "v".into() };
-    let fill = |key: &[u8]| {
-        let mut rows = RowsBuilder::default();
-        rows.push(key, b"v");
-        Write::Fill(Fill::new(rows.finish()))
-    };
-    let runs = [(); 5].map(|()| [time_for(fill), time_for(put)]);
+    let runs = [(); 5].map(|()| [time_for(fill), time_for(put_if_absent)]);
     let [fills, puts] = [0, 1].map(|kind| runs.iter().map(|run| run[kind]).min().unwrap());
     assert!(fills < 4 * puts, "fills took {fills:?}, and puts {puts:?}");
 }

@@ -5,20 +5,18 @@
 //! may change the finding, and then the write waits for that to be applied. The command carries the finding, and
 //! Raft commits it behind exactly those entries or not at all.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use rightlink_tree::{Fences, Key, Point, RangeSet};
+use rightlink_tree::{Fences, Point};
 use rightlink_wire::{Condition, FailureKind, Op, Outcome, Write};
 
-use super::expire::Expiry;
+use super::unapplied::{self, Unapplied};
 use super::{fill, logged};
 use crate::Moment;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Query, Question};
-use crate::ops::{Command, Proposals, WriteEffect};
+use crate::ops::{Proposals, WriteEffect};
 use crate::state::GroupState;
 
 /// How long one waits for its leaf to be read, or for an earlier write of its key to be applied.
@@ -29,6 +27,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 pub struct ConditionalWrites {
     waiting: Vec<Query>,
     bytes: usize,
+    unapplied: Unapplied,
 }
 
 impl ConditionalWrites {
@@ -51,14 +50,16 @@ impl ConditionalWrites {
         env: &mut Env,
     ) -> Vec<Query> {
         let mut elsewhere = Vec::new();
+        self.unapplied.forget_applied(proposals);
         if self.waiting.is_empty() {
             return elsewhere;
         }
         let (format, nodes) = (state.ledger.format(), &mut state.nodes);
         let (roster, now) = (env.roster.clone(), env.time_of_day);
         let retention = roster.settings.retention.as_ref();
-        let mut unapplied = Unapplied::among(&self.waiting, proposals);
-        for query in std::mem::take(self).waiting {
+        self.unapplied.catch_up(proposals);
+        self.bytes = 0;
+        for query in std::mem::take(&mut self.waiting) {
             if env.is_too_late_for(&query) {
                 env.answer(query, Answer::lapsed());
                 continue;
@@ -88,21 +89,26 @@ impl ConditionalWrites {
                 }
             };
             match holds {
-                Some(true) if unapplied.may_break(write) && !planted!(ConditionIgnoresProposals) => {
+                Some(true) if may_break(write, &self.unapplied) && !planted!(ConditionIgnoresProposals) => {
                     env.moments |= Moment::ConditionAwaitedWrite;
                     self.push(query, env);
                 }
                 // A follower may already have shown the client a later record.
                 Some(false) if is_behind => self.push(query, env),
                 // The author of that proposal may have given up before this write began.
-                Some(false) if unapplied.may_mend(write) => self.push(query, env),
-                Some(holds) => proposals.push_for(query, |query| {
-                    let write = write_of(query);
-                    let effect =
-                        if holds { WriteEffect::of(write) } else { WriteEffect::Keep { key: write.key() } };
-                    unapplied.note_effect(&effect);
-                    logged::command(query, effect, format)
-                }),
+                Some(false) if may_mend(write, &self.unapplied) => self.push(query, env),
+                Some(holds) => {
+                    proposals.push_for(query, |query| {
+                        let write = write_of(query);
+                        let effect = if holds {
+                            WriteEffect::of(write)
+                        } else {
+                            WriteEffect::Keep { key: write.key() }
+                        };
+                        logged::command(query, effect, format)
+                    });
+                    self.unapplied.catch_up(proposals);
+                }
                 None => self.push(query, env),
             }
         }
@@ -136,110 +142,23 @@ fn write_of(query: &Query) -> &Write {
     write
 }
 
-/// What the commands that are not applied yet may do to some keys.
-struct Unapplied {
-    keys: BTreeMap<Bytes, Threats>,
-    /// The keys that may be given a record. They are noted only if a fill waits.
-    taken: Option<RangeSet>,
-    /// The same for the keys that may lose their records.
-    freed: Option<RangeSet>,
+/// Whether the condition of this write, which holds now, may fail at the end of the log.
+fn may_break(write: &Write, unapplied: &Unapplied) -> bool {
+    let keys = keys_of(write);
+    unapplied.may_put(&keys)
+        || (matches!(write.condition(), Some(Condition::Revision(_))) && unapplied.may_remove(&keys))
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Threat {
-    Removal,
-    Put,
-}
-
-/// What may happen to a key or a range.
-#[derive(Clone, Copy, Default)]
-struct Threats {
-    has_put: bool,
-    has_removal: bool,
-}
-
-impl Threats {
-    fn add(&mut self, threat: Threat) {
-        self.has_put |= threat == Threat::Put;
-        self.has_removal |= threat == Threat::Removal;
+/// Whether the condition of this write, which fails now, may hold at the end of the log. No revision ever comes back.
+fn may_mend(write: &Write, unapplied: &Unapplied) -> bool {
+    let keys = keys_of(write);
+    match write.condition() {
+        Some(Condition::Revision(_)) => false,
+        Some(Condition::AddsOnly) => unapplied.may_remove(&keys) || unapplied.may_put(&keys),
+        _ => unapplied.may_remove(&keys),
     }
 }
 
-impl Unapplied {
-    /// Looks through the proposals for the keys of these writes.
-    fn among(writes: &[Query], proposals: &Proposals) -> Unapplied {
-        let has_fill = writes.iter().any(|query| matches!(write_of(query), Write::Fill(_)));
-        let mut unapplied = Unapplied {
-            keys: writes.iter().map(|query| (write_of(query).key().clone(), Threats::default())).collect(),
-            taken: has_fill.then(RangeSet::default),
-            freed: has_fill.then(RangeSet::default),
-        };
-        for command in proposals.pending_commands() {
-            match command {
-                Command::Logged(write) => unapplied.note_effect(&write.effect),
-                Command::Expire(Expiry::Range(keys)) => unapplied.note_range(&keys, Threat::Removal),
-                Command::Expire(Expiry::Keys(keys)) => {
-                    keys.iter().for_each(|key| unapplied.note(key, Threat::Removal))
-                }
-                Command::Revert(reversion) => unapplied.note_range(&reversion.keys, Threat::Put),
-                _ => {}
-            }
-        }
-        unapplied
-    }
-
-    fn note_effect(&mut self, effect: &WriteEffect<'_>) {
-        match effect {
-            WriteEffect::Put { key, .. } => self.note(key, Threat::Put),
-            WriteEffect::Delete { key } => self.note(key, Threat::Removal),
-            WriteEffect::Keep { .. } => {}
-            WriteEffect::Fill { range, .. } => self.note_range(range, Threat::Put),
-            WriteEffect::Clear(keys) => self.note_range(keys, Threat::Removal),
-            WriteEffect::ClearInPlace(step) => self.note_range(&step.fences, Threat::Removal),
-        }
-    }
-
-    fn note(&mut self, key: &[u8], threat: Threat) {
-        self.keys.get_mut(key).into_iter().for_each(|known| known.add(threat));
-        if let Some(ranges) = self.ranges_under(threat) {
-            ranges.insert(&Fences::new(key, Some(&Key::after(key))));
-        }
-    }
-
-    fn note_range(&mut self, keys: &Fences, threat: Threat) {
-        let within =
-            self.keys.range_mut(Bytes::from(keys.low.clone())..).take_while(|(key, _)| keys.contains(key));
-        within.for_each(|(_, known)| known.add(threat));
-        if let Some(ranges) = self.ranges_under(threat) {
-            ranges.insert(keys);
-        }
-    }
-
-    /// Whether the condition of this write, which holds now, may fail at the end of the log.
-    fn may_break(&self, write: &Write) -> bool {
-        let threats = self.threats_to(write);
-        threats.has_put || (threats.has_removal && matches!(write.condition(), Some(Condition::Revision(_))))
-    }
-
-    /// Whether the condition of this write, which fails now, may hold at the end of the log. No revision ever comes back.
-    fn may_mend(&self, write: &Write) -> bool {
-        let threats = self.threats_to(write);
-        match write.condition() {
-            Some(Condition::Revision(_)) => false,
-            Some(Condition::AddsOnly) => threats.has_removal || threats.has_put,
-            _ => threats.has_removal,
-        }
-    }
-
-    fn threats_to(&self, write: &Write) -> Threats {
-        let Write::Fill(fill) = write else { return self.keys[write.key()] };
-        let meets = |ranges: &Option<RangeSet>| {
-            ranges.as_ref().is_some_and(|ranges| ranges.overlapping(&fill.range()).next().is_some())
-        };
-        Threats { has_put: meets(&self.taken), has_removal: meets(&self.freed) }
-    }
-
-    fn ranges_under(&mut self, threat: Threat) -> &mut Option<RangeSet> {
-        if threat == Threat::Put { &mut self.taken } else { &mut self.freed }
-    }
+fn keys_of(write: &Write) -> Fences {
+    if let Write::Fill(fill) = write { fill.range() } else { unapplied::only(write.key()) }
 }

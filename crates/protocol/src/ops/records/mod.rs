@@ -16,4 +16,5 @@ pub mod revisions;
 pub mod revocations;
 pub mod summary;
 pub mod tail;
+mod unapplied;
 pub mod write;

@@ -1,0 +1,145 @@
+//! What a leader's commands may do to the records, from when they are proposed until they are applied.
+//!
+//! [Conditional writes](super::conditions) ask this in every poll, and tens of thousands of commands may be pending. So it is
+//! kept from poll to poll, and each command is noted only once. Nothing is noted while no such write waits.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rightlink_tree::{Fences, High, Key};
+
+use super::expire::Expiry;
+use crate::ops::{Command, Offset, Proposals, Target, WriteEffect};
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct Unapplied {
+    /// The commands from here on have yet to be noted.
+    noted_until: Offset,
+    /// The keys that may be given a record.
+    taken: Marks,
+    /// The keys that may lose their records.
+    freed: Marks,
+}
+
+impl Unapplied {
+    pub fn forget_applied(&mut self, proposals: &Proposals) {
+        self.taken.forget_before(proposals.applied_until());
+        self.freed.forget_before(proposals.applied_until());
+    }
+
+    /// Notes the commands that have been proposed since the last call.
+    pub fn catch_up(&mut self, proposals: &Proposals) {
+        for (at, command) in proposals.pending_commands_from(self.noted_until) {
+            match command {
+                Command::Logged(write) => self.note_effect(&write.effect, at),
+                Command::Expire(Expiry::Range(keys)) => self.freed.mark(keys, at),
+                Command::Expire(Expiry::Keys(keys)) => {
+                    keys.iter().for_each(|key| self.freed.mark(only(key), at))
+                }
+                Command::Revert(reversion) => self.taken.mark(reversion.keys, at),
+                _ => {}
+            }
+        }
+        self.noted_until = proposals.accepted_until();
+    }
+
+    pub fn may_put(&self, keys: &Fences) -> bool {
+        self.taken.last_overlapping(keys).is_some()
+    }
+
+    pub fn may_remove(&self, keys: &Fences) -> bool {
+        self.freed.last_overlapping(keys).is_some()
+    }
+
+    fn note_effect(&mut self, effect: &WriteEffect<'_>, at: Offset) {
+        let marks = match effect {
+            WriteEffect::Put { .. } | WriteEffect::Fill { .. } => &mut self.taken,
+            WriteEffect::Delete { .. } | WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) => {
+                &mut self.freed
+            }
+            WriteEffect::Keep { .. } => return,
+        };
+        match effect.target() {
+            Target::Key(key) => marks.mark(only(key), at),
+            Target::Range(keys) => marks.mark(keys.clone(), at),
+        }
+    }
+}
+
+/// Returns the range that has no key but this one.
+pub fn only(key: &[u8]) -> Fences {
+    Fences { low: key.into(), high: High::Key(Key::after(key)) }
+}
+
+/// Ranges of keys that do not overlap, each with the offset of the last command that concerns it.
+#[derive(Default)]
+struct Marks {
+    by_low: BTreeMap<Key, (High, Offset)>,
+    /// The low keys of the same ranges, in the order in which they are forgotten.
+    by_offset: BTreeSet<(Offset, Key)>,
+}
+
+impl Marks {
+    /// No earlier mark may have a greater offset.
+    fn mark(&mut self, keys: Fences, at: Offset) {
+        if keys.is_empty() {
+            return;
+        }
+        while let Some(low) = self.last_overlapping(&keys).cloned() {
+            let (high, was) = self.by_low.remove(&low).expect("just found");
+            self.by_offset.remove(&(was, low.clone()));
+            Fences { low, high }.without(&keys).for_each(|part| self.insert(part, was));
+        }
+        self.insert(keys, at);
+    }
+
+    fn insert(&mut self, keys: Fences, at: Offset) {
+        self.by_offset.insert((at, keys.low.clone()));
+        self.by_low.insert(keys.low, (keys.high, at));
+    }
+
+    fn forget_before(&mut self, offset: Offset) {
+        while self.by_offset.first().is_some_and(|&(at, _)| at < offset) {
+            let (_, low) = self.by_offset.pop_first().expect("just seen");
+            self.by_low.remove(&low);
+        }
+    }
+
+    /// Returns the low key of the last range that overlaps `keys`.
+    fn last_overlapping(&self, keys: &Fences) -> Option<&Key> {
+        let (low, (high, _)) = match keys.high.key() {
+            Some(end) => self.by_low.range::<Key, _>(..end).next_back()?,
+            None => self.by_low.last_key_value()?,
+        };
+        high.is_above(&keys.low).then_some(low)
+    }
+}
+
+#[test]
+fn keys_are_marked_for_exactly_as_long_as_one_of_their_commands_is_unapplied() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let range = |rng: &mut fastrand::Rng| {
+        let [low, high] = [(); 2].map(|()| (0..rng.usize(..4)).map(|_| rng.u8(..3)).collect::<Vec<_>>());
+        if rng.bool() { only(&low) } else { Fences::new(&low, (rng.u8(..10) > 0).then_some(&high)) }
+    };
+    let (mut marks, mut pending, mut overlaps) = (Marks::default(), Vec::new(), 0);
+    for step in 0..20_000u64 {
+        // Several commands share an offset, as those of one entry do.
+        let (keys, at) = (range(&mut rng), Offset(step / 2));
+        marks.mark(keys.clone(), at);
+        pending.push((keys, at));
+        let applied_until = Offset(at.0.saturating_sub(rng.u64(..8)));
+        marks.forget_before(applied_until);
+        pending.retain(|(keys, at)| *at >= applied_until && !keys.is_empty());
+        let asked = range(&mut rng);
+        if !asked.is_empty() {
+            let expected = pending.iter().any(|(keys, _)| keys.overlaps(&asked));
+            assert_eq!(marks.last_overlapping(&asked).is_some(), expected, "{asked:?} at step {step}");
+            overlaps += usize::from(expected);
+        }
+        assert_eq!(marks.by_low.len(), marks.by_offset.len());
+    }
+    assert!((2000..14_000).contains(&overlaps), "{overlaps}");
+    marks.forget_before(Offset(u64::MAX));
+    assert!(marks.by_low.is_empty());
+}
