@@ -1034,3 +1034,11 @@ The demand and the limit are the same. It passed 600 of 600 runs on the busy mac
 |---|---|---|
 | `test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place` | It expected the trailer of a failed scan to repeat the last page's cursor. Empty pages are not sent, and in one of about 35 runs the scan had passed one before its machines died. The trailer rightly named the next leaf, with no record in between | The trailer must not be before that cursor, and the rows that arrived must be exactly the records before it |
 | `fixed/553-old-release-is-taken-for-a-partition.py` | Its set-up gave a line of the log 30 s to appear, and the old release writes that line after 30 s. The wait took 29.8 to 30.1 s, and no run failed | It sleeps for those 30 s before it looks. The verdict is the same |
+
+## A test of a proxy had five seconds to found a second cluster
+
+`a_proxy_does_not_serve_another_cluster_that_takes_over_its_machines_addresses` wipes a proxy's only machine, founds another cluster there, and expected a put to be refused with "behind this proxy".
+Five seconds after it last heard from its own cluster, a proxy rightly refuses in other words. On a crowded computer the set-up once took that long.
+
+The test now repeats the put until it gets that second refusal. Every put must be refused by the proxy with exit code 3, and the other cluster must still lack the key.
+So it also shows that the other cluster's answers do not keep the proxy ready.

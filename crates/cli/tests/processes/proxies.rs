@@ -92,9 +92,13 @@ async fn a_proxy_does_not_serve_another_cluster_that_takes_over_its_machines_add
     cluster.local_command("start --node 0").succeeds();
     cluster.run("init").succeeds();
 
-    cluster
-        .run(&format!("put hello world --timeout 1s --cluster {}", proxy.address()))
-        .fails(3, "behind this proxy");
+    // The proxy passes requests on for five seconds after it last heard from its own cluster. Those may be over already.
+    let put = format!("put hello world --timeout 1s --cluster {}", proxy.address());
+    until("the proxy misses its own cluster", || {
+        let refusal = cluster.run(&put).fails(3, "this proxy");
+        refusal.stderr.contains("has not heard from the cluster lately")
+    })
+    .await;
     cluster.run("get hello").fails(1, "");
 }
 
