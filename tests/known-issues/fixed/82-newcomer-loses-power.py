@@ -2,13 +2,16 @@
 
   listed    The power fails as soon as the roster lists the newcomer. They must serve with no operator.
   identity  The same, as soon as the newcomer has saved its identity.
-  emptied   It had been a member, and has lost its identity, its data and its watermark. The others are a majority, and must serve.
+  emptied   It had been a member, and has lost its identity, its data and its watermark. The others are a majority, and must serve
+            the groups in which it had no seat.
 """
 
 # passes: listed
 # passes: identity
 # passes: emptied
 
+import itertools
+import json
 import os
 import shutil
 import subprocess
@@ -19,7 +22,9 @@ from pathlib import Path
 from computers import Site
 from verdict import give_up, judge
 
-MODE, KEY = sys.argv[1], "7/1798761600000000/p"
+MODE, MICROS = sys.argv[1], 1_798_761_600_000_000
+# Four machines share eight groups of three.
+SEATS_EACH = 6
 
 
 def kill_before_its_first_batch(site, home):
@@ -39,24 +44,49 @@ def kill_before_its_first_batch(site, home):
     time.sleep(2)
 
 
+def has_its_seats(site):
+    status = json.loads(site.cli("status", "--json").stdout)
+    seats = sum(site.address["d"] in group["replicas"] for group in status["group_details"] if group["group"])
+    return seats == SEATS_EACH and status["groups_moving"] == 0
+
+
+def import_elsewhere(site, depot):
+    """Returns one of the keys, if the group that was drawn for them by lot is none of the newcomer's."""
+    lines = "".join(f"{depot},{MICROS + n},p,{'x' * 1000}\n" for n in range(1100))
+    key = f"{depot}/{MICROS + 500}/p"
+    if site.cli("import", input=lines).returncode or (place := site.cli("locate", key, "--json")).returncode:
+        return None
+    return None if site.address["d"] in json.loads(place.stdout)["replicas"] else key
+
+
 def empty_once_it_is_a_member(site, home):
+    """Returns a key whose group has all its members left. The others rightly wait for a `vouch`."""
     site.start("d")
     site.until(lambda: "4 of 4 machines up" in site.cli("status").stdout, "the newcomer was not admitted")
+    site.until(lambda: has_its_seats(site), "the newcomer did not get its seats", seconds=90)
+    site.until(lambda: site.cli("hold", "balance", "1h").returncode == 0, "the balancing was not held")
+    depots = itertools.count(8)
+    key = site.until(lambda: import_elsewhere(site, next(depots)), "every import went to the newcomer")
+    site.put(key, "saved")
     site.until_well(seconds=90)
     site.kill("d")
     (home / "identity").unlink()
     for folder in [*home.glob("data-*"), f"{site.dir}/computer-d/second-disk"]:
         shutil.rmtree(folder)
+    return key
 
 
 with Site("abcd", watermarks=True) as site:
     site.found("abc")
-    site.put(KEY, "saved", at="abc")
-    (empty_once_it_is_a_member if MODE == "emptied" else kill_before_its_first_batch)(site, Path(site.dir, "d"))
+    site.put(key := f"7/{MICROS}/p", "saved", at="abc")
+    if MODE == "emptied":
+        key = empty_once_it_is_a_member(site, Path(site.dir, "d"))
+    else:
+        kill_before_its_first_batch(site, Path(site.dir, "d"))
     site.kill(*"abc")
     site.reboot(*"abcd")
     for machine in "abcd":
         site.start(machine)
-    value = site.get(KEY, seconds=30)
+    value = site.get(key, seconds=30)
     print(site.cli("status").stdout)
     judge(value != "saved", f"with all four machines back, a lookup gave {value!r}")
