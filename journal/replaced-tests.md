@@ -1028,12 +1028,13 @@ If that came after the copy, the seed's roster was of another history than the m
 Waiting for the key would leave a race, since a founder that learns the roster as a caller asks for one more edition. So the seed's roster is now of the next era, as after the recovery that the test stands for.
 The demand and the limit are the same. It passed 600 of 600 runs on the busy machine, and fails if the seeds are not asked.
 
-## Two races that repeated runs showed
+## Races that repeated runs showed
 
 | Test | What was wrong | Now |
 |---|---|---|
 | `test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place` | It expected the trailer of a failed scan to repeat the last page's cursor. Empty pages are not sent, and in one of about 35 runs the scan had passed one before its machines died. The trailer rightly named the next leaf, with no record in between | The trailer must not be before that cursor, and the rows that arrived must be exactly the records before it |
 | `fixed/553-old-release-is-taken-for-a-partition.py` | Its set-up gave a line of the log 30 s to appear, and the old release writes that line after 30 s. The wait took 29.8 to 30.1 s, and no run failed | It sleeps for those 30 s before it looks. The verdict is the same |
+| `fixed/82-newcomer-loses-power.py emptied` | The newcomer gets a seat in the key's group within seconds. If that came before the kill, two rebooted members and an empty one rightly waited for a `vouch` (D24 needs a group's own members). That failed one of three runs on a busy machine, and four of four with a pause of 6 s. No `hold` stops seats from moving, and with zones the first group moved too | It waits until the seats have settled, and then puts its key into a group without the newcomer. The lookup and its limit are the same |
 
 ## A test of a proxy had five seconds to found a second cluster
 
