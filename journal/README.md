@@ -540,6 +540,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [557](bug-557-time-format-ignores-a-part.md) | `import` ignored a part of some time formats | fixed |
 | [548](bug-548-copy-of-a-shared-dictionary.md) | A Python call raised `RuntimeError` beside other threads' calls | fixed |
 | [549](bug-549-first-relayed-write-has-no-deadline.md) | A new client's write had no deadline if it came with an id | fixed |
+| [566](bug-566-activation-recorded-before-the-seal.md) | A machine that was not sealed recorded an activation | fixed |
+| [567](bug-567-lagging-member-taken-for-another-history.md) | A member that has lagged since a `vouch` is taken for another history | open |
 | [560](bug-560-snapshot-amends-a-missing-segment.md) | A snapshot amends a segment that the replica lacks | fixed |
 | [561](bug-561-image-from-just-after-a-vouch.md) | A replica from just after a `vouch` waited for ever | partly fixed |
 | [562](bug-562-outage-hides-the-keys-after-damage.md) | After an outage, two damaged leaves kept a following backup from saving the keys after them | fixed |

@@ -76,13 +76,18 @@ impl Machine {
             return Err(invalid("the request is longer than any of its kind"));
         }
         self.unless_withdrawn(asked.is_for_fork())?;
+        let attributed = || validity.attribution.as_ref().and_then(|attribution| attribution.command);
         let command = match self.unless_late(asked, deadline, validity.ticket)? {
             AdminRequest::Announce { command, .. } => Some(command),
             // Each speaks for the disk as it is then, so none is a retry of another.
             AdminRequest::Vouch | AdminRequest::VouchForRoster => None,
             // A directory can hold no entry until it is sealed, so this one step comes before its record.
             AdminRequest::Upgrade(seal @ UpgradeRequest::Seal(_)) => self.upgrade(seal).map(|_| None)?,
-            _ => validity.attribution.as_ref().and_then(|attribution| attribution.command),
+            // This only tests the seal. Without one, the entry would name a format that the directory cannot hold (bug 566).
+            AdminRequest::Upgrade(step @ UpgradeRequest::Activate(_)) => {
+                self.upgrade(step).map(|_| attributed())?
+            }
+            _ => attributed(),
         };
         Ok(Some((act, command.map(|command| (command, 0)))))
     }

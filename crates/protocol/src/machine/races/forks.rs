@@ -757,6 +757,32 @@ fn known_561_a_machine_from_just_after_a_word_catches_up_by_itself() {
     assert_eq!(trio.proof(OTHERS[0]), ProofStatus::Proven, "the image waits for an operator");
 }
 
+/// Expected to fail (bug 567). Only one machine goes back, but it takes a member that lags for a later disk of another history.
+#[test]
+#[should_panic(expected = "the group stays down, and the member is Forked")]
+fn known_567_an_image_does_not_stop_a_member_that_has_lagged_since_a_word() {
+    let (mut trio, lagging, [restored, sound]) = (with_leaves(), FORKED, OTHERS);
+    trio.suspend(lagging);
+    cut_power(&mut trio, &OTHERS);
+    OTHERS.into_iter().for_each(|id| drop(trio.ask(id, &AdminRequest::Vouch).unwrap()));
+    trio.run_ms(1500);
+    trio.write(restored, "right");
+    trio.run_ms(SETTLE_MS);
+    let image = trio.disk(restored).clone();
+    trio.hold(move |packet| packet.to == lagging && packet.raft().is_some());
+    cut_power(&mut trio, &ALL);
+
+    trio.suspend(sound);
+    *trio.disk(restored) = image;
+    [restored, lagging].into_iter().for_each(|id| trio.restart(id));
+    trio.hold(|_| false);
+    trio.run_ms(1500);
+    trio.restart(sound);
+    trio.run_ms(SETTLE_MS);
+    let proof = trio.proof(lagging);
+    assert_eq!(trio.call(sound, get()), found("right"), "the group stays down, and the member is {proof:?}");
+}
+
 /// Raft takes the first entries of both leaders for one, since they have one index and one term.
 #[test]
 fn two_vouched_histories_with_one_term_do_not_mix_unnoticed() {

@@ -4,8 +4,11 @@ use rightlink_wire::{Op, Write};
 
 use super::disk::Disk;
 use super::trio::{Packet, Trio};
+use crate::admin::{AdminRequest, UpgradeRequest};
+use crate::base::compat;
 use crate::message::Message;
 use crate::message::audit::AuditMessage;
+use crate::{Format, MachineId};
 
 /// Bug 528, expected to fail: the answer leaves out all that the earlier start had on its disk.
 #[test]
@@ -40,4 +43,15 @@ fn an_answer_for_an_earlier_start_does_not_end_the_fetch_of_the_trail() {
     trio.hold(|_| false);
     trio.run_until(|trio| !is_fetching(trio));
     assert_eq!(entries(&trio), before);
+}
+
+/// Bug 566: it recorded the act before it refused, and an earlier release cannot read the name of a later format.
+#[test]
+fn a_machine_that_is_not_sealed_records_no_activation() {
+    let mut trio = Trio::in_format(Format::V8, Default::default());
+    trio.hold(|_| false);
+    let activate = AdminRequest::Upgrade(UpgradeRequest::Activate(Format::V9));
+    assert!(trio.ask(MachineId(1), &activate).unwrap_err().contains("has not sealed"));
+    trio.run_ms(1000);
+    assert!(trio.sent(|packet| compat::find_addition(Format::V8, packet.message()).is_some()).is_none());
 }
