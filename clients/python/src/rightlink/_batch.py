@@ -156,11 +156,16 @@ async def perform(machines: Machines, batch: Batch, deadline: float) -> Outcomes
         return not pending
 
     async def attempt_or_redate(machine: Machine, patience: float, is_retry: bool) -> bool:
-        """A machine that only wants a deadline by a stamp of its own is no reason to move to another."""
+        """A machine that only wants a deadline by a stamp of its own is no reason to move to another.
+
+        The budget is not charged, since all the writes on a new connection may lapse at once in a healthy cluster. That adds
+        little to an overload: a write lapses in a queue only after `last_call`, and is then sent again only if it is in doubt.
+        """
         if await attempt(machine, patience, is_retry):
             return True
         has_lapsed = all(troubled[place].has_lapsed for place in pending)
-        return has_lapsed and await machines.budget.spend(deadline) and await attempt(machine, patience, True)
+        patience = min(patience, deadline - time.monotonic())
+        return has_lapsed and patience > 0 and await attempt(machine, patience, True)
 
     await machines.retry(attempt_or_redate, deadline, trouble)
     for place in pending:
