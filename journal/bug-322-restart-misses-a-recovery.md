@@ -31,6 +31,7 @@ In `quorum-drained-laggard-excuses-no-other-in-format-8`, a revocation was confi
 
 An entry names only one list, though. If two changes had left different laggards, the leader kept the smaller list, and the wait ended once those were removed. `quorum-two-lists-of-laggards-in-format-8` confirmed a revocation in that way.
 No entry of format 8 can add a second list, so the leader now leaves the change joint while it would need to. The cost is that such a drain or replacement does not finish until a laggard has returned, or the rest of the smaller list is drained too. There is no write quorum meanwhile in either format.
+An independent test of the core saw that wait on real processes, where `ddb46317` finishes each drain. `drain` and `status` named the machines to start or drain, and that ended it.
 
 ## What is left
 

@@ -41,3 +41,6 @@ If that machine has been drained or given a new private key between the two, the
 
 **Eight forgers silenced the other callers of their proxy.** From then on the alarm now takes two different lost receipts with right tags. Of 8,192 guesses, two are right once in 500,000 times, as one is of eight, and only then does the machine stop listening.
 One receipt cannot be enough: an honest proxy with many forgers and one true receipt sends just what a stolen proxy does whose last guess is right. `a_caller_has_one_guess_and_silences_no_other_behind_its_proxy` covers it, and `tests/known-issues/fixed/390-forgers-silence-their-proxy.py` failed without it.
+
+**The key can still differ although no machine or private key has changed.** An independent test of the core paused the first machine as `upgrade finalize` ended, which does not wait for the key. After 5.4 s that machine was missing, and the second gave its own (`ReceiptTags::tick`).
+With TLS, a return to earlier images and a second finalize then silenced the alarm in six runs of six, though the receipt was refused. During those seconds an invented receipt also raised a false alarm. We have not tried to fix either.

@@ -117,3 +117,9 @@ We also killed a survivor under load, corrected 15,000 keys, and wrote about 250
 
 A leader that fails under load may have logged entries that its group then replaces. Its log is then no prefix of the backup's, just as in the second run of the table above, and only a rollback, which nothing records, tells the two apart.
 There is also no proof before `upgrade finalize`, from `remains`, after 16 elections, for an earlier run of a recovery, or beyond the list's room. The merge then keeps the value and exits with 1. `41-merge-without-a-proof.py` shows that.
+
+An independent test of the operator's tools showed three more cases, which we have not tried to fix. Each ends with exit code 1, and destroys nothing.
+
+- A backup that reaches only a proxy cannot ask the leaders for their terms, and gives up after two seconds without a word (`backup/terms.rs`). The merge kept 15,000 of 15,000 values, and none in the control.
+- A survivor that was stopped cleanly just after 15,000 puts had no proof for any of them, or with shards for 6,552 to 10,181. Three seconds' wait cured it. By the code, a restarted replica makes a stash for a handoff that it applies, and `has_stash` is true for every group of that shard. That probably explains the 8,630 above.
+- Once the merge of an earlier backup has replaced a value, the merge of a later one keeps it. The manual now says to merge the latest first.
