@@ -105,6 +105,8 @@ with Site() as site:
     if merged.returncode > 1:
         give_up(merged.stderr)
     value = site.cli("get", "0/1/P").stdout.strip()
+    if "unfinalized" in sys.argv and value not in ("old", "new"):
+        give_up(f"the key read {value!r}, which is not the known bug")
     insist("delete", "0/1/P")
     for saved in Path(place).glob("replaced-*"):
         site.cli("restore", saved, "--merge", "--partial")

@@ -3,7 +3,7 @@
   listed    The power fails as soon as the roster lists the newcomer. They must serve with no operator.
   identity  The same, as soon as the newcomer has saved its identity.
   emptied   It had been a member, and has lost its identity, its data and its watermark. The others are a majority, and must serve
-            the groups in which it had no seat.
+            the groups in which it had no seat. The other groups may refuse, but must not answer wrongly.
 """
 
 # passes: listed
@@ -23,6 +23,7 @@ from computers import Site
 from verdict import give_up, judge
 
 MODE, MICROS = sys.argv[1], 1_798_761_600_000_000
+FIRST_KEY = f"7/{MICROS}/p"
 # Four machines share eight groups of three.
 SEATS_EACH = 6
 
@@ -78,7 +79,8 @@ def empty_once_it_is_a_member(site, home):
 
 with Site("abcd", watermarks=True) as site:
     site.found("abc")
-    site.put(key := f"7/{MICROS}/p", "saved", at="abc")
+    key = FIRST_KEY
+    site.put(key, "saved", at="abc")
     if MODE == "emptied":
         key = empty_once_it_is_a_member(site, Path(site.dir, "d"))
     else:
@@ -87,6 +89,9 @@ with Site("abcd", watermarks=True) as site:
     site.reboot(*"abcd")
     for machine in "abcd":
         site.start(machine)
-    value = site.get(key, seconds=30)
+    value, first = site.get(key, seconds=30), site.get(FIRST_KEY)
     print(site.cli("status").stdout)
-    judge(value != "saved", f"with all four machines back, a lookup gave {value!r}")
+    judge(
+        value != "saved" or first not in ("saved", "refused"),
+        f"with all four machines back, a lookup gave {value!r}, and one of the first key {first!r}",
+    )

@@ -91,6 +91,27 @@ fn a_refusal_is_passed_on_only_if_no_other_attempt_can_have_applied() {
     }
 }
 
+#[test]
+fn a_proxy_that_reaches_no_machine_says_that_the_fault_is_behind_it() {
+    let (mut proxy, mut effects) = (stalled_proxy(), Vec::new());
+    proxy.handle_request(Time::ZERO, ClientId(1), dated(Op::Get { key: "k".into() }));
+    for ms in 0..60_000 {
+        let now = Time::ZERO + Duration::from_millis(ms);
+        proxy.poll(now, &mut effects);
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Connect(connection, _) => proxy.handle_closed(now, connection),
+                Effect::Reply(_, Response { outcome: Outcome::Failed(failure), .. }) => {
+                    assert!(failure.message.starts_with("behind this proxy"), "{failure:?}");
+                    return assert_eq!(failure.kind, FailureKind::Busy);
+                }
+                _ => {}
+            }
+        }
+    }
+    panic!("the lookup was not refused");
+}
+
 /// The machine answers the first request for the revoked names, and no later one.
 #[test]
 fn nothing_is_passed_on_once_the_list_of_revoked_names_is_five_seconds_old() {
