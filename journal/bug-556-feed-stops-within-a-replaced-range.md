@@ -8,7 +8,7 @@ Status: fixed. `ddb46317` has it too.
 
 **Cause.** We assumed that a second read from the same cursor replaces at least as much as the first. But a leader that answers from its leaves replaces a whole leaf, and one that answers from its latest changes names only the deleted key.
 
-**Fix.** Before a page empties a range in which records are left, the reader gets a cursor that has seen nothing of that range ([since bug 565](bug-565-old-reader-misses-a-delete.md), no write of it). A feed from that cursor sends the range whole.
+**Fix.** Before a page empties a range in which records are left, the reader gets a cursor that has seen nothing of that range. A feed from that cursor sends the range whole. Since [bug 565](bug-565-old-reader-misses-a-delete.md), that cursor has revision 1, which is before every write.
 `changes` syncs it before it prints the page. The gateway sends it in an empty response before the page, so Python and plain gRPC need no change. A Rust program gets it from `Feed::cursor_while_applying`.
 
 We considered replacing only the gaps between the records that are left, so that no line removes a record that exists. That doubles the lines, and makes the guide's own loop quadratic.
