@@ -1043,3 +1043,22 @@ Five seconds after it last heard from its own cluster, a proxy rightly refuses i
 
 The test now repeats the put until it gets that second refusal. Every put must be refused by the proxy with exit code 3, and the other cluster must still lack the key.
 So it also shows that the other cluster's answers do not keep the proxy ready.
+
+## The last changes, read by somebody who wrote none of them
+
+This covers every changed test and promise after `e590a055`, and a few earlier changes that had no second reader. Three tests were weaker, and were mended.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `fixed/82-newcomer-loses-power.py emptied` | Its new key is right, since D24 needs a group's own members. But it no longer read the first key | That key must be served or refused, and never absent |
+| `41-merge-without-a-proof.py` | It took any wrong value for the known bug, where the old case took only the value that was set back | Any third value fails it. The old case, with its own key, passes on `e590a055` |
+| The test of a proxy before another cluster | It is as strict about the other cluster, but it was the only test that demanded the words "behind this proxy" | `a_proxy_that_reaches_no_machine_says_that_the_fault_is_behind_it` demands them, in simulated time |
+
+| Change | Verdict |
+|---|---|
+| Bug 561 (`31d331a2`) | It only adds tests, and changes none of the simulator's checks |
+| `ff6dcde7` | It is stricter throughout |
+| The failed scan's cursor, the wait in the case of 553, and the tests of bugs 550 and 556 | They are as strict. The first now also compares the rows |
+| The seed's roster of the next era | It is as strict. `a_machine_that_is_alone_asks_its_seeds_and_stands_aside_if_they_know_better` still has a seed's roster of the same era |
+| The channels' options in the cases of 430 and 559 | They are those of the released client, which the cases stand for. A program with its own stubs is promised protection only if it gives a `deadline` |
+| The cases of 430 and 535, the Python tests and `doubt.rs`, from `ce2608af` to `e590a055` | They only gained tests. What had been expected to fail must now pass |
