@@ -183,6 +183,44 @@ mod tests {
         }
     }
 
+    /// Bug 569. Groups ask for repairs and finish their moves in any order.
+    #[test]
+    fn every_shard_gets_its_seats_back_although_its_node_is_in_all_groups_of_a_fuller_one() {
+        let settle = |roster: &mut Roster, rng: &mut fastrand::Rng| {
+            while let Some((&group, entry)) = rng
+                .choice(Vec::from_iter(roster.groups.iter().filter(|(_, entry)| entry.reseating.is_some())))
+            {
+                let edition = entry.reseating.as_ref().unwrap().edition;
+                apply(roster, Change::Settled { group, edition });
+            }
+        };
+        let mut uneven = Vec::new();
+        for seed in 0..100 {
+            let (mut rng, mut roster) = (fastrand::Rng::with_seed(seed), cluster(&[3; 7]));
+            let mut dead = Vec::new();
+            for first in [1, 2, 3, 5] {
+                let shards = Vec::from_iter(roster.shards_of(MachineId(first)));
+                shards.iter().for_each(|&shard| apply(&mut roster, Change::Missing(shard)));
+                let seats = roster.groups.iter().flat_map(|(&group, entry)| {
+                    entry.members.iter().filter(|id| shards.contains(id)).map(move |&id| (group, id))
+                });
+                let mut seats = Vec::from_iter(seats);
+                rng.shuffle(&mut seats);
+                for (group, member) in seats {
+                    apply(&mut roster, Change::Replace { group, member, silent_for: Duration::MAX });
+                }
+                settle(&mut roster, &mut rng);
+                dead.extend(shards);
+            }
+            rng.shuffle(&mut dead);
+            dead.into_iter().for_each(|shard| apply(&mut roster, Change::Present(shard, Start(0))));
+            settle(&mut roster, &mut rng);
+            let seats = |id| roster.tree_groups().filter(|(_, entry)| entry.members.contains(id)).count();
+            uneven.extend(roster.machines.keys().any(|id| seats(id) != 6).then_some(seed));
+        }
+        assert_eq!(uneven, []);
+    }
+
     #[test]
     fn a_drain_removes_a_whole_node_and_leaves_three() {
         let roster = cluster(&[4; 4]).after_draining([MachineId(2)]);

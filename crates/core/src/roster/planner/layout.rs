@@ -116,6 +116,14 @@ impl<'a> Layout<'a> {
         self.machines[&machine].groups.len()
     }
 
+    pub fn groups_of(&self, machine: MachineId) -> &[GroupId] {
+        &self.machines[&machine].groups
+    }
+
+    pub fn is_below_limit(&self, machine: MachineId) -> bool {
+        self.seats(machine) < self.limits[self.machines[&machine].zone]
+    }
+
     /// How far over its limit `machine` would be with a seat in `group`.
     pub fn excess_with(&self, machine: MachineId, group: GroupId) -> usize {
         let Machine { zone, groups, .. } = &self.machines[&machine];

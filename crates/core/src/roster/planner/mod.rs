@@ -12,8 +12,9 @@
 //! 4. A machine that has seats beyond its limit, and has run short of room.
 //! 5. A move that spreads a group over more zones, or narrows a gap between two machines' seats. Each lowers one of two
 //!    sums without raising the first, so such moves come to an end. They go beyond a machine's limit only while it has
-//!    ample room.
+//!    ample room. From format 9 on, a gap that no one move can narrow may take a [`detour`].
 
+mod detour;
 mod layout;
 mod shares;
 #[cfg(test)]
@@ -27,7 +28,7 @@ use rightlink_tree::GroupId;
 use self::layout::Layout;
 pub(super) use self::triples::first_groups;
 use super::{GroupEntry, REPLICAS, Roster, Stage, is_roster_group};
-use crate::MachineId;
+use crate::{Format, MachineId};
 
 /// Drains begin moves only while fewer than this many groups are moving.
 const MOST_MOVES_TO_DRAIN: usize = 32;
@@ -150,6 +151,9 @@ fn improve(layout: &mut Layout<'_>, roster: &Roster) {
         && let Some(improvement) = best_improvement(layout, roster)
     {
         layout.make(improvement);
+    }
+    if layout.groups_moving() == 0 && roster.format() >= Format::V9 {
+        detour::find(layout, roster).into_iter().flatten().for_each(|step| layout.make(step));
     }
 }
 
