@@ -549,4 +549,5 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [564](bug-564-greeting-shares-the-dials-deadline.md) | Without TLS, machines over about 1.25 s apart never linked | fixed |
 | [565](bug-565-old-reader-misses-a-delete.md) | During an upgrade, a feed missed a delete for good | fixed |
 | [569](bug-569-shards-keep-uneven-seats.md) | After a repair, one shard kept a seat too many and another one too few | fixed in format 9 |
+| [570](bug-570-increment-stops-among-dead-ranges.md) | `backup --incremental` never got past a long run of ranges that were down | fixed |
 | [568](bug-568-new-connection-lapses-writes.md) | A busy Python client's writes failed when it opened another connection | partly fixed |

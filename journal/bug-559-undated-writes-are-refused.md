@@ -17,7 +17,7 @@ The gateway knows only that a call was sent after the last ping that was answere
 The deadline is as before, so no write that was given up gets more time.
 
 - **Only quiet counts towards the refusal.** It is measured when the headers arrive, from the last answer to a ping or the end of the last upload. A write that has lost its time on the link is tried in what is left.
-- **No answer to such a write is final.** If no time is left, or a queue is too long for the little that is, it gets `UNAVAILABLE`. The client then checks a machine's health and tries again with the same id and, after a slow attempt, a longer timeout.
+- **The gateway gives such a write no final refusal.** If no time is left, or a queue is too long for the little that is, it gets `UNAVAILABLE`. The client then checks a machine's health and tries again with the same id and, after a slow attempt, a longer timeout.
 - **Pings overlap.** On a slow uplink an answer waits behind four batches. With one ping at a time, a batch could be dated a whole queue too early.
 - **The client is known by its HTTP/2 settings,** as [bug 430](bug-430-old-gateways-ignore-deadlines.md#knowing-the-client) describes. A program with its own stubs is served as by `ddb46317`, and so has no protection unless it gives a `deadline`.
 
@@ -49,3 +49,8 @@ By the code, a retry in doubt can still meet `ABORTED`, if another thread has ch
 
 `tests/known-issues/fixed/559-slow-link-or-own-stubs-are-refused.py` has the batch that is long under way, and the idle connection of a program with its own stubs. Both failed before the fix. The tests in `gateway/src/grpc/undated.rs` and `echo.rs` have the rules.
 `tests/known-issues/559-undated-write-is-refused.py` has the client's idle connection, and is expected to fail.
+
+## What an independent test of that fix found
+
+Four threads of the `ddb46317` client each put 60 KB every 4 s over 1 Mbit/s. Of 297 puts, 14 failed, against 15 of 98 before the fix and none of 258 with that release's program. Seven were retries in doubt that met `ABORTED`. By the code, another thread's unfinished upload counts as quiet time.
+In three other runs on slow links, a put ended with "Send less at once", since the client gives up after two refusals. That did not repeat in eight tries. Neither is fixed.

@@ -1,6 +1,6 @@
 # Bug 561: a replica from just after a `vouch` waited for ever
 
-Status: fixed in part. It was seen only in the simulator, and lost no records.
+Status: fixed in part. It lost no records. An independent test later showed it on real processes: of eight old disks, three stayed unmended before the fix and none after it. What is left showed in 3 of 12 images from within 2.5 s of the `vouch`, and in none of 28 later ones.
 
 **Found by** [the last check of the promises](the-last-check.md#the-third-pass), in one of 1,000 new seeds.
 

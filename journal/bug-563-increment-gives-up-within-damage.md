@@ -9,7 +9,7 @@ Status: fixed. It was left by the fix of [bug 550](bug-550-damaged-leaf-holds-ba
 **Cause.** Each leaf costs a timeout, the command gave up after twelve, and only its memory knew how far it had got.
 
 **Fix.** Its patience begins again whenever a group that is up refuses keys that the last pass did not get to.
-A dead group's refusals do not count, since they too may come a leaf at a time, and the command would not end for hours. A cursor has no place for what was refused.
+At first a dead group's refusals did not count, which left [bug 570](bug-570-increment-stops-among-dead-ranges.md). A cursor has no place for what was refused.
 
 **Cost.** The command takes about a timeout more for each damaged leaf.
 

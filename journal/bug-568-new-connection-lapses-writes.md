@@ -33,3 +33,7 @@ While a compiler shared the three cores, 748 of 9,600 failed before the fix and 
 The first lapse remains, and costs two round trips. With several connections in use, a write can also lapse with a stamp that it has just fetched, most likely because the two calls took different connections.
 The stamp and the write could keep to one connection. That needs a place on it to be reserved, or the write could wait inside gRPC behind 200 feeds. Or the gateway's threads could share what they know of the runs. We built neither.
 `tests/known-issues/568-stamp-of-another-connection-is-refused.py` shows the lapse in about half of its runs, and is expected to fail.
+
+An independent test of the fix found no wrong outcome in 174,000 writes under faults, and at most 1.04 attempts for each write in an overload. It also found two more ways to the lapse.
+Behind nginx, which spreads calls over twelve nodes, the stamp and the write reach different gateways, and 2 to 7% of puts with a timeout of 1 s were refused. Neither idea above would cure that, and `ddb46317` refused none.
+With 300 threads, a round trip of 0.1 s and a timeout of 1.2 s, 8 to 20% failed in six runs, against 5 and 7% in two runs before the fix. The cores were shared, so we do not know whether the fix made that case worse.

@@ -10,6 +10,7 @@ mod backup_claims;
 mod backup_files;
 mod backup_links;
 mod backup_losses;
+mod backup_outages;
 mod backup_overlaps;
 mod backup_s3;
 mod bad_input;

@@ -73,7 +73,7 @@ pub struct Linker<'a> {
     is_all_reported: bool,
     /// The keys that passes have found held back. A pass may end among those, and the next must get further.
     held_back: Vec<Fences>,
-    /// Whether a group that is up has refused keys in this pass that the last did not get to. It refuses damage a leaf at a time.
+    /// Whether this pass has found keys held back that the last did not get to. Readable ones may follow them.
     has_got_further: bool,
     observer: Observer,
     added: Added,
@@ -182,7 +182,7 @@ impl<'a> Linker<'a> {
         let mut feed = client.changes(&keys.low, to, Some(&cursor), Until::CaughtUp).map_err(refused)?;
         feed.set_apart(&self.held_back, rand::random());
         let (mut pages, mut bytes, mut outage, mut has_read) = (Vec::new(), 0, None, false);
-        let mut give_up_at = Instant::now() + INTERVAL;
+        let (mut give_up_at, mut has_got_further) = (Instant::now() + INTERVAL, false);
         // A range that is down may be refused a leaf at a time, and must not keep the others' changes from being stored.
         while (outage.is_none() || Instant::now() < give_up_at)
             && let Some(update) = feed.next_update().await.map_err(refused)?
@@ -190,9 +190,7 @@ impl<'a> Linker<'a> {
             let page = match update {
                 Update::Page(page) => *page,
                 Update::HeldBack { keys, error } => {
-                    self.has_got_further |=
-                        matches!(error, Error::Refused { kind: Some(FailureKind::Busy), .. })
-                            && !self.held_back.contains(&keys);
+                    has_got_further |= !self.held_back.contains(&keys);
                     let problem =
                         format!("{} cannot be read: {}.", ScanKey::show_range(&keys), error.reason());
                     if outage.is_none() {
@@ -219,7 +217,7 @@ impl<'a> Linker<'a> {
             }
             give_up_at = Instant::now() + INTERVAL;
         }
-        self.held_back = feed.held_back();
+        (self.held_back, self.has_got_further) = (feed.held_back(), has_got_further);
         let end = match outage {
             Some(_) if pages.is_empty() || self.rewound.is_some() => None,
             _ => self.store(pages, feed.cursor(), outage.is_none().then_some(began)).await?,

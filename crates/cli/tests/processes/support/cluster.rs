@@ -231,8 +231,12 @@ impl Cluster {
 }
 
 pub async fn move_edge(client: &Client, depot: u32, to: GroupId) {
-    eventually("the edge moved", async || {
-        let key = super::key(depot);
+    move_leaf(client, || super::key(depot), to).await;
+}
+
+pub async fn move_leaf(client: &Client, key: impl Fn() -> Bytes, to: GroupId) {
+    eventually("the leaf moved", async || {
+        let key = key();
         let route = client.locate(key.clone()).await.unwrap().route;
         let wish = Move { level: Level::LEAF, key: key[..].into(), neighbours: 0, to };
         _ = client.admin(&route.leader, AdminRequest::Move(wish)).await;

@@ -10,7 +10,7 @@ pub mod release;
 
 use std::time::{Duration, Instant};
 
-pub use cluster::{Cluster, move_edge};
+pub use cluster::{Cluster, move_edge, move_leaf};
 pub use http::{fetch, fetch_with};
 pub use load::{Load, Records, all_records, assert_holds_exactly, key, put_all, value_of};
 pub use program::{BINARY, Ran, Service, rightlink, run};
