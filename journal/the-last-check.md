@@ -1,6 +1,6 @@
 # The last check of the promises
 
-A checker who wrote none of the store ran this on a release build of `d88c33b3`. Another made [a second pass](#the-second-pass) on `bd1bd5e6`, and a third made [a partial one](#the-third-pass) after further fixes. [docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
+A checker who wrote none of the store ran this on a release build of `d88c33b3`. Another made [a second pass](#the-second-pass) on `bd1bd5e6`, and a third made [a partial one](#the-third-pass) after further fixes. A fourth [repeated the stories](#the-fourth-pass) on the final source. [docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
 In the first pass, no run lost a write or gave a wrong answer, except the two stories of bug 17, which must. The stories shared 32 cores with the tortures and the whole test suite, at a load of 260 to 620, so they say little about waits.
 
 ## Promises that changed
@@ -151,3 +151,19 @@ On `883e7928`, the stories, the torture and the seeds shared twelve cores, on a 
 | `interrupted-copies` | `vouch --accept-loss` on a survivor with 113 MiB did not end in 150 s | Cause unknown. The first pass saw the same under load |
 
 Both seeds pass on `7128165d`. That shows no fix, since any change to the protocol changes what a seed does.
+
+## The fourth pass
+
+A checker who wrote none of the store ran every story once on a release build of `c5a7a6c7`, the final source, with the seed 99600000. No story or judge was changed, and the upgrades began from `ddb46317`.
+The stories ran thirteen at a time on sixteen cores. The whole CI shared the computer, and the load on its 32 cores was seen between 76 and 240.
+
+| Run | Size | Result |
+|---|---|---|
+| Every story but `thousand` | 132 stories, 3,423,619 operations, 2,151 faults, 13 minutes | 128 held, both harms were reported, and two are bug 17 |
+| `thousand`, afterwards | 1,000 nodes were asked for, and no operation was made | Could not finish |
+
+- `old-majority-cut-off` and `remains-of-a-running-majority` lost writes and gave stale answers, as they must by bug 17. They broke B3, B4, B16, B18, D54, D55 and D58.
+- In `thousand`, `local up` exited with 3 after 31 s, because one node sent no greeting within five seconds. It founded no cluster, and said that it had left no node running.
+  The load was about 155, so that node may have been starved. No node's log was kept, so we cannot rule out a fault of the product. The story was not run again, and last held with 1,000 nodes on `bd1bd5e6`.
+
+The six stories that failed in the third pass held. This pass ran no seeds, no torture, no `tools/rolling-upgrade` and no stories with `--shards 3`.
