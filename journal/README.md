@@ -550,4 +550,5 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [565](bug-565-old-reader-misses-a-delete.md) | During an upgrade, a feed missed a delete for good | fixed |
 | [569](bug-569-shards-keep-uneven-seats.md) | After a repair, one shard kept a seat too many and another one too few | fixed in format 9 |
 | [570](bug-570-increment-stops-among-dead-ranges.md) | `backup --incremental` never got past a long run of ranges that were down | fixed |
+| [571](bug-571-increment-outlasts-a-flapping-machine.md) | `backup --incremental` did not end while a machine came and went | fixed |
 | [568](bug-568-new-connection-lapses-writes.md) | A busy Python client's writes failed when it opened another connection | partly fixed |

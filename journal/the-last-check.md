@@ -1,6 +1,6 @@
 # The last check of the promises
 
-A checker who wrote none of the store ran this on a release build of `d88c33b3`. Another made [a second pass](#the-second-pass) on `bd1bd5e6`, and a third made [a partial one](#the-third-pass) after further fixes. A fourth [repeated the stories](#the-fourth-pass) on the final source. [docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
+A checker who wrote none of the store ran this on a release build of `d88c33b3`. Another made [a second pass](#the-second-pass) on `bd1bd5e6`, and a third made [a partial one](#the-third-pass) after further fixes. A fourth [repeated the stories](#the-fourth-pass) before the very last fix. [docs/promises.md](../docs/promises.md#verdicts) has the verdicts.
 In the first pass, no run lost a write or gave a wrong answer, except the two stories of bug 17, which must. The stories shared 32 cores with the tortures and the whole test suite, at a load of 260 to 620, so they say little about waits.
 
 ## Promises that changed
@@ -154,7 +154,7 @@ Both seeds pass on `7128165d`. That shows no fix, since any change to the protoc
 
 ## The fourth pass
 
-A checker who wrote none of the store ran every story once on a release build of `c5a7a6c7`, the final source, with the seed 99600000. No story or judge was changed, and the upgrades began from `ddb46317`.
+A checker who wrote none of the store ran every story once on a release build of `c5a7a6c7`, after which only bug 571 was fixed, with the seed 99600000. No story or judge was changed, and the upgrades began from `ddb46317`.
 The stories ran thirteen at a time on sixteen cores. The whole CI shared the computer, and the load on its 32 cores was seen between 76 and 240.
 
 | Run | Size | Result |

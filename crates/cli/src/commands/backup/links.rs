@@ -3,6 +3,7 @@
 //! A *pass* asks about each key once. If nothing was held back, the backup then has every write that was acknowledged before the
 //! pass began. A long pass is stored as several links, so an interrupted one loses little.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::{Census, Fleet};
@@ -73,8 +74,6 @@ pub struct Linker<'a> {
     is_all_reported: bool,
     /// The keys that passes have found held back. A pass may end among those, and the next must get further.
     held_back: Vec<Fences>,
-    /// Whether this pass has found keys held back that the last did not get to. Readable ones may follow them.
-    has_got_further: bool,
     observer: Observer,
     added: Added,
     pub fleet: Fleet,
@@ -106,7 +105,6 @@ impl<'a> Linker<'a> {
                 rewound: None,
                 is_all_reported: false,
                 held_back: Vec::new(),
-                has_got_further: false,
                 observer,
                 added: Added::default(),
                 fleet,
@@ -132,6 +130,7 @@ impl<'a> Linker<'a> {
             let (client, mut give_up_at) = (self.target.client().await?, None);
             // Of two whole passes that other commands end meanwhile, the second began after this command did, and so will do.
             let mut whole_passes = vec![self.tip.link.point.complete_to];
+            let mut ever_held_back = HashSet::new();
             while whole_passes.len() <= 2 {
                 match self.pass(&client, Some(&progress)).await {
                     Ok(Pass::Whole) => match self.observer.lapsed() {
@@ -140,7 +139,10 @@ impl<'a> Linker<'a> {
                     },
                     Ok(Pass::Outdated) => {}
                     Ok(Pass::Partial(outage) | Pass::Refused(outage)) => {
-                        give_up_at = give_up_at.filter(|_| !self.has_got_further);
+                        // Readable keys may follow a range that is refused for the first time.
+                        let known = ever_held_back.len();
+                        ever_held_back.extend(self.held_back.iter().cloned());
+                        give_up_at = give_up_at.filter(|_| ever_held_back.len() == known);
                         if Instant::now() >= *give_up_at.get_or_insert(Instant::now() + self.crew.patience())
                         {
                             return Err(outage.and(
@@ -163,7 +165,6 @@ impl<'a> Linker<'a> {
         client: &Client,
         progress: Option<&Progress>,
     ) -> std::result::Result<Pass, Stop> {
-        self.has_got_further = false;
         self.take_place()?;
         self.look(false).await?;
         let (mut cursor, was_whole) = (self.tip.link.cursor.clone(), std::mem::take(&mut self.was_whole));
@@ -182,7 +183,7 @@ impl<'a> Linker<'a> {
         let mut feed = client.changes(&keys.low, to, Some(&cursor), Until::CaughtUp).map_err(refused)?;
         feed.set_apart(&self.held_back, rand::random());
         let (mut pages, mut bytes, mut outage, mut has_read) = (Vec::new(), 0, None, false);
-        let (mut give_up_at, mut has_got_further) = (Instant::now() + INTERVAL, false);
+        let mut give_up_at = Instant::now() + INTERVAL;
         // A range that is down may be refused a leaf at a time, and must not keep the others' changes from being stored.
         while (outage.is_none() || Instant::now() < give_up_at)
             && let Some(update) = feed.next_update().await.map_err(refused)?
@@ -190,7 +191,6 @@ impl<'a> Linker<'a> {
             let page = match update {
                 Update::Page(page) => *page,
                 Update::HeldBack { keys, error } => {
-                    has_got_further |= !self.held_back.contains(&keys);
                     let problem =
                         format!("{} cannot be read: {}.", ScanKey::show_range(&keys), error.reason());
                     if outage.is_none() {
@@ -217,7 +217,7 @@ impl<'a> Linker<'a> {
             }
             give_up_at = Instant::now() + INTERVAL;
         }
-        (self.held_back, self.has_got_further) = (feed.held_back(), has_got_further);
+        self.held_back = feed.held_back();
         let end = match outage {
             Some(_) if pages.is_empty() || self.rewound.is_some() => None,
             _ => self.store(pages, feed.cursor(), outage.is_none().then_some(began)).await?,
