@@ -52,19 +52,19 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
 
     let (client, first) = (cluster.client().await, cluster.local.address(0));
     let ask = async |request| client.admin(&first, AdminRequest::Upgrade(request)).await;
-    let refusal = ask(UpgradeRequest::Activate(Format::V9)).await.unwrap_err();
+    let refusal = ask(UpgradeRequest::Activate(Format::V10)).await.unwrap_err();
     assert!(refusal.reason().contains("has not sealed"), "{refusal}");
-    ask(UpgradeRequest::Seal(Format::V9)).await.unwrap();
-    assert_eq!(formats_on_disk(&cluster)[0], 9);
-    until("its peers have sealed their directories too", || formats_on_disk(&cluster) == [9; 4]).await;
+    ask(UpgradeRequest::Seal(Format::V10)).await.unwrap();
+    assert_eq!(formats_on_disk(&cluster)[0], 10);
+    until("its peers have sealed their directories too", || formats_on_disk(&cluster) == [10; 4]).await;
     assert_outlasts_a_crash(&cluster, 7, false);
     assert!(cluster.run("upgrade status").succeeds().contains("Run it again"));
     assert!(cluster.run("status").succeeds().contains("! An upgrade has not been finished"));
 
     cluster.run("upgrade finalize --yes").succeeds();
     assert_eq!(cluster.run("upgrade status --json").json()["finalized"], true);
-    assert!(cluster.run("upgrade finalize").stderr.contains("in format 9 already"));
-    assert_outlasts_a_crash(&cluster, 9, false);
+    assert!(cluster.run("upgrade finalize").stderr.contains("in format 10 already"));
+    assert_outlasts_a_crash(&cluster, 10, false);
     assert_eq!(cluster.run(&format!("get --hex {old} --json")).json()["revision"], "1");
     cluster.run(&format!("put --hex {old} 00 --if-revision 1")).succeeds();
     cluster.run(&format!("put --hex {old} 00 --if-revision 1")).fails(1, "condition failed");
@@ -89,7 +89,7 @@ async fn finalize_seals_nothing_while_the_rosters_group_is_lost() {
 fn a_backup_of_the_last_release_is_restored_into_a_cluster_of_the_newest_format() {
     let (cluster, files) = (Cluster::up(1, ""), release::unpack(release::FORMAT_7));
     let status = cluster.run("upgrade status --json").json();
-    assert_eq!(json!([status["finalized"], status["nodes"][0]["format"]]), json!([true, 9]));
+    assert_eq!(json!([status["finalized"], status["nodes"][0]["format"]]), json!([true, 10]));
     cluster.run(&format!("restore {}/backup", files.path().display())).succeeds();
     release::assert_same_records(&cluster.run("scan --json").succeeds(), files.path());
 }

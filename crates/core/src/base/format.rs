@@ -13,11 +13,12 @@ pub enum Format {
     V7,
     V8,
     V9,
+    V10,
 }
 
 impl Format {
     pub const OLDEST: Format = Format::V7;
-    pub const NEWEST: Format = Format::V9;
+    pub const NEWEST: Format = Format::V10;
 
     /// Returns the number by which greetings, files and operators know the format.
     pub const fn number(self) -> u32 {
@@ -26,7 +27,7 @@ impl Format {
 
     /// Returns the format with this number, if this release knows it.
     pub fn numbered(number: u32) -> Option<Format> {
-        [Format::V7, Format::V8, Format::V9].into_iter().find(|format| format.number() == number)
+        [Format::V7, Format::V8, Format::V9, Format::V10].into_iter().find(|format| format.number() == number)
     }
 }
 

@@ -29,8 +29,8 @@ impl Roster {
         if self.recovery().is_some() {
             return Err("a recovery is under way, and must be finished first".into());
         }
-        self.ext.format = format;
-        if format == Format::V9 {
+        let before = std::mem::replace(&mut self.ext.format, format);
+        if before < Format::V9 && format >= Format::V9 {
             // In format 8 an index could lose entries unnoticed.
             self.rebuild_parcel_index(self.parcel_index());
         }

@@ -17,8 +17,11 @@ use serde::Serialize;
 use super::format::Format;
 
 /// The released formats, and the types of each with their fields or variants.
-pub const RELEASED: [(Format, &str); 2] =
-    [(Format::V7, include_str!("format-7.txt")), (Format::V8, include_str!("format-8.txt"))];
+pub const RELEASED: [(Format, &str); 3] = [
+    (Format::V7, include_str!("format-7.txt")),
+    (Format::V8, include_str!("format-8.txt")),
+    (Format::V9, include_str!("format-9.txt")),
+];
 
 const _: () = assert!(RELEASED.len() >= Format::NEWEST as usize, "every format but the newest is released");
 
