@@ -46,6 +46,7 @@ const HUGE_PAGE: usize = 2 << 20;
 static ALLOCATOR: Jemalloc = Jemalloc;
 
 /// One heap for blocks of every size, in which any free stretch may be cut, and no spare page beside each leaf.
+#[used]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 // SAFETY: the pointer is to a constant.
 static OPTIONS: &c_char =
@@ -198,6 +199,9 @@ fn warm_next() {
 
 #[cfg(test)]
 mod tests {
+    use std::env;
+    use std::process::Command;
+
     use super::*;
 
     #[test]
@@ -211,8 +215,26 @@ mod tests {
         assert!(read(3000, 900) < 1300, "a passing peak does not cost the cache for good");
     }
 
+    /// Runs the calling test again in a process of its own, and returns true in that process.
+    fn is_alone() -> bool {
+        const ALONE: &str = "RIGHTLINK_TEST_IS_ALONE";
+        if env::var_os(ALONE).is_some() {
+            return true;
+        }
+        let mut command = Command::new(env::current_exe().unwrap());
+        let output =
+            command.args(["--exact", thread::current().name().unwrap()]).env(ALONE, "1").output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(report.contains("ok. 1 passed"), "{report}");
+        false
+    }
+
     #[test]
     fn gaps_that_only_leaves_would_fit_do_not_keep_a_process_past_its_bound() {
+        // The whole process is measured, so no other test may run in it.
+        if !is_alone() {
+            return;
+        }
         const WARM_BYTES: usize = 300 << 20;
         keep_warm(WARM_BYTES);
         let blocks = |len: usize, total: usize| (0..total / len).map(|_| vec![1u8; len]).collect::<Vec<_>>();
