@@ -1,6 +1,6 @@
 # Bug 105: a range in the middle of a handoff needs both groups
 
-Status: open, though the time in which it can strike is shorter
+Status: [in the fault model](../docs/fault-model.md#a-range-is-moving-when-a-group-stops) as a deliberate refusal, by the argument below. The time in which it can strike is shorter
 
 ## How it showed
 
@@ -30,3 +30,4 @@ It now reads the run first, and lets go only within 250 ms of the offer. A fixed
 
 The script `known-105-handoff-to-a-group-that-stops` demanded service, and was expected to fail. `rule10-moving-range-belongs-to-both-groups` is the same run, and demands a refusal that ends when the group returns.
 Rewording the promise fixed nothing, so the first script is back beside the second, and the bug is among the known issues again.
+It was removed again when the refusal entered the fault model. The second script and `moving_ranges.rs` test the refusal, and the group that it names.

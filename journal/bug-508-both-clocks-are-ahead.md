@@ -1,6 +1,6 @@
 # Bug 508: a record expires early if both clocks are ahead
 
-Status: partly fixed.
+Status: partly fixed. The rest is [in the fault model](../docs/fault-model.md#every-clock-is-ahead-when-a-retention-is-set), by the two runs below.
 
 **Found by** an independent listing of the promises, which compared D60 with the design.
 
@@ -14,4 +14,4 @@ A first version compared the clocks only after the census. An independent test p
 
 **Why the rest cannot be fixed.** Take a true cluster at the moment by which it must have removed a record (D61). In a second run everything happens a minute earlier, and every clock is a minute ahead, the operator's too. Each process reads the same clocks and receives the same messages in both. So the second removes the record too, before its time. A monotonic clock that runs as fast as its wall clock gives the same pair of runs.
 
-**Test.** Both variants of `tests/known-issues/fixed/508-retention-is-set-on-fast-clocks.py` fail without the fix. `known_508_*` in `crates/sim/tests/sim/retention.rs` shows what is left.
+**Test.** Both variants of `tests/known-issues/fixed/508-retention-is-set-on-fast-clocks.py` fail without the fix. `records_expire_early_by_no_more_*` in `crates/sim/tests/sim/retention.rs` shows what is left, and its bound. It replaces an expected failure with the same run.

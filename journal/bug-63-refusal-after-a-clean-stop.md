@@ -1,7 +1,7 @@
 # Bug 63: two sound disks refused after a clean stop
 
 Status: fixed by [deleting tokens](two-proofs.md). A reboot or an abandoned replacement beside an absent member is still refused, as the fault model says.
-The abandoned replacement is listed as open, and `known-63-abandoned-replacement` is expected to fail. What follows is from before tokens were deleted.
+The abandoned replacement is [in the fault model](../docs/fault-model.md#a-replacement-is-abandoned) as a deliberate refusal. `rule12-abandoned-claim-fences-the-real-disk` has the same run as the expected failure that was removed, and demands the refusal and what `status` says. What follows is from before tokens were deleted.
 
 ## How it showed
 

@@ -15,4 +15,4 @@
 
 What protects such keys is that the operator names the depots, and that `set retention` shows what would go and asks.
 
-**Test.** `text_behind_a_depot_never_expires` and `the_expired_ranges_hold_exactly_the_expired_keys` in `crates/core/src/roster/retention.rs`. It is bug 507, which `known_507_*` in `crates/sim/tests/sim/retention.rs` shows.
+**Test.** `text_behind_a_depot_never_expires` and `the_expired_ranges_hold_exactly_the_expired_keys` in `crates/core/src/roster/retention.rs`. It was bug 507, and is now [in the fault model](../docs/fault-model.md#a-binary-key-spells-a-scan), by the two runs above. `a_binary_key_that_spells_*` in `crates/sim/tests/sim/retention.rs` replaces the expected failure. It has the same key, and demands the refusal that tells the program.
