@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use rightlink_client::{AdminConnection, Binding, CommandId, Credentials, Error, FailureKind};
+use rightlink_protocol::Unserved;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_wire::Address;
@@ -26,6 +27,8 @@ pub enum NoRoster {
          new cluster, run `rightlink init`."
     )]
     NoCluster(Address),
+    #[error("the cluster of {0} is too old: {1}")]
+    TooOld(Address, Unserved),
     #[error(transparent)]
     Unanswered(#[from] Error),
 }
@@ -220,6 +223,9 @@ impl Fleet {
                 is_any_up |=
                     !is_down && !matches!(reply, Err(Error::Refused { kind: Some(FailureKind::Busy), .. }));
                 failure = match reply {
+                    Ok(AdminReply::Roster(roster)) if let Err(unserved) = roster.format().check_served() => {
+                        NoRoster::TooOld(address, unserved)
+                    }
                     Ok(AdminReply::Roster(roster)) if roster.edition >= edition => return Ok(*roster),
                     Ok(AdminReply::Roster(roster)) => {
                         older = Some(*roster);

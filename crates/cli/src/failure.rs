@@ -94,7 +94,7 @@ impl From<NoRoster> for Failure {
     fn from(error: NoRoster) -> Failure {
         match error {
             NoRoster::NoAddress => Exit::BadInput.because(error),
-            NoRoster::NoCluster(_) => Exit::Refused.because(error),
+            NoRoster::NoCluster(_) | NoRoster::TooOld(..) => Exit::Refused.because(error),
             NoRoster::Unanswered(error) => error.into(),
         }
     }

@@ -247,11 +247,16 @@ impl AdminConnection {
                 opened.map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?.0
             }
         };
-        if self.newest_read().is_some_and(|format| compat::find_addition(format, &request).is_some()) {
+        let objection = self.newest_read().and_then(|format| match format.check_served() {
+            Err(unserved) => Some(format!("{address} runs an earlier release: {unserved}")),
+            Ok(()) => compat::find_addition(format, &request).map(|_| {
+                format!(
+                    "{address} runs an earlier release, which does not know this request. Upgrade it first"
+                )
+            }),
+        });
+        if let Some(reason) = objection {
             self.connection = Some(connection);
-            let reason = format!(
-                "{address} runs an earlier release, which does not know this request. Upgrade it first"
-            );
             return Err(Error::Refused { reason, kind: Some(FailureKind::Invalid) });
         }
         let request = Request { validity, ..Request::new(1, request.into()) };

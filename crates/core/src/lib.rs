@@ -21,7 +21,7 @@ pub use self::base::clock::Uptime;
 pub use self::base::condition::{Condition, Symptom};
 pub use self::base::dated::TimeOfDay;
 pub use self::base::depots::{Depots, id_depot};
-pub use self::base::format::Format;
+pub use self::base::format::{Format, Unserved};
 pub use self::base::ids::{ClientId, ClusterId, Index, MachineId, PartyId, Start, Term, proxy_id};
 pub use self::base::limits::{Limits, MODEST_REQUESTS, NO_ROOM_FOR_SESSIONS};
 pub use self::base::moment::{Moment, Moments};

@@ -24,6 +24,8 @@ pub(crate) struct Context {
     pub room: Room,
     pub opened: Opened,
     pub pace: Pace,
+    /// The directory is only being [looked at](crate::peek), so no file is created or repaired.
+    pub only_reads: bool,
     /// As of the start, or of the last commit.
     pub trouble: Mutex<FileTrouble>,
     before_sync: Option<SyncHook>,
@@ -48,6 +50,7 @@ impl Context {
             opened: Opened::new(fs.clone(), &dir, constant_files)?,
             room: Room::new(fs.clone(), &dir),
             pace: Pace::default(),
+            only_reads: false,
             fs,
             dir,
             trouble: Mutex::default(),

@@ -48,7 +48,7 @@ pub enum DiskError {
 
 impl DiskError {
     /// Says whether a read failed. That changes nothing on the disk, so the work can be tried again later.
-    pub(crate) fn is_failed_read(&self) -> bool {
+    pub fn is_failed_read(&self) -> bool {
         matches!(self, DiskError::Io { action: READ, .. })
     }
 

@@ -52,7 +52,7 @@ pub use crate::identity::shows_unfit_place;
 use crate::identity::watermark::Watermark;
 pub use crate::identity::watermark::{linked_watermark, watermark_path};
 use crate::note::Note;
-pub use crate::recovery::check_format;
+pub use crate::recovery::{check_format, peek};
 use crate::scrub::SmallFiles;
 use crate::store::{Job, Layouts, Readers, Source, Wanted};
 

@@ -63,6 +63,22 @@ pub fn check_format(fs: &dyn FileSystem, dir: &Path) -> Result<Option<Format>> {
     undecided
 }
 
+/// Returns the checkpoint and the log that opening `dir` would find, and changes nothing. `None` if it holds no usable store.
+pub fn peek(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Option<Recovered>> {
+    let mut context = Context::new(fs, dir.to_owned(), Vec::new(), None, Box::new(drop), Box::new(|| ()))?;
+    context.only_reads = true;
+    let context = Arc::new(context);
+    let (_, stamps, _) = StampFiles::open(&context)?;
+    Ok(find(&context, &stamps)?.map(|(stamp, (mut store, log))| Recovered {
+        rows: store.take_rows(),
+        pages: store.page_ids(),
+        covered: store.covered(),
+        damaged: stamp.damaged || log.is_damaged(),
+        log: log.into_batches(),
+        ..Recovered::default()
+    }))
+}
+
 pub(crate) fn recover(
     context: &Arc<Context>,
     mark_path: Option<PathBuf>,

@@ -59,7 +59,7 @@ fn every_type_of_a_released_format_keeps_its_encoding() {
 
 #[test]
 fn a_released_tag_keeps_its_number_and_its_type() {
-    let released = RELEASED[1].1;
+    let released = RELEASED[0].1;
     let after = |old, new| changes_since(released, &released.replacen(old, new, 1));
     let tag = "    1 => first_format: Format\n";
     assert!(after(tag, "    2 => new: u8\n    1 => first_format: Format\n").is_empty());
@@ -70,10 +70,10 @@ fn a_released_tag_keeps_its_number_and_its_type() {
 }
 
 #[test]
-fn only_an_appended_variant_or_a_tagged_field_leaves_format_7_intact() {
+fn only_an_appended_variant_or_a_tagged_field_leaves_a_released_format_intact() {
     let released = RELEASED[0].1;
     let after = |old, new| changes_since(released, &released.replacen(old, new, 1));
-    assert!(after("| Reinstate(String)\n", "| Reinstate(String)\n    | New()\n").is_empty());
+    assert!(after("| V9()\n", "| V9()\n    | New()\n").is_empty());
     assert!(after("fanout: u32\n", "fanout: u32\n    #[serde(skip)]ext: SettingsExt\n").is_empty());
     assert_eq!(after("| Reinstate(String)\n", "| New()\n    | Reinstate(String)\n"), ["protocol::Setting"]);
     assert_eq!(after("| Reinstate(String)\n", "| Reinstate(String, u8)\n"), ["protocol::Setting"]);
@@ -132,7 +132,7 @@ fn listings() -> BTreeMap<PathBuf, String> {
     )]);
     for source in SOURCES {
         let (root, owner) = (Path::new("..").join(source), source.split('/').next().unwrap());
-        // Format 7 knows the two as one crate.
+        // The lists know the two as one crate.
         let owner = if owner == "core" { "protocol" } else { owner };
         for file in files_in(&root) {
             let module = Path::new(file.strip_prefix(&root).unwrap().iter().next().unwrap());

@@ -72,7 +72,8 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
     let trusts_watermarks = line.option_or("trust-watermarks", usual.trusts_watermarks)?;
     let recovery_grace = Duration::from_millis(line.option_or("recovery-grace-ms", 0)?);
     let format = Format::numbered(line.option_or("format", usual.format.number())?)
-        .ok_or_else(|| malformed("this release knows no such format"))?;
+        .filter(|format| format.check_served().is_ok())
+        .ok_or_else(|| malformed("this release serves no such format"))?;
     line.finish().map(|()| Setup {
         seed,
         format,

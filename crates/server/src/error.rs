@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use rightlink_disk::DiskError;
-use rightlink_protocol::ClusterId;
+use rightlink_protocol::{ClusterId, Unserved};
 use rightlink_wire::{Address, FORMAT};
 
 #[derive(Debug, thiserror::Error)]
@@ -120,6 +120,9 @@ pub enum ServerError {
         FORMAT.remedy_for(*.version)
     )]
     UnknownFormat { path: PathBuf, version: u32 },
+
+    #[error("{path} is too old: {why}")]
+    TooOld { path: PathBuf, why: Unserved },
 
     #[error(
         "the disk failed: {0}. The node stopped so as not to confirm what it has not saved. Repair or \

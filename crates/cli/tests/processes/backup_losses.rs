@@ -194,81 +194,6 @@ async fn a_scan_that_is_merged_back_and_deleted_between_two_increments_leaves_th
     site.assert_saved().await;
 }
 
-/// Bug 534.
-#[tokio::test]
-async fn a_follower_copies_what_a_retention_has_left_although_the_machine_that_it_was_given_has_gone() {
-    let cluster = Cluster::of_release(release::FORMAT_8);
-    let path = cluster.dir().join("followed");
-    put_all(&cluster.client().await, &records_of(&[&scans_aged(2, 5)])).await;
-    set_stopped_retention(&fleet_of(&cluster)).await;
-    cluster.run(&format!("backup {}", path.display())).succeeds();
-    cluster.run("upgrade finalize --yes").succeeds();
-    let follow = format!("backup {} --follow --cluster {}", path.display(), cluster.local.address(0));
-    let _follower = Service::start(&mut cluster.command(&follow));
-    until("it has made a link", || path.join("0000000001.link").exists()).await;
-    cluster.local.stop(&[0]).unwrap();
-    until("a link has records", || {
-        let mut names =
-            fs::read_dir(&path).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
-        names.any(|name| name.contains('-') && name.ends_with(".part"))
-    })
-    .await;
-}
-
-/// Bug 541.
-#[tokio::test]
-async fn a_delete_is_obeyed_although_it_comes_just_before_a_backup_copies_what_a_retention_has_left() {
-    let (cluster, target) = (Cluster::of_release(release::FORMAT_8), Cluster::up(1, ""));
-    set_stopped_retention(&fleet_of(&cluster)).await;
-    cluster.run("delete --from 0 --yes").succeeds();
-    let (old, client) = (scans_aged(2, 5), cluster.client().await);
-    let (mut saved, path) = (records_of(&[&old]), format!("{}/backup", target.dir().display()));
-    put_all(&client, &saved).await;
-    cluster.run(&format!("backup {path}")).succeeds();
-    cluster.run("upgrade finalize --yes").succeeds();
-    let increment = format!("backup {path} --incremental");
-    cluster.run(&increment).succeeds();
-    let mut second = cluster.command(&increment).spawn().unwrap();
-    until("it waits to copy them", || fs::exists(format!("{path}/0000000002.link")).unwrap()).await;
-    client.delete(old[3].clone()).await.unwrap();
-    saved.remove(&old[3]);
-    assert!(second.wait().unwrap().success());
-    Site { cluster, saved, target, path }.assert_saved().await;
-}
-
-/// Bug 541. There is more to copy than one link holds.
-#[tokio::test]
-async fn a_delete_is_obeyed_although_the_copy_of_what_a_retention_has_left_is_interrupted() {
-    let (cluster, target) = (Cluster::of_release(release::FORMAT_8), Cluster::up(1, ""));
-    set_stopped_retention(&fleet_of(&cluster)).await;
-    cluster.run("delete --from 0 --yes").succeeds();
-    let (old, client) = (scans_aged(200, 5), cluster.client().await);
-    let (mut saved, path) = (records_of(&[&old]), format!("{}/backup", target.dir().display()));
-    put_all(&client, &saved).await;
-    for depot in 1..130 {
-        let large = scans_aged(depot, 5).into_iter().map(|key| (key, vec![0; 60_000].into()));
-        put_all(&client, &large.collect()).await;
-    }
-    cluster.run(&format!("backup {path}")).succeeds();
-    cluster.run("upgrade finalize --yes").succeeds();
-    let increment = format!("backup {path} --incremental");
-    cluster.run(&increment).succeeds();
-    let mut second = cluster.command(&increment).spawn().unwrap();
-    until("it waits to copy them", || fs::exists(format!("{path}/0000000002.link")).unwrap()).await;
-    client.delete(old[2].clone()).await.unwrap();
-    saved.remove(&old[2]);
-    while !fs::exists(format!("{path}/0000000003.link")).unwrap() {
-        assert_eq!(second.try_wait().unwrap(), None);
-        std::thread::sleep(Duration::from_millis(1));
-    }
-    second.kill().and_then(|()| second.wait()).unwrap();
-    client.delete(old[3].clone()).await.unwrap();
-    saved.remove(&old[3]);
-    cluster.run(&increment).succeeds();
-    target.run(&format!("restore {path} --merge --from 200")).succeeds();
-    assert_holds_exactly(&target, &saved).await;
-}
-
 /// Expected to fail (bug 341). The group has dropped its note of the delete.
 #[tokio::test]
 #[should_panic(expected = "the deleted scan is restored")]
@@ -303,7 +228,7 @@ async fn a_scan_that_is_deleted_just_before_or_after_its_expiry_leaves_the_backu
 
 #[tokio::test]
 async fn a_backup_keeps_what_expired_before_and_after_finalize_and_then_obeys_deletes_of_it() {
-    let (cluster, target) = (Cluster::of_release(release::FORMAT_8), Cluster::up(1, ""));
+    let (cluster, target) = (Cluster::of_release(release::FORMAT_9), Cluster::up(1, ""));
     cluster.run("set retention off").succeeds();
     cluster.run("delete --from 0 --yes").succeeds();
     let (recent, old, older) = (scans_aged(2, 0), scans_aged(2, 5), scans_aged(2, 50));

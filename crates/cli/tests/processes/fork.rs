@@ -134,7 +134,7 @@ async fn two_sides_that_each_fork_keep_their_own_writes_although_one_was_interru
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cluster_that_loses_half_its_machines_before_its_upgrade_is_finalized_forks() {
-    let cluster = Cluster::of_release(release::FORMAT_7);
+    let cluster = Cluster::of_release(release::FORMAT_9);
     cluster.at_rest(4).await;
     cluster.local.kill(&[0, 1]).unwrap();
     let command = advised_fork(&cluster).await;

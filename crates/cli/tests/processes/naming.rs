@@ -2,13 +2,9 @@
 
 use std::path::PathBuf;
 
-use rightlink_client::{Client, Credentials, Error, Options, admin};
-use rightlink_local::LocalProxy;
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::roster::Roster;
-use rightlink_protocol::{ClusterId, Format};
+use rightlink_client::{Client, Credentials, Error, Options};
 
-use crate::support::{BINARY, Cluster, PATIENCE, Ran, Service, eventually, key, rightlink, run, until};
+use crate::support::{BINARY, Cluster, PATIENCE, Ran, Service, key, rightlink, run};
 
 const FORM: &str = "ID@HOST:PORT";
 
@@ -108,41 +104,4 @@ async fn a_client_names_no_id_that_it_has_only_heard() {
         assert!(matches!(&refusal, Error::Refused { reason, .. } if reason.contains(FORM)), "{refusal}");
     }
     assert_eq!(run_at(&cluster, &format!("{}@{}", cluster.id(), proxy.address()), "scan").succeeds(), "");
-}
-
-#[tokio::test]
-async fn format_7_serves_callers_without_the_id_and_finalize_names_them_before_it_shuts_them_out() {
-    let (cluster, id) = (Cluster::up(1, "--secure"), ClusterId(rand::random()));
-    let (local, machine) = (&cluster.local, cluster.local.address(0));
-    local.kill(&[0]).unwrap();
-    std::fs::remove_dir_all(local.data_dir(0)).unwrap();
-    local.start(&[0]).unwrap();
-    let tls = Credentials::load(&local.admin_dir().unwrap()).ok();
-    let ask = async |request| admin(&machine, request, PATIENCE, tls.as_ref()).await;
-    let reply = eventually("it answers", async || ask(AdminRequest::Roster).await.ok()).await;
-    let AdminReply::Waiting(founders) = reply else { panic!("{reply:?}") };
-    ask(AdminRequest::Found(Roster::found_in(Format::V7, id, Default::default(), &founders).into()))
-        .await
-        .unwrap();
-    let port = local.settings().base_port + 1;
-    let proxy =
-        LocalProxy::start(local, id, BINARY.as_ref(), port, Some(&proxy_certificate(&cluster))).unwrap();
-
-    for address in [&machine, proxy.address()] {
-        run_at(&cluster, address, "put 1/1/a kept").succeeds();
-    }
-    let whole = format!("{id}@{machine}");
-    let said = run_at(&cluster, &whole, "upgrade finalize --yes").fails(3, "--shut-out-callers").stderr;
-    let through_proxy = format!("admin (native protocol) through the proxy at {}", proxy.address());
-    assert!(said.contains("admin (native protocol), ") && said.contains(&through_proxy), "{said}");
-    assert!(said.contains("forgot at its restart"), "{said}");
-    assert_eq!(said.matches(" s ago").count(), 3, "{said}");
-    let status = run_at(&cluster, &whole, "upgrade status").succeeds();
-    assert!(status.contains("cannot run yet") && status.contains(&through_proxy), "{status}");
-    run_at(&cluster, &machine, "upgrade finalize --yes --shut-out-callers").fails(3, FORM);
-
-    run_at(&cluster, &whole, "upgrade finalize --yes --shut-out-callers").succeeds();
-    run_at(&cluster, &machine, "get 1/1/a").fails(3, FORM);
-    until("the proxy refuses", || run_at(&cluster, proxy.address(), "get 1/1/a").stderr.contains(FORM)).await;
-    assert_eq!(run_at(&cluster, &format!("{id}@{}", proxy.address()), "get 1/1/a").succeeds(), "kept\n");
 }

@@ -176,18 +176,6 @@ async fn the_one_survivor_of_a_secure_cluster_forks_with_all_its_shards() {
 }
 
 #[tokio::test]
-async fn a_cluster_of_the_last_release_gets_its_shards_when_it_is_finalized() {
-    let mut cluster = Cluster::of_release(release::FORMAT_7);
-    cluster.local_command("down").succeeds();
-    start_with_flag(&mut cluster, Some(2), "up");
-    at_rest(&cluster, &[1; 4]).await;
-    assert!(!cluster.local.data_dir(0).join("shard-1").exists());
-    cluster.run("upgrade finalize --yes").succeeds();
-    at_rest(&cluster, &[2; 4]).await;
-    release::assert_same_records(&cluster.run("scan --json").succeeds(), cluster.dir());
-}
-
-#[tokio::test]
 async fn a_trial_on_one_node_may_have_shards() {
     let cluster = Cluster::up(1, &format!("--shards 3 {SMALL}"));
     let records = fill(&cluster).await;

@@ -9,7 +9,6 @@ use rightlink_protocol::admin::{AdminRequest, UpgradeRequest};
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClusterId, Format, Start};
 use rightlink_wire::{Hello, Versions};
-use serde_json::json;
 
 use crate::support::*;
 
@@ -25,30 +24,24 @@ fn formats_on_disk(cluster: &Cluster) -> [u32; 4] {
 fn assert_outlasts_a_crash(cluster: &Cluster, format: u32, can_go_back: bool) {
     cluster.local.kill(&[0, 1, 2, 3]).unwrap();
     cluster.local_command("up").succeeds();
-    release::assert_same_records(&cluster.run("scan --json").succeeds(), cluster.dir());
-    let status = cluster.run("upgrade status --json").json();
-    assert_eq!(json!([status["format"], status["can_go_back"]]), json!([format, can_go_back]), "{status:#}");
+    release::assert_whole(cluster, format);
+    assert_eq!(cluster.run("upgrade status --json").json()["can_go_back"], can_go_back);
 }
 
 #[tokio::test]
 async fn the_directories_of_the_last_release_keep_every_record_through_each_step_of_an_upgrade() {
-    let cluster = Cluster::of_release(release::FORMAT_7);
-    release::assert_same_records(&cluster.run("scan --json").succeeds(), cluster.dir());
-    cluster.check();
-    let status = cluster.status();
-    assert_eq!(json!([status["repair_after_ms"], status["retention_depots"]]), json!([420_000, "9"]));
-
+    let cluster = Cluster::of_release(release::FORMAT_9);
+    release::assert_whole(&cluster, 9);
     let old =
         cluster.run("scan --json --hex --from 00 --limit 1").json()["key_hex"].as_str().unwrap().to_owned();
-    cluster.run(&format!("get --hex {old} --json")).fails(2, "upgrade finalize");
-    cluster.run(&format!("delete --hex {old} --if-revision 1")).fails(2, "upgrade finalize");
+    let revision = cluster.run(&format!("get --hex {old} --json")).json()["revision"].clone();
 
     cluster.run("upgrade finalize").fails(2, "add --yes");
     cluster.local.kill(&[2]).unwrap();
     cluster.run("upgrade finalize --yes").fails(3, &format!("{} gives no report", cluster.local.address(2)));
-    assert_outlasts_a_crash(&cluster, 7, true);
+    assert_outlasts_a_crash(&cluster, 9, true);
     assert!(!cluster.run("status").succeeds().contains("An upgrade has not been finished"));
-    assert_eq!(formats_on_disk(&cluster), [7; 4]);
+    assert_eq!(formats_on_disk(&cluster), [9; 4]);
 
     let (client, first) = (cluster.client().await, cluster.local.address(0));
     let ask = async |request| client.admin(&first, AdminRequest::Upgrade(request)).await;
@@ -57,7 +50,7 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     ask(UpgradeRequest::Seal(Format::V10)).await.unwrap();
     assert_eq!(formats_on_disk(&cluster)[0], 10);
     until("its peers have sealed their directories too", || formats_on_disk(&cluster) == [10; 4]).await;
-    assert_outlasts_a_crash(&cluster, 7, false);
+    assert_outlasts_a_crash(&cluster, 9, false);
     assert!(cluster.run("upgrade status").succeeds().contains("Run it again"));
     assert!(cluster.run("status").succeeds().contains("! An upgrade has not been finished"));
 
@@ -65,9 +58,9 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     assert_eq!(cluster.run("upgrade status --json").json()["finalized"], true);
     assert!(cluster.run("upgrade finalize").stderr.contains("in format 10 already"));
     assert_outlasts_a_crash(&cluster, 10, false);
-    assert_eq!(cluster.run(&format!("get --hex {old} --json")).json()["revision"], "1");
-    cluster.run(&format!("put --hex {old} 00 --if-revision 1")).succeeds();
-    cluster.run(&format!("put --hex {old} 00 --if-revision 1")).fails(1, "condition failed");
+    let put = format!("put --hex {old} 00 --if-revision {}", revision.as_str().unwrap());
+    cluster.run(&put).succeeds();
+    cluster.run(&put).fails(1, "condition failed");
     cluster.run("put key value").succeeds();
     assert_eq!(cluster.run("get key").succeeds().trim(), "value");
     cluster.check();
@@ -76,31 +69,53 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
 /// The earlier release could accept that loss and keep the cluster's id, so the way back must stay open.
 #[tokio::test]
 async fn finalize_seals_nothing_while_the_rosters_group_is_lost() {
-    let (cluster, emptied) = (Cluster::of_release(release::FORMAT_7), [0, 1, 2]);
+    let (cluster, emptied) = (Cluster::of_release(release::FORMAT_9), [0, 1, 2]);
     cluster.local.kill(&emptied).unwrap();
     emptied.into_iter().try_for_each(|node| std::fs::remove_dir_all(cluster.local.data_dir(node))).unwrap();
     cluster.local.start(&emptied).unwrap();
     until("they are back", || cluster.status()["nodes_up"] == 4).await;
     cluster.run("upgrade finalize --yes --timeout 5s").fails(3, "roster's group is not serving");
-    assert_eq!(formats_on_disk(&cluster), [7; 4]);
+    assert_eq!(formats_on_disk(&cluster), [9; 4]);
 }
 
 #[test]
-fn a_backup_of_the_last_release_is_restored_into_a_cluster_of_the_newest_format() {
-    let (cluster, files) = (Cluster::up(1, ""), release::unpack(release::FORMAT_7));
-    let status = cluster.run("upgrade status --json").json();
-    assert_eq!(json!([status["finalized"], status["nodes"][0]["format"]]), json!([true, 10]));
-    cluster.run(&format!("restore {}/backup", files.path().display())).succeeds();
-    release::assert_same_records(&cluster.run("scan --json").succeeds(), files.path());
+fn the_backup_of_the_last_release_is_continued_before_and_after_finalize_and_then_restored() {
+    let files = release::unpack(release::FORMAT_9);
+    let backup = files.path().join("backup").display().to_string();
+    let cluster = Cluster::of_release(release::FORMAT_9);
+    let increment = || cluster.run(&format!("backup {backup} --incremental")).succeeds();
+    cluster.run("put 12/1/1Z1 new").succeeds();
+    cluster.run("delete empty").succeeds();
+    increment();
+    cluster.run("delete large").succeeds();
+    cluster.run("upgrade finalize --yes").succeeds();
+    cluster.run("put 12/2/1Z1 newer").succeeds();
+    cluster.run("delete 12/1/1Z1").succeeds();
+    increment();
+    let mut expected = release::copy_after(&cluster.run("scan --json --hex").succeeds());
+    drop(cluster);
+
+    let cluster = Cluster::up(1, "");
+    cluster.run(&format!("restore {backup}")).succeeds();
+    // A backup keeps what retention has removed, which is the year 2020 of depot 9.
+    let expired = cluster.run("scan --json --hex --from 00000009 --to 000000090006").succeeds();
+    assert_eq!(expired.lines().count(), 100);
+    expected.extend(release::copy_after(&expired));
+    assert!(release::copy_after(&cluster.run("scan --json --hex").succeeds()) == expected);
 }
 
-/// The last release would take the prefix of the roster's tagged fields for the cluster's id.
+/// That release could not decode it.
 #[tokio::test]
-async fn a_roster_of_format_8_is_not_sent_to_a_machine_of_the_last_release() {
+async fn a_roster_of_the_newest_format_is_not_sent_to_a_machine_of_an_earlier_release() {
+    assert_nothing_is_sent(9, "does not know this request").await;
+    assert_nothing_is_sent(7, "rightlink-49cb1986 upgrade finalize").await;
+}
+
+async fn assert_nothing_is_sent(newest: u32, why: &str) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let machine = std::thread::spawn(move || {
-        let format = Some(rightlink_wire::Format { writes: 7, reads: Versions { oldest: 7, newest: 7 } });
+        let format = Some(rightlink_wire::Format { writes: 7, reads: Versions { oldest: 7, newest } });
         let (mut stream, mut greeting, mut received) = (listener.accept().unwrap().0, Vec::new(), Vec::new());
         Hello { format, ..Hello::new(None) }.encode_frame(&mut greeting);
         stream.write_all(&greeting).and_then(|()| stream.read_to_end(&mut received)).unwrap();
@@ -109,7 +124,7 @@ async fn a_roster_of_format_8_is_not_sent_to_a_machine_of_the_last_release() {
     let founder = Applicant { address: (*address).into(), zone: String::new(), start: Start(1) };
     let found = AdminRequest::Found(Box::new(Roster::found(ClusterId(1), Default::default(), &[founder])));
     let refusal = rightlink_client::admin(&address, found, Duration::from_secs(60), None).await.unwrap_err();
-    assert!(refusal.reason().contains("runs an earlier release"), "{refusal}");
+    assert!(refusal.reason().contains(why), "{refusal}");
     let mut only_the_greeting = Vec::new();
     Hello { has_checksums: true, ..Hello::new(None) }.encode_frame(&mut only_the_greeting);
     assert_eq!(machine.join().unwrap(), only_the_greeting);

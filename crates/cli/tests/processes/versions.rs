@@ -1,10 +1,9 @@
 //! The program among machines and files of other releases.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpListener;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::sync::mpsc;
 
@@ -123,18 +122,9 @@ fn a_directory_of_format_5_is_refused_untouched_with_the_way_to_bring_its_data_o
 }
 
 /// Every file under `dir`, with its contents.
-fn files_under(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-    let files = |path: PathBuf| match path.is_dir() {
-        true => files_under(&path),
-        false => [(path.clone(), fs::read(path).unwrap())].into(),
-    };
-    paths.flat_map(files).collect()
-}
-
 /// Relabels the identity's files or the stamp's, whose layouts were the same in format 6.
 fn label_as_format_6(dir: &Path, name: &str) {
-    let files = files_under(dir).into_iter().filter(|(path, _)| path.file_stem().unwrap() == name);
+    let files = release::files_under(dir).into_iter().filter(|(path, _)| path.file_stem().unwrap() == name);
     for (path, mut bytes) in files {
         if name == "identity" {
             bytes[8..12].copy_from_slice(&6u32.to_be_bytes());
@@ -158,17 +148,17 @@ fn a_directory_of_format_6_is_refused_untouched_with_the_way_to_bring_its_data_o
     cluster.local.kill(&[0]).unwrap();
     let dir = cluster.local.data_dir(0);
     let assert_refused_without = |lost: &[&str]| {
-        let all = files_under(&dir);
+        let all = release::files_under(&dir);
         let lost: Vec<_> =
             all.iter().filter(|(path, _)| lost.iter().any(|name| path.ends_with(name))).collect();
         lost.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
-        let before = files_under(&dir);
+        let before = release::files_under(&dir);
         // A node that accepted the directory would run for ever.
         let words = format!("node --dir {} --listen {}", dir.display(), cluster.local.address(0));
         let ran = run(Command::new("timeout").args(["60", BINARY]).args(words.split_whitespace()), "");
         let said = &ran.fails(2, "has format 6").stderr;
         assert!(said.contains("rightlink backup") && said.contains("rightlink restore"), "{said}");
-        assert!(files_under(&dir) == before, "the directory was changed");
+        assert!(release::files_under(&dir) == before, "the directory was changed");
         lost.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     };
     // An earlier build of format 7 left this if its start failed before it opened the disk.
@@ -202,7 +192,8 @@ fn an_upgraded_directory_is_known_by_the_mirror_of_a_damaged_stamp() {
     cluster.local.kill(&[0]).unwrap();
     let dir = cluster.local.data_dir(0);
     label_as_format_6(&dir, "identity");
-    let (stamp, bytes) = files_under(&dir).into_iter().find(|(path, _)| path.ends_with("stamp")).unwrap();
+    let (stamp, bytes) =
+        release::files_under(&dir).into_iter().find(|(path, _)| path.ends_with("stamp")).unwrap();
     fs::write(stamp, vec![0; bytes.len()]).unwrap();
     cluster.local.start(&[0]).unwrap();
     assert_eq!(cluster.run("get key --timeout 60s").succeeds().trim(), "value");

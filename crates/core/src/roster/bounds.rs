@@ -69,6 +69,11 @@ impl Roster {
         if !self.is_first_edition() {
             return Err("the roster is not that of a new cluster. Nothing was changed.".into());
         }
+        if self.format().check_served().is_err() {
+            return Err(
+                "the release that ran `init` is too old to found a cluster. Nothing was changed.".into()
+            );
+        }
         check_span("repair-after", self.settings.repair_after)?;
         self.settings.retention.iter().try_for_each(check_retention)
     }

@@ -101,6 +101,10 @@ impl FoundLog {
         self.prefix.damaged
     }
 
+    pub fn into_batches(self) -> Vec<bytes::Bytes> {
+        self.prefix.batches
+    }
+
     /// Cuts off whatever follows the valid prefix, and begins a new run.
     pub fn resume(self, mark: MarkFile, start: Start) -> Result<(Log, Vec<Bytes>)> {
         let FoundLog { context, file, note, mut head, prefix, .. } = self;

@@ -17,6 +17,7 @@ use rustix::io::Errno;
 
 use crate::ServerError;
 use crate::identity::file::{Identity, Owner, Unreadable};
+use crate::identity::old_format;
 
 /// The name of the file that says which machine of which cluster this is.
 pub const IDENTITY: &str = "identity";
@@ -95,6 +96,10 @@ impl Directory {
 
     /// Says what the directory holds, if a machine at this address may use it.
     pub fn inspect(&self, address: &Address) -> Result<Contents, ServerError> {
+        old_format::admit(&self.path, self.identify(address)?)
+    }
+
+    fn identify(&self, address: &Address) -> Result<Contents, ServerError> {
         let drained_owner = |entry: &String| Owner::of_folder(entry.strip_suffix(DRAINED)?);
         if let Some(owner) = self.entries()?.iter().find_map(drained_owner) {
             return Ok(Contents::Drained(owner));

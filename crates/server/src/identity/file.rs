@@ -13,7 +13,7 @@ const MAGIC: &[u8; 8] = b"rightlnk";
 pub struct Identity {
     pub machine: MachineId,
     pub address: Address,
-    /// The roster with which the machine was admitted. Later ones are kept with the data.
+    /// The roster with which the machine was admitted, or a later one. The latest is kept with the data.
     pub roster: Roster,
 }
 

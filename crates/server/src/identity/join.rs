@@ -153,6 +153,10 @@ impl Joiner {
             if !is_seed && roster.machine_at(&self.applicant.address).is_none() {
                 return Ok(None);
             }
+            if let Err(unserved) = roster.format().check_served() {
+                let reason = format!("the cluster of {address} is too old: {unserved}");
+                return Ok(Some(Notice::Failed(ServerError::NotAdmitted(reason))));
+            }
             if let Err(reason) = roster.check_admission(&self.applicant.address) {
                 return Ok(Some(Notice::Failed(ServerError::NotAdmitted(reason))));
             }

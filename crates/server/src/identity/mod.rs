@@ -7,6 +7,7 @@ pub(crate) mod file;
 pub(crate) mod fork;
 pub(crate) mod join;
 pub(crate) mod mark_lock;
+mod old_format;
 pub(crate) mod proof_log;
 pub(crate) mod seeds;
 pub(crate) mod shard_folders;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rightlink_access::{Credentials, Guard};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::{ClusterId, Format, Machine};
+use rightlink_protocol::{ClusterId, Machine};
 use rightlink_wire::{Address, Hello};
 
 use crate::ServerError;
@@ -150,12 +150,10 @@ impl Unlisted {
         }
         self.asked_at = now;
         let (roster, is_waiting) = (machine.roster(), machine.awaits_seeds());
-        if machine.stands_aside()
-            || !(is_waiting || (roster.machines.len() == 1 && roster.format() == Format::V7))
-        {
+        if machine.stands_aside() || !is_waiting {
             return;
         }
-        if is_waiting && !std::mem::replace(&mut self.has_warned, true) {
+        if !std::mem::replace(&mut self.has_warned, true) {
             tracing::warn!(
                 "this machine has rebooted, and its disk may be an image from before the cluster grew. It waits for these \
                  machines of --join, which would know: {}. Start them on their own disks, or restart it without naming them",

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::thread::{self, JoinHandle};
 
 use rightlink_protocol::roster::{MachineEntry, Roster};
-use rightlink_protocol::{ClusterId, Format, MachineId};
+use rightlink_protocol::{ClusterId, MachineId};
 use rightlink_wire::host_of;
 
 use crate::ServerError;
@@ -175,9 +175,6 @@ pub fn explain_count(roster: &Roster, first: MachineId, wanted: Option<usize>) {
     let shards = roster.shards_of(first).count();
     let reason = match wanted.unwrap_or(shards).cmp(&shards) {
         Ordering::Less => "each holds data. To have fewer, drain the node and let it join again",
-        Ordering::Greater if roster.format() < Format::V8 => {
-            "more are added after `rightlink upgrade finalize`"
-        }
         Ordering::Greater if roster.node_count() == 1 => "a cluster of one node cannot grow",
         _ => return,
     };

@@ -3,7 +3,6 @@
 mod clients;
 mod cluster;
 mod harness;
-mod old_images;
 mod other_clusters;
 mod startup;
 mod versions;

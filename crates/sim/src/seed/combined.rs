@@ -27,8 +27,10 @@ const RESERVED_KEY: Bytes = Bytes::from_static(&[0xff; 9]);
 
 pub fn run_combined(seed: u64, detail: Detail) -> Run {
     let mut rng = Rng::with_seed(seed);
-    let (settings, format) =
-        (Settings { leaf_records: 4, ..Settings::default() }, pick(&[Format::V8, Format::NEWEST], &mut rng));
+    let (settings, format) = (
+        Settings { leaf_records: 4, ..Settings::default() },
+        pick(&[Format::OLDEST_SERVED, Format::NEWEST], &mut rng),
+    );
     let mut world = World::new(Setup { seed, machines: 9, format, settings, detail, ..Setup::default() });
     let verdict = catch_panic(|| {
         world.await_groups()?;
@@ -69,10 +71,6 @@ impl Story<'_> {
             let saved = self.world.save_remains()?;
             self.demand_written(saved.iter().map(|(key, _)| key))?;
             self.world.await_groups()?;
-            // In format 8, the leaves of a blocked index stay where they are.
-            if self.world.roster().format() == Format::V8 {
-                self.unblock_index()?;
-            }
             self.world.await_drains()?;
             self.judge()?;
         }

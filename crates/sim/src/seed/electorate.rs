@@ -23,12 +23,12 @@ pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 79);
     let mut plan = Plan::draw_further(ONE_SEED_IN, &mut rng, |plan| (3..=7).contains(&plan.setup.machines))?;
     upkeep::hurry(&mut plan.setup, &mut rng);
-    plan.setup.format = if rng.u8(..4) == 0 { Format::V7 } else { Format::NEWEST };
+    plan.setup.format = if rng.u8(..4) == 0 { Format::OLDEST_SERVED } else { Format::NEWEST };
     let length = Duration::from_millis(100);
     Some((Plan { theme: Theme::Electorate, mischief: EnumSet::empty(), upkeep: false, length, ..plan }, rng))
 }
 
-/// Changes the electorate among crashes and partitions. A cluster in format 7 is upgraded meanwhile.
+/// Changes the electorate among crashes and partitions. A cluster of the last release is upgraded meanwhile.
 pub fn churn(world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
     let mut finalizer = Finalizer::default();
     world.machines().into_iter().try_for_each(|machine| world.inject(Fault::Backup(machine)))?;

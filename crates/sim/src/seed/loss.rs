@@ -50,11 +50,11 @@ pub fn draw_with_upkeep(seed: u64) -> Option<(Plan, Rng)> {
     Some((Plan { theme: Theme::Loss, length: LENGTH, ..plan }, rng))
 }
 
-/// Draws the plan of one that loses its majority before its upgrade is finalized, and so can only fork.
-pub fn draw_in_format_7(seed: u64) -> Option<(Plan, Rng)> {
+/// Draws the plan of one that loses its majority before its upgrade is finalized.
+pub fn draw_before_upgrade(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(!seed.rotate_left(8) ^ 3);
     let mut plan = Plan::draw_further(4 * ONE_SEED_IN, &mut rng, |plan| plan.setup.machines >= 3)?;
-    plan.setup.format = Format::V7;
+    plan.setup.format = Format::OLDEST_SERVED;
     Some((Plan { theme: Theme::Loss, length: LENGTH, ..plan }, rng))
 }
 

@@ -85,11 +85,11 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
         loss::draw_with_upkeep,
         reboots::draw_with_mix_ups,
         upgrade::draw,
-        loss::draw_in_format_7,
+        loss::draw_before_upgrade,
         electorate::draw,
         conditions::draw,
         shards::draw,
-        upgrade::draw_in_format_8,
+        upgrade::draw_with_features,
         fills::draw,
     ];
     let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));

@@ -11,16 +11,16 @@ use crate::world::{Finalizer, World};
 
 const ONE_SEED_IN: u8 = 4;
 
-/// Draws the plan of a further cluster for some seeds, which begins in format 7.
+/// Draws the plan of a further cluster for some seeds, which begins in the last release's format.
 pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 78);
     let mut plan = Plan::draw_further(ONE_SEED_IN, &mut rng, |_| true)?;
-    plan.setup.format = Format::V7;
+    plan.setup.format = Format::OLDEST_SERVED;
     Some((plan, rng))
 }
 
-/// Draws one that begins in format 8, and may use conditions, shards, the feed or the index before it is finalized.
-pub fn draw_in_format_8(seed: u64) -> Option<(Plan, Rng)> {
+/// Draws one that may also use conditions, shards, the feed or the index before it is finalized.
+pub fn draw_with_features(seed: u64) -> Option<(Plan, Rng)> {
     let mut dice = Rng::with_seed(seed.rotate_left(32) ^ 89);
     if dice.u8(..ONE_SEED_IN) > 0 {
         return None;
@@ -29,7 +29,7 @@ pub fn draw_in_format_8(seed: u64) -> Option<(Plan, Rng)> {
     let has_readers = dice.u8(..4) == 0;
     let (mut plan, rng) =
         std::iter::repeat_with(|| dice.u64(..)).find_map(if has_readers { draw } else { kind })?;
-    plan.setup.format = Format::V8;
+    plan.setup.format = Format::OLDEST_SERVED;
     Some((Plan { has_mirror: has_readers, has_tracker: has_readers, ..plan }, rng))
 }
 
@@ -41,7 +41,7 @@ pub struct Upgrade {
 }
 
 impl Upgrade {
-    /// Returns `None` for a cluster that has the newest format already, or is to get it by a fork.
+    /// Returns `None` for a cluster that has the newest format already, or is to suffer a loss first.
     pub fn new(plan: &Plan, world: &World) -> Option<Upgrade> {
         let mut rng = Rng::with_seed(plan.setup.seed ^ 78);
         let act_at = world.now() + roughly(plan.length * 2 / 3, &mut rng);

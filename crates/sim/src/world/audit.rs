@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::audit::{Act, AuditEntry};
 use rightlink_protocol::recovery::RecoveryRequest;
-use rightlink_protocol::{ClientId, Effect, Format, Machine, MachineId, codec};
+use rightlink_protocol::{ClientId, Effect, Machine, MachineId, codec};
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Outcome, Request, Write};
 
@@ -22,7 +22,6 @@ impl AskedActs {
     pub fn note(&mut self, client: ClientId, request: &Request, machine: &Machine) {
         let address = |id| machine.roster().address_of(id).cloned();
         let act = match &request.op {
-            _ if machine.roster().format() < Format::V8 => None,
             Op::Write { write: Write::Clear { from, to }, .. } => {
                 Some(Fences::new(from, to.as_deref())).filter(|keys| !keys.is_empty()).map(Act::Erase)
             }
@@ -90,11 +89,11 @@ impl World {
             .by(format!("{id} has obeyed {act:?}, and fewer than {due} disks have an entry for it")))
     }
 
-    /// Fails unless all the machines that run have the same trail. They exchange no entries before an upgrade is finalized.
+    /// Fails unless all the machines that run have the same trail.
     pub(super) fn check_trails(&self) -> Result<(), String> {
         let roster = self.roster();
         let mut machines = self.running().filter(|(id, _)| roster.machines.contains_key(id));
-        let Some((first, model)) = machines.next().filter(|_| roster.format() >= Format::V8) else {
+        let Some((first, model)) = machines.next() else {
             return Ok(());
         };
         match machines.find(|(_, machine)| machine.audit_trail().ne(model.audit_trail())) {

@@ -164,9 +164,6 @@ impl Image {
             write.segments.insert(id, LeafLimits { records, bytes });
             write.pages.push((id, Arc::new(page)));
         }
-        if self.format < Format::V8 && !write.segments.is_empty() {
-            return Err(Broken::Storage.by("a segment was written to a directory of format 7"));
-        }
         for (id, records) in write.pages {
             self.partly_sound.remove(&id);
             match write.segments.get(&id) {

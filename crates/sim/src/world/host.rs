@@ -76,7 +76,7 @@ pub struct Process {
     pub poll_at: Time,
     /// The timer that the machine last asked for. A poll for that time is on the agenda.
     alarm_at: Time,
-    /// The first thing beyond format 7 that it has encoded while its directory had that format.
+    /// The first thing that it has encoded beyond its directory's format.
     pub addition: Option<Addition>,
 }
 

@@ -176,7 +176,8 @@ impl World {
             setup,
         };
         let Setup { machines, shards, shards_join, format, .. } = world.setup;
-        let shards = if shards_join || format == Format::V7 { 1 } else { shards };
+        format.check_served().expect("no node runs in an earlier format");
+        let shards = if shards_join { 1 } else { shards };
         let founders =
             Applicant::with_shards(&Vec::from_iter((1..=machines).map(|n| (world.applicant(n), shards))));
         let roster =

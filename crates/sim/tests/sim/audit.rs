@@ -86,7 +86,7 @@ fn an_entry_outlives_a_power_cut_and_every_disk_that_first_had_it() -> Result<()
 
 #[test]
 fn a_long_trail_outlives_disks_that_are_each_replaced_as_soon_as_all_is_well() -> Result<(), Violation> {
-    for (machines, format) in [(3, Format::V8), (7, Format::NEWEST)] {
+    for (machines, format) in [(3, Format::OLDEST_SERVED), (7, Format::NEWEST)] {
         let mut world = serving(Setup { machines, format, ..Setup::default() })?;
         let client = world.add_client(ClientKind::Simple(M1));
         for number in 0..600 {
@@ -147,7 +147,7 @@ fn a_delete_needs_neither_the_rosters_group_nor_the_disk_of_the_machine_that_tak
 
 #[test]
 fn an_upgrade_a_recovery_and_a_fork_are_one_act_each() -> Result<(), Violation> {
-    let mut world = serving(Setup { machines: 9, format: Format::V7, ..Setup::default() })?;
+    let mut world = serving(Setup { machines: 9, format: Format::OLDEST_SERVED, ..Setup::default() })?;
     Finalizer::default().finish(&mut world)?;
     world.settle()?;
     for id in [0, 1].map(|seat| world.roster().members_of(FIRST_GROUP)[seat]) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_protocol::admin::{Chore, ReplicaStatus};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
-use rightlink_protocol::{Format, Limits, MachineId, Moment};
+use rightlink_protocol::{Limits, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Party, Setup, Strike, World};
 use rightlink_wire::{Op, Write};
@@ -29,14 +29,14 @@ struct Copying {
 
 impl Copying {
     /// The receiver has missed a change of every leaf. With an injury, it has lost its older records too.
-    fn begin(seed: u64, format: Format, injury: Option<Injury>) -> Result<Copying> {
+    fn begin(seed: u64, injury: Option<Injury>) -> Result<Copying> {
         let usual = Setup::default();
         let (copy_batch_bytes, nodes_a_step) = (BATCH_BYTES, NODES_A_STEP);
         let limits =
             Limits { tail_bytes: 20_000, piece_bytes: 200, copy_batch_bytes, nodes_a_step, ..usual.limits };
         let settings =
             Settings { leaf_records: 4, fanout: 16, repair_after: REPAIR_AFTER, ..Settings::default() };
-        let mut world = World::new(Setup { seed, format, limits, settings, cache_bytes: 1 << 20, ..usual });
+        let mut world = World::new(Setup { seed, limits, settings, cache_bytes: 1 << 20, ..usual });
         world.hold(Chore::Balance, 3600 * SECOND);
         world.await_groups()?;
         let leader = world.leader_of(FIRST_GROUP).expect("it serves");
@@ -117,7 +117,7 @@ fn an_interrupted_copy_fetches_little_again() -> Result {
         |copying| Fault::Crash(copying.helper, Crash::Vanish),
     ];
     for (seed, fault) in (0..).zip(faults) {
-        let mut copying = Copying::begin(seed, Format::V8, (seed % 2 == 0).then_some(Injury::Wipe))?;
+        let mut copying = Copying::begin(seed, (seed % 2 == 0).then_some(Injury::Wipe))?;
         let size = copying.replica(copying.leader).expect("it is up").bytes;
         copying.run_until(|copying| copying.fetched_bytes() > size / 2)?;
         assert!(copying.count(Moment::CopiedFromFollower) > 0);
@@ -154,7 +154,7 @@ fn a_crash_at_any_step_of_a_copy_under_load_harms_nothing() -> Result {
     for (seed, moment) in
         (0..4 * moments.len() as u64).zip(moments.into_iter().flat_map(|moment| [moment; 4]))
     {
-        let mut copying = Copying::begin(seed, Format::V8, (seed % 2 == 0).then_some(Injury::Wipe))?;
+        let mut copying = Copying::begin(seed, (seed % 2 == 0).then_some(Injury::Wipe))?;
         copying.run_until(|copying| copying.fetched_bytes() > 0)?;
         let strike = Strike::Crash(if seed % 3 == 0 { Crash::PowerCut } else { Crash::Kill });
         copying.world.inject(Fault::Ambush { moment, strike, cuts_short: seed % 4 < 2 })?;
@@ -174,7 +174,7 @@ fn a_crash_at_any_step_of_a_copy_under_load_harms_nothing() -> Result {
 
 #[test]
 fn a_copy_is_installed_in_steps_and_a_restart_takes_up_the_rest() -> Result {
-    let mut copying = Copying::begin(1, Format::V8, Some(Injury::Wipe))?;
+    let mut copying = Copying::begin(1, Some(Injury::Wipe))?;
     let leaves = copying.replica(copying.leader).expect("it is up").nodes[0];
     let (moment, receiver) = (Moment::PartlyInstalled, copying.receiver);
     copying.world.inject(Fault::Ambush { moment, strike: Strike::Pause, cuts_short: false })?;
@@ -197,7 +197,7 @@ fn a_copy_is_installed_in_steps_and_a_restart_takes_up_the_rest() -> Result {
 
 #[test]
 fn what_changes_behind_either_cursor_is_fetched_by_a_later_pass() -> Result {
-    let mut copying = Copying::begin(2, Format::V8, Some(Injury::Wipe))?;
+    let mut copying = Copying::begin(2, Some(Injury::Wipe))?;
     copying.run_until(|copying| copying.count(Moment::CopiedFromFollower) > 3)?;
     copying.world.inject(Fault::Pause(copying.receiver))?;
     copying.write([0, 1, KEYS - 2, KEYS - 1].into_iter())?;
@@ -206,7 +206,7 @@ fn what_changes_behind_either_cursor_is_fetched_by_a_later_pass() -> Result {
 
 #[test]
 fn a_copy_gives_its_room_back_if_the_disk_stays_full() -> Result {
-    let mut copying = Copying::begin(3, Format::V8, Some(Injury::Wipe))?;
+    let mut copying = Copying::begin(3, Some(Injury::Wipe))?;
     copying.run_until(|copying| copying.world.page_bytes(copying.receiver) > 30_000)?;
     copying.world.inject(Fault::Disk(copying.receiver, DiskHealth::NearlyFull))?;
     copying.world.run_for(15 * SECOND)?;
@@ -216,7 +216,7 @@ fn a_copy_gives_its_room_back_if_the_disk_stays_full() -> Result {
 
 #[test]
 fn one_source_is_enough() -> Result {
-    let mut copying = Copying::begin(4, Format::V8, None)?;
+    let mut copying = Copying::begin(4, None)?;
     copying.run_until(|copying| copying.count(Moment::CopiedFromFollower) > 0)?;
     let [helper, receiver] = [copying.helper, copying.receiver].map(|machine| vec![Party::Machine(machine)]);
     copying.world.inject(Fault::Cut(helper, receiver))?;
@@ -228,7 +228,7 @@ fn one_source_is_enough() -> Result {
 /// Bugs 165 and 280. The new leader cannot commit without the receiver, so it must learn from the copy what is committed.
 #[test]
 fn a_copy_ends_although_it_has_seen_more_than_the_new_leader_knows_to_be_committed() -> Result {
-    let mut copying = Copying::begin(7, Format::V8, None)?;
+    let mut copying = Copying::begin(7, None)?;
     copying.run_until(|copying| copying.count(Moment::CopiedFromFollower) > 0)?;
     let (leader, helper, receiver) = (copying.leader, copying.helper, copying.receiver);
     let applied = |copying: &Copying, machine| copying.replica(machine).expect("it is up").applied;
@@ -257,21 +257,9 @@ fn a_copy_ends_although_it_has_seen_more_than_the_new_leader_knows_to_be_committ
     copying.finish()
 }
 
-/// The simulator fails any run in which such a cluster sends or stores anything new.
-#[test]
-fn a_cluster_of_format_7_copies_with_one_snapshot() -> Result {
-    let mut copying = Copying::begin(5, Format::V7, None)?;
-    copying.run_until(|copying| copying.fetched_bytes() > 50_000)?;
-    copying.world.inject(Fault::Crash(copying.receiver, Crash::Kill))?;
-    copying.world.heal();
-    copying.world.settle()?;
-    assert_eq!(copying.count(Moment::PassOver) + copying.count(Moment::PartlyInstalled), 0);
-    copying.finish()
-}
-
 #[test]
 fn a_replica_is_dropped_in_steps_and_a_restart_takes_up_the_rest() -> Result {
-    let mut copying = Copying::begin(6, Format::V8, None)?;
+    let mut copying = Copying::begin(6, None)?;
     let Copying { world, receiver, .. } = &mut copying;
     world.settle()?;
     // The machine is replaced while it is away, and finds out when it returns.

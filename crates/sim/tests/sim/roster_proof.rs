@@ -213,20 +213,19 @@ fn six_machines_that_stop_and_start_do_not_wait_for_a_seventh_that_was_replaced(
     Ok(())
 }
 
-/// After a power cut, that is the word for the disks that share a group with the dead machine. In format 7 the same command also
-/// stands in for the dead machine's roster.
+/// After a power cut, that is the word for the disks that share a group with the dead machine.
 #[test]
 fn at_most_one_command_brings_back_a_cluster_that_has_restarted_without_a_dead_machine() -> Result {
-    let ways =
-        [Format::V7, Format::V8].map(|format| [(format, Crash::Kill), (format, Crash::PowerCut)]).concat();
+    let ways = [Format::OLDEST_SERVED, Format::NEWEST]
+        .map(|format| [(format, Crash::Kill), (format, Crash::PowerCut)])
+        .concat();
     for (machines, (format, how)) in [3, 20].into_iter().flat_map(|n| ways.iter().map(move |&way| (n, way))) {
         let (mut world, ..) = cluster_with(Setup { machines, format, ..Setup::default() })?;
         let all = world.machines();
         crash(&mut world, &all, how)?;
         restart(&mut world, &all[1..])?;
         world.run_for(5 * SECOND)?;
-        assert!(format == Format::V8 || serving_groups(&world) == 0);
-        if (format, how) != (Format::V8, Crash::Kill) {
+        if how != Crash::Kill {
             let Advice::Vouch { machines } = advice(&world.status(World::run_for)?).remove(0) else {
                 panic!("no word is asked for in format {format} after {how:?}");
             };
@@ -234,24 +233,6 @@ fn at_most_one_command_brings_back_a_cluster_that_has_restarted_without_a_dead_m
             world.run_for(5 * SECOND)?;
         }
         assert!(world.status(World::run_for)?.is_serving(), "{machines} machines, format {format}, {how:?}");
-    }
-    Ok(())
-}
-
-#[test]
-fn in_format_7_a_restart_needs_every_machine_with_its_watermark() -> Result {
-    for keeps_watermark in [false, true] {
-        let (mut world, ..) = cluster_with(Setup { machines: 20, format: Format::V7, ..Setup::default() })?;
-        let all = world.machines();
-        let (most, last) = all.split_at(all.len() - 1);
-        crash(&mut world, &all, Crash::PowerCut)?;
-        restart(&mut world, most)?;
-        assert!(!first_group_elects(&mut world)?);
-        if !keeps_watermark {
-            world.inject(Fault::Injure(last[0], Injury::LoseWatermark))?;
-        }
-        restart(&mut world, last)?;
-        assert_eq!(first_group_elects(&mut world)?, keeps_watermark);
     }
     Ok(())
 }

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
-use rightlink_protocol::{Format, Limits, MachineId, Moment};
+use rightlink_protocol::{Limits, MachineId, Moment};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Finalizer, Injury, Setup, World};
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Injury, Setup, World};
 use rightlink_tree::Fences;
 use rightlink_wire::{Changes, Op, Outcome, Scan, Write};
 
@@ -19,6 +19,7 @@ const RECORDS: usize = 2000;
 const SEGMENT_LEAVES: usize = 64;
 const VALUE_BYTES: usize = 200;
 /// The age of the first record. Each next one is a second younger.
+const HOUR: Duration = Duration::from_secs(3600);
 const OLDEST: Duration = Duration::from_secs(10_000);
 
 /// Three machines with no cache, whose one depot has had records at every other second.
@@ -28,11 +29,16 @@ struct Stage {
 }
 
 impl Stage {
-    fn filled(format: Format) -> Result<Stage> {
-        Stage::filled_within(format, Limits::default().metadata_bytes)
+    fn filled() -> Result<Stage> {
+        Stage::filled_within(Duration::ZERO, Limits::default().metadata_bytes)
     }
 
-    fn filled_within(format: Format, metadata_bytes: usize) -> Result<Stage> {
+    /// Its moves are held, and so no leaf is sealed.
+    fn unsealed() -> Result<Stage> {
+        Stage::filled_within(HOUR, Limits::default().metadata_bytes)
+    }
+
+    fn filled_within(hold_moves_for: Duration, metadata_bytes: usize) -> Result<Stage> {
         let settings = Settings { leaf_records: 4, ..Settings::default() };
         let limits = Limits {
             metadata_bytes,
@@ -44,9 +50,10 @@ impl Stage {
             shortest_scrub_rest: 3600 * SECOND,
             ..Limits::default()
         };
-        let mut world = World::new(Setup { format, settings, limits, cache_bytes: 0, ..Setup::default() });
+        let mut world = World::new(Setup { settings, limits, cache_bytes: 0, ..Setup::default() });
         world.await_groups()?;
         world.hold(Chore::Balance, 3600 * SECOND);
+        world.hold(Chore::Moves, hold_moves_for);
         let client = world.add_client(ClientKind::Smart(world.machines()));
         let mut stage = Stage { world, client };
         stage.put((0..2 * RECORDS).step_by(2))?;
@@ -120,11 +127,11 @@ fn value(number: usize) -> Bytes {
 }
 
 #[test]
-fn leaves_are_sealed_only_after_the_upgrade_and_then_need_little_memory_even_after_a_restart() -> Result {
-    let mut stage = Stage::filled(Format::V7)?;
+fn sealed_leaves_need_little_memory_even_after_a_restart() -> Result {
+    let mut stage = Stage::unsealed()?;
     let unsealed_bytes = stage.metadata_bytes();
     assert_eq!(stage.count(Moment::SegmentSealed), 0);
-    Finalizer::default().finish(&mut stage.world)?;
+    stage.world.hold(Chore::Moves, Duration::ZERO);
     stage.world.run_for(10 * SECOND)?;
     assert!(stage.metadata_bytes() < unsealed_bytes / 20, "{} of {unsealed_bytes}", stage.metadata_bytes());
     for id in stage.world.machines() {
@@ -138,10 +145,13 @@ fn leaves_are_sealed_only_after_the_upgrade_and_then_need_little_memory_even_aft
 
 #[test]
 fn a_group_that_is_short_of_memory_seals_during_a_check_only_once_puts_come() -> Result {
-    let unsealed_bytes = Stage::filled(Format::V7)?.metadata_bytes();
-    let mut stage = Stage::filled_within(Format::V7, 2 * unsealed_bytes as usize)?;
-    stage.world.hold(Chore::Moves, 3600 * SECOND);
-    Finalizer::default().finish(&mut stage.world)?;
+    let unsealed_bytes = Stage::unsealed()?.metadata_bytes();
+    let mut stage = Stage::filled_within(HOUR, 2 * unsealed_bytes as usize)?;
+    // A leader counts the puts since its first hold, so the check needs a new one.
+    let leader = stage.world.leader_of(FIRST_GROUP).expect("it serves");
+    stage.world.inject(Fault::Pause(leader))?;
+    stage.world.run_for(3 * SECOND)?;
+    stage.world.inject(Fault::Resume(leader))?;
     stage.world.hold(Chore::Sealing, 3600 * SECOND);
     stage.world.hold(Chore::Moves, Duration::ZERO);
     stage.world.run_for(10 * SECOND)?;
@@ -155,7 +165,7 @@ fn a_group_that_is_short_of_memory_seals_during_a_check_only_once_puts_come() ->
 
 #[test]
 fn a_late_write_to_each_leaf_adds_no_node_and_no_page_to_the_lookup_of_another_key() -> Result {
-    let mut stage = Stage::filled(Format::NEWEST)?;
+    let mut stage = Stage::filled()?;
     let before = stage.metadata_bytes();
     for late in (1..2 * RECORDS).step_by(16) {
         stage.put([late].into_iter())?;
@@ -183,7 +193,7 @@ fn a_late_write_to_each_leaf_adds_no_node_and_no_page_to_the_lookup_of_another_k
 
 #[test]
 fn a_segment_that_is_written_to_again_and_again_is_split_and_later_sealed_again() -> Result {
-    let mut stage = Stage::filled(Format::NEWEST)?;
+    let mut stage = Stage::filled()?;
     let before = stage.metadata_bytes();
     for first in [1001, 1003, 1005, 1007] {
         stage.put((first..1800).step_by(8))?;
@@ -197,7 +207,7 @@ fn a_segment_that_is_written_to_again_and_again_is_split_and_later_sealed_again(
 
 #[test]
 fn a_replica_that_missed_late_writes_copies_only_those() -> Result {
-    let mut stage = Stage::filled(Format::NEWEST)?;
+    let mut stage = Stage::filled()?;
     let (away, late) = (stage.follower(), (1..2 * RECORDS).step_by(200));
     stage.world.inject(Fault::Crash(away, Crash::Kill))?;
     stage.put(late.clone())?;
@@ -211,7 +221,7 @@ fn a_replica_that_missed_late_writes_copies_only_those() -> Result {
 
 #[test]
 fn an_empty_disk_is_given_segments_as_they_are_stored_with_their_late_writes() -> Result {
-    let mut stage = Stage::filled(Format::NEWEST)?;
+    let mut stage = Stage::filled()?;
     stage.put((1..2 * RECORDS).step_by(200))?;
     let wiped = stage.follower();
     stage.world.inject(Fault::Crash(wiped, Crash::Kill))?;
@@ -224,8 +234,8 @@ fn an_empty_disk_is_given_segments_as_they_are_stored_with_their_late_writes() -
 
 #[test]
 fn segments_serve_and_take_writes_while_their_new_pages_wait_for_the_store() -> Result {
-    let mut stage = Stage::filled(Format::V7)?;
-    Finalizer::default().finish(&mut stage.world)?;
+    let mut stage = Stage::unsealed()?;
+    stage.world.hold(Chore::Moves, Duration::ZERO);
     while stage.count(Moment::SegmentSealed) == 0 {
         stage.world.run_for(SECOND / 10_000)?;
     }
@@ -242,7 +252,7 @@ fn segments_serve_and_take_writes_while_their_new_pages_wait_for_the_store() -> 
 
 #[test]
 fn damaged_segments_are_repaired_from_a_peer() -> Result {
-    let mut stage = Stage::filled(Format::NEWEST)?;
+    let mut stage = Stage::filled()?;
     stage.put((1..2 * RECORDS).step_by(200))?;
     for id in stage.world.machines() {
         stage.world.run_for(3 * SECOND)?;
@@ -259,7 +269,7 @@ fn damaged_segments_are_repaired_from_a_peer() -> Result {
 #[test]
 fn a_segment_that_is_damaged_on_every_replica_loses_only_the_leaves_that_none_can_read() -> Result {
     for (positions, lost_leaves_each) in [([0, 10, 20], 0), ([10, 10, 10], 1)] {
-        let mut stage = Stage::filled(Format::NEWEST)?;
+        let mut stage = Stage::filled()?;
         let segments = stage.world.machine(stage.follower()).expect("it is up").inspect();
         let segments =
             segments.iter().flat_map(|(.., nodes)| nodes).filter(|node| node.ext.further_leaves > 0).count();
@@ -280,7 +290,7 @@ fn a_segment_that_is_damaged_on_every_replica_loses_only_the_leaves_that_none_ca
 /// A partial backup reads in this way.
 #[test]
 fn the_feed_gives_every_sound_leaf_of_a_damaged_segment_and_says_where_the_others_end() -> Result {
-    let Stage { mut world, client } = Stage::filled(Format::NEWEST)?;
+    let Stage { mut world, client } = Stage::filled()?;
     for id in world.machines() {
         world.inject(Fault::Injure(id, Injury::DamageSegments(10)))?;
         world.inject(Fault::Crash(id, Crash::Kill))?;
@@ -309,7 +319,7 @@ fn the_feed_gives_every_sound_leaf_of_a_damaged_segment_and_says_where_the_other
 
 #[test]
 fn expiry_and_a_range_delete_end_within_segments_and_free_their_pages() -> Result {
-    let mut stage = Stage::filled(Format::NEWEST)?;
+    let mut stage = Stage::filled()?;
     let (machine, keys) = (stage.follower(), 3000..3500);
     let before = stage.world.page_bytes(machine);
     let clear = Write::Clear { from: key(keys.start), to: Some(key(keys.end)) };
@@ -332,7 +342,7 @@ fn expiry_and_a_range_delete_end_within_segments_and_free_their_pages() -> Resul
 #[test]
 fn a_segment_is_repaired_from_replicas_that_have_each_lost_another_leaf_of_it() -> Result {
     for running in [3, 2] {
-        let mut stage = Stage::filled(Format::NEWEST)?;
+        let mut stage = Stage::filled()?;
         stage.put((1..2 * RECORDS).step_by(200))?;
         stage.delete((0..2 * RECORDS).step_by(200))?;
         stage.world.run_for(3 * SECOND)?;
@@ -355,11 +365,11 @@ fn a_segment_is_repaired_from_replicas_that_have_each_lost_another_leaf_of_it() 
     Ok(())
 }
 
-/// Bug 401: tombstones were weighed by their own size. Format 7 has only ordinary leaves.
+/// Bug 401: tombstones were weighed by their own size.
 #[test]
 fn records_that_are_deleted_one_by_one_give_their_room_back() -> Result {
-    for format in [Format::NEWEST, Format::V7] {
-        let mut stage = Stage::filled(format)?;
+    for is_sealed in [true, false] {
+        let mut stage = if is_sealed { Stage::filled()? } else { Stage::unsealed()? };
         let (machine, large) = (stage.follower(), 2 * RECORDS..2 * RECORDS + 1000);
         let others = stage.world.page_bytes(machine);
         stage.write(
@@ -370,7 +380,7 @@ fn records_that_are_deleted_one_by_one_give_their_room_back() -> Result {
         stage.delete(large.filter(|number| number % 4 != 0))?;
         stage.world.run_for(20 * SECOND)?;
         let bytes = stage.world.page_bytes(machine) - others;
-        assert!(bytes < 1_500_000, "a megabyte of records takes {bytes} bytes in {format:?}");
+        assert!(bytes < 1_500_000, "a megabyte of records takes {bytes} bytes, sealed: {is_sealed}");
         stage.world.hold(Chore::Sealing, Duration::ZERO);
         stage.finish(RECORDS + 250)?;
     }
@@ -380,7 +390,7 @@ fn records_that_are_deleted_one_by_one_give_their_room_back() -> Result {
 /// Bug 467: the segment grew without end, and each checkpoint had all of its late records in memory.
 #[test]
 fn a_crowded_segment_is_split_beside_a_full_follower() -> Result {
-    let mut stage = Stage::filled(Format::NEWEST)?;
+    let mut stage = Stage::filled()?;
     stage.world.inject(Fault::Disk(stage.follower(), DiskHealth::Exhausted))?;
     stage.world.run_for(SECOND)?;
     // These come in order and at once. A cold segment that is found crowded before it is overfull is sealed again instead.
@@ -393,7 +403,7 @@ fn a_crowded_segment_is_split_beside_a_full_follower() -> Result {
 /// With pauses between the puts, the time of a checkpoint decides which of the two relieves it.
 #[test]
 fn a_segment_that_fills_gradually_is_split_or_sealed_again_beside_a_full_follower() -> Result {
-    let mut stage = Stage::filled(Format::NEWEST)?;
+    let mut stage = Stage::filled()?;
     stage.world.inject(Fault::Disk(stage.follower(), DiskHealth::Exhausted))?;
     stage.world.run_for(SECOND)?;
     let reliefs = |stage: &Stage| stage.count(Moment::SegmentUnsealed) + stage.count(Moment::SegmentSealed);
@@ -409,9 +419,9 @@ fn a_segment_that_fills_gradually_is_split_or_sealed_again_beside_a_full_followe
 /// Bug 468: unsealed leaves used up the memory, and every put was then refused.
 #[test]
 fn puts_go_on_beside_a_full_follower_for_longer_than_their_leaves_would_fit_in_memory() -> Result {
-    let unsealed_bytes = Stage::filled(Format::V7)?.metadata_bytes();
+    let unsealed_bytes = Stage::unsealed()?.metadata_bytes();
     for health in [DiskHealth::NearlyFull, DiskHealth::Exhausted] {
-        let mut stage = Stage::filled_within(Format::NEWEST, 2 * unsealed_bytes as usize)?;
+        let mut stage = Stage::filled_within(Duration::ZERO, 2 * unsealed_bytes as usize)?;
         // These unseal the last segment.
         for first in [2 * RECORDS, 2 * RECORDS + 500] {
             stage.put(first..first + 500)?;

@@ -1,4 +1,4 @@
-//! Moving a cluster from format 7 to the newest. Seeds do the same among random faults.
+//! Moving a cluster from the last release's format to the newest. Seeds do the same among random faults.
 
 use std::time::Duration;
 
@@ -11,13 +11,13 @@ use rightlink_wire::{Op, Outcome, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn in_format_7() -> World {
-    World::new(Setup { machines: 6, format: Format::V7, ..Setup::default() })
+fn of_the_last_release() -> World {
+    World::new(Setup { machines: 6, format: Format::OLDEST_SERVED, ..Setup::default() })
 }
 
 #[test]
 fn no_machine_forgets_the_new_format_in_a_power_cut() {
-    let mut world = in_format_7();
+    let mut world = of_the_last_release();
     world.await_groups().unwrap();
     Finalizer::default().finish(&mut world).unwrap();
     world.run_for(Duration::from_millis(20)).unwrap();
@@ -31,14 +31,14 @@ fn no_machine_forgets_the_new_format_in_a_power_cut() {
 #[test]
 fn a_disk_from_before_the_upgrade_is_sealed_before_it_stores_anything_newer() {
     for injury in [Injury::Restore, Injury::RestoreWithWatermark] {
-        let (mut world, machine) = (in_format_7(), MachineId(2));
+        let (mut world, machine) = (of_the_last_release(), MachineId(2));
         world.await_groups().unwrap();
         world.inject(Fault::Backup(machine)).unwrap();
         Finalizer::default().finish(&mut world).unwrap();
         world.run_for(Duration::from_secs(1)).unwrap();
         world.inject(Fault::Crash(machine, Crash::PowerCut)).unwrap();
         world.inject(Fault::Injure(machine, injury)).unwrap();
-        assert_eq!(world.directory_format(machine), Format::V7);
+        assert_eq!(world.directory_format(machine), Format::OLDEST_SERVED);
 
         world.heal();
         world.await_groups().unwrap();
@@ -57,12 +57,11 @@ fn put(value: &'static str) -> Op {
     Op::Write { id: None, write: Write::Put { key: "k".into(), value: value.into() } }
 }
 
-/// Two members stop between the two steps of a finalize, and a bystander is cut off. All three keep rosters of format 7, in
-/// which the word of any running machine ends a restart check.
+/// Two members stop between the two steps of a finalize, and a bystander is cut off. All three keep rosters of the earlier format.
 #[test]
 fn members_that_missed_the_end_of_a_finalize_do_not_serve_a_group_that_was_given_up() -> Result<(), Violation>
 {
-    let mut world = World::new(Setup { machines: 9, format: Format::V7, ..Setup::default() });
+    let mut world = World::new(Setup { machines: 9, format: Format::OLDEST_SERVED, ..Setup::default() });
     let ([first, bystander], stopped) = ([1, 6].map(MachineId), [7, 8].map(MachineId));
     world.await_groups()?;
     world.hold(Chore::Balance, 3600 * SECOND);
@@ -93,7 +92,7 @@ fn members_that_missed_the_end_of_a_finalize_do_not_serve_a_group_that_was_given
 
 #[test]
 fn a_machine_restarts_beside_a_dead_one_while_a_finalize_is_half_done() -> Result<(), Violation> {
-    let mut world = in_format_7();
+    let mut world = of_the_last_release();
     world.await_groups()?;
     for machine in world.machines() {
         world
@@ -107,7 +106,7 @@ fn a_machine_restarts_beside_a_dead_one_while_a_finalize_is_half_done() -> Resul
 
 #[test]
 fn status_gives_the_fork_command_when_all_machines_but_a_newcomer_wait_for_it() -> Result<(), Violation> {
-    let mut world = in_format_7();
+    let mut world = of_the_last_release();
     world.await_groups()?;
     let known = world.machines();
     world.inject(Fault::Join)?;

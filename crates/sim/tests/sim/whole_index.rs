@@ -167,9 +167,9 @@ impl Stage {
     }
 }
 
-/// Returns a setup for each format that has an index.
+/// Returns a setup for each format.
 fn formats() -> [Setup; 2] {
-    [Format::V8, Format::NEWEST].map(|format| Setup { format, ..Setup::default() })
+    [Format::OLDEST_SERVED, Format::NEWEST].map(|format| Setup { format, ..Setup::default() })
 }
 
 /// Bug 353.
@@ -296,7 +296,7 @@ fn a_range_delete_removes_the_record_that_blocks_the_index() -> Result {
 
 #[test]
 fn a_range_delete_removes_a_record_that_was_put_as_the_index_began() -> Result {
-    for format in [Format::V8, Format::NEWEST] {
+    for format in [Format::OLDEST_SERVED, Format::NEWEST] {
         let mut stage = delete_a_late_put(format)?;
         stage.world.run_for(3 * SECOND)?;
         stage.demand_whole_answer()?;
@@ -320,7 +320,8 @@ fn divided(format: Format) -> Result<(Stage, Bytes)> {
 /// Bug 524.
 #[test]
 fn a_group_that_still_has_the_index_on_hides_no_record_of_another() -> Result {
-    for (format, stale) in [Format::V8, Format::NEWEST].into_iter().flat_map(|it| [(it, LEFT), (it, MIDDLE)])
+    for (format, stale) in
+        [Format::OLDEST_SERVED, Format::NEWEST].into_iter().flat_map(|it| [(it, LEFT), (it, MIDDLE)])
     {
         let (mut stage, last) = divided(format)?;
         let key = if stale == LEFT { last } else { INDEX_START.into() };
@@ -395,25 +396,9 @@ fn a_range_delete_by_a_stale_route_goes_on_in_the_range_of_a_former_index() -> R
     Ok(())
 }
 
-#[test]
-fn scans_that_look_like_checks_of_the_range_hold_up_no_put_in_format_8() -> Result {
-    let Stage { mut world, client, .. } = Stage::new(Setup { format: Format::V8, ..Setup::default() })?;
-    let scan = Scan { from: INDEX_START.into(), to: None, reverse: false, max_rows: 1, max_bytes: 1 };
-    let write = Write::Put { key: USERS_KEY.into(), value: "scanned".into() };
-    world.submit(client, Op::Write { id: None, write }, SECOND);
-    for _ in 0..200 {
-        let answer = world.call(client, Op::Scan(scan.clone()), SECOND)?.result;
-        if matches!(answer, Ok(Outcome::Page(page)) if !page.rows.is_empty()) {
-            return Ok(());
-        }
-        world.run_for(SECOND / 200)?;
-    }
-    panic!("the put was not taken")
-}
-
-/// Sends `MIDDLE` a put after a group to its left has begun to look whether the index's range is empty, and returns whether
-/// it was confirmed. `MIDDLE` has yet to hear of the switch then.
-fn put_late(late: &Bytes, format: Format, stage: &mut Stage) -> Result<bool> {
+/// Sends `MIDDLE` a put after a group to its left has begun to look whether the index's range is empty.
+/// `MIDDLE` has yet to hear of the switch then.
+fn put_late(late: &Bytes, stage: &mut Stage) -> Result {
     // Only the two leaders stay in touch. They are not neighbours in the overlay, so the roster does not pass between them.
     let link = [MIDDLE, LEFT].map(|group| stage.world.leader_of(group).expect("it serves"));
     let (inside, mut outside) = (stage.members(MIDDLE), stage.world.machines());
@@ -426,28 +411,28 @@ fn put_late(late: &Bytes, format: Format, stage: &mut Stage) -> Result<bool> {
     let write = Write::Put { key: late.clone(), value: "scanned".into() };
     let client = stage.world.add_client(ClientKind::Smart(vec![link[0]]));
     let put = stage.world.call(client, Op::Write { id: None, write }, SECOND)?.result;
-    assert!(put.is_ok() || format == Format::V8, "only in format 8 does the put need the roster's group");
-    Ok(put.is_ok())
+    assert!(put.is_ok(), "the put does not need the roster's group");
+    Ok(())
 }
 
 /// Bug 356.
 #[test]
 fn a_record_that_was_put_as_the_index_began_outlives_a_move() -> Result {
-    for format in [Format::NEWEST, Format::V8] {
+    for format in [Format::NEWEST, Format::OLDEST_SERVED] {
         let (mut stage, ref late) = divided(format)?;
-        let is_confirmed = put_late(late, format, &mut stage)?;
+        put_late(late, &mut stage)?;
         stage.world.hold(Chore::Moves, Duration::ZERO);
         stage.begin_move(late, 0, LEFT)?;
         stage.world.inject(Fault::Reconnect)?;
         stage.world.run_for(3 * SECOND)?;
-        assert!(stage.holds(late)? || !is_confirmed, "the record is hidden in format {format}");
+        assert!(stage.holds(late)?, "the record is hidden in format {format}");
     }
     Ok(())
 }
 
 fn delete_a_late_put(format: Format) -> Result<Stage> {
     let (mut stage, ref late) = divided(format)?;
-    put_late(late, format, &mut stage)?;
+    put_late(late, &mut stage)?;
     stage.world.inject(Fault::Reconnect)?;
     stage.world.run_for(3 * SECOND)?;
     stage.clear_from(b"z")?;
@@ -483,20 +468,6 @@ fn with_entries_given_up(format: Format) -> Result<Stage> {
 #[test]
 fn entries_that_were_given_up_are_made_again_although_their_group_retires() -> Result {
     with_entries_given_up(Format::NEWEST)?.demand_whole_answer()
-}
-
-/// Format 8 forgets that entries were given up, as the release ddb46317 did.
-#[test]
-fn the_end_of_an_upgrade_makes_the_entries_that_were_lost_before() -> Result {
-    let mut stage = with_entries_given_up(Format::V8)?;
-    let gives_the_step = |world: &mut World| -> Result<bool> {
-        let notes = rightlink_census::diagnosis::notes(&world.status(World::run_for)?);
-        Ok(notes.iter().any(|note| note.contains("`rightlink upgrade finalize` builds it again")))
-    };
-    assert!(gives_the_step(&mut stage.world)?);
-    rightlink_sim::world::Finalizer::default().finish(&mut stage.world)?;
-    assert!(!gives_the_step(&mut stage.world)?);
-    stage.demand_whole_answer()
 }
 
 /// Bug 358.

@@ -43,9 +43,13 @@ impl Cluster {
 
     /// Starts four nodes on the directories that a release left.
     pub fn of_release(archive: &str) -> Cluster {
+        Cluster::of_release_run_by(BINARY, archive)
+    }
+
+    pub fn of_release_run_by(program: &str, archive: &str) -> Cluster {
         let (turn, dir) = (Turn::take(), release::unpack(archive));
         let lock = release::pose_as_their_computer(dir.path());
-        let export = rightlink(&format!("local up --dir {}", dir.path().display())).succeeds();
+        let export = run(Command::new(program).args(["local", "up", "--dir"]).arg(dir.path()), "").succeeds();
         Cluster::running(&export, dir, Box::new(lock), turn)
     }
 

@@ -1,16 +1,26 @@
 //! The files that the releases wrote. `tests/release-COMMIT/make` says what they hold.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use super::run;
+use super::{Cluster, run};
 
 pub const FORMAT_7: &str = "tests/release-53923e61/cluster.tar.gz";
 pub const FORMAT_8: &str = "tests/release-ddb46317/cluster.tar.xz";
+pub const FORMAT_9: &str = "tests/release-49cb1986/cluster.tar.xz";
+/// Every release's archive. Those of formats 4 and 5 hold only a backup and its records.
+pub const ALL: [&str; 5] = [
+    "tests/release-77fe66ff/backup.tar.xz",
+    "tests/release-61b4a9fe/backup.tar.xz",
+    FORMAT_7,
+    FORMAT_8,
+    FORMAT_9,
+];
 
 const HEADER_BYTES: usize = 16;
 const WATERMARK_SLOT_BYTES: usize = 64 << 10;
@@ -32,6 +42,47 @@ pub fn assert_same_records(scanned: &str, dir: &Path) {
     assert!(expected.len() > 800);
     assert_eq!(found.iter().zip(&expected).find(|(found, expected)| found != expected), None);
     assert_eq!(found.len(), expected.len());
+}
+
+/// Fails unless the cluster is in this format, and has the release's records and settings, and its index and cursor if it had those.
+pub fn assert_whole(cluster: &Cluster, format: u32) {
+    assert_eq!(cluster.run("upgrade status --json").json()["format"], format);
+    assert_same_records(&cluster.run("scan --json").succeeds(), cluster.dir());
+    let status = cluster.status();
+    assert_eq!(json!([status["repair_after_ms"], status["retention_depots"]]), json!([420_000, "9"]));
+    cluster.check();
+    if cluster.dir().join("cursor").exists() {
+        let records = fs::read_to_string(cluster.dir().join("records.json")).unwrap();
+        let found = cluster.run("where 1Z12 --json --timeout 60s").succeeds();
+        assert_eq!(found.lines().count(), records.matches(r#""parcel":"1Z12""#).count());
+        assert_feed_goes_on(cluster);
+    }
+}
+
+/// Goes on from the release's cursor, and checks that its reader ends with an exact copy.
+fn assert_feed_goes_on(cluster: &Cluster) {
+    let cursor = cluster.dir().join("copy-of-the-cursor");
+    fs::copy(cluster.dir().join("cursor"), &cursor).unwrap();
+    let earlier = fs::read_to_string(cluster.dir().join("changes.json")).unwrap();
+    let later = cluster.run(&format!("changes --json --hex --cursor {}", cursor.display())).succeeds();
+    assert!(later.lines().count() < earlier.lines().count() / 2, "it began again");
+    assert!(copy_after(&(earlier + &later)) == copy_after(&cluster.run("scan --json --hex").succeeds()));
+}
+
+/// Returns the values that a reader has after these lines of `changes --json --hex` or `scan --json --hex`.
+pub fn copy_after(lines: &str) -> BTreeMap<String, String> {
+    let mut copy = BTreeMap::new();
+    for line in lines.lines() {
+        let change: Value = line.parse().unwrap();
+        let text = |field: &Value| field.as_str().map(String::from);
+        if let Some(range) = change.get("replace") {
+            let (from, to) = (text(&range["from_hex"]).unwrap(), text(&range["to_hex"]));
+            copy.retain(|key, _| *key < from || to.as_ref().is_some_and(|to| key >= to));
+        } else {
+            copy.insert(text(&change["key_hex"]).unwrap(), text(&change["value_hex"]).unwrap());
+        }
+    }
+    copy
 }
 
 /// Makes this computer pass for the one on which the nodes were killed, since they would otherwise know their disks for
@@ -57,6 +108,16 @@ pub fn pose_as_their_computer(dir: &Path) -> File {
         fs::write(path, slots).unwrap();
     }
     lock
+}
+
+/// Returns the contents of every file in and below `dir`.
+pub fn files_under(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let files = |path: PathBuf| match path.is_dir() {
+        true => files_under(&path),
+        false => [(path.clone(), fs::read(path).unwrap())].into(),
+    };
+    paths.flat_map(files).collect()
 }
 
 /// Changes the value within one of the disk's envelopes. It must not grow.

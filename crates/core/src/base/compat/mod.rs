@@ -1,8 +1,9 @@
 //! Tells whether a value is within a released format, so that the release which reads no newer one would understand it.
 //!
 //! `format-N.txt` lists the types of format N, and a test keeps the source in step with it. They grow in two ways only:
-//! by a variant at the end of an enum, and by a [tagged field](super::extension). A release skips an unknown tag of a struct
-//! that it knows to have tags. So a value is within the format unless it holds a newer variant, or a tag of any other struct.
+//! by a variant at the end of an enum, and by a [tagged field](super::extension). A release cannot decode a newer variant or
+//! the first tag of a struct, and silently drops any other unknown tag. So a value is within the format unless it holds
+//! either, except for the tags of [`REPORTS`].
 
 mod search;
 #[cfg(test)]
@@ -16,14 +17,16 @@ use serde::Serialize;
 
 use super::format::Format;
 
-/// The released formats, and the types of each with their fields or variants.
-pub const RELEASED: [(Format, &str); 3] = [
-    (Format::V7, include_str!("format-7.txt")),
-    (Format::V8, include_str!("format-8.txt")),
-    (Format::V9, include_str!("format-9.txt")),
-];
+/// The released formats that are still served, and the types of each with their fields or variants.
+pub const RELEASED: [(Format, &str); 1] = [(Format::V9, include_str!("format-9.txt"))];
 
-const _: () = assert!(RELEASED.len() >= Format::NEWEST as usize, "every format but the newest is released");
+const _: () = assert!(
+    RELEASED.len() >= Format::NEWEST as usize - Format::OLDEST_SERVED as usize,
+    "every format but the newest is released"
+);
+
+/// The extensions that only inform an operator. They may gain a tag in any format, since a tool can do without it.
+const REPORTS: [&str; 4] = ["CountersExt", "MachineStatusExt", "NodeReportExt", "ReplicaStatusExt"];
 
 static TYPES: LazyLock<BTreeMap<Format, Types>> =
     LazyLock::new(|| RELEASED.map(|(format, listing)| (format, Types::parse(listing))).into());
@@ -75,8 +78,8 @@ impl Types {
             .is_some_and(|known| !known.iter().any(|old| letters(old).eq(letters(variant))))
     }
 
-    /// Says whether this is a tagged field that the release would skip, whatever it holds.
-    fn skips_field(&self, name: &str, field: &str) -> bool {
+    /// Says whether the release does not know this field of an extension.
+    fn lacks_field(&self, name: &str, field: &str) -> bool {
         self.tagged.get(name).is_some_and(|known| !known.contains(field))
     }
 }
@@ -88,6 +91,8 @@ pub enum Addition {
     Variant(&'static str, &'static str),
     #[error("a tagged field of {0}")]
     TaggedField(&'static str),
+    #[error("the tagged field {0}::{1}")]
+    Tag(&'static str, &'static str),
 }
 
 /// Returns the first part of `value` that `format` does not have. It does not look into bytes that are encoded already.

@@ -2,7 +2,7 @@
 
 use serde::ser::{self, Serialize, Serializer};
 
-use super::{Addition, Types};
+use super::{Addition, REPORTS, Types};
 use crate::base::extension::{EXTENDED, TAGGED};
 
 type Name = &'static str;
@@ -152,7 +152,11 @@ impl ser::SerializeStruct for Search {
     type Error = Addition;
 
     fn serialize_field<T: Serialize + ?Sized>(&mut self, field: Name, value: &T) -> Outcome {
-        if self.types.skips_field(self.owner, field) { Ok(()) } else { value.serialize(*self) }
+        match self.types.lacks_field(self.owner, field) {
+            true if REPORTS.contains(&self.owner) => Ok(()),
+            true => Err(Addition::Tag(self.owner, field)),
+            false => value.serialize(*self),
+        }
     }
 
     fn end(self) -> Outcome {

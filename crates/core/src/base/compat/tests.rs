@@ -27,6 +27,20 @@ mod later {
 
     #[derive(Serialize, Deserialize)]
     #[serde(remote = "Self")]
+    pub struct MachineStatus {
+        pub base: u32,
+        #[serde(skip)]
+        pub ext: MachineStatusExt,
+    }
+
+    extension! {
+        pub struct MachineStatusExt for MachineStatus {
+            999 => pub unknown: Format,
+        }
+    }
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(remote = "Self")]
     pub struct Settings {
         pub base: u32,
         #[serde(skip)]
@@ -40,9 +54,9 @@ mod later {
     }
 }
 
-fn beyond_format_8(value: &impl Serialize) -> Option<Addition> {
-    let found = find_addition(Format::V8, value);
-    assert_eq!(watch(Format::V8, || codec::encode(value)).1, found);
+fn beyond_format_9(value: &impl Serialize) -> Option<Addition> {
+    let found = find_addition(Format::V9, value);
+    assert_eq!(watch(Format::V9, || codec::encode(value)).1, found);
     found
 }
 
@@ -52,22 +66,26 @@ fn ledger(format: Format, unknown: Format) -> later::GroupMeta {
 
 #[test]
 fn a_newer_variant_is_found_within_a_known_tag() {
-    assert_eq!(beyond_format_8(&ledger(Format::V9, Format::V7)), Some(Addition::Variant("Format", "V9")));
-    for format in [Format::V7, Format::V8, Format::V9] {
-        assert_eq!(format_of(&ledger(format, Format::V7)), format);
+    let found = beyond_format_9(&ledger(Format::V10, Format::default()));
+    assert_eq!(found, Some(Addition::Variant("Format", "V10")));
+    for format in [Format::V9, Format::V10] {
+        assert_eq!(format_of(&ledger(format, Format::default())), format);
     }
 }
 
 #[test]
-fn an_unknown_tag_may_hold_anything_if_its_struct_had_tags_already() {
-    let value = ledger(Format::V7, Format::V9);
-    assert_eq!(beyond_format_8(&value), None);
-    assert_eq!(find_addition(Format::V7, &value), Some(Addition::TaggedField("GroupMeta")));
+fn an_unknown_tag_is_an_addition_unless_it_only_informs_an_operator() {
+    assert_eq!(
+        beyond_format_9(&ledger(Format::V9, Format::V9)),
+        Some(Addition::Tag("GroupMetaExt", "unknown"))
+    );
+    let status = later::MachineStatus { base: 1, ext: later::MachineStatusExt { unknown: Format::V10 } };
+    assert_eq!(beyond_format_9(&status), None);
 }
 
 #[test]
 fn the_first_tag_of_a_struct_is_an_addition() {
     let settings = |first| later::Settings { base: 1, ext: later::SettingsExt { first } };
-    assert_eq!(beyond_format_8(&settings(true)), Some(Addition::TaggedField("Settings")));
-    assert_eq!(beyond_format_8(&settings(false)), None);
+    assert_eq!(beyond_format_9(&settings(true)), Some(Addition::TaggedField("Settings")));
+    assert_eq!(beyond_format_9(&settings(false)), None);
 }

@@ -61,6 +61,16 @@ macro_rules! extension {
                 fields.into_iter().flatten().collect()
             }
 
+            fn show_set_fields<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                use serde::ser::SerializeStruct;
+                #[allow(unused_mut, reason = "an extension may have no fields")]
+                let mut shown = serializer.serialize_struct(stringify!($name), 0)?;
+                $(if self.$field != <$type>::default() {
+                    shown.serialize_field(stringify!($field), &self.$field)?;
+                })*
+                shown.end()
+            }
+
             #[deny(unreachable_patterns, reason = "two fields must not share a tag")]
             fn set_field(&mut self, tag: u32, _value: &[u8]) -> Result<(), $crate::base::codec::Error> {
                 match tag {
@@ -112,6 +122,8 @@ pub use extension;
 /// The tagged fields of a struct.
 pub trait Extension: Serialize {
     fn fields(&self) -> Fields;
+    /// Shows a search for additions the fields that differ from their defaults, by name.
+    fn show_set_fields<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error>;
     fn set_field(&mut self, tag: u32, value: &[u8]) -> Result<(), codec::Error>;
 }
 
@@ -132,6 +144,14 @@ pub fn unless_default<T: Default + PartialEq + Serialize>(tag: u32, value: &T) -
 /// Sets the tagged fields apart from the struct that has them.
 #[derive(Serialize)]
 struct Tagged<E>(E);
+
+struct SetFields<'a, E>(&'a E);
+
+impl<E: Extension> Serialize for SetFields<'_, E> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.show_set_fields(serializer)
+    }
+}
 
 struct Base<'a, T>(&'a T);
 
@@ -160,7 +180,7 @@ pub fn serialize<T: Extensible, S: Serializer>(value: &T, serializer: S) -> Resu
             let mut extended = serializer.serialize_tuple_struct(EXTENDED, 1)?;
             extended.serialize_field(&(MARKER, fields, Base(value)))?;
             if compat::is_searching() {
-                extended.serialize_field(&Tagged(value.extension()))?;
+                extended.serialize_field(&Tagged(SetFields(value.extension())))?;
             }
             extended.end()
         }

@@ -48,10 +48,10 @@ fn an_answer_for_an_earlier_start_does_not_end_the_fetch_of_the_trail() {
 /// Bug 566: it recorded the act before it refused, and an earlier release cannot read the name of a later format.
 #[test]
 fn a_machine_that_is_not_sealed_records_no_activation() {
-    let mut trio = Trio::in_format(Format::V8, Default::default());
+    let mut trio = Trio::in_format(Format::V9, Default::default());
     trio.hold(|_| false);
-    let activate = AdminRequest::Upgrade(UpgradeRequest::Activate(Format::V9));
+    let activate = AdminRequest::Upgrade(UpgradeRequest::Activate(Format::V10));
     assert!(trio.ask(MachineId(1), &activate).unwrap_err().contains("has not sealed"));
     trio.run_ms(1000);
-    assert!(trio.sent(|packet| compat::find_addition(Format::V8, packet.message()).is_some()).is_none());
+    assert!(trio.sent(|packet| compat::find_addition(Format::V9, packet.message()).is_some()).is_none());
 }
