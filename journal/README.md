@@ -340,7 +340,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [422](bug-422-ignored-signals-end-a-command.md) | A command died of signals that it should have ignored | fixed |
 | [423](bug-423-library-retries-end-early.md) | A gRPC library stopped retrying after its second attempt | fixed |
 | [429](bug-429-interrupted-command-waits-for-nothing.md) | An interrupted command that had sent nothing waited out its timeout | fixed |
-| [430](bug-430-old-gateways-ignore-deadlines.md) | A gateway of an earlier release ignores the deadline of a gRPC write | open |
+| [430](bug-430-old-gateways-ignore-deadlines.md) | A gateway of an earlier release ignores the deadline of a gRPC write | fixed |
 | [432](bug-432-shards-refuse-sound-deadlines.md) | Nodes with shards refused deadlines that had not passed | fixed |
 | [433](bug-433-first-put-after-a-recovery.md) | The first put of a client that was idle through a recovery ended as unknown | fixed |
 | [434](bug-434-paused-proxy-revives-a-deadline.md) | A paused proxy revived a deadline that had passed | fixed |
@@ -359,7 +359,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [482](bug-482-overload-keeps-edges-on-filling-disks.md) | An overloaded cluster left edges on a disk that was short of room | fixed |
 | [506](bug-506-large-index-builds-slowly.md) | The build of a large index slows tenfold, and a retention passes the memory bound | partly fixed |
 | [558](bug-558-tls-clients-reconnect-at-once.md) | Requests fail while thousands of TLS clients reconnect | open |
-| [559](bug-559-undated-writes-are-refused.md) | A Python write without a deadline is refused although its caller still waits | open |
+| [559](bug-559-undated-writes-are-refused.md) | A Python write without a deadline is refused although its caller still waits | fixed |
 | [514](bug-514-index-group-is-copied-slowly.md) | A group of the index is copied slowly after a burst | partly fixed |
 | [399](bug-399-short-scans-pass-the-memory-bound.md) | Short scans of sealed records passed the memory bound | fixed |
 | [400](bug-400-import-makes-giant-segments.md) | An import between sealed records made giant segments | fixed |

@@ -1,5 +1,7 @@
 # Bug 430: A gateway of an earlier release ignores the deadline of a gRPC write
 
+Status: fixed, by [the last section](#the-deadline-is-required). What comes before it describes code that has since been deleted.
+
 An independent test of the clients found it. With new nodes and a proxy of `ddb46317`, a Python put that was given up still replaced a later one. The old program does not know the field, and dates the write from when it reads it.
 
 ## Why it is open
@@ -55,3 +57,22 @@ We repeated the tester's case in format 7 with the packages of `53923e61` and `d
 ## Tests
 
 `tests/known-issues/430-old-gateway-ignores-deadlines.py` has the old proxy. `fixed/430-reboot-revives-an-old-commands-deadline.py` has the old command, and `fixed/430-old-python-names-no-deadline.py` a client that sends no deadline, with and without a health check and receipts. `clients/python/tests/test_undated.py` shows that such clients are still served.
+
+## The deadline is required
+
+Once a cluster had to live only beside `49cb1986`, every gateway and proxy obeyed deadlines, and every supported client of ours sent one. What was left were callers that name none.
+Guessing their deadlines took 470 lines, had caused bug 559, and still missed any delay before a balancer.
+
+| Option | Verdict |
+|---|---|
+| Delete the guessing, and serve such writes | Earlier Python clients would again replace confirmed writes, in silence |
+| Keep the guessing | It can never cover a program's own stubs |
+| **Refuse a gRPC write with neither a deadline nor a condition** | Chosen. The guide had demanded one, so programs that follow it keep working, and the refusal says what to send |
+| Refuse conditional writes without one too | Not done. Such a write cannot replace a record that its caller has not seen |
+| Refuse native writes without `not_after` too | Not done. That protocol calls it optional, so programs that follow it would break. Such a write stays unknown for ever, which is still linearizable |
+
+A deadline without its run is refused in both protocols, where each connection used to guess the run. An empty `Deadline` message would otherwise have passed for one.
+A put of an add-only role needs a deadline too, although the gateway gives it a condition, since it could otherwise bring back a record that was deleted later.
+
+The YCSB binding, the generator of `tools/compare` and the audit's gRPC clients sent no deadline, and now do. The binding also waits out a write in doubt, since YCSB goes straight on to the thread's next one.
+`access/deadlines.rs` has the tests. The cases that ran earlier releases were deleted.

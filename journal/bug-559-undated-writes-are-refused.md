@@ -1,5 +1,7 @@
 # Bug 559: A Python write without a deadline is refused although its caller still waits
 
+Status: gone with its cause, since [a deadline is required](bug-430-old-gateways-ignore-deadlines.md#the-deadline-is-required).
+
 An independent test of the fix of [bug 430](bug-430-old-gateways-ignore-deadlines.md#the-fix-for-python) found it. That fix caused it: each case below passes on the program from before it.
 
 | Caller | What showed |

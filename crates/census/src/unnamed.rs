@@ -1,4 +1,4 @@
-//! Finding out which callers name no cluster.
+//! Finding out which callers the cluster refuses, or would refuse after an upgrade.
 
 use rightlink_client::Error;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, NamingReply, NamingRequest, UnnamedCaller};
@@ -17,11 +17,9 @@ impl Fleet {
     }
 }
 
-/// Returns the recent callers that the newest format would shut out, those of proxies included. It fails unless every machine
+/// Returns the proxies that the newest format would shut out. It fails unless every machine
 /// answers, and if the fleet itself names no cluster, unless that is a trial.
 pub async fn unnamed_callers(fleet: &Fleet, roster: &Roster) -> Result<Vec<UnnamedCaller>, Error> {
-    // This gives the proxies time to report a caller that they have only just served.
-    tokio::time::sleep(2 * NamingRequest::REPORT_EVERY).await;
     let request = AdminRequest::Naming(NamingRequest::ListUnnamed);
     let mut callers = Vec::new();
     for reply in for_each(roster.nodes(), |(_, entry)| fleet.ask(&entry.address, request.clone())).await {

@@ -65,7 +65,6 @@ pub struct Client {
     lane: Lane,
     pub(crate) timeout: Duration,
     patience: Duration,
-    ends_at: Option<Instant>,
     /// See [`Client::outwaiting_writes`].
     outwaits_writes: bool,
     not_after: Option<Reading>,
@@ -102,7 +101,6 @@ impl Client {
             lane,
             timeout: timeout.min(MAX_TIMEOUT),
             patience: Duration::ZERO,
-            ends_at: None,
             outwaits_writes: false,
             not_after: None,
             is_first_attempt: false,
@@ -129,12 +127,6 @@ impl Client {
     /// A clone whose calls have another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { timeout: timeout.min(MAX_TIMEOUT), ..self.clone() }
-    }
-
-    /// Returns a clone whose calls time out at this moment, whenever they begin.
-    #[doc(hidden)]
-    pub fn until(&self, end: std::time::Instant) -> Client {
-        Client { ends_at: Some(end.into()), ..self.clone() }
     }
 
     /// A clone whose calls may take up to `patience` while the cluster is slow, and only their timeout if their range is
@@ -356,7 +348,7 @@ impl Client {
         seen: Seen,
     ) -> impl Future<Output = Result<Answer, Error>> + use<> {
         const STOPPED: &str = "the runtime on which this client was made has stopped";
-        let deadline = self.ends_at.unwrap_or_else(|| Instant::now() + self.timeout);
+        let deadline = Instant::now() + self.timeout;
         let writes = matches!(op, Op::Write { .. });
         let (reply, answer) = oneshot::channel();
         let wants_failure = matches!(op, Op::Changes(_));

@@ -2,13 +2,13 @@
 //!
 //! These protocols have no greeting, and their libraries reconnect without telling the caller. So each response
 //! names the machine's cluster in a header, and a request that names another in the same header is refused. The store's
-//! calls must name one, with the exceptions that [`Naming`] makes.
+//! calls must name one, except at a [trial](Naming).
 
 use axum::extract::Request;
 use axum::http::{HeaderName, HeaderValue};
 use axum::response::Response;
-use rightlink_client::{Binding, ClusterId, FailureKind};
-use rightlink_server::{Naming, Party};
+use rightlink_client::{Binding, ClusterId};
+use rightlink_server::Naming;
 use rightlink_wire::NAMES_NO_CLUSTER;
 
 use crate::refusal::Refusal;
@@ -33,19 +33,12 @@ pub fn name_in(mut response: Response, ours: &Binding) -> Response {
 }
 
 /// Refuses a call that names no cluster, since its caller may have meant another.
-pub fn require_name(
-    request: &Request,
-    party: &Party,
-    naming: &Naming,
-    always_requires_header: bool,
-) -> Result<(), Refusal> {
+pub fn require_name(request: &Request, naming: &Naming, always_requires_header: bool) -> Result<(), Refusal> {
     match [CLUSTER_ID, IS_ADOPTED].map(|header| request.headers().contains_key(header)) {
         [true, false] => Ok(()),
         [false, _] if always_requires_header => Err(unnamed()),
-        _ => naming.admit(party, "gRPC").map_err(|failure| match failure.kind {
-            FailureKind::Busy => Refusal::NotReady(failure.message),
-            _ => unnamed(),
-        }),
+        _ if naming.is_trial() => Ok(()),
+        _ => Err(unnamed()),
     }
 }
 

@@ -23,7 +23,6 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::front::Front;
 use crate::grpc;
-use crate::grpc::undated::{Dating, is_of_python};
 use crate::socket::Socket;
 use crate::tab::{MAX_CANCELLED, MAX_STREAMS, Tab};
 use crate::visitor::Visitor;
@@ -45,42 +44,35 @@ pub async fn serve(
     let identity = Arc::new(tls.as_ref().map_or_else(Identity::anyone, |(_, pass)| pass.identity().clone()));
     let pass = tls.as_ref().map(|(_, pass)| pass.clone());
     let number = CallerNumber::new(share.party_number());
-    let entrance = Arc::new((front, share.party().clone()));
     let tab = Tab::new(share);
-    let dating = Arc::new(Dating::new());
-    let (charged, dated) = (tab.clone(), dating.clone());
+    let charged = tab.clone();
     let service = service_fn(move |request: Request<Incoming>| {
         let (mut request, bill) = charged.charge_request(request);
         // Nothing else reads a body, and one that waited unread would not be charged for.
         if !grpc::is_call(&request) {
             *request.body_mut() = Body::empty();
         }
-        let dating = is_of_python(&request).then_some(&dated);
-        let to_ping = dating.filter(|dating| dating.note_call(request.uri().path())).cloned();
         let visitor = Visitor {
             pass: pass.clone(),
             bill: bill.clone(),
             lane: lane.clone(),
             number,
             readings: readings.clone(),
-            arrival: dating.map(Dating::arrival),
         };
         request.extensions_mut().insert(identity.clone());
         request.extensions_mut().insert(Arc::new(visitor));
-        let (entrance, unstarted) = (entrance.clone(), charged.count_unstarted());
+        let (front, unstarted) = (front.clone(), charged.count_unstarted());
         // HTTP/2 would copy so large a future several times before it runs.
         Box::pin(async move {
             drop(unstarted);
-            let (front, party) = &*entrance;
-            let response = front.answer(party, &mut request).await;
-            to_ping.iter().for_each(|dating| dating.echo.refresh());
+            let response = front.answer(&mut request).await;
             Ok(bill.pass_to(response))
         })
     });
     let converse = async {
         let socket = TcpStream::from_std(socket)?;
         let Some(((session, pass), credentials)) = tls.zip(credentials) else {
-            return speak(Socket::new(socket, tab.clone(), dating.clone()), service).await;
+            return speak(Socket::new(socket, tab.clone()), service).await;
         };
         // The door has done the handshake, so its connection takes the place of the acceptor's new one.
         let answered = session.into_answered().expect("the door only answers");
@@ -91,7 +83,7 @@ pub async fn serve(
         tokio::select! {
             biased;
             _ = void => Ok(pass.check()?),
-            ended = speak(Socket::new(socket, tab.clone(), dating.clone()), service) => ended,
+            ended = speak(Socket::new(socket, tab.clone()), service) => ended,
         }
     };
     let ended = tokio::select! {

@@ -10,7 +10,7 @@ use axum::Router;
 use axum::extract::Request;
 use axum::response::Response;
 use rightlink_client::Binding;
-use rightlink_server::{Naming, Party};
+use rightlink_server::Naming;
 use tonic::codegen::Service;
 
 use crate::browsers::{self, Hosts};
@@ -29,11 +29,11 @@ pub struct Front {
 
 impl Front {
     /// Takes the request from its place. If it were passed by value, each future below would have room for two copies.
-    pub async fn answer(&self, party: &Party, request: &mut Request) -> Response {
+    pub async fn answer(&self, request: &mut Request) -> Response {
         let (is_call, is_repeat) = (grpc::is_call(request), grpc::is_repeated_write(request));
         let checked = browsers::check(request, &self.hosts).map_err(Refusal::CrossSite);
         let mut response = match checked.and_then(|()| cluster::refuse_another(request, &self.cluster)) {
-            Ok(()) => cluster::name_in(self.route(party, request).await, &self.cluster),
+            Ok(()) => cluster::name_in(self.route(request).await, &self.cluster),
             Err(refusal) => refusal.answer(request),
         };
         if !is_call {
@@ -42,15 +42,13 @@ impl Front {
         if is_repeat { grpc::withdraw_refusal(response) } else { response }
     }
 
-    async fn route(&self, party: &Party, request: &mut Request) -> Response {
+    async fn route(&self, request: &mut Request) -> Response {
         if !grpc::is_for_store(request) {
             let Ok(response) = self.router.clone().call(take(request)).await;
             response
         } else if !grpc::is_call(request) {
             grpc::not_a_call()
-        } else if let Err(refusal) =
-            cluster::require_name(request, party, &self.naming, self.requires_cluster_id)
-        {
+        } else if let Err(refusal) = cluster::require_name(request, &self.naming, self.requires_cluster_id) {
             refusal.answer(request)
         } else {
             grpc::call_store(request).await

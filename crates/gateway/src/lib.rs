@@ -12,14 +12,12 @@
 mod browsers;
 mod cluster;
 mod connection;
-mod echo;
 mod front;
 mod gateway;
 mod grpc;
 mod http;
 mod lanes;
 mod member;
-mod preface;
 mod refusal;
 mod socket;
 mod tab;

@@ -13,8 +13,6 @@ pub enum Refusal {
     Malformed(String),
     /// The request names a cluster that the machine is not in, or names none where it must.
     WrongCluster(String),
-    /// The machine cannot tell yet whether it may serve the request.
-    NotReady(String),
     /// The request may have been made by another site's web page.
     CrossSite(String),
 }
@@ -27,7 +25,6 @@ impl Refusal {
             Refusal::WrongCluster(reason) => {
                 (Code::FailedPrecondition, StatusCode::PRECONDITION_FAILED, reason)
             }
-            Refusal::NotReady(reason) => (Code::Unavailable, StatusCode::SERVICE_UNAVAILABLE, reason),
             Refusal::CrossSite(reason) => (Code::PermissionDenied, StatusCode::FORBIDDEN, reason),
         };
         let message = format!("refused: {reason}. Nothing was changed.");

@@ -8,7 +8,6 @@ use rightlink_client::{Client, Principal};
 use rightlink_server::Readings;
 use rightlink_wire::{CallerNumber, FailureKind, Via};
 
-use crate::grpc::undated::Arrival;
 use crate::tab::Bill;
 
 /// The caller of one request. The request's operations hold this until they end.
@@ -21,8 +20,6 @@ pub struct Visitor {
     /// Its party's.
     pub number: Option<CallerNumber>,
     pub readings: Readings,
-    /// Only for a call from Python.
-    pub arrival: Option<Arrival>,
 }
 
 impl Visitor {

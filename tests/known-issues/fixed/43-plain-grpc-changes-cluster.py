@@ -12,7 +12,7 @@ import struct
 import sys
 
 from computers import Site
-from rawclient import blob, parse
+from rawclient import blob, num, parse
 from verdict import judge
 
 P, headers = 26130, {"Content-Type": "application/grpc"}
@@ -26,18 +26,23 @@ def call(method, message):
     return parse(body[5:]) if body else None
 
 
+def put(key):
+    """It has a condition, and so needs no stamp for a deadline."""
+    return call("PutIf", blob(1, key) + blob(2, b"saved") + blob(4, num(1, 1)))
+
+
 # The nodes have their default settings.
 os.environ.pop("RIGHTLINK_TRIAL", None)
 with Site("a", watermarks=True, port=P) as ours:
     ours.found()
     headers["rightlink-cluster-id"] = json.loads(ours.cli("status", "--json").stdout)["cluster"]
-    assert call("Put", blob(1, b"first") + blob(2, b"saved")) is not None
+    assert put(b"first") is not None
     assert call("Get", blob(1, b"first"))[1] == b"saved"
 if "named" not in sys.argv:
     del headers["rightlink-cluster-id"]
 with Site("a", watermarks=True, port=P) as theirs:
     theirs.found()
-    got, written = call("Get", blob(1, b"first")), call("Put", blob(1, b"second") + blob(2, b"saved"))
+    got, written = call("Get", blob(1, b"first")), put(b"second")
 judge(
     got is not None or written is not None,
     f"the other cluster answered the lookup with {got} and the put with {written}",

@@ -14,7 +14,7 @@ import struct
 import sys
 
 from certclient import Http2, Secure, issue, locate, start_proxy, write_id
-from rawclient import Cluster, blob, delete, failure, parse
+from rawclient import Cluster, blob, delete, failure, num, parse
 from verdict import give_up, judge
 
 PORT, PROXY_PORT, BATCH, GRPC_BATCH = 14270, 14269, 2000, 100
@@ -24,14 +24,21 @@ DATA, HEADERS, END_STREAM = 0, 1, 1
 
 def deletes(port, certs, key, sessions, stamp):
     """Sends one batch, with a delete under each session, and returns the response."""
+    now = parse(call(port, certs, "GetStamp", blob(1, key)))
+    deadline = blob(14, num(1, now[1] + 60_000) + b"\x11" + now[2])
+    operations = b"".join(blob(1, blob(3, blob(1, key) + blob(2, write_id(n, 1, stamp)))) for n in sessions)
+    return call(port, certs, "Batch", operations + deadline)
+
+
+def call(port, certs, method, message):
     http, response = Http2(port, certs), b""
-    http.begin("/rightlink.store.v1.Store/Batch")
-    http.message(b"".join(blob(1, blob(3, blob(1, key) + blob(2, write_id(n, 1, stamp)))) for n in sessions))
+    http.begin("/rightlink.store.v1.Store/" + method)
+    http.message(message)
     while True:
         kind, flags, _, body = http.receive()
         response += body if kind == DATA else b""
         if kind in (DATA, HEADERS) and flags & END_STREAM:
-            return response[5:] or give_up("a batch had no response")
+            return response[5:] or give_up(f"{method} had no response")
 
 
 def failure_of_one(response):

@@ -76,8 +76,10 @@ func main() {
 	}
 	r.machines, r.identity, r.certificate, r.intruders = list(*cluster), credentials(*identity), *identity, list(*intruders)
 	if *oneCall {
-		c := client{tls: r.identity}
-		fmt.Println(c.rpc(r.machines[0], "Put", proto{}.str(1, "k").str(2, "v"), 5*time.Second, func(message) {}).code)
+		c := client{tls: r.identity, givesUp: time.Now().Add(5 * time.Second)}
+		put := proto{}.str(reqPut, string(proto{}.str(1, "k").str(2, "v")))
+		_, s := c.unary(r.machines[0], decode(put), 5*time.Second, false)
+		fmt.Println(s.code)
 		return
 	}
 	r.out = bufio.NewWriter(must(os.Create(*path)))

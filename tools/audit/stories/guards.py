@@ -8,7 +8,7 @@ from time import sleep
 
 from rig import CLIENTS, HOUR, PROXY, key, now, sh
 
-from .clients import call
+from .clients import call, deadline
 from .commands import INVALID, Connection, field
 from .steps import OPERATOR, anyone, as_operator, jolt, power_cut, story
 
@@ -109,8 +109,8 @@ def expired_puts(r):
         for at in (anyone(r), PROXY):
             r.expect("D60 D61", r.run("put", f"17/{fresh}/at{at}", "v", at=[at]).returncode == 0, "a key that has not expired is taken")
             r.expect("D61", Connection(r, at).put(bytes.fromhex(key(17, late, "p")), b"v") == INVALID, "one that has is refused")
-            said = call(r, at, "Put", field(1, bytes.fromhex(key(17, late, "g"))) + field(2, b"v"), 5)
-            r.expect("D61 D4", "grpc-status: 3" in said and "rightlink-outcome: refused" in said, "over gRPC too", said)
+            said = call(r, at, "Put", field(1, bytes.fromhex(key(17, late, "g"))) + field(2, b"v") + deadline(r, at, key(17, late, "g"), 5), 5)
+            r.expect("D61 D4", "grpc-status: 3" in said and "expired" in said and "rightlink-outcome: refused" in said, "over gRPC too", said)
         done = r.run("import", input=f"17,{late},i,v\n17,{fresh},i,v\n18,{late},i,v\n")
         counts = len(rows(r, 17)), len(rows(r, 18))
         r.expect("D12 D61", done.returncode == 1 and counts == (3 * (turn + 1), turn + 1), "`import` stores the rest, and exits with 1", (done.returncode, counts))

@@ -4,18 +4,20 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use prost::Message;
-use rightlink_gateway::proto::PutRequest;
+use rightlink_gateway::proto::{Condition, PutIfRequest, condition};
 
 use crate::support::{Cluster, fetch_with};
 
 const LANGUAGE: (&str, &str) = ("accept-language", "en");
 
-/// Sends a put of `key` over HTTP/1.1, and returns the response.
+/// Sends a put of `key` over HTTP/1.1, and returns the response. It has a condition, since a page cannot read a stamp for a deadline.
 pub fn send_put(address: &str, method: &str, headers: &str, key: &str) -> String {
     let key = key.parse::<rightlink_client::ScanKey>().unwrap().encode();
-    let message = PutRequest { key, value: "forged".into(), ..Default::default() }.encode_to_vec();
+    let condition = Some(Condition { test: Some(condition::Test::Absent(true)) });
+    let message =
+        PutIfRequest { key, value: "forged".into(), condition, ..Default::default() }.encode_to_vec();
     let head = format!(
-        "{method} /rightlink.store.v1.Store/Put HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\n{headers}\
+        "{method} /rightlink.store.v1.Store/PutIf HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\n{headers}\
          content-length: {}\r\n\r\n\0",
         message.len() + 5
     );

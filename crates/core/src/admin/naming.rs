@@ -1,4 +1,4 @@
-//! Which operators' requests must name their cluster, and the requests about callers that name none.
+//! Which operators' requests must name their cluster, and the requests about the proxies that an upgrade would shut out.
 
 use std::fmt;
 use std::time::Duration;
@@ -6,21 +6,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::AdminRequest;
-use crate::Format;
-use crate::roster::Roster;
 
 /// The server answers these itself, since only it knows what a connection has named.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NamingRequest {
-    /// Asks for the recent callers that were served only because the cluster is in format 7.
+    /// Asks for the proxies of an earlier release that have called lately.
     ListUnnamed,
-    /// Gives a machine those of a proxy, and asks whether the cluster still serves such callers.
+    /// A proxy of format 9 asks this when it starts, and is told that callers must name their cluster.
     ReportUnnamed(Vec<UnnamedCaller>),
-}
-
-impl NamingRequest {
-    /// A proxy reports this often.
-    pub const REPORT_EVERY: Duration = Duration::from_millis(500);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,10 +22,10 @@ pub enum NamingReply {
     Reported { requires_id: bool },
 }
 
-/// A caller that was served although it named no cluster, or is a proxy of an earlier release.
+/// A proxy of an earlier release.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnnamedCaller {
-    /// Its certificate's name or its IP address, and how it called.
+    /// Its certificate's name or its IP address.
     pub who: String,
     pub idle_for: Duration,
 }
@@ -40,13 +33,6 @@ pub struct UnnamedCaller {
 impl fmt::Display for UnnamedCaller {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}, {} s ago", self.who.escape_debug(), self.idle_for.as_secs())
-    }
-}
-
-impl Roster {
-    /// Says whether the cluster refuses callers that name no cluster.
-    pub fn requires_cluster_id(&self) -> bool {
-        self.format() >= Format::V8
     }
 }
 

@@ -11,7 +11,6 @@ use super::caller::Caller;
 use super::operation::Asked;
 use super::proto::operation::Request;
 use super::proto::{BatchRequest, BatchResponse, Failure, OperationResult};
-use super::undated::Undated;
 use super::{operation, receipts};
 
 /// gRPC libraries drop a response beyond 4 MiB, and with it the outcomes of the batch's writes.
@@ -20,26 +19,20 @@ const MAX_FOUND_BYTES: usize = 3 << 20;
 const MAX_MESSAGE_BYTES: usize = 900;
 
 pub async fn perform(
-    mut caller: Caller,
+    caller: Caller,
     request: BatchRequest,
     is_repeat: bool,
 ) -> Result<BatchResponse, Failure> {
     let shared = receipts::decode(&request.receipts)?;
     let found_bytes = AtomicUsize::new(0);
-    let undated = caller.date(&request);
-    let undated = undated.as_ref();
     let caller = &caller;
     let begin = |operation| {
-        undated.map_or(Ok(()), Undated::admit)?;
         let Asked { op, seen, deadline } = operation::any(operation)?;
         let seen = if seen.is_empty() { shared.clone() } else { seen };
         caller.begin(Asked { op, seen, deadline: deadline.or(request.deadline) })
     };
     let end = |result: Result<OperationResult, Failure>| {
-        let result = result.map_err(|failure| match undated {
-            Some(undated) => undated.amend(failure),
-            None => failure,
-        })?;
+        let result = result?;
         let value = result.value.map(|value| fit(value, &found_bytes, caller)).transpose()?;
         Ok(OperationResult { value, ..result })
     };
@@ -52,11 +45,7 @@ pub async fn perform(
             OperationResult { failure: Some(failure), ..Default::default() }
         })
     });
-    let results = join_all(calls).await;
-    if let Some(undated) = undated {
-        undated.prepare_for_next();
-    }
-    Ok(BatchResponse { results })
+    Ok(BatchResponse { results: join_all(calls).await })
 }
 
 /// Cuts the middle out of a long message. It is the keys that make one long, and its reason follows them.

@@ -1,18 +1,17 @@
 //! Who made a call and how long they will wait. The store is reached only through here.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use rightlink_access::{Identity, UNINFORMED};
 use rightlink_client::{Client, Error, FailureKind};
-use rightlink_wire::{Op, Reading, Run, Stamp};
+use rightlink_wire::{Op, Reading, Run, Stamp, Write};
 use tonic::Request;
 
 use super::operation::Asked;
-use super::proto::{BatchRequest, Deadline, Failure, OperationResult};
+use super::proto::{Deadline, Failure, OperationResult};
 use super::receipts;
-use super::undated::Undated;
 use crate::visitor::Visitor;
 
 /// A call holds a place in its lane, so one must not be able to ask for minutes.
@@ -22,8 +21,6 @@ pub struct Caller {
     identity: Arc<Identity>,
     visitor: Arc<Visitor>,
     client: Client,
-    /// For how long the gateway works on the call, if the caller has said.
-    timeout: Option<Duration>,
     /// It has given a timeout for each page, and so is told at once that its stream has begun.
     pub wants_opening: bool,
 }
@@ -42,14 +39,7 @@ impl Caller {
             Some(timeout) => visitor.client().with_timeout(timeout.min(MAX_TIMEOUT)),
             None => visitor.client(),
         };
-        (Caller { identity, visitor, client, timeout, wants_opening: page_timeout.is_some() }, message)
-    }
-
-    /// Gives a batch of [undated](super::undated) writes its deadline. It returns `None` for any other batch.
-    pub fn date(&mut self, batch: &BatchRequest) -> Option<Undated> {
-        let undated = self.visitor.arrival.as_ref()?.date(batch, self.timeout?)?;
-        self.client = self.client.until(undated.deadline().min(Instant::now() + MAX_TIMEOUT));
-        Some(undated)
+        (Caller { identity, visitor, client, wants_opening: page_timeout.is_some() }, message)
     }
 
     /// The client with which to do `op`, if the caller's role allows it.
@@ -76,8 +66,16 @@ impl Caller {
         &self,
         Asked { mut op, seen, deadline }: Asked,
     ) -> Result<impl Future<Output = Result<OperationResult, Failure>> + use<>, Failure> {
+        // A role that may only add gives its puts a condition, which is not the caller's.
+        let needs_deadline = is_unconditional_write(&op);
         let client = self.admit(&mut op)?;
         let call = match deadline {
+            Some(Deadline { run: 0, .. }) if matches!(op, Op::Write { .. }) => {
+                return Err(undated("the write's `deadline` has no `run`"));
+            }
+            None if needs_deadline => {
+                return Err(undated("the write has neither a `deadline` nor a condition"));
+            }
             Some(Deadline { not_after, run, is_first_attempt }) => client
                 .with_deadline(Reading { stamp: Stamp(not_after), run: Run(run) })
                 .for_first_attempts(is_first_attempt)
@@ -93,6 +91,23 @@ impl Caller {
             receipt: receipts::encode(answer.receipt),
         }))
     }
+}
+
+fn is_unconditional_write(op: &Op) -> bool {
+    match op {
+        Op::Write { write: Write::Conditional(write), .. } => write.condition.is_none(),
+        Op::Write { .. } => true,
+        _ => false,
+    }
+}
+
+/// Refuses a write that could replace a later one after its caller has given it up.
+fn undated(fault: &str) -> Failure {
+    Failure::invalid(format!(
+        "{fault}, so it could replace a later write if it were held up. Call GetStamp, and give the write or its batch a \
+         `deadline` whose `run` is that answer's, and whose `not_after` is its `stamp` plus the milliseconds from then until you \
+         stop waiting. If you use a `rightlink` package for Python, upgrade it"
+    ))
 }
 
 /// gRPC writes a timeout as a number and a letter for its unit.

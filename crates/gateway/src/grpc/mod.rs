@@ -16,7 +16,6 @@ mod receipts;
 mod scan;
 mod selection;
 mod service;
-pub(crate) mod undated;
 
 use axum::Router;
 use axum::body::Body;

@@ -1,10 +1,11 @@
 //! Listing the proxies of earlier releases, and refusing them once the upgrade is finalized.
 //!
 //! Such a proxy cannot connect to a finalized cluster. It would serve over the connections that it has, and fail at some
-//! later restart. It is known by its poll for revocations, after a greeting that states no format. A proxy whose polls
+//! later restart. It is known by its poll for revocations, after a greeting that does not state the newest format. A proxy whose polls
 //! are refused passes nothing on.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::{Format, codec};
@@ -43,7 +44,7 @@ impl OldProxyWatch {
                 "this proxy runs an earlier release, and must be upgraded",
             ));
         }
-        self.naming.remember(&self.party, "a proxy of an earlier release");
+        self.naming.note_old_proxy(Instant::now(), &self.party);
         Ok(())
     }
 }

@@ -9,7 +9,6 @@
 mod monitor;
 #[cfg(test)]
 mod tests;
-mod unnamed;
 mod upstream;
 
 use std::collections::VecDeque;
@@ -24,7 +23,6 @@ use rightlink_protocol::{ClientId, ClusterId, Time};
 use rightlink_wire::{Address, Request, Response};
 
 pub use self::monitor::{ProxyMonitor, ProxyStatus};
-use self::unnamed::Reporter;
 pub use self::upstream::UpstreamCounts;
 use self::upstream::{Binding, Upstream};
 use crate::identity::waiting;
@@ -104,16 +102,11 @@ impl ProxyServer {
         }
         let listener = address::bind(listen, &options.listen)?;
         tracing::info!(event = "running", address = %own, "running as a proxy");
-        ProxyServer::start(options, own, listener, io_threads)
+        ProxyServer::start(options, listener, io_threads)
             .map_err(ServerError::while_trying_to("start the proxy's threads"))
     }
 
-    fn start(
-        options: ProxyOptions,
-        address: Address,
-        listener: TcpListener,
-        io_threads: IoThreads,
-    ) -> io::Result<ProxyServer> {
+    fn start(options: ProxyOptions, listener: TcpListener, io_threads: IoThreads) -> io::Result<ProxyServer> {
         let ProxyOptions { machines, cluster, is_adopted, gather, tls, web, monitor, trial, .. } = options;
         let seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         let naming = Naming::new(listener.local_addr()?, tls.is_some(), trial);
@@ -127,9 +120,7 @@ impl ProxyServer {
             Clients::reporting_departures(io_threads, &events, monitor.readings(), Some(departed.clone()))?;
         let sentry = tls.map(Sentry::start).transpose()?;
         let guard = sentry.as_ref().map(|sentry| &sentry.guard);
-        let reporter =
-            Reporter { naming: naming.clone(), address, cluster: cluster.clone(), guard: guard.cloned() };
-        let binding = Binding { cluster: cluster.clone(), is_adopted, reached: reporter.spawn()? };
+        let binding = Binding { cluster: cluster.clone(), is_adopted };
         let rooms = Rooms {
             format: Default::default(),
             naming,

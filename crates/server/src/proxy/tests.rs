@@ -35,7 +35,7 @@ impl Stage {
             web: None,
             monitor: Default::default(),
         };
-        let mut server = ProxyServer::start(options, listen.into(), own, 0.into()).unwrap();
+        let mut server = ProxyServer::start(options, own, 0.into()).unwrap();
         server.turn(Instant::now());
         let (machine, _) = listener.accept().unwrap();
         machine.set_read_timeout(Some(STEP)).unwrap();

@@ -7,7 +7,6 @@
 //! from which those that have been given up are dropped.
 
 use std::collections::VecDeque;
-use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
@@ -48,8 +47,6 @@ pub struct Binding {
     pub cluster: Arc<OnceLock<ClusterId>>,
     /// See [`Hello::is_adopted`].
     pub is_adopted: bool,
-    /// Is sent the address of each machine of the cluster that answers, as far as it has room.
-    pub reached: SyncSender<Address>,
 }
 
 /// See the [module](self).
@@ -337,7 +334,6 @@ fn dial(
         report_step();
         return dial(address, binding, guard, report_step);
     }
-    let _ = binding.reached.try_send(address.clone());
     call.into_stream(guard)
 }
 
@@ -360,11 +356,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         socket.set_nonblocking(true).unwrap();
-        let binding = Binding {
-            cluster: Arc::default(),
-            is_adopted: true,
-            reached: std::sync::mpsc::sync_channel(0).0,
-        };
+        let binding = Binding { cluster: Arc::default(), is_adopted: true };
         let mut upstream = Upstream::new(events, binding, None, Duration::ZERO).unwrap();
         let mut stream = Stream::new(mio::net::TcpStream::from_std(socket));
         stream.watch(&upstream.registry, Token(id.index())).unwrap();

@@ -142,7 +142,6 @@ impl Member {
         offer_receipt_key(&mut machine, &node);
         machine.declare_zone(host.me.zone.clone());
         machine.want_shards(node.shards);
-        node.naming.learn(machine.roster().requires_cluster_id());
         node.may_leave.into_iter().for_each(|cluster| machine.allow_leaving(cluster));
         machine.declare_applications(&host.directory.applications().unwrap_or_default());
         if lacks_mark {
@@ -375,7 +374,6 @@ impl Member {
         clients: &mut Clients,
     ) -> Result<Option<Instant>, ServerError> {
         self.follow_format(now)?;
-        self.node.naming.learn(self.machine.roster().requires_cluster_id());
         let mut effects = self.effects.drain(..);
         while !matches!(effects.as_slice(), [Effect::Reply(..), ..])
             && let Some(effect) = effects.next()

@@ -99,7 +99,7 @@ fn main() -> Result<ExitCode> {
     anyhow::ensure!(bench.traffic.reconnect_every.is_none(), "--reconnect-every works only with Rightlink");
     let report = match target {
         Target::Etcd(servers) => measure_calls(servers, Etcd, &bench),
-        Target::RightlinkGrpc(servers) => measure_calls(servers, Gateway, &bench),
+        Target::RightlinkGrpc(servers) => measure_calls(servers, Gateway::new, &bench),
         Target::Postgres { primary, pools } => {
             let queues = Queues::connect(1, |_| 0, |kind| pools.size(kind), |_| Postgres::connect(&primary));
             measure_batches(queues, &bench)

@@ -49,8 +49,10 @@ async fn an_add_only_role_stores_and_repeats_its_records_and_changes_no_other() 
             assert_eq!(failure(&call(delete)), Some(FailureKind::Denied), "{condition:?}");
         }
         assert_eq!(call(conditional(Some("other"), Some(Condition::Absent))).outcome, Outcome::Kept);
-        let overwrite = proto::PutRequest { key: key.clone(), value: "other".into(), ..Default::default() };
         let web = caller.connect_to_web().await.unwrap();
+        let deadline = web.deadline(&key).await;
+        let overwrite =
+            proto::PutRequest { key: key.clone(), value: "other".into(), deadline, ..Default::default() };
         assert_eq!(web.call("Put", &overwrite).await.unwrap().0, PERMISSION_DENIED);
         assert_eq!(admin.lookup(key.clone()).await.unwrap(), Some(entry));
     }

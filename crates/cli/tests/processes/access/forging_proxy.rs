@@ -147,8 +147,14 @@ async fn a_thief_is_known_by_every_way_to_a_leader_and_uses_up_no_id_of_another_
             stamp: stamp.0,
             settled_below: 1,
         });
-        let forged = proto::DeleteRequest { key: key(17), id, ..Default::default() };
-        assert_eq!(thief.connect_to_web().await.unwrap().call("Delete", &forged).await.unwrap().0, 0);
+        let web = thief.connect_to_web().await.unwrap();
+        let forged = proto::DeleteRequest {
+            key: key(17),
+            id,
+            deadline: web.deadline(&key(17)).await,
+            ..Default::default()
+        };
+        assert_eq!(web.call("Delete", &forged).await.unwrap().0, 0);
     }
     cert(&cluster, "revoke thief");
 

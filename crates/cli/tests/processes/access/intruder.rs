@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use h2::client::{ResponseFuture, SendRequest};
 use rightlink_client::ClusterId;
+use rightlink_gateway::proto;
 use rightlink_wire::{CallerNumber, FailureKind, Hello, Op, Outcome, Request, Response};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -160,6 +161,13 @@ impl WebLine {
             bytes.extend(data.ok()?);
         }
         String::from_utf8(bytes).ok()
+    }
+
+    /// Returns a deadline that is minutes ahead.
+    pub async fn deadline(&self, key: &bytes::Bytes) -> Option<proto::Deadline> {
+        let (_, answer) = self.call("GetStamp", &proto::GetStampRequest { key: key.clone() }).await.unwrap();
+        let proto::GetStampResponse { stamp, run } = prost::Message::decode(&answer[..]).unwrap();
+        Some(proto::Deadline { not_after: stamp + 300_000, run, ..Default::default() })
     }
 
     /// Begins a gRPC call. Unless it is `whole`, the last byte is never sent.

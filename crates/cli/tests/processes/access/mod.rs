@@ -3,6 +3,7 @@
 mod add_only;
 mod audit;
 mod changes;
+mod deadlines;
 mod erasing;
 mod floods;
 mod forging_proxy;

@@ -27,9 +27,10 @@ async fn roles_revocations_and_write_ids_hold_through_a_proxy() {
 
     // Depot 1 is beyond the scanner's role, and depot 3 beyond the proxy's.
     let (mut line, web) = (scanner.connect().unwrap(), scanner.connect_to_web().await.unwrap());
+    let deadline = web.deadline(&key(2)).await;
     for key in [key(1), key(3)] {
         assert_eq!(failure(&line.call(&put(&key, "no")).unwrap()), Some(FailureKind::Denied));
-        let put = proto::PutRequest { key, value: "no".into(), ..Default::default() };
+        let put = proto::PutRequest { key, value: "no".into(), deadline, ..Default::default() };
         assert_eq!(web.call("Put", &put).await.unwrap().0, PERMISSION_DENIED);
     }
     assert_eq!(failure(&line.call(&admin(&AdminRequest::Roster)).unwrap()), Some(FailureKind::Denied));
@@ -66,7 +67,8 @@ async fn roles_revocations_and_write_ids_hold_through_a_proxy() {
     write(&direct, 2, &keys[1], value_of(&keys[1]));
     write(&scanner, 2, &keys[1], "again".into());
     let id = Some(proto::WriteId { session: 7, number: 2, stamp: stamp.0.max(1), settled_below: 1 });
-    let again = proto::PutRequest { key: keys[1].clone(), value: "again".into(), id, ..Default::default() };
+    let again =
+        proto::PutRequest { key: keys[1].clone(), value: "again".into(), id, deadline, ..Default::default() };
     assert_eq!(web.call("Put", &again).await.unwrap().0, 0);
     assert_holds_exactly(&cluster, &keys.map(|key| (key.clone(), value_of(&key))).into()).await;
 

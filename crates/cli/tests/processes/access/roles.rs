@@ -169,7 +169,9 @@ async fn roles_hold_over_grpc_and_http() {
     let connect = async |identity| Intruder::new(&cluster, 0, Some(identity)).connect_to_web().await.unwrap();
     let (scanner, reader) = (connect(&scanner).await, connect(&reader).await);
     let (own, foreign) = (one_of(&records, 17), one_of(&records, 18));
-    let put = |key: &Bytes, value| proto::PutRequest { key: key.clone(), value, ..Default::default() };
+    let deadline = scanner.deadline(&own).await;
+    let put =
+        |key: &Bytes, value| proto::PutRequest { key: key.clone(), value, deadline, ..Default::default() };
     let scan =
         |end| proto::ScanRequest { start: start_of(17), end, reverse: true, limit: 0, ..Default::default() };
 
@@ -217,8 +219,15 @@ async fn one_identity_cannot_use_up_the_write_ids_of_another() {
     };
     let grpc = async |who: &Intruder, number, key: &Bytes, value| {
         let id = Some(proto::WriteId { session: 7, number, stamp: stamp.0.max(1), settled_below: 1 });
-        let put = proto::PutRequest { key: key.clone(), value, id, ..Default::default() };
-        assert_eq!(who.connect_to_web().await.unwrap().call("Put", &put).await.unwrap().0, 0);
+        let web = who.connect_to_web().await.unwrap();
+        let put = proto::PutRequest {
+            key: key.clone(),
+            value,
+            id,
+            deadline: web.deadline(key).await,
+            ..Default::default()
+        };
+        assert_eq!(web.call("Put", &put).await.unwrap().0, 0);
     };
     let keys = [key(1), key(1), key(2), key(2)];
     native(&thief, 1, &keys[0], value_of(&keys[0]));

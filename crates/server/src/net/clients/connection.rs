@@ -9,15 +9,14 @@ use bytes::Bytes;
 use rightlink_access::{Identity, UNINFORMED};
 use rightlink_protocol::{ClusterId, MODEST_REQUESTS};
 use rightlink_wire::{
-    Failure, FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, Via, WireError,
+    Failure, FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, Run, Via, WireError,
 };
 
 use super::forecast::Forecast;
 use super::incomplete::{HEADER_BYTES, Skipped, missing_bytes};
-use super::shown_clock::{ShownClock, Undecidable};
 use crate::meter::Meter;
 use crate::net::listener::{Budget, OVER_ALLOWANCE, Share, UNIT_BYTES};
-use crate::net::naming::Unnamed;
+use crate::net::naming;
 use crate::net::old_proxy::OldProxyWatch;
 use crate::net::stream::{Input, Stream};
 
@@ -53,7 +52,8 @@ pub struct Arrival {
     /// Present if the answer named no cluster. It is filled when the machine enters one.
     pub future_cluster: Option<Arc<OnceLock<ClusterId>>>,
     /// Present if the greeting named no cluster, and that matters here.
-    pub unnamed: Option<Box<Unnamed>>,
+    /// Its greeting named no cluster, and this is no trial.
+    pub is_unnamed: bool,
     pub old_proxy: Option<Box<OldProxyWatch>>,
     /// The greeting asked for [reports of progress](Response::progress).
     pub wants_progress: bool,
@@ -82,9 +82,8 @@ pub struct Connection {
     pub stream: Stream,
     /// See [`Arrival::future_cluster`].
     future_cluster: Option<Arc<OnceLock<ClusterId>>>,
-    unnamed: Option<Box<Unnamed>>,
+    is_unnamed: bool,
     old_proxy: Option<Box<OldProxyWatch>>,
-    shown_clock: ShownClock,
     wants_progress: bool,
     /// When to report, if the request that is incomplete is still arriving then.
     report_at: Option<Instant>,
@@ -103,15 +102,14 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(
-        Arrival { stream, future_cluster, unnamed, old_proxy, wants_progress, .. }: Arrival,
+        Arrival { stream, future_cluster, is_unnamed, old_proxy, wants_progress, .. }: Arrival,
     ) -> Connection {
         Connection {
             stream,
             future_cluster,
-            unnamed,
+            is_unnamed,
             old_proxy,
             wants_progress,
-            shown_clock: ShownClock::new(Instant::now()),
             report_at: None,
             in_flight: 0,
             typical_reply_bytes: 32 * 1024,
@@ -203,9 +201,9 @@ impl Connection {
                 }
                 Ok((mut request, true)) => self
                     .deny(&mut request)
-                    .or_else(|| self.refuse_shut_out(now, &request))
+                    .or_else(|| self.refuse_shut_out(&request))
                     .or_else(|| refuse_oversized(&request))
-                    .or_else(|| self.refuse_revived(now, &mut request))
+                    .or_else(|| refuse_deadline_without_run(&request))
                     .or_else(|| take(request, self.appetite(), meter)),
                 Err(refusal) => Some(refusal),
             };
@@ -356,19 +354,12 @@ impl Connection {
         self.stream.socket().peer_addr().ok().map(|address| address.ip().to_canonical())
     }
 
-    /// Refuses the callers that the cluster's format does not allow.
-    fn refuse_shut_out(&mut self, now: Instant, request: &Request) -> Option<Response> {
+    /// Refuses an old proxy, and a caller that names no cluster.
+    fn refuse_shut_out(&self, request: &Request) -> Option<Response> {
         let too_old = self.old_proxy.as_ref().and_then(|watch| watch.admit(&request.op).err());
         let Failure { kind, message, .. } =
-            too_old.or_else(|| self.unnamed.as_mut()?.admit(now, &request.op).err())?;
+            too_old.or_else(|| self.is_unnamed.then(|| naming::refuse_unnamed(&request.op))?)?;
         Some(Response::plain(request.id, Outcome::failed(kind, format!("{message}. Nothing was changed."))))
-    }
-
-    /// Refuses a request whose deadline a reboot may have revived.
-    fn refuse_revived(&mut self, now: Instant, request: &mut Request) -> Option<Response> {
-        let Undecidable = self.shown_clock.name_run(now, request).err()?;
-        self.ending = true;
-        Some(Response::plain(request.id, Outcome::Failed(Failure::lapsed())))
     }
 
     /// Whether the client's certificate has been revoked, or has lapsed, since it connected.
@@ -394,7 +385,6 @@ impl Connection {
     pub fn reply(&mut self, mut response: Response) {
         self.forecast.note_reply(&response.outcome, self.in_flight);
         self.in_flight -= 1;
-        self.shown_clock.note(&response, Instant::now);
         // Requests also queue in the socket, where the machine does not see them. None has waited there for longer than this.
         if let Some((_, unread_for)) = self.behind.filter(|_| !matches!(response.outcome, Outcome::Failed(_)))
         {
@@ -443,4 +433,12 @@ fn detach(frame: Bytes) -> Result<Bytes, WireError> {
 fn refuse_oversized(request: &Request) -> Option<Response> {
     let problem = request.op.validate().err()?;
     Some(Response::plain(request.id, Outcome::failed(FailureKind::Invalid, problem)))
+}
+
+/// Refuses a deadline that does not say whose clock it was reckoned by. A reboot of all machines could revive it.
+fn refuse_deadline_without_run(request: &Request) -> Option<Response> {
+    request.validity.deadline().filter(|deadline| deadline.run == Run::UNNAMED)?;
+    let message = "`not_after` needs the `run` that came with its stamp. If this is a `rightlink` program or client, \
+                   upgrade it. Nothing was changed.";
+    Some(Response::plain(request.id, Outcome::failed(FailureKind::Invalid, message)))
 }

@@ -281,7 +281,7 @@ fn bytes_that_add_nothing_to_a_half_sent_request_do_not_hold_up_the_machine() {
     machine.clients.entrances()[0].post(Arrival {
         stream,
         future_cluster: None,
-        unnamed: None,
+        is_unnamed: false,
         old_proxy: None,
         wants_progress: false,
         shard: 0,

@@ -16,7 +16,6 @@ mod io_thread;
 mod lending;
 mod room;
 mod room_set;
-mod shown_clock;
 #[cfg(test)]
 mod testing;
 

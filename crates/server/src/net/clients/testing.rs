@@ -17,7 +17,7 @@ pub fn connect() -> (TcpStream, Arrival) {
         Arrival {
             stream,
             future_cluster: None,
-            unnamed: None,
+            is_unnamed: false,
             old_proxy: None,
             wants_progress: false,
             shard: 0,

@@ -15,7 +15,7 @@ use super::quota::{Party, Quota, Share};
 use crate::meter::Readings;
 use crate::net::clients::{Arrival, Exchange};
 use crate::net::format::StatedFormat;
-use crate::net::naming::{Naming, Unnamed};
+use crate::net::naming::Naming;
 use crate::net::old_proxy::OldProxyWatch;
 use crate::net::stream::Stream;
 use crate::net::web::{Web, WebCaller};
@@ -119,11 +119,7 @@ impl Reception {
         };
         let is_named = hello.cluster.is_some() && !hello.is_adopted;
         // A connection that was greeted outside any cluster is served by none.
-        let unnamed = if is_named || cluster.is_none() {
-            None
-        } else {
-            Unnamed::new(&self.rooms.naming, share.party())
-        };
+        let is_unnamed = !is_named && cluster.is_some() && !self.rooms.naming.is_trial();
         let old_proxy = OldProxyWatch::new(hello, &self.rooms.naming, &self.rooms.format, share.party());
         stream.charge_to(share);
         Hello { versions, has_checksums: hello.has_checksums, ..self.rooms.format.hello(cluster) }
@@ -134,7 +130,7 @@ impl Reception {
             entrance.post(Arrival {
                 stream,
                 future_cluster,
-                unnamed,
+                is_unnamed,
                 old_proxy,
                 wants_progress: hello.wants_progress,
                 shard,

@@ -17,9 +17,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import rightlink.store.v1.BatchRequest;
+import rightlink.store.v1.Deadline;
 import rightlink.store.v1.GetStampRequest;
+import rightlink.store.v1.GetStampResponse;
+import rightlink.store.v1.Operation;
 import rightlink.store.v1.OperationResult;
 import rightlink.store.v1.Row;
 import rightlink.store.v1.ScanRequest;
@@ -33,6 +37,7 @@ import site.ycsb.workloads.CoreWorkload;
 
 /**
  * YCSB over Rightlink's gRPC service, with nothing but the code that protoc makes. It never retries.
+ * Each write has a deadline, so one that has failed cannot replace a later one.
  *
  * <p>Each field is a key of its own: TABLE, RECORD and FIELD with a zero byte after the first two. If a record were one
  * value, an update would have to read it first, and two updates of different fields could undo each other.
@@ -45,10 +50,16 @@ public class Binding extends DB {
   private static final AtomicInteger THREADS = new AtomicInteger();
   private static final Metadata.Key<String> CLUSTER_ID =
       Metadata.Key.of("rightlink-cluster-id", Metadata.ASCII_STRING_MARSHALLER);
+  private static final long TIMEOUT_MS = 5_000;
+  /** A write lapses this much before its call times out, in case the clocks differ. */
+  private static final long MARGIN_MS = 250;
+  private static final long STAMP_LIFE_MS = 60_000;
   private static String commonCluster;
 
   private StoreGrpc.StoreBlockingStub store;
   private long fieldCount;
+  private GetStampResponse stamp;
+  private long stampedAtNanos;
 
   /** YCSB makes a binding for each of its threads. They share one connection to each machine. */
   @Override
@@ -135,12 +146,48 @@ public class Binding extends DB {
   }
 
   private Status write(BatchRequest.Builder batch) {
-    for (OperationResult result : store.batch(batch.build()).getResultsList()) {
-      if (result.hasFailure()) {
-        return failed(result.getFailure().getMessage());
+    if (batch.getOperationsCount() == 0) {
+      return Status.OK;
+    }
+    Operation first = batch.getOperations(0);
+    batch.setDeadline(deadline(first.hasPut() ? first.getPut().getKey() : first.getDelete().getKey()));
+    long lapsesAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS);
+    // A failure may mean that the stamp is from before a restart, so only a success keeps it.
+    GetStampResponse used = stamp;
+    stamp = null;
+    boolean isKnown = false;
+    try {
+      List<OperationResult> results =
+          store.withDeadlineAfter(TIMEOUT_MS, TimeUnit.MILLISECONDS).batch(batch.build()).getResultsList();
+      isKnown = results.stream().allMatch(result -> !result.hasFailure() || result.getFailure().getRefused());
+      for (OperationResult result : results) {
+        if (result.hasFailure()) {
+          return failed(result.getFailure().getMessage());
+        }
+      }
+      stamp = used;
+      return Status.OK;
+    } finally {
+      // A write in doubt may still land until its deadline, and the thread's next one must come after it.
+      while (!isKnown && lapsesAtNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(lapsesAtNanos - System.nanoTime());
       }
     }
-    return Status.OK;
+  }
+
+  /** Returns the deadline of a write that begins now. */
+  private Deadline deadline(ByteString key) {
+    if (stamp == null || stampAgeMs() > STAMP_LIFE_MS) {
+      stamp = store.withDeadlineAfter(TIMEOUT_MS, TimeUnit.MILLISECONDS)
+          .getStamp(GetStampRequest.newBuilder().setKey(key).build());
+      stampedAtNanos = System.nanoTime();
+    }
+    long notAfter = stamp.getStamp() + stampAgeMs() + TIMEOUT_MS - MARGIN_MS;
+    return Deadline.newBuilder().setNotAfter(notAfter).setRun(stamp.getRun()).build();
+  }
+
+  private long stampAgeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - stampedAtNanos);
   }
 
   private List<Row> rowsOf(String table, String key) {
