@@ -12,7 +12,7 @@ use crate::base::extension::extension;
 use crate::base::ids::HandoffNumber;
 use crate::roster::{ElectorId, RecoveryNumber, is_roster_group};
 use crate::storage::{FileTrouble, WatermarkPlace};
-use crate::{Condition, Format, Index, MachineId, Start, Symptom, Term, TimeOfDay};
+use crate::{Condition, Index, MachineId, Start, Symptom, Term, TimeOfDay};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -85,17 +85,6 @@ extension! {
         59 => pub holds_moves: bool,
         /// It has yet to fetch and sync the audit trail since its start, so no other machine should be replaced.
         64 => pub awaits_trail: bool,
-    }
-}
-
-impl MachineStatus {
-    /// Leaves out what a tool that knows only `format` could not read.
-    pub fn within(mut self, format: Format) -> MachineStatus {
-        if format == Format::V7 {
-            (self.ext, self.counters.ext) = Default::default();
-            self.replicas.iter_mut().for_each(|replica| replica.ext = ReplicaStatusExt::default());
-        }
-        self
     }
 }
 

@@ -54,11 +54,6 @@ impl Roster {
         if switched.is_on() { IndexBuild { recoveries: self.recoveries(), ..switched } } else { switched }
     }
 
-    /// Whether a loss has been accepted since the index was turned on, so that a new group may have salvaged entries.
-    pub fn may_have_salvaged_index(&self) -> bool {
-        self.parcel_index() != self.ext.parcel_index
-    }
-
     /// Begins another build, if `build` is the present one. The entries that there are stay.
     pub(super) fn rebuild_parcel_index(&mut self, build: IndexBuild) {
         if build.is_on() && build == self.parcel_index() && self.format() >= Format::V9 {

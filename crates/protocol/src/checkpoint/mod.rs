@@ -30,7 +30,7 @@ use crate::state::{
     Body, Cause, GroupMeta, GroupState, Leaf, LeafRow, Node, NodeKey, Nodes, Phase, Staging, everything,
 };
 use crate::storage::{DiskRequest, StoreWrite};
-use crate::{Format, Moment, Start, Time};
+use crate::{Moment, Start, Time};
 
 /// Bounds the pause that taking a checkpoint causes. With more nodes left, it is put off for a few polls.
 const LAST_NODES: usize = 2048;
@@ -92,7 +92,6 @@ pub enum Row<'a> {
         witnessed: Witnessed,
     },
     Receipts(HeldReceipts),
-    /// This and the next need format 8.
     Copy {
         group: GroupId,
         phase: Cow<'a, Phase>,
@@ -294,7 +293,7 @@ impl Checkpoints {
         self.pending.remove(witnessed_key(group));
         state.ledger.replace(GroupMeta::default());
         self.pending.put_removals(&mut state);
-        state.staged.begin_dropping(env.format() < Format::V8);
+        state.staged.begin_dropping();
         self.dropped.insert(group, state);
         self.remove_nodes(group, env.limits.nodes_a_step, env);
     }
@@ -467,7 +466,7 @@ impl Checkpoints {
             None => checkpoint.remove(audit_key(id)),
         });
         checkpoint.put(&Row::Machine { lineage: self.lineage.clone(), clock: env.clock.read(env.now) });
-        if let Some(uptime) = env.clock.uptime(env.now).filter(|_| env.format() >= Format::V9) {
+        if let Some(uptime) = env.clock.uptime(env.now) {
             checkpoint.put(&Row::Uptime(env.clock.read(env.now), uptime));
         }
         if std::mem::replace(&mut self.saved_edition, env.roster.edition) != env.roster.edition {

@@ -9,7 +9,7 @@ use crate::admin::{AdminRequest, UpgradeRequest};
 use crate::audit::{Act, AuditEntry, RequestKey, key_of_erasure};
 use crate::base::deadline::Deadline;
 use crate::cluster::audit::Reach;
-use crate::{ClientId, Format, codec};
+use crate::{ClientId, codec};
 
 /// Only a malformed request asks for a larger act. The longest bounds, or the most depots of a retention, take under 3 KiB.
 const MAX_ACT_BYTES: usize = 8 << 10;
@@ -25,10 +25,8 @@ impl Machine {
     pub(super) fn record_and_serve(&mut self, client: ClientId, request: Request) {
         match self.act_of(&request) {
             Err(refusal) => self.env.reply(client, request.id, refusal),
-            Ok(Some((act, key))) if self.directory_format() >= Format::V8 => {
-                self.audit_gate.hold(act, key, client, request)
-            }
-            Ok(_) => self.serve(client, request),
+            Ok(Some((act, key))) => self.audit_gate.hold(act, key, client, request),
+            Ok(None) => self.serve(client, request),
         }
     }
 
@@ -37,7 +35,7 @@ impl Machine {
         if self.audit_gate.is_idle() {
             return;
         }
-        let reach = if self.is_leaving() || self.env.format() < Format::V8 {
+        let reach = if self.is_leaving() {
             Reach::Silent
         } else if self.replicas.has_no_majority(&self.env) {
             Reach::CutOff
@@ -68,8 +66,8 @@ impl Machine {
         let Op::Admin(encoded) = op else { return Ok(None) };
         let Ok(asked) = codec::decode(encoded) else { return Ok(None) };
         let Some(act) = Act::of(&asked, self.env.me, &self.env.roster) else { return Ok(None) };
-        // Format 8 has no entry for a hold. One without an author came by no connection, but from a simulation that stages a race.
-        if matches!(act, Act::Hold(..)) && (self.env.format() < Format::V9 || validity.author().is_none()) {
+        // A hold without an author came by no connection, but from a simulation that stages a race.
+        if matches!(act, Act::Hold(..)) && validity.author().is_none() {
             return Ok(None);
         }
         if codec::encoded_len(&act) > MAX_ACT_BYTES && !matches!(act, Act::AcceptLoss(_)) {

@@ -21,7 +21,7 @@ use crate::message::query::{Answer, Ask, LeaderStatus, Origin, Query, Question};
 use crate::message::{Envelope, Message};
 use crate::roster::Change;
 use crate::storage::LogSeq;
-use crate::{Format, MachineId, Moment, Start, Time};
+use crate::{MachineId, Moment, Start, Time};
 
 /// A ping usually comes with a query, so its answer can wait this long to share an envelope with that one's.
 const PONG_DEFERRAL: Duration = Duration::from_millis(10);
@@ -191,14 +191,12 @@ impl Machine {
                 }
             }
             // The sender has heard of the end of an upgrade sooner.
-            Message::Receipts(..) if !env.has_receipts() => {}
             Message::Receipts(group, message) => {
                 Witness::handle(from, group, message, env);
                 if let Some(replica) = self.replicas.active_mut(group) {
                     replica.handle_receipts(from, message, env);
                 }
             }
-            Message::Audit(_) if env.format() < Format::V8 => {}
             Message::Audit(message) => self.audit_spread.handle(from, message, &mut self.audit_gate, env),
             Message::Pull(pull) => self.large_envelopes.handle_pull(from, pull, env),
             Message::Farewell => env.petition(Change::Told(from)),

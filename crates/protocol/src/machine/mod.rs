@@ -307,9 +307,7 @@ impl Machine {
 
     /// The driver's measure, about once a second, of the share of its computer's processor time that a hypervisor has withheld.
     pub fn handle_steal(&mut self, share: f32) {
-        if self.env.format() >= Format::V8 {
-            self.env.load.gauge.handle_steal(share);
-        }
+        self.env.load.gauge.handle_steal(share);
     }
 
     /// Takes the longest time that a client's request has spent in this machine since the last call. Copies are paced by it.
@@ -475,7 +473,6 @@ impl Machine {
         env.heartbeat_now = true;
         env.peers.lateness.tick();
         let is_quiescent = self.beat.has_rested(env.now)
-            && env.format() >= Format::V8
             && env.health.is_at_rest(env.now)
             && !env.identity.roster_check.is_pending()
             && self.replicas.iter().all(|replica| replica.is_stash() || replica.is_at_rest(env));

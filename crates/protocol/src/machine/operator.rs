@@ -7,10 +7,9 @@ use super::Machine;
 use super::requests::introduction;
 use super::tickets::Lead;
 use crate::ClientId;
-use crate::Format;
 use crate::admin::{
     AdminReply, AdminRequest, CopyReport, MAX_RUN_DIGESTS, MachineStatus, MachineStatusExt, Move,
-    RevocationsVersion, Setting,
+    RevocationsVersion,
 };
 use crate::base::codec;
 use crate::base::deadline::Deadline;
@@ -185,13 +184,8 @@ impl Machine {
                 let is_new = self.admissions.hold(asker, applicant.address.clone(), &self.env);
                 if is_new { change(Change::Join(applicant)) } else { Sequel::Held }
             }
-            AdminRequest::Set(setting @ Setting::ParcelIndex(_)) => {
-                roster.require(Format::V8, "the parcel index").map_err(invalid)?;
-                change(Change::Set(setting))
-            }
             AdminRequest::Set(setting) => change(Change::Set(setting)),
             AdminRequest::NoteBackup(age) => {
-                roster.require(Format::V8, "a note of a backup").map_err(invalid)?;
                 let now = self.env.time_of_day;
                 let complete_to = now.earlier_by(age);
                 if roster.is_news_of_backup(complete_to, now) {
@@ -203,19 +197,12 @@ impl Machine {
             AdminRequest::Audit { before, most } => {
                 Sequel::Reply(AdminReply::Audit(self.env.audit.page(before, most as usize)))
             }
-            AdminRequest::Announce { .. } => {
-                roster.require(Format::V8, "the audit trail").map(|()| done).map_err(invalid)?
-            }
+            AdminRequest::Announce { .. } => done,
             AdminRequest::Drain(machine) => change(Change::Drain(machine)),
-            AdminRequest::DrainOnto { machine, staying } => {
-                roster.require(Format::V9, "a drain with a condition").map_err(invalid)?;
-                change(Change::DrainOnto { machine, staying })
-            }
+            AdminRequest::DrainOnto { machine, staying } => change(Change::DrainOnto { machine, staying }),
             AdminRequest::CancelDrain(machine) => change(Change::CancelDrain(machine)),
             AdminRequest::Status => {
-                // A tagged field says that the machine waits for a fork. An older tool, which cannot fork, takes it for down.
-                let status =
-                    self.status().within(if self.is_leaving() { Format::NEWEST } else { self.env.format() });
+                let status = self.status();
                 // Asking after them again means that the next status lists only those that are still unreachable.
                 status.unreachable_groups.iter().for_each(|&group| _ = self.env.leader_of(group));
                 Sequel::Reply(AdminReply::Status(Box::new(status)))
@@ -227,7 +214,6 @@ impl Machine {
                 Sequel::Inspecting
             }
             AdminRequest::Summary { group, level, keys } => {
-                roster.require(Format::V8, "a summary").map_err(invalid)?;
                 check_range(&keys)?;
                 self.replicas.get(group).ok_or_else(|| no_replica(group)).and_then(readable)?;
                 refuse_if_full(self.summaries.is_full())?;
@@ -239,7 +225,6 @@ impl Machine {
             AdminRequest::Extents { group, from } => Sequel::Reply(self.extents_from(group, &from)?),
             AdminRequest::Move(wish) => self.check_move(wish)?,
             AdminRequest::RaiseRevisions { key, past } => {
-                roster.require(Format::V9, "raising revisions").map_err(invalid)?;
                 check_range(&Fences::new(&key, None))?;
                 Sequel::Search(Ask::RaiseRevisions(key, past))
             }
@@ -289,7 +274,6 @@ impl Machine {
     }
 
     fn run_digests(&self, level: Level, pages: &[Fences]) -> Result<AdminReply, Outcome> {
-        self.env.roster.require(Format::V8, "a digest of runs").map_err(invalid)?;
         let are_in_order = pages.is_sorted_by(|left, right| !left.high.is_above(&right.low));
         if pages.len() > MAX_RUN_DIGESTS || !are_in_order || pages.iter().any(Fences::is_empty) {
             return Err(invalid(format!(
@@ -358,7 +342,7 @@ impl Machine {
                 alarms: self.receipt_alarms(),
                 missing_mark: self.env.health.missing_mark.clone(),
                 is_leaving: self.is_leaving(),
-                holds_moves: self.env.format() >= Format::V9 && self.env.is_held(crate::admin::Chore::Moves),
+                holds_moves: self.env.is_held(crate::admin::Chore::Moves),
                 awaits_enrolment: self.awaits_enrolment(),
                 awaits_trail: self.audit_spread.is_catching_up(&self.env),
                 has_met_overload: self.env.load.gauge.has_refused(self.env.now),

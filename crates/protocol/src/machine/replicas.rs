@@ -7,7 +7,6 @@ use rightlink_tree::{Fact, GroupId, Level, Point};
 use rightlink_wire::Op;
 
 use super::identity::roll_call::RollCall;
-use crate::Format;
 use crate::admin::ReplicaStatus;
 use crate::base::raft::Membership;
 use crate::checkpoint::Checkpoints;
@@ -225,10 +224,8 @@ impl Replicas {
             });
             replica.found(membership, roster);
             let format = env.roster.groups[&group].ext.first_format;
-            if format > Format::V7 {
-                env.storage.log.append(&LogRecord::FirstFormat { group, format });
-                replica.state.ledger.ext.activate(format);
-            }
+            env.storage.log.append(&LogRecord::FirstFormat { group, format });
+            replica.state.ledger.ext.activate(format);
             // In a later start, this disk may be a copy from before the group was founded.
             replica.proven = founded_as == Some(env.start);
         }
@@ -271,9 +268,6 @@ impl Replicas {
             let mut vitals = env.health.vitals_for(mate, env.clock.latest_time(env.now));
             vitals.ext.session_bytes = env.load.session_memory.report(&env.limits);
             vitals.ext.is_quiescent = env.peers.lateness.is_quiescent();
-            if env.format() == Format::V7 {
-                vitals.ext = Default::default();
-            }
             env.send(mate, Message::Heartbeat(standings));
             env.send(mate, Message::MachineHeartbeat(vitals));
         }

@@ -12,7 +12,7 @@ use crate::message::Message;
 use crate::message::query::{Answer, Ask, Found, Origin, Query, Question};
 use crate::ops::index::hide;
 use crate::routing::{Finished, Owner};
-use crate::{ClientId, Format, MachineId, Time};
+use crate::{ClientId, MachineId, Time};
 
 impl Machine {
     /// Every request gets exactly one reply.
@@ -55,12 +55,6 @@ impl Machine {
         }
         if let Err(refusal) = self.unless_withdrawn(false) {
             return self.env.reply(client, id, refusal);
-        }
-        if self.env.format() < Format::V8
-            && let Some(feature) = reduce_to_format_7(&mut op)
-            && let Err(problem) = self.env.roster.require(Format::V8, feature)
-        {
-            return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
         if let Some(outcome) = answer_if_empty(&op) {
             return self.env.reply(client, id, outcome);
@@ -227,23 +221,4 @@ pub(super) fn introduction(group: GroupId, machines: &[MachineId], env: &Env) ->
     let replicas: Vec<_> =
         machines.iter().filter_map(|&machine| env.roster.node_address_of(machine)).collect();
     Some(Route { fences: Fences::new(&[], Some(&[])), group, leader: replicas.first()?.clone(), replicas })
-}
-
-/// Drops an operation's wish for a revision. Returns the feature that it needs, if it cannot be done in format 7 at all.
-#[cold]
-fn reduce_to_format_7(op: &mut Op) -> Option<&'static str> {
-    match op {
-        Op::Lookup { key } => *op = Op::Get { key: key.clone() },
-        Op::Write { id, write: Write::Conditional(write) } if write.condition.is_none() => {
-            *op = Op::Write { id: *id, write: write.clone().into_plain() }
-        }
-        Op::Write { write: Write::Conditional(_), .. } => return Some("a conditional or add-only write"),
-        Op::Where(_) => return Some("lookup by parcel"),
-        Op::Summary(_) => return Some("a count"),
-        Op::Changes(_) => return Some("the change feed"),
-        Op::Write { write: Write::Fill(_), .. } => return Some("storing rows in one write"),
-        Op::Write { write: Write::Reserve { .. }, .. } => return Some("reserving a write id"),
-        _ => {}
-    }
-    None
 }

@@ -1,4 +1,4 @@
-//! What groups are asked for the sake of the [parcel index](crate::ops::index). All of it needs format 8.
+//! What groups are asked for the sake of the [parcel index](crate::ops::index).
 
 use bytes::Bytes;
 use rightlink_tree::{GroupId, Key, Point, Revision};

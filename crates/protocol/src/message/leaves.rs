@@ -35,9 +35,10 @@ pub struct Want {
 pub enum SnapshotMessage {
     /// From the leader of this term: the log up to here is gone.
     Behind(Term, Position),
+    /// Only releases of format 7 sent it.
     Fetch(Request, Pull),
     Piece(Request, Piece),
-    /// Asks for a part of a copy. It needs format 8.
+    /// Asks for a part of a copy.
     FetchPart(Request, Box<WantedPart>, Pull),
 }
 

@@ -45,10 +45,10 @@ pub enum Origin {
 pub enum Author {
     /// It carries neither.
     Nobody,
-    /// Format 7 does not say by which way the write came.
+    /// It carries the receipts of a lookup by parcel.
     Party(PartyId),
     PartyVia(PartyId, Via),
-    /// The same, for a write that has been sent by no other way. Needs format 9.
+    /// The same, for a write that has been sent by no other way.
     FirstAttempt(PartyId, Via),
 }
 
@@ -172,7 +172,7 @@ pub enum Answer {
         found: Option<Box<Found>>,
         receipt: Receipt,
     },
-    /// The same, for a page of the feed that has its removals. It needs format 9.
+    /// The same, for a page of the feed that has its removals.
     Explained {
         page: Box<ChangePage>,
         removals: Box<Removals>,

@@ -38,7 +38,7 @@ use crate::{Format, Index, Limits, Moment};
 
 /// What a group's log holds.
 ///
-/// `Write`, `Clear`, `PutIfAbsent` and `ClearInPlace` are the writes of format 7. [`commands`] reads each as [`Command::Logged`].
+/// `Write`, `Clear`, `PutIfAbsent` and `ClearInPlace` are the writes of format 7, which old logs may still hold. [`commands`] reads each as [`Command::Logged`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command<'a> {
     Write {
@@ -96,7 +96,7 @@ pub enum Command<'a> {
         value: Option<&'a [u8]>,
     },
     ClearInPlace(WriteId, clear_in_place::ClearInPlace),
-    /// Raises the group's format. The commands that follow this variant need format 8.
+    /// Raises the group's format.
     Activate(Format),
     #[serde(borrow)]
     Logged(LoggedWrite<'a>),
@@ -105,10 +105,10 @@ pub enum Command<'a> {
     AdvanceRevisions(Revision),
     SealSegment(seal::Seal),
     Index(index::IndexCommand),
-    /// A write whose condition the leader has found to hold. It needs format 9, and [`commands`] reads it as [`Command::Logged`].
+    /// A write whose condition the leader has found to hold. [`commands`] reads it as [`Command::Logged`].
     #[serde(borrow)]
     Conditional(LoggedWrite<'a>),
-    /// Raises the [date](rightlink_wire::Receipt::date) of a group that has these incarnations. It needs format 9.
+    /// Raises the [date](rightlink_wire::Receipt::date) of a group that has these incarnations.
     RaiseDate(u32, IncarnationDigest),
 }
 

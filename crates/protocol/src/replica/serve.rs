@@ -1,10 +1,9 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
 use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit, prefetch_bytes};
-use rightlink_wire::{Changes, FailureKind, Op, Outcome, Receipt, Write};
+use rightlink_wire::{Changes, Op, Outcome, Receipt, Write};
 
 use super::Core;
-use crate::Format;
 use crate::admin::Chore;
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Found, Origin, Query};
@@ -19,7 +18,7 @@ use crate::recovery::GroupRequest;
 use crate::state::GroupState;
 
 /// The log's form of a query that changes something.
-pub fn command(query: &Query, format: Format) -> Command<'_> {
+pub fn command(query: &Query) -> Command<'_> {
     match &query.ask {
         Ask::Op(Op::Write { write, .. }) => {
             let effect = match write {
@@ -31,7 +30,7 @@ pub fn command(query: &Query, format: Format) -> Command<'_> {
                     unreachable!("its command depends on the key's leaf")
                 }
             };
-            logged::command(query, effect, format)
+            logged::command(query, effect)
         }
         Ask::Post(facts) => Command::Post(facts.clone()),
         Ask::Relink(fact) => Command::Relink(fact.clone()),
@@ -103,11 +102,10 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
 
 #[inline]
 fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
-    let (format, mut reader) = (state.ledger.format(), Reader::of(state, env));
+    let mut reader = Reader::of(state, env);
     match op {
-        // In format 7, a record could change and keep its revision.
-        Op::Lookup { key } if format >= Format::V8 => reader.lookup(key),
-        Op::Get { key } | Op::Lookup { key } => reader.get(key),
+        Op::Get { key } => reader.get(key),
+        Op::Lookup { key } => reader.lookup(key),
         Op::Scan(scan) => reader.scan(scan, patient),
         Op::Summary(request) => summary::read(request, patient, reader.nodes, reader.pages),
         Op::Locate { key } if reader.nodes.serves(Level::LEAF, Point::At(key)) => {
@@ -125,9 +123,6 @@ pub fn changes(
     state: &mut GroupState,
     env: &mut Env,
 ) -> Result<Outcome, Miss> {
-    if state.ledger.format() < Format::V8 {
-        return Ok(Outcome::failed(FailureKind::Busy, "the group has yet to move to format 8"));
-    }
     let source = changes::Source::of(state, &env.roster);
     let mut hidden = None;
     if state.ledger.ext.indexed.build.is_on() {

@@ -40,8 +40,6 @@ pub enum Phase {
 pub struct Staged {
     phase: Phase,
     entries: BTreeMap<NodeKey, Staging>,
-    /// Format 7 has no rows for a copy.
-    is_volatile: bool,
     /// No checkpoint has been taken since the copy began, so the old state that it builds on may not be on disk.
     lacks_base: bool,
     /// The entries that have been changed or removed since they were last saved, and whether the phase has.
@@ -76,10 +74,6 @@ impl Staged {
         matches!(self.phase, Phase::Installing)
     }
 
-    pub fn is_volatile(&self) -> bool {
-        self.is_volatile
-    }
-
     /// Says whether the rows may be written ahead of the next checkpoint.
     pub fn may_save_alone(&self) -> bool {
         self.progress().is_some() && !self.lacks_base
@@ -89,15 +83,14 @@ impl Staged {
         self.lacks_base = false;
     }
 
-    pub fn begin(&mut self, progress: Progress, is_volatile: bool) {
+    pub fn begin(&mut self, progress: Progress) {
         assert!(self.is_clear(), "the entries of two copies must not mix");
-        (self.is_volatile, self.lacks_base) = (is_volatile, true);
+        self.lacks_base = true;
         self.set_phase(Phase::Copying(Box::new(progress)));
     }
 
     /// Has [`Staged::step`] remove all the entries and nodes of a replica that was dropped.
-    pub fn begin_dropping(&mut self, is_volatile: bool) {
-        self.is_volatile = is_volatile;
+    pub fn begin_dropping(&mut self) {
         self.set_phase(Phase::Dropping);
     }
 
@@ -193,22 +186,8 @@ impl Staged {
         entry
     }
 
-    /// Cuts `span` out of the gap that encloses it, so that the old nodes there stay.
-    pub fn spare(&mut self, span: Span) {
-        let (start, _) = self.entries.range(..=&span.start).next_back().expect("a gap was staged");
-        let start = start.clone();
-        let Staging::Gap(end) = self.remove(start.clone()) else {
-            panic!("a changed node is called unchanged")
-        };
-        for rest in [start..span.start, span.end..end].into_iter().filter(|rest| !rest.is_empty()) {
-            self.insert(rest.start, Staging::Gap(rest.end));
-        }
-    }
-
-    /// Installs some entries, or removes some of what is unwanted, with about as much work as `budget` leaves take. A
-    /// volatile copy is dealt with at once, since no checkpoint could hold half of it.
-    pub fn step(&mut self, nodes: &mut Nodes, budget: usize) {
-        let mut budget = if self.is_volatile { usize::MAX } else { budget };
+    /// Installs some entries, or removes some of what is unwanted, with about as much work as `budget` leaves take.
+    pub fn step(&mut self, nodes: &mut Nodes, mut budget: usize) {
         while budget > 0 && self.progress().is_none() {
             budget -= 1;
             let Some((key, entry)) = self.entries.first_key_value() else {
@@ -234,11 +213,11 @@ impl Staged {
     /// Visits each entry that changed since it was last visited, with `None` for one that was removed. Returns the phase
     /// if that has changed.
     pub fn take_unsaved(&mut self, mut visit: impl FnMut(NodeKey, Option<&mut Staging>)) -> Option<&Phase> {
-        for key in std::mem::take(&mut self.unsaved).into_iter().filter(|_| !self.is_volatile) {
+        for key in std::mem::take(&mut self.unsaved) {
             let entry = self.entries.get_mut(&key);
             visit(key, entry);
         }
-        (std::mem::take(&mut self.is_phase_unsaved) && !self.is_volatile).then_some(&self.phase)
+        std::mem::take(&mut self.is_phase_unsaved).then_some(&self.phase)
     }
 }
 
@@ -268,14 +247,14 @@ mod tests {
     }
 
     #[test]
-    fn a_gap_removes_the_old_nodes_that_were_not_spared_and_few_at_a_step() {
+    fn a_gap_removes_the_old_nodes_that_it_covers_and_few_at_a_step() {
         let mut state = GroupState::empty(FIRST_GROUP, &Settings::default());
         state.found(None);
         let GroupState { nodes, staged, .. } = &mut state;
         let key = |byte: u8| (Level::LEAF, [byte][..].into());
         (1..10).for_each(|byte| drop(split::cut(&key(byte).1, Index(9), nodes)));
-        staged.insert(everything().start, Staging::Gap(everything().end));
-        staged.spare(key(3)..key(5));
+        staged.insert(everything().start, Staging::Gap(key(3)));
+        staged.insert(key(5), Staging::Gap(everything().end));
         staged.set_phase(Phase::Installing);
         while staged.is_installing() {
             let before = nodes.iter().count();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::{ClockReading, Retention, Start, Time};
+use crate::{ClockReading, Retention, Start};
 
 const RENEW_AFTER: Duration = Duration::from_secs(1);
 
@@ -18,10 +18,6 @@ pub struct RosterLease {
     /// The number that an answer must echo, and when it was drawn.
     question: Option<(Start, ClockReading)>,
     is_overdue: bool,
-    /// When that number was drawn, and the last one that was echoed, by this machine's own clock.
-    drawn_at: Time,
-    echo_drawn_at: Time,
-    is_wanted: bool,
 }
 
 impl RosterLease {
@@ -35,40 +31,19 @@ impl RosterLease {
         self.confirmed.is_some_and(|(confirmed, at)| confirmed <= edition && age(at, now) < Retention::LEASE)
     }
 
-    /// Returns whether it has every change from before `time`. If not, the leader is asked at the next tick.
-    pub fn confirm_after(&mut self, time: Time, edition: u64) -> bool {
-        self.is_wanted |= self.echo_drawn_at <= time;
-        self.echo_drawn_at > time && self.has_confirmed(edition)
-    }
-
-    /// Whether something waits for [`RosterLease::confirm_after`].
-    pub fn is_wanted(&self) -> bool {
-        self.is_wanted
-    }
-
     /// Whether the leader has not answered for as long as a lease lasts.
     pub fn is_overdue(&self) -> bool {
         self.is_overdue
     }
 
-    /// Returns the number to send to the leader, if there is no confirmation yet, if one is wanted, or if one `renews` and that is due.
-    pub fn poll_question(
-        &mut self,
-        renews: bool,
-        now: ClockReading,
-        time: Time,
-        rng: &mut Rng,
-    ) -> Option<Start> {
-        let is_wanted = std::mem::take(&mut self.is_wanted);
-        if !is_wanted && self.confirmed.is_some_and(|(_, at)| !renews || age(at, now) < RENEW_AFTER) {
+    /// Returns the number to send to the leader, if there is no confirmation yet, or if one `renews` and that is due.
+    pub fn poll_question(&mut self, renews: bool, now: ClockReading, rng: &mut Rng) -> Option<Start> {
+        if self.confirmed.is_some_and(|(_, at)| !renews || age(at, now) < RENEW_AFTER) {
             (self.question, self.is_overdue) = (None, false);
             return None;
         }
         if let Some((_, at)) = self.question.take_if(|(_, at)| age(*at, now) >= Retention::LEASE) {
             self.is_overdue |= elapsed(at, now) >= Retention::LEASE - RENEW_AFTER;
-        }
-        if self.question.is_none() {
-            self.drawn_at = time;
         }
         Some(self.question.get_or_insert_with(|| (Start(rng.u64(..)), now)).0)
     }
@@ -76,7 +51,6 @@ impl RosterLease {
     pub fn handle_answer(&mut self, echo: Start, edition: u64) {
         if let Some((_, asked_at)) = self.question.take_if(|(number, _)| *number == echo) {
             (self.confirmed, self.is_overdue) = (Some((edition, asked_at)), false);
-            self.echo_drawn_at = self.drawn_at;
         }
     }
 }

@@ -64,12 +64,10 @@ impl RosterSync {
             self.departure.tick(replicas, env);
         }
         let (renews, clocks) = (env.roster.settings.retention.is_some(), env.clocks());
-        let is_routine =
+        let should_ask =
             is_due && (renews || self.wants_confirmation || env.identity.elector.is_ahead_of(&env.roster));
         let lease = &mut env.identity.roster_lease;
-        if (is_routine || lease.is_wanted())
-            && let Some(number) = lease.poll_question(renews, clocks, env.now, &mut env.rng)
-        {
+        if should_ask && let Some(number) = lease.poll_question(renews, clocks, &mut env.rng) {
             env.send_to_leader(env.roster.home(), Message::WhichEdition(number));
         }
     }

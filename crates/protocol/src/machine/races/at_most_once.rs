@@ -191,21 +191,18 @@ fn a_write_that_is_retried_across_the_change_of_format_is_applied_once() {
     let write = |number, value: &'static str| {
         with_id(id(number), Write::Put { key: key(number), value: value.into() })
     };
-    let mut trio = Trio::in_format(Format::V7, Settings::default());
+    let mut trio = Trio::in_format(Format::V9, Settings::default());
     let machines = trio.roles();
-    let reserve = || with_id(id(100), Write::Reserve { key: key(0) });
-    assert!(matches!(trio.call(machines[1], reserve()), Outcome::Failed(_)));
     // The writes go on while the roster, each machine and the group change over.
     for (number, machine) in (1..60).zip(machines.into_iter().cycle()) {
         if number == 10 {
-            trio.machine_mut(machine).env.hand_in(Change::Activate(Format::V8));
+            trio.machine_mut(machine).env.hand_in(Change::Activate(Format::V10));
         }
         let via = if number % 2 == 0 { Via::DIRECT } else { depots_proxy() };
         assert_eq!(trio.call_via(via, machine, write(number, "first")), Outcome::Written);
         trio.run_ms(5);
     }
     let leader = restart_all(&mut trio);
-    assert_eq!(trio.call(leader, reserve()), Outcome::Kept);
     for number in 1..60 {
         for via in [Via::DIRECT, depots_proxy()] {
             assert_eq!(trio.call_via(via, leader, write(number, "first")), Outcome::Written);

@@ -237,17 +237,17 @@ fn a_burst_of_range_deletes_cannot_add_more_cursors_than_a_group_has_room_for() 
 
 #[test]
 fn a_burst_of_range_deletes_leaves_room_for_another_partys() {
-    // Format 7 has no audit trail, so there the burst meets the leader's queue and not the trail's.
-    for format in [crate::Format::V7, crate::Format::NEWEST] {
-        let mut trio = Trio::in_format(format, Settings::default());
+    // Through many machines' audit trails, a burst meets the leader's queue and not that of one trail.
+    for submit in [Trio::submit_as, Trio::submit_past_trail] {
+        let mut trio = Trio::with(Settings::default());
         let [leader, ..] = trio.roles();
         let step = |session| Op::Write {
             id: Some(WriteId { session: SessionId(session), number: 1, stamp: Stamp(1), settled_below: 1 }),
             write: Write::Clear { from: "".into(), to: None },
         };
-        (1..=9000).for_each(|session| _ = trio.submit(leader, step(session)));
-        let other = trio.submit_as(OTHER_PARTY, leader, step(9001));
-        assert_eq!(trio.wait(other), Outcome::Cleared { cursor: None }, "in format {format}");
+        (1..=9000).for_each(|session| _ = submit(&mut trio, ClientId(1), leader, step(session)));
+        let other = submit(&mut trio, OTHER_PARTY, leader, step(9001));
+        assert_eq!(trio.wait(other), Outcome::Cleared { cursor: None });
     }
 }
 

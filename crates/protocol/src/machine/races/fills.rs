@@ -9,7 +9,7 @@ use rightlink_wire::{Fill, Op, Outcome, Scan, SessionId, Stamp, Write, WriteId};
 use super::trio::{FIRST_TIME_OF_DAY, Trio};
 use crate::base::raft::Kind;
 use crate::roster::Settings;
-use crate::{ClockReading, Format, MachineId, Retention};
+use crate::{ClockReading, MachineId, Retention};
 
 fn fill<K: AsRef<[u8]>>(number: u64, keys: impl IntoIterator<Item = K>) -> Op {
     let mut rows = RowsBuilder::default();
@@ -113,12 +113,4 @@ fn a_fill_is_declined_if_any_of_its_keys_may_have_expired() {
     let [leader, ..] = trio.roles();
     assert_eq!(trio.call(leader, fill(1, [key(1, 5), key(2, 5), key(2, 0)])), Outcome::Kept);
     assert_eq!(trio.call(leader, fill(2, [key(1, 5), key(2, 0)])), Outcome::Written);
-}
-
-#[test]
-fn a_cluster_of_format_7_refuses_a_fill() {
-    let mut trio = Trio::in_format(Format::V7, Settings::default());
-    let [leader, ..] = trio.roles();
-    assert!(matches!(trio.call(leader, fill(1, ["a", "b"])), Outcome::Failed(_)));
-    assert_eq!(records(&mut trio, leader), "");
 }

@@ -103,7 +103,7 @@ fn a_write_that_a_stolen_proxy_has_all_but_foreseen_and_undone_is_not_confirmed(
 #[test]
 fn a_retry_that_leaves_an_honest_proxy_gets_the_first_answer_from_a_new_leader_after_its_keys_are_written_again()
  {
-    for format in [Format::V8, Format::V9] {
+    for format in [Format::V9, Format::NEWEST] {
         let (mut trio, writes) = cluster_and_writes(format);
         let send_all = |trio: &mut Trio, via| {
             Vec::from_iter((10..).zip(writes.clone()).map(|(number, write)| send(trio, via, number, write)))
@@ -117,8 +117,7 @@ fn a_retry_that_leaves_an_honest_proxy_gets_the_first_answer_from_a_new_leader_a
         for (number, write) in (20..).zip([put("a"), put("b1")].into_iter().chain(deletes)) {
             assert_eq!(send(&mut trio, through("lost"), number, write), Outcome::Written);
         }
-        // Format 8 keeps the digests only in memory.
-        let restarted = &trio.roles()[..if format == Format::V8 { 1 } else { 3 }];
+        let restarted = &trio.roles();
         for &id in restarted {
             trio.machine_mut(id).env.limits.checkpoint_interval = std::time::Duration::from_millis(100);
         }

@@ -105,9 +105,17 @@ impl Trio {
     }
 
     pub fn in_format(format: Format, settings: Settings) -> Trio {
+        let mut trio = Trio::just_founded(format, settings, |_| {});
+        trio.run_ms(3000);
+        trio
+    }
+
+    /// Starts the machines with a first roster that `amend` has changed, and lets no time pass.
+    pub fn just_founded(format: Format, settings: Settings, amend: impl FnOnce(&mut Roster)) -> Trio {
         let founder =
             |n| Applicant { address: format!("m{n}").into(), zone: String::new(), start: nth_start(n) };
-        let roster = Roster::found_in(format, ClusterId(1), settings, &[1, 2, 3].map(founder));
+        let mut roster = Roster::found_in(format, ClusterId(1), settings, &[1, 2, 3].map(founder));
+        amend(&mut roster);
         let machines = [1, 2, 3].map(MachineId);
         let mut trio = Trio {
             admissions: machines.map(|id| (id, roster.clone())).into(),
@@ -122,7 +130,6 @@ impl Trio {
         for id in machines {
             trio.submit(id, Op::from(&AdminRequest::Hold(Chore::Balance, Duration::from_secs(3600))));
         }
-        trio.run_ms(3000);
         trio
     }
 
@@ -332,6 +339,14 @@ impl Trio {
 
     pub fn submit_as(&mut self, client: ClientId, to: MachineId, op: Op) -> RequestId {
         self.send_request(client, None, to, op, None, Validity::default())
+    }
+
+    /// Has a machine serve a request at once, as if its audit trail had just recorded that.
+    pub fn submit_past_trail(&mut self, client: ClientId, to: MachineId, op: Op) -> RequestId {
+        self.serial += 1;
+        let request = Request::new(self.serial, op);
+        self.machine_mut(to).serve(client, request);
+        RequestId(self.serial)
     }
 
     /// Sends a request that a proxy passes on for one of its callers.

@@ -13,6 +13,7 @@ use super::outbox::Outbox;
 use super::progress::Progress;
 use super::vacancy::VacancyCheck;
 use super::{IndexCommand, entry, hide, transfer};
+use crate::Time;
 use crate::base::codec;
 use crate::base::planted::planted;
 use crate::env::Env;
@@ -24,7 +25,6 @@ use crate::ops::records::tail::Tail;
 use crate::ops::{Command, Probe, Proposals};
 use crate::roster::{Change, IndexBuild};
 use crate::state::{Debt, DebtId, GroupState, Leaf};
-use crate::{Format, Time};
 
 /// New records gather for this long. A lookup does not wait for that.
 const GATHER: Duration = Duration::from_millis(200);
@@ -154,10 +154,7 @@ impl Indexer {
             }
             let firsts =
                 [first_key_in_range(state, env), self.vacancy.1.poll(state.group(), self.build, env)];
-            // A machine of the release ddb46317 gives a recovery its entries too.
-            let may_be_entry = state.ledger.format() == Format::V8 && env.roster.may_have_salvaged_index();
-            let mut keys = firsts.iter().flatten().flatten();
-            self.is_blocked = keys.any(|key| !may_be_entry || entry::record_of(key).is_none());
+            self.is_blocked = firsts.iter().flatten().any(Option::is_some);
             if self.is_blocked || firsts.contains(&None) || is_writing {
                 return;
             }

@@ -8,7 +8,6 @@
 pub mod entry;
 pub mod hide;
 mod indexer;
-mod late_puts;
 mod outbox;
 mod progress;
 mod sweep;
@@ -20,11 +19,8 @@ use rightlink_wire::Outcome;
 use serde::{Deserialize, Serialize};
 
 pub use self::indexer::Indexer;
-pub use self::late_puts::LatePuts;
 pub use self::sweep::IndexSweep;
-pub use self::transfer::{
-    Handed, build_of, keys_of_records, may_move, note_letting_go, records_among, take_over,
-};
+pub use self::transfer::{Handed, build_of, keys_of_records, note_letting_go, records_among, take_over};
 use super::Applied;
 use super::records::{clear, write};
 use crate::base::codec;
@@ -33,7 +29,7 @@ use crate::roster::IndexBuild;
 use crate::state::{DebtId, GroupState, Nodes};
 use crate::{Format, Index};
 
-/// Needs format 8. All but the first are for one build, and do nothing in another.
+/// All but the first are for one build, and do nothing in another.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum IndexCommand {
     /// Moves the group on to this build. The entries of an index that has been off since are dropped.

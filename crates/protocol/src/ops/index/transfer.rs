@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{drop_entries, entry, switch};
 use crate::base::planted::planted;
-use crate::env::Env;
 use crate::message::leaves::Run;
 use crate::roster::IndexBuild;
 use crate::state::{GroupMeta, GroupState, Nodes, Outgoing, Staged};
@@ -75,14 +74,6 @@ pub fn records_among(
     let mut kept = Records::default();
     records.within(keys).filter(|record| !is_entry(record)).for_each(|record| _ = kept.push(record));
     kept
-}
-
-/// Whether the group may begin to give or take this run. In format 8, keys of the index's range change their meaning if they pass
-/// between two builds, so they stay where they are until the group has the roster's.
-pub fn may_move(run: &Run, state: &GroupState, env: &Env) -> bool {
-    state.ledger.format() >= Format::V9
-        || state.ledger.ext.indexed.build == env.roster.parcel_index()
-        || !reaches_in(run)
 }
 
 /// Must be called just before the group opens a handoff of these keys.
@@ -188,7 +179,7 @@ mod tests {
         records.insert(Record::new(&old, Some(b"")));
         let mut state = GroupState::empty(FIRST_GROUP, &Settings::default());
         let leaf = Body::Leaf(Leaf::new(records.clone().into()));
-        state.staged.begin(crate::state::Progress::new(Default::default()), false);
+        state.staged.begin(crate::state::Progress::new(Default::default()));
         state.staged.put_node(Node::new(Header::root(Level::LEAF), leaf, Index(5)));
         for (own, latest) in [(0, 1), (0, 2), (1, 2), (1, 3)] {
             state.ledger.ext.indexed.build.switches = own;

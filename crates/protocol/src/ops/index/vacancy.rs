@@ -1,7 +1,7 @@
 //! Before a group turns the index on, its leader scans the index's range for users' records, in whichever group they are.
 //!
-//! From format 9 on, a group answers that scan only when it has logged its [reservation](IndexBuild::reservation). So a part
-//! that was found vacant stays so. Format 8 has [another rule](super::late_puts) for that.
+//! A group answers that scan only when it has logged its [reservation](IndexBuild::reservation). So a part that was found vacant
+//! stays so.
 
 use std::time::Duration;
 
@@ -25,11 +25,6 @@ pub struct VacancyCheck {
     next_scan_at: Time,
     /// The first key in the range, if any, by the last scan that has ended.
     found: Option<Option<Key>>,
-}
-
-/// Whether this may be a check's scan. In format 8 that is a plain one, so that the earlier release answers it too.
-pub fn is_check(scan: &Scan) -> bool {
-    matches!(scan, Scan { from, to: None, reverse: false, max_rows: 1, max_bytes: 1 } if from >= INDEX_START)
 }
 
 impl VacancyCheck {

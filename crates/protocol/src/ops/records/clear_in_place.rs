@@ -104,7 +104,7 @@ impl Clears {
         } else {
             self.pending += 1;
             let effect = WriteEffect::Clear(fences.into());
-            proposals.push_for(query, |query| logged::command(query, effect, state.ledger.format()));
+            proposals.push_for(query, |query| logged::command(query, effect));
         }
     }
 
@@ -114,7 +114,7 @@ impl Clears {
         if self.waiting.is_empty() {
             return Vec::new();
         }
-        let (format, nodes) = (state.ledger.format(), &mut state.nodes);
+        let nodes = &mut state.nodes;
         let is_here = |query: &Query| nodes.serves(Level::LEAF, Point::At(&range_of(query).low));
         let (here, elsewhere): (Vec<_>, Vec<_>) =
             std::mem::take(&mut self.waiting).into_iter().partition(is_here);
@@ -127,9 +127,8 @@ impl Clears {
                 env.answer(query, Answer::lapsed());
             } else if let Some(step) = step {
                 self.pending += 1;
-                proposals.push_for(query, |query| {
-                    logged::command(query, WriteEffect::ClearInPlace(step.into()), format)
-                });
+                proposals
+                    .push_for(query, |query| logged::command(query, WriteEffect::ClearInPlace(step.into())));
             } else {
                 self.places.give_back(query.asker.holder(env.me));
                 env.answer(query, Answer::failed(FailureKind::Busy, "the key's leaf has yet to be read"));

@@ -86,7 +86,7 @@ fn was_applied(query: &Query, write: &Write, outcome: &Outcome, state: &GroupSta
         Write::Reserve { key } => WriteEffect::Keep { key },
         _ => WriteEffect::of(write),
     };
-    let command = logged::normalize(logged::command(query, effect, state.ledger.format()));
+    let command = logged::normalize(logged::command(query, effect));
     matches!(command, Command::Logged(write) if digest::is_known(&write, outcome, &state.ledger.sessions))
 }
 

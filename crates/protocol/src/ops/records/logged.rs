@@ -15,7 +15,7 @@ use crate::base::planted::planted;
 use crate::message::query::{Ask, Query};
 use crate::ops::{Applied, Command};
 use crate::state::{Attempt, Ending, GroupState, Verdict};
-use crate::{Format, Index, Limits, Moment};
+use crate::{Index, Limits, Moment};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LoggedWrite<'a> {
@@ -55,32 +55,22 @@ pub enum WriteEffect<'a> {
     },
 }
 
-/// Returns what a group of this format logs of the origin of the write in `query`.
+/// Returns what a group logs of the origin of the write in `query`.
 #[inline]
-pub fn attempt_of(query: &Query, format: Format) -> Attempt {
+pub fn attempt_of(query: &Query) -> Attempt {
     let id = query.write_id().expect("the machine that took the write gave it an id");
     let wants_revision = matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.wants_revision());
-    Attempt { id, via: (format >= Format::V8).then(|| query.asker.via()), wants_revision }
+    Attempt { id, via: Some(query.asker.via()), wants_revision }
 }
 
-/// Returns the command with which a group of this format gives the write in `query` this effect.
+/// Returns the command that gives the write in `query` this effect.
 #[inline]
-pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Command<'a> {
-    let attempt @ Attempt { id, via, .. } = attempt_of(query, format);
+pub fn command<'a>(query: &Query, effect: WriteEffect<'a>) -> Command<'a> {
     // The author of a fill that fails only sends its rows another way.
-    let is_conditional = format >= Format::V9
-        && !matches!(effect, WriteEffect::Keep { .. } | WriteEffect::Fill { .. })
+    let is_conditional = !matches!(effect, WriteEffect::Keep { .. } | WriteEffect::Fill { .. })
         && matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.condition().is_some());
-    match effect {
-        _ if is_conditional => Command::Conditional(LoggedWrite { attempt, effect, is_conditional }),
-        _ if via.is_some() => Command::Logged(LoggedWrite { attempt, effect, is_conditional }),
-        WriteEffect::Put { key, value } => Command::Write { id, key, value: Some(value) },
-        WriteEffect::Delete { key } => Command::Write { id, key, value: None },
-        WriteEffect::Keep { key } => Command::PutIfAbsent { id, key, value: None },
-        WriteEffect::Clear(fences) => Command::Clear { id, fences: *fences },
-        WriteEffect::ClearInPlace(step) => Command::ClearInPlace(id, *step),
-        WriteEffect::Fill { .. } => unreachable!("a leader takes it only in format 8"),
-    }
+    let write = LoggedWrite { attempt: attempt_of(query), effect, is_conditional };
+    if is_conditional { Command::Conditional(write) } else { Command::Logged(write) }
 }
 
 /// Turns any write into the [`Command::Logged`] that has the same effect, and leaves any other command as it is.

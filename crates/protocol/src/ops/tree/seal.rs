@@ -40,7 +40,7 @@ const OVERFULL: f32 = 1.25;
 /// Leaves that expire within this time, or a quarter of the retention, are left as they are.
 const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(600);
 
-/// Needs format 8.
+/// Joins neighbouring leaves into one segment.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Seal {
     pub fences: Fences,

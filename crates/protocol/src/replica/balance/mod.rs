@@ -41,7 +41,7 @@ use crate::ops::tree::handoff::Giver;
 use crate::ops::{Command, Proposals};
 use crate::roster::is_roster_group;
 use crate::state::{GroupState, Nodes};
-use crate::{Format, MachineId, Time};
+use crate::{MachineId, Time};
 
 /// After so many windows a new leader's samples show which leaves are not cold.
 const SAMPLED_WINDOWS: u32 = 10;
@@ -386,7 +386,7 @@ impl Balancer {
             fullest,
             is_open,
             is_sound,
-            takes_edges: is_open && is_steady && env.format() >= Format::V8,
+            takes_edges: is_open && is_steady,
             stamp: env.clock.read(env.now),
             ext: LoadExt { steal_percent: env.load.gauge.steal_percent(), follower_steal_percent },
         };
@@ -419,9 +419,7 @@ impl Balancer {
         let spots: Vec<SpotDemand> = settled.chain(self.arriving.iter().cloned()).collect();
         let is_giving = self.pending.iter().any(|pending| pending.offer.spot.is_some());
         let matters = is_giving || !spots.is_empty() || load.rate > env.limits.busy_rate();
-        if !(std::mem::replace(&mut self.is_known_to_planner, matters) || matters)
-            || env.format() < Format::V8
-        {
+        if !(std::mem::replace(&mut self.is_known_to_planner, matters) || matters) {
             return;
         }
         let room = env.health.free_bytes.map(|free| SHARE_OF_FREE_SPACE * free as f32);

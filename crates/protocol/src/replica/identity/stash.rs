@@ -7,7 +7,7 @@
 //!   may have [leapt](crate::Term::after_leap) past it on an operator's word, or a recovery may have left it out. Only an operator
 //!   can have these dropped.
 //! - The leaves that left the group while the replica [lagged](super::lag) are stashed until their keys are seen to be served. An
-//!   operator hears of them only if a recovery has rebuilt those keys meanwhile. So is an unfinished copy in format 7.
+//!   operator hears of them only if a recovery has rebuilt those keys meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -186,11 +186,6 @@ impl Core {
         for (build, leaves) in by_build(departed, &self.state.ledger) {
             self.stash(leaves, build, false);
         }
-    }
-
-    /// Stashes what a copy has fetched in format 7, which can neither store nor resume a copy, and has no index.
-    pub(crate) fn stash_unfinished_copy(&mut self) {
-        self.stash(self.state.staged.fetched_leaves().cloned().collect(), IndexBuild::default(), false);
     }
 
     /// Stashes the runs whose handoffs have just ended, if the replica has heard late of that.

@@ -198,8 +198,7 @@ impl Admission {
     /// Whether there is room for the write's id, in its depot's allowance or else in its party's share of the reserve.
     #[inline]
     fn can_remember(&mut self, query: &Query, write: &Write, core: &Core, env: &Env) -> bool {
-        let (sessions, attempt) =
-            (&core.state.ledger.sessions, logged::attempt_of(query, core.state.ledger.format()));
+        let (sessions, attempt) = (&core.state.ledger.sessions, logged::attempt_of(query));
         sessions.has_room_for(&attempt, write, self.session_bytes_elsewhere, &env.limits)
             || query.asker.sender(env.me).is_some_and(|sender| {
                 self.session_reserve.admits(sender, &attempt, write, sessions, &env.limits)

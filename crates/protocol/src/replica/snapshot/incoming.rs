@@ -86,14 +86,8 @@ impl Incoming {
         if is_disk_behind || self.has_work() || self.has_last_piece {
             self.receiver.hold_back(env.now);
         } else if let Some(pull) = self.receiver.poll_pull(env.now, &mut env.wake) {
-            let fetch = match core.state.staged.is_volatile() {
-                true => SnapshotMessage::Fetch(self.request, pull),
-                false => {
-                    let wanted =
-                        WantedPart { since: self.since, part: self.part.clone(), newest: self.newest };
-                    SnapshotMessage::FetchPart(self.request, Box::new(wanted), pull)
-                }
-            };
+            let wanted = WantedPart { since: self.since, part: self.part.clone(), newest: self.newest };
+            let fetch = SnapshotMessage::FetchPart(self.request, Box::new(wanted), pull);
             core.send(self.source, ReplicaMessage::Snapshot(fetch), env);
         }
     }
@@ -215,13 +209,7 @@ impl Incoming {
                 staged.put_node(node);
                 env.moments |= Moment::SegmentAmended;
             }
-            SnapshotItem::Unchanged(level, run) => {
-                // A leader of format 7 may name a run after the changed nodes that follow it.
-                let span = span_of(level, &run);
-                if staged.is_volatile() && span.start < staged.progress_mut().remaining.start {
-                    staged.spare(span);
-                }
-            }
+            SnapshotItem::Unchanged(..) => {}
             SnapshotItem::Sessions(batch) => self.sessions.extend(batch),
         }
         Continue(())

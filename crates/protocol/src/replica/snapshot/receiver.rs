@@ -16,7 +16,7 @@ use crate::replica::Core;
 use crate::replica::identity::witnesses::receipt_of_restored;
 use crate::state::{GroupState, Phase, Progress, Sessions, Staged, everything};
 use crate::storage::STORE_RESERVE_BYTES;
-use crate::{Format, MachineId, Moment, Time};
+use crate::{MachineId, Moment, Time};
 
 /// The throttle counts the installing of one node like the copying of so many bytes.
 const INSTALL_WEIGHT_BYTES: usize = 256;
@@ -98,7 +98,7 @@ impl Intake {
     fn begin(&mut self, leader: MachineId, core: &mut Core, env: &mut Env) {
         if matches!(self, Intake::Idle) && core.state.staged.is_clear() {
             let base = core.consensus.applied_prefix();
-            core.state.staged.begin(Progress::new(base), env.format() < Format::V8);
+            core.state.staged.begin(Progress::new(base));
             *self = Intake::Fetching(Fetch {
                 streams: vec![Incoming::new(leader, Part::Snapshot, base.index, core, env)],
                 is_resting: false,
@@ -148,10 +148,7 @@ impl Intake {
         }
         // A disk that stays full needs the room that the copy takes. But without a leader, it may be the last copy.
         let needs_room = !fetch.has_room(env) && leader.is_some_and(|id| core.mates.live(id, env).is_some());
-        if core.state.staged.is_volatile() {
-            core.stash_unfinished_copy();
-            self.abandon(core);
-        } else if needs_room || !core.state.staged.progress().is_some_and(Progress::has_begun) {
+        if needs_room || !core.state.staged.progress().is_some_and(Progress::has_begun) {
             self.abandon(core);
         }
     }
@@ -191,8 +188,7 @@ impl Intake {
     /// Installs a part of a complete copy, or removes a part of an abandoned one, if the checkpoints keep up.
     pub fn step(&mut self, state: &mut GroupState, checkpoints: &Checkpoints, env: &mut Env) {
         let GroupState { staged, nodes, .. } = state;
-        let must_wait = checkpoints.is_full(env) && !staged.is_volatile();
-        if staged.is_clear() || staged.progress().is_some() || must_wait {
+        if staged.is_clear() || staged.progress().is_some() || checkpoints.is_full(env) {
             return;
         }
         if let Intake::Installing { next_step_at, .. } = *self
@@ -237,7 +233,7 @@ impl Fetch {
     /// Opens the streams that are missing. Every pass begins as a snapshot, in the hope that it is the last.
     fn choose_sources(&mut self, core: &Core, env: &mut Env) {
         let staged = &core.state.staged;
-        let Some(progress) = staged.progress().filter(|_| !staged.is_volatile() && !self.is_resting) else {
+        let Some(progress) = staged.progress().filter(|_| !self.is_resting) else {
             return;
         };
         if progress.wants_another_pass(env.limits.copy_batch_bytes) {

@@ -103,11 +103,11 @@ impl Snapshots {
         }
     }
 
-    /// Answers a pull. A request of format 7 names no part, and wants a snapshot of all that its sender has not applied.
+    /// Answers a pull.
     pub fn handle_fetch(
         &mut self,
         (from, request): (MachineId, Request),
-        wanted: Option<WantedPart>,
+        WantedPart { since, part, newest }: WantedPart,
         pull: Pull,
         core: &mut Core,
         env: &mut Env,
@@ -117,13 +117,9 @@ impl Snapshots {
         }
         // Bugs 165 and 280: a new leader may be unable to commit as far as the copy has read, until that copy has ended.
         // So it takes the copy's word, and answers the next pull, by when it has applied that much.
-        if core.consensus.leads()
-            && wanted.as_ref().is_some_and(|wanted| core.consensus.learn_applied(wanted.newest))
-        {
+        if core.consensus.leads() && core.consensus.learn_applied(newest) {
             return;
         }
-        let shared = if core.consensus.has_applied(request.since) { request.since.index } else { Index(0) };
-        let (since, part) = wanted.map_or((shared, Part::Snapshot), |wanted| (wanted.since, wanted.part));
         let may_send = core.consensus.leads() || matches!(part, Part::Descending(_));
         // A replica with another history must empty itself first, if it may.
         if may_send && pull.stream.is_none() && !core.consensus.has_forked_from(request.since) {

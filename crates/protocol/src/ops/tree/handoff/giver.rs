@@ -16,10 +16,10 @@ use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::message::load::MoveProposal;
-use crate::ops::{Command, Probe, Proposals, index};
+use crate::ops::{Command, Probe, Proposals};
 use crate::state::{GroupState, Nodes, Outgoing};
 use crate::transfer::{Pull, Sender, StreamId};
-use crate::{Format, Moment, Time};
+use crate::{Moment, Time};
 
 /// With neither a pull nor a receipt for this long, a piece was lost or the receiver has a new leader.
 const PROBE_AFTER: Duration = Duration::from_millis(200);
@@ -134,7 +134,7 @@ impl Giver {
     ) {
         let gives = !self.offers.is_empty() || !state.ledger.handoffs.outgoing().is_empty();
         match self.dating {
-            Dating::Due if !gives || state.ledger.format() < Format::V9 => {}
+            Dating::Due if !gives => {}
             Dating::Due if state.ledger.ext.givers.is_dated_in(incarnations) => self.dating = Dating::Done,
             Dating::Due => {
                 let now = Duration::from_micros(env.time_of_day.0).as_secs();
@@ -151,7 +151,6 @@ impl Giver {
         let (nodes, open) = (&state.nodes, state.ledger.handoffs.outgoing());
         // Bug 283: during a recovery `LetGo` does nothing, so its run would keep its turn while offers pile up behind it.
         self.offers.retain(|offer| state.ledger.handoffs.may_give(offer.receiver()));
-        self.offers.retain(|offer| index::may_move(&offer.run, state, env));
         let mut in_transit = InTransit::default();
         if self.offers.iter().any(Offer::awaits_turn) {
             let untaken = open.iter().filter(|open| !open.was_taken);

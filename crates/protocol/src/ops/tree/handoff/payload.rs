@@ -28,7 +28,7 @@ pub enum PayloadItem {
     Sessions(Sessions),
     /// The payload is complete. This is the forwarding fact of its run.
     End(Fact),
-    /// The giver's format, which the receiver takes on before it reads the next item. Format 7 is not stated.
+    /// The giver's format, which the receiver takes on before it reads the next item. Entries of format 7 have none.
     Format(Format),
     /// The giver's last revision, above which the receiver goes on.
     LastRevision(Revision),
@@ -97,13 +97,11 @@ impl PayloadCursor {
                     *self = if start > 0 { PayloadCursor::SessionsBefore(start) } else { PayloadCursor::End };
                 }
                 PayloadCursor::End => {
-                    if state.ledger.format() >= Format::V8 {
-                        push(sender, state, &PayloadItem::LastRevision(state.ledger.last_revision()));
-                    }
+                    push(sender, state, &PayloadItem::LastRevision(state.ledger.last_revision()));
                     if state.ledger.ext.entries_lost_in.is_on() {
                         push(sender, state, &PayloadItem::EntriesLost(state.ledger.ext.entries_lost_in));
                     }
-                    if state.ledger.format() >= Format::V9 && forwarding.level == Level::LEAF {
+                    if forwarding.level == Level::LEAF {
                         let givers =
                             state.ledger.ext.givers.passed_on_by(state.group(), log.applied_ending());
                         push(sender, state, &PayloadItem::Givers(givers));
@@ -125,9 +123,7 @@ impl PayloadCursor {
 
 /// Writes an item, behind the group's format, which may have risen since the last.
 fn push(sender: &mut Sender<PayloadItem>, state: &GroupState, item: &PayloadItem) {
-    if state.ledger.format() > Format::V7 {
-        sender.push(&PayloadItem::Format(state.ledger.format()));
-    }
+    sender.push(&PayloadItem::Format(state.ledger.format()));
     sender.push(item);
 }
 
