@@ -6,7 +6,7 @@ use std::str::FromStr;
 use rightlink_core::admin::{AdminRequest, NamingRequest};
 use rightlink_core::audit::Announcement;
 use rightlink_core::{Depots, codec, id_depot};
-use rightlink_wire::{Condition, Conditional, Op, Scan, Write};
+use rightlink_wire::{Access, Condition, Conditional, Keys, Op, Write};
 
 /// The ending of a scanner's or a proxy's role that adds the right to erase.
 const ERASE: &str = "+erase";
@@ -75,10 +75,11 @@ impl Role {
     pub(crate) fn restrict(&self, op: &mut Op) {
         if let Op::Write { write, .. } = op
             && self.is_add_only()
-            && let (Some(value), None) = (write.value(), write.condition())
+            && let (Keys::One(key), Some(value), None) =
+                (write.declaration().keys, write.value(), write.condition())
         {
             *write = Write::Conditional(Conditional {
-                key: write.key().clone(),
+                key: key.clone(),
                 value: Some(value.clone()),
                 condition: Some(Condition::AddsOnly),
                 wants_revision: write.wants_revision(),
@@ -89,8 +90,10 @@ impl Role {
     /// The error says where the role ends, as the rest of a sentence about the caller.
     pub fn permits(&self, op: &Op) -> Result<(), &'static str> {
         let require = |allowed: bool, limit| if allowed { Ok(()) } else { Err(limit) };
+        let access = op.declaration().access;
         match (self, op) {
-            (Role::Machine, _) | (_, Op::Ping) => Ok(()),
+            (Role::Machine, _) => Ok(()),
+            _ if access == Access::Free => Ok(()),
             (Role::Admin, Op::Admin(request)) => require(
                 !matches!(codec::decode(request), Ok(AdminRequest::Join(_))),
                 "may not join as a machine",
@@ -109,8 +112,7 @@ impl Role {
                     require(request.is_ok_and(|request| request.only_reads()), "may not operate the cluster")
                 }
             },
-            (Role::Reader | Role::Backup, Op::Write { .. }) => Err("may not write"),
-            (Role::Reader | Role::Backup, op) => require(op.is_read(), "may only read"),
+            (Role::Reader | Role::Backup, _) => require(access == Access::Read, "may not write"),
 
             (Role::Proxy(Grant { depots, .. }), Op::Admin(request)) => match codec::decode(request) {
                 Ok(AdminRequest::Roster | AdminRequest::Revocations { .. }) => Ok(()),
@@ -135,20 +137,10 @@ impl Role {
             },
             (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),
 
-            (_, Op::Write { write, .. }) if self.is_add_only() && !write.only_adds() => {
-                Err("may only add records, and not overwrite or delete them")
-            }
-            // A machine cannot tell whom a proxy speaks for, so the proxy needs the right as well as its caller.
-            (Role::Proxy(Grant { rights: WriteRights::SingleKeys, .. }), _) if op.deletes_range() => {
-                Err("may not pass on a range delete, which takes a role that ends in +erase")
-            }
-            (Role::Scanner(Grant { rights: WriteRights::SingleKeys, .. }), _) if op.deletes_range() => Err(
-                "may not delete a range or expire records, which takes an admin or a role that ends in +erase",
-            ),
-
             (Role::Scanner(grant) | Role::Proxy(grant), op) => {
+                self.has_right(grant.rights, access)?;
                 let Some(depots) = &grant.depots else { return Ok(()) };
-                stays_within(depots, op)?;
+                stays_within(depots, op.declaration().keys)?;
                 // A proxy's ids are taken as they come, so it could use up those of keys that are not its own.
                 let shares_ids = matches!(op, Op::Write { write, .. } if id_depot(write).is_none());
                 require(
@@ -158,34 +150,40 @@ impl Role {
             }
         }
     }
+
+    /// Checks that a scanner or a proxy with these rights may do such a thing to its own keys.
+    fn has_right(&self, rights: WriteRights, access: Access) -> Result<(), &'static str> {
+        match (access, rights) {
+            (Access::Free | Access::Read | Access::Add, _)
+            | (Access::Replace, WriteRights::SingleKeys | WriteRights::Erase)
+            | (Access::Erase, WriteRights::Erase) => Ok(()),
+            (Access::Replace | Access::Erase, WriteRights::AddOnly) => {
+                Err("may only add records, and not overwrite or delete them")
+            }
+            // A machine cannot tell whom a proxy speaks for, so the proxy needs the right as well as its caller.
+            (Access::Erase, WriteRights::SingleKeys) if self.serves_clients() => {
+                Err("may not pass on a range delete, which takes a role that ends in +erase")
+            }
+            (Access::Erase, WriteRights::SingleKeys) => Err(
+                "may not delete a range or expire records, which takes an admin or a role that ends in +erase",
+            ),
+            (Access::Operate, _) => Err("may not operate the cluster"),
+        }
+    }
 }
 
-/// Checks that an operation uses only keys of these depots.
-fn stays_within(depots: &Depots, op: &Op) -> Result<(), &'static str> {
+/// Checks that all these keys are of these depots.
+fn stays_within(depots: &Depots, keys: Keys<'_>) -> Result<(), &'static str> {
     const OUTSIDE: &str = "may not use a key outside its depots";
-    let (is_within, limit) = match op {
-        Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. } => {
-            (depots.cover(from, to.as_deref()), "may not use a range that leaves its depots")
+    let (is_within, limit) = match keys {
+        Keys::One(key) => (depots.run_around(key).is_some(), OUTSIDE),
+        Keys::Near(bound) => (depots.run_around_bound(bound).is_some(), OUTSIDE),
+        Keys::Range { from, to, .. } => {
+            (depots.cover(from, to.map(|to| &to[..])), "may not use a range that leaves its depots")
         }
-        Op::Write { write: Write::Fill(fill), .. } => {
-            (fill.rows().iter().all(|(key, _)| depots.run_around(key).is_some()), OUTSIDE)
-        }
-        Op::Changes(changes) => return stays_within(depots, &Op::Scan(changes.scan.clone())),
-        Op::Summary(summary) => return stays_within(depots, &Op::Scan(Scan::of(&summary.keys()))),
-        Op::Locate { key } => (depots.run_around_bound(key).is_some(), OUTSIDE),
-        Op::Get { key }
-        | Op::Lookup { key }
-        | Op::Write {
-            write:
-                Write::Put { key, .. }
-                | Write::PutIfAbsent { key, .. }
-                | Write::Delete { key }
-                | Write::Reserve { key }
-                | Write::Conditional(Conditional { key, .. }),
-            ..
-        } => (depots.run_around(key).is_some(), OUTSIDE),
-        Op::Where(_) => (false, "may not look a parcel up, since that reads every depot"),
-        Op::Admin(_) | Op::Ping => (false, OUTSIDE),
+        Keys::Rows(fill) => (fill.rows().iter().all(|(key, _)| depots.run_around(key).is_some()), OUTSIDE),
+        Keys::Any => (false, "may not look a parcel up, since that reads every depot"),
+        Keys::None => (false, OUTSIDE),
     };
     if is_within { Ok(()) } else { Err(limit) }
 }
@@ -238,6 +236,8 @@ impl FromStr for Role {
 
 #[cfg(test)]
 mod tests {
+    use rightlink_wire::Scan;
+
     use super::*;
 
     fn key(depot: u32, rest: &[u8]) -> Vec<u8> {

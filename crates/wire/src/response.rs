@@ -1,10 +1,9 @@
 //! What a machine answers.
 
-use bytes::Bytes;
-use rightlink_tree::{Fact, Fences, GroupId, Revision, Rows};
+use rightlink_tree::{Fences, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ChangePage, Reading, Receipt, Run, Stamp, SummaryPage, Whereabouts};
+use crate::{Address, Outcome, Reading, Receipt, Run, Stamp};
 
 /// Begins the message of the [`FailureKind::Invalid`] that refuses a put whose key is older than its depot's retention. A
 /// kind of its own would not do, since older clients and proxies take any new kind for an unknown outcome.
@@ -85,46 +84,6 @@ pub struct Route {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
-    /// The put or delete is on two disks and applied.
-    Written,
-    /// The keys before `cursor` are removed. Without a cursor, all are.
-    Cleared {
-        cursor: Option<Bytes>,
-    },
-    Value(Option<Bytes>),
-    Page(Page),
-    /// The facts that the search went by, from the root down to the leaf.
-    Located {
-        path: Vec<Fact>,
-    },
-    Admin(Bytes),
-    Failed(Failure),
-    /// Answers a ping.
-    Pong,
-    /// The write's [condition](crate::Write::condition) did not hold, so it changed nothing and never will.
-    Kept,
-    /// The same as `Written`, for a write that asked for its revision.
-    Revised(Revision),
-    /// The record that a [`Lookup`](crate::Op::Lookup) found.
-    Found {
-        value: Bytes,
-        revision: Revision,
-    },
-    Changes(Box<ChangePage>),
-    Summary(Box<SummaryPage>),
-    Whereabouts(Box<Whereabouts>),
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page {
-    pub rows: Rows,
-    /// For [`Scan::resume`](crate::Scan::resume). A page may be short, or even empty, and still have a
-    /// cursor. Without one, the scan is complete.
-    pub cursor: Option<Bytes>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
     pub kind: FailureKind,
     /// What happened, for a person to read.
@@ -163,57 +122,4 @@ pub enum FailureKind {
     Denied,
     /// The key's group lacks changes for which the request has a [`Receipt`]. Sending it again will not help.
     RolledBack,
-}
-
-impl Outcome {
-    /// Returns the size of the part that can be large, and that a small request can ask for. See [`Rows::most_bytes`].
-    #[inline]
-    #[deny(clippy::wildcard_enum_match_arm)]
-    pub fn payload_bytes(&self) -> usize {
-        match self {
-            Outcome::Value(Some(bytes)) | Outcome::Found { value: bytes, .. } | Outcome::Admin(bytes) => {
-                bytes.len()
-            }
-            Outcome::Page(page) => page.rows.most_bytes(),
-            Outcome::Changes(page) => page.bytes(),
-            Outcome::Whereabouts(page) => page.scans.packed_len() + size_of_val(&page.receipts[..]),
-            Outcome::Summary(page) => {
-                page.cuts.iter().map(Bytes::len).sum::<usize>() + size_of_val(&page.counts[..])
-            }
-            Outcome::Value(None)
-            | Outcome::Written
-            | Outcome::Cleared { .. }
-            | Outcome::Located { .. }
-            | Outcome::Failed(_)
-            | Outcome::Pong
-            | Outcome::Kept
-            | Outcome::Revised(_) => 0,
-        }
-    }
-
-    /// Whether it answers a read of records, and so may be replaced with a refusal when there is no room to send it.
-    #[inline]
-    #[deny(clippy::wildcard_enum_match_arm)]
-    pub fn is_read(&self) -> bool {
-        match self {
-            Outcome::Value(_)
-            | Outcome::Found { .. }
-            | Outcome::Page(_)
-            | Outcome::Changes(_)
-            | Outcome::Summary(_)
-            | Outcome::Whereabouts(_) => true,
-            Outcome::Written
-            | Outcome::Cleared { .. }
-            | Outcome::Located { .. }
-            | Outcome::Admin(_)
-            | Outcome::Failed(_)
-            | Outcome::Pong
-            | Outcome::Kept
-            | Outcome::Revised(_) => false,
-        }
-    }
-
-    pub fn failed(kind: FailureKind, message: impl Into<String>) -> Outcome {
-        Outcome::Failed(Failure::new(kind, message))
-    }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::{Point, first_bytes};
+use rightlink_wire::Cost;
 use rightlink_wire::{FailureKind, Op};
 use serde::{Deserialize, Serialize};
 
@@ -65,11 +66,11 @@ impl Kind {
 
     /// Operators' requests are no part of the traffic, or watching a machine would change what is seen.
     pub fn of(op: &Op) -> Option<Kind> {
-        match op {
-            Op::Get { .. } | Op::Lookup { .. } => Some(Kind::Lookup),
-            Op::Scan(_) | Op::Changes(_) | Op::Summary(_) | Op::Where(_) => Some(Kind::Scan),
-            Op::Write { .. } => Some(Kind::Write),
-            _ => None,
+        match op.declaration().cost {
+            _ if matches!(op, Op::Write { .. }) => Some(Kind::Write),
+            Cost::Record => Some(Kind::Lookup),
+            Cost::Page(_) | Cost::Walk => Some(Kind::Scan),
+            Cost::Slight => None,
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_tree::GroupId;
-use rightlink_wire::{Failure, FailureKind, Op, Seen, Stamp, WriteId};
+use rightlink_wire::{Failure, FailureKind, Op, Seen, Server, Stamp, WriteId};
 use smallvec::SmallVec;
 
 use super::agenda::Entry;
@@ -517,7 +517,7 @@ impl<T> Operation<T> {
     }
 
     pub fn is_fresh_read(&self) -> bool {
-        self.hops == 0 && matches!(self.op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_))
+        self.hops == 0 && self.op.declaration().server == Server::Replica
     }
 
     /// Returns the machines that have lately failed it, the latest last.

@@ -1,7 +1,7 @@
 //! The requests that are served only once they are in the [audit trail](crate::cluster::audit).
 
 use rightlink_tree::Fences;
-use rightlink_wire::{Op, Outcome, Request, Write};
+use rightlink_wire::{Op, Outcome, Request};
 
 use super::Machine;
 use super::operator::invalid;
@@ -55,11 +55,11 @@ impl Machine {
     fn act_of(&mut self, request: &Request) -> Result<Option<(Act, Option<RequestKey>)>, Outcome> {
         let Request { op, validity, .. } = request;
         let deadline = Deadline { not_after: validity.not_after, ..Deadline::NONE };
-        if let Op::Write { id, write: Write::Clear { from, to } } = op {
+        if let (Op::Write { id, .. }, true) = (op, op.deletes_range()) {
             op.validate().map_err(invalid)?;
             self.unless_withdrawn(false)?;
             self.unless_lapsed(deadline)?;
-            let keys = Fences::new(from, to.as_deref());
+            let keys = op.declaration().keys.span().unwrap_or_else(Fences::all);
             let key = id.and_then(key_of_erasure);
             return Ok((!keys.is_empty()).then_some((Act::Erase(keys), key)));
         }

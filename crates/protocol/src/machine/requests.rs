@@ -1,7 +1,9 @@
 //! A client's request: who takes it on, and how the reply gets back.
 
 use rightlink_tree::{Fences, GroupId, Point};
-use rightlink_wire::{Failure, FailureKind, Op, Outcome, Page, Request, Response, Route, Seen, Write};
+use rightlink_wire::{
+    Declaration, Failure, FailureKind, Op, Outcome, Request, Response, Route, Seen, Server,
+};
 
 use super::Machine;
 use super::identity::rivals::refusal_while_aside;
@@ -12,7 +14,7 @@ use crate::message::Message;
 use crate::message::query::{Answer, Ask, Found, Origin, Query, Question};
 use crate::ops::index::hide;
 use crate::routing::{Finished, Owner};
-use crate::{ClientId, MachineId, Time};
+use crate::{ClientId, Format, MachineId, Time};
 
 impl Machine {
     /// Every request gets exactly one reply.
@@ -56,7 +58,10 @@ impl Machine {
         if let Err(refusal) = self.unless_withdrawn(false) {
             return self.env.reply(client, id, refusal);
         }
-        if let Some(outcome) = answer_if_empty(&op) {
+        if op.declaration().format > self.env.format().number() {
+            return self.refuse_before_format(client, id, &op);
+        }
+        if let Some(outcome) = op.outcome_if_empty() {
             return self.env.reply(client, id, outcome);
         }
         let deadline = match self.intake.admit(now, time_left) {
@@ -91,9 +96,13 @@ impl Machine {
                 seen,
             })
         };
-        let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_));
-        // It is a search that gives a write its id, and that knows the path to a key.
-        let needs_search = matches!(op, Op::Write { id: None, .. } | Op::Locate { .. });
+        let (is_shared_read, needs_search) = match op.declaration().server {
+            Server::Replica => (any_replica, false),
+            // It is a search that gives a write its id.
+            Server::Leader => (false, matches!(op, Op::Write { id: None, .. })),
+            Server::Search => (false, true),
+            Server::Machine => unreachable!("{} has been served above", op.declaration().name),
+        };
         if is_shared_read && let Some(replica) = group.and_then(|group| self.replicas.get_mut(group)) {
             replica.handle_shared_read(query(op, seen, true), &mut self.env);
         } else if !needs_search && let Some((replica, knows_route)) = self.replicas.leading_for(group, &op) {
@@ -101,6 +110,14 @@ impl Machine {
         } else {
             self.search_presenting(Owner::Client(client, id, caller), Ask::Op(op), seen, deadline);
         }
+    }
+
+    #[cold]
+    fn refuse_before_format(&mut self, client: ClientId, id: u64, op: &Op) {
+        let Declaration { name, format, .. } = op.declaration();
+        let format = Format::numbered(format).expect("this release knows the formats of its operations");
+        let problem = self.env.roster.require(format, name).expect_err("the cluster's format is older");
+        self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
     }
 
     /// Refuses a request while the machine takes no part in its cluster.
@@ -196,17 +213,6 @@ impl Machine {
             response.route = introduction(group, self.env.roster.members_of(group), &self.env).map(Box::new);
         }
         response
-    }
-}
-
-/// A range that holds no keys has no place in the tree to be sent to.
-fn answer_if_empty(op: &Op) -> Option<Outcome> {
-    match op {
-        Op::Scan(scan) if scan.is_empty() => Some(Outcome::Page(Page::default())),
-        Op::Write { write: Write::Clear { from, to: Some(to) }, .. } if to <= from => {
-            Some(Outcome::Cleared { cursor: None })
-        }
-        _ => None,
     }
 }
 

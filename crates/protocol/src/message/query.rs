@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, Point, Revision, prefetch};
 use rightlink_wire::{
-    Caller, ChangePage, Failure, FailureKind, Op, Outcome, Receipt, Removals, Seen, Via, WriteId,
+    Caller, ChangePage, Cost, Failure, FailureKind, Op, Outcome, Receipt, Removals, Seen, Via, WriteId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -234,6 +234,12 @@ impl Ask {
             Ask::Presenting(packed) => Some(&packed.0),
             _ => None,
         }
+    }
+
+    /// What its client's operation costs. The machines' own questions count as slight.
+    #[inline]
+    pub fn cost(&self) -> Cost<'_> {
+        self.op().map_or(Cost::Slight, |op| op.declaration().cost)
     }
 
     /// The size of the value that it carries, if it is a put.

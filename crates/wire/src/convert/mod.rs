@@ -2,6 +2,7 @@
 
 mod changes;
 mod fields;
+mod op;
 mod parcels;
 mod receipt;
 mod request;

@@ -5,12 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_tree::GroupId;
 
-use super::{receipt, shortcut, summary};
-use crate::proto::request::Op as ProtoOp;
-use crate::proto::write_if::Condition as ProtoCondition;
+use super::op::{op_from_proto, op_to_proto};
+use super::{receipt, shortcut};
 use crate::{
-    Attribution, Author, Caller, CallerNumber, Condition, Conditional, Fill, Op, ProxyId, Request, Revision,
-    Run, Scan, SessionId, Stamp, Validity, Via, Where, WireError, Write, WriteId, frame, proto,
+    Attribution, Author, Caller, CallerNumber, Op, ProxyId, Request, Run, SessionId, Stamp, Validity, Via,
+    WireError, WriteId, frame, proto,
 };
 
 impl Request {
@@ -116,85 +115,6 @@ impl Request {
         };
         Ok(Request { id, group: group.map(GroupId), any_replica, caller, time_left, validity, seen, op })
     }
-}
-
-fn op_to_proto(op: Op) -> ProtoOp {
-    match op {
-        Op::Get { key } | Op::Lookup { key } => ProtoOp::Get(key),
-        Op::Scan(Scan { from, to, reverse, max_rows, max_bytes }) => {
-            ProtoOp::Scan(proto::Scan { from, to, reverse, max_rows, max_bytes })
-        }
-        Op::Write { write: Write::Put { key, value }, .. } => ProtoOp::Put(proto::Put { key, value }),
-        Op::Write { write: Write::Delete { key }, .. } => ProtoOp::Delete(key),
-        Op::Write { write: Write::Clear { from, to }, .. } => ProtoOp::Clear(proto::Range { from, to }),
-        Op::Write { write: Write::PutIfAbsent { key, value }, .. } => {
-            ProtoOp::PutIfAbsent(proto::Put { key, value })
-        }
-        Op::Write { write: Write::Reserve { key }, .. } => ProtoOp::Reserve(key),
-        Op::Write { write: Write::Fill(fill), .. } => ProtoOp::Fill(fill.rows().packed().clone()),
-        Op::Write { write: Write::Conditional(write), id } => {
-            let condition = Some(match write.condition {
-                None => return op_to_proto(Op::Write { id, write: write.into_plain() }),
-                Some(Condition::Absent) => ProtoCondition::Absent(proto::Empty {}),
-                Some(Condition::Revision(revision)) => ProtoCondition::Revision(revision.0),
-                Some(Condition::AddsOnly) => ProtoCondition::AddsOnly(proto::Empty {}),
-            });
-            ProtoOp::WriteIf(proto::WriteIf { key: write.key, value: write.value, condition })
-        }
-        Op::Changes(changes) => ProtoOp::Changes(Box::new((*changes).into())),
-        Op::Summary(request) => ProtoOp::Summary(Box::new(summary::to_proto(*request))),
-        Op::Where(request) => ProtoOp::FindParcel(Box::new(proto::FindParcel {
-            parcel: request.parcel,
-            cursor: request.cursor,
-            max_bytes: request.max_bytes,
-        })),
-        Op::Locate { key } => ProtoOp::Locate(key),
-        Op::Admin(request) => ProtoOp::Admin(request),
-        Op::Ping => ProtoOp::Ping(proto::Ping {}),
-    }
-}
-
-/// Returns `None` for a condition that is missing, as one of a later release would seem to be, and for rows that are malformed.
-fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bool) -> Option<Op> {
-    let conditional = |key, value, condition| Op::Write {
-        id,
-        write: Write::Conditional(Conditional { key, value, condition, wants_revision }),
-    };
-    Some(match op {
-        ProtoOp::Get(key) if wants_revision => Op::Lookup { key },
-        ProtoOp::Put(proto::Put { key, value }) if wants_revision => conditional(key, Some(value), None),
-        ProtoOp::Delete(key) if wants_revision => conditional(key, None, None),
-        ProtoOp::WriteIf(proto::WriteIf { key, value, condition }) => {
-            let condition = match condition? {
-                ProtoCondition::Absent(_) => Condition::Absent,
-                ProtoCondition::Revision(revision) => Condition::Revision(Revision(revision)),
-                ProtoCondition::AddsOnly(_) => Condition::AddsOnly,
-            };
-            conditional(key, value, Some(condition))
-        }
-        ProtoOp::Get(key) => Op::Get { key },
-        ProtoOp::Scan(proto::Scan { from, to, reverse, max_rows, max_bytes }) => {
-            Op::Scan(Scan { from, to, reverse, max_rows, max_bytes })
-        }
-        ProtoOp::Put(proto::Put { key, value }) => Op::Write { id, write: Write::Put { key, value } },
-        ProtoOp::Delete(key) => Op::Write { id, write: Write::Delete { key } },
-        ProtoOp::Clear(proto::Range { from, to }) => Op::Write { id, write: Write::Clear { from, to } },
-        ProtoOp::PutIfAbsent(proto::Put { key, value }) => {
-            Op::Write { id, write: Write::PutIfAbsent { key, value } }
-        }
-        ProtoOp::Fill(rows) => Op::Write { id, write: Write::Fill(Fill::new(rows.try_into().ok()?)) },
-        ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
-        ProtoOp::Changes(changes) => Op::Changes(Box::new((*changes).into())),
-        ProtoOp::Summary(request) => Op::Summary(Box::new(summary::from_proto(*request)?)),
-        ProtoOp::FindParcel(request) => Op::Where(Box::new(Where {
-            parcel: request.parcel,
-            cursor: request.cursor,
-            max_bytes: request.max_bytes,
-        })),
-        ProtoOp::Locate(key) => Op::Locate { key },
-        ProtoOp::Admin(request) => Op::Admin(request),
-        ProtoOp::Ping(proto::Ping {}) => Op::Ping,
-    })
 }
 
 /// Leaves out the proxy, since the receiver knows best who has called it.

@@ -1,12 +1,12 @@
 //! Responses to and from the wire.
 
 use bytes::Bytes;
-use rightlink_tree::{Fact, Fences, GroupId, Level, Revision, Rows, Version};
+use rightlink_tree::{Fact, Fences, GroupId, Level, Version};
 
+use super::op::{outcome_from_proto, outcome_to_proto};
 use super::{receipt, shortcut};
 use crate::proto::failure::Kind;
-use crate::proto::response::Outcome as ProtoOutcome;
-use crate::{Failure, FailureKind, Outcome, Page, Response, Route, Run, Stamp, WireError, frame, proto};
+use crate::{Failure, FailureKind, Response, Route, Run, Stamp, WireError, frame, proto};
 
 impl Response {
     /// Takes the response, since sharing its bytes would cost more than copying them.
@@ -69,65 +69,23 @@ fn required<T>(field: Option<T>, name: &str) -> Result<T, WireError> {
     field.ok_or_else(|| WireError::malformed(format_args!("{name} is missing")))
 }
 
-fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
-    match outcome {
-        Outcome::Written => ProtoOutcome::Written(proto::Written::default()),
-        Outcome::Revised(revision) => ProtoOutcome::Written(proto::Written { revision: revision.0 }),
-        Outcome::Kept => ProtoOutcome::Kept(proto::Kept {}),
-        Outcome::Cleared { cursor } => ProtoOutcome::Cleared(proto::Cleared { cursor }),
-        Outcome::Value(value) => ProtoOutcome::Value(proto::Value { value, revision: 0 }),
-        Outcome::Found { value, revision } => {
-            ProtoOutcome::Value(proto::Value { value: Some(value), revision: revision.0 })
-        }
-        Outcome::Page(Page { rows, cursor }) => ProtoOutcome::Page(proto::Page { rows: rows.into(), cursor }),
-        Outcome::Located { path } => {
-            ProtoOutcome::Located(proto::Located { path: path.iter().map(fact_to_proto).collect() })
-        }
-        Outcome::Admin(reply) => ProtoOutcome::Admin(reply),
-        Outcome::Changes(page) => ProtoOutcome::Changes(Box::new((*page).into())),
-        Outcome::Summary(page) => ProtoOutcome::Summary(Box::new((*page).into())),
-        Outcome::Whereabouts(page) => ProtoOutcome::Whereabouts(Box::new((*page).into())),
-        Outcome::Pong => ProtoOutcome::Pong(proto::Pong {}),
-        Outcome::Failed(Failure { kind, message, range, may_be_cut_off }) => {
-            ProtoOutcome::Failure(proto::Failure {
-                kind: kind_to_proto(kind).into(),
-                message,
-                range: range.as_ref().map(fences_to_proto),
-                may_be_cut_off,
-            })
-        }
+pub(super) fn failure_to_proto(Failure { kind, message, range, may_be_cut_off }: Failure) -> proto::Failure {
+    proto::Failure {
+        kind: kind_to_proto(kind).into(),
+        message,
+        range: range.as_ref().map(fences_to_proto),
+        may_be_cut_off,
     }
 }
 
-fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireError> {
-    Ok(match outcome {
-        ProtoOutcome::Written(proto::Written { revision: 0 }) => Outcome::Written,
-        ProtoOutcome::Written(proto::Written { revision }) => Outcome::Revised(Revision(revision)),
-        ProtoOutcome::Kept(_) => Outcome::Kept,
-        ProtoOutcome::Cleared(proto::Cleared { cursor }) => Outcome::Cleared { cursor },
-        ProtoOutcome::Value(proto::Value { value: Some(value), revision: revision @ 1.. }) => {
-            Outcome::Found { value, revision: Revision(revision) }
-        }
-        ProtoOutcome::Value(proto::Value { value, .. }) => Outcome::Value(value),
-        ProtoOutcome::Page(proto::Page { rows, cursor }) => {
-            Outcome::Page(Page { rows: Rows::try_from(rows).map_err(WireError::malformed)?, cursor })
-        }
-        ProtoOutcome::Located(proto::Located { path }) => {
-            Outcome::Located { path: path.into_iter().map(fact_from_proto).collect::<Result<_, _>>()? }
-        }
-        ProtoOutcome::Changes(page) => Outcome::Changes(Box::new((*page).try_into()?)),
-        ProtoOutcome::Summary(page) => Outcome::Summary(Box::new((*page).into())),
-        ProtoOutcome::Whereabouts(page) => Outcome::Whereabouts(Box::new((*page).try_into()?)),
-        ProtoOutcome::Admin(reply) => Outcome::Admin(reply),
-        ProtoOutcome::Pong(proto::Pong {}) => Outcome::Pong,
+pub(super) fn failure_from_proto(failure: proto::Failure) -> Failure {
+    Failure {
         // `kind()` reads a number from a later version as `Unknown`, the one kind that promises nothing.
-        ProtoOutcome::Failure(failure) => Outcome::Failed(Failure {
-            kind: kind_from_proto(failure.kind()),
-            message: failure.message,
-            range: failure.range.map(fences_from_proto),
-            may_be_cut_off: failure.may_be_cut_off,
-        }),
-    })
+        kind: kind_from_proto(failure.kind()),
+        message: failure.message,
+        range: failure.range.map(fences_from_proto),
+        may_be_cut_off: failure.may_be_cut_off,
+    }
 }
 
 fn kind_to_proto(kind: FailureKind) -> Kind {
@@ -176,7 +134,7 @@ fn route_from_proto(route: proto::Route) -> Result<Route, WireError> {
     })
 }
 
-fn fact_to_proto(fact: &Fact) -> proto::Fact {
+pub(super) fn fact_to_proto(fact: &Fact) -> proto::Fact {
     proto::Fact {
         level: fact.level.0.into(),
         range: Some(fences_to_proto(&fact.fences)),
@@ -185,7 +143,7 @@ fn fact_to_proto(fact: &Fact) -> proto::Fact {
     }
 }
 
-fn fact_from_proto(fact: proto::Fact) -> Result<Fact, WireError> {
+pub(super) fn fact_from_proto(fact: proto::Fact) -> Result<Fact, WireError> {
     Ok(Fact {
         level: Level(fact.level.try_into().map_err(|_| WireError::malformed("a level is beyond 255"))?),
         fences: fences_from_proto(required(fact.range, "a fact's range")?),

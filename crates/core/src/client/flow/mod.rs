@@ -20,7 +20,7 @@ mod window;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Op, Scan};
+use rightlink_wire::{Cost, Op};
 
 pub(super) use self::admission::{Admission, Call};
 pub use self::queues::{Queues, Turn};
@@ -48,15 +48,10 @@ pub struct Lane {
 impl Lane {
     /// Returns how many places an operation takes in a window.
     fn weigh(self, op: &Op) -> usize {
-        let page = |scan: &Scan| {
-            let limit = |asked: u32, most: u32| if asked == 0 { most } else { asked.min(most) } as usize;
-            limit(scan.max_bytes, Scan::MAX_BYTES).min(limit(scan.max_rows, Scan::MAX_ROWS) * USUAL_ROW_BYTES)
-        };
-        let bytes = match op {
+        let bytes = match op.declaration().cost {
             _ if !self.counts_bytes => 0,
-            Op::Scan(scan) => page(scan),
-            Op::Changes(changes) => page(&changes.scan),
-            op => value_bytes(op),
+            Cost::Page(scan) => scan.byte_limit().min(scan.row_limit() * USUAL_ROW_BYTES),
+            Cost::Slight | Cost::Record | Cost::Walk => value_bytes(op),
         };
         1 + bytes / 1024
     }

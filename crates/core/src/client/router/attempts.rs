@@ -165,7 +165,7 @@ impl<T> Router<T> {
         {
             self.session.identify(now, id);
         }
-        let op = match &operation.op {
+        let mut op = match &operation.op {
             Op::Write { id: None, write } => {
                 self.fetching_stamp_until = now + STAMP_WAIT;
                 Op::Locate { key: write.key().clone() }
@@ -173,23 +173,11 @@ impl<T> Router<T> {
             Op::Write { write, .. } if doubts_machine || operation.must_locate_first(now) => {
                 Op::Locate { key: write.key().clone() }
             }
-            Op::Scan(scan) => {
-                let mut scan = scan.clone();
-                self.connections.transfer(peer).fit(&mut scan.max_bytes);
-                Op::Scan(scan)
-            }
-            Op::Changes(changes) => {
-                let mut changes = changes.clone();
-                self.connections.transfer(peer).fit(&mut changes.scan.max_bytes);
-                Op::Changes(changes)
-            }
-            Op::Where(request) => {
-                let mut request = request.clone();
-                self.connections.transfer(peer).fit(&mut request.max_bytes);
-                Op::Where(request)
-            }
             op => op.clone(),
         };
+        if let Some(max_bytes) = op.max_bytes_mut() {
+            self.connections.transfer(peer).fit(max_bytes);
+        }
         self.last_request += 1;
         let request = self.last_request;
         let detour = route.filter(|&(_, leader)| leader != peer && !any_replica).map(|(group, _)| group);

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rightlink_wire::{FailureKind, Op, Outcome};
+use rightlink_wire::{Cost, FailureKind, Outcome};
 
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Origin, Query};
@@ -41,12 +41,14 @@ impl AnswerBudget {
     }
 
     /// Returns what the answer cost.
-    pub fn spend(&mut self, outcome: &Outcome, env: &Env) -> usize {
-        let least = match outcome {
-            Outcome::Page(_) | Outcome::Changes(_) => LEAST_SCAN_BYTES,
+    pub fn spend(&mut self, read: &Ask, outcome: &Outcome, env: &Env) -> usize {
+        let least = match read.cost() {
             // It may have looked through a megabyte of records.
-            Outcome::Summary(_) => BYTES_A_TURN,
-            _ => LEAST_READ_BYTES,
+            Cost::Walk => BYTES_A_TURN,
+            Cost::Page(_) => LEAST_SCAN_BYTES,
+            // Machines read pages of the index.
+            Cost::Slight if matches!(outcome, Outcome::Page(_)) => LEAST_SCAN_BYTES,
+            Cost::Slight | Cost::Record => LEAST_READ_BYTES,
         };
         self.charge(outcome.payload_bytes().max(least), env)
     }
@@ -108,7 +110,7 @@ impl ReadBacklog {
         }
         let id = QueueId {
             source: Source::of(&query),
-            is_for_scans: matches!(query.ask, Ask::Op(Op::Scan(_) | Op::Changes(_) | Op::Summary(_))),
+            is_for_scans: matches!(query.ask.cost(), Cost::Page(_) | Cost::Walk),
         };
         let queue = self.queues.entry(id).or_default();
         if queue.is_empty() {
@@ -140,8 +142,8 @@ impl ReadBacklog {
 
     /// Notes the answer to the read that was handed out last.
     #[inline]
-    pub fn spend(&mut self, outcome: &Outcome, env: &Env) {
-        let cost = self.budget.spend(outcome, env);
+    pub fn spend(&mut self, read: &Ask, outcome: &Outcome, env: &Env) {
+        let cost = self.budget.spend(read, outcome, env);
         self.spent_in_turn += if self.turns.is_empty() { 0 } else { cost };
     }
 

@@ -131,7 +131,7 @@ fn read(query: Query, budget: &mut AnswerBudget, core: &mut Core, env: &mut Env)
         Ok(outcome) => {
             env.counters.reads += 1;
             env.load.phases.note_read();
-            budget.spend(&outcome, env);
+            budget.spend(&query.ask, &outcome, env);
             env.moments |= Moment::ReadByFollower;
             env.answer(query, Answer::served(outcome, None, core.receipt(env)));
         }

@@ -1,7 +1,7 @@
 //! How much memory the replies to a connection's requests will take, before they are built.
 
 use rightlink_tree::MAX_VALUE_BYTES;
-use rightlink_wire::{Op, Outcome, Scan};
+use rightlink_wire::{Cost, Op, Outcome, Scan};
 
 /// About the size of an acknowledgement or a refusal.
 const LEAST_REPLY_BYTES: usize = 128;
@@ -28,14 +28,11 @@ impl Forecast {
         self.bytes
     }
 
-    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn note_request(&mut self, op: &Op) {
-        self.bytes += match op {
-            Op::Get { .. } | Op::Lookup { .. } => self.typical_value_bytes.max(LEAST_REPLY_BYTES),
-            Op::Scan(_) | Op::Changes(_) | Op::Summary(_) | Op::Where(_) => {
-                self.typical_page_bytes.max(LEAST_REPLY_BYTES)
-            }
-            Op::Write { .. } | Op::Locate { .. } | Op::Admin(_) | Op::Ping => LEAST_REPLY_BYTES,
+        self.bytes += match op.declaration().cost {
+            Cost::Slight => LEAST_REPLY_BYTES,
+            Cost::Record => self.typical_value_bytes.max(LEAST_REPLY_BYTES),
+            Cost::Page(_) | Cost::Walk => self.typical_page_bytes.max(LEAST_REPLY_BYTES),
         };
     }
 

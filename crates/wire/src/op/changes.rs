@@ -4,9 +4,9 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, High, MAX_KEY_BYTES, Records, Revision};
 use serde::{Deserialize, Serialize};
 
-use crate::Scan;
+use super::{Access, Cost, Declaration, Keys, Scan, Server};
 
-/// Asks what has changed in a range of keys. It needs format 8.
+/// Asks what has changed in a range of keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
     /// The range, and the page's size. It is neither empty nor reversed.
@@ -21,6 +21,20 @@ pub struct Changes {
 
 impl Changes {
     pub const MAX_STEPS: usize = 32;
+
+    /// A feed asks at the first key of an extent, which says nothing of where its load lies.
+    #[inline(always)]
+    pub(super) fn declaration(&self) -> Declaration<'_> {
+        Declaration {
+            name: "the change feed",
+            keys: Keys::ascending(&self.scan.from, &self.scan.to),
+            access: Access::Read,
+            cost: Cost::Page(&self.scan),
+            is_load: false,
+            server: Server::Leader,
+            format: 8,
+        }
+    }
 
     /// Returns the request of a reader that has seen all of the range before one revision.
     pub fn since(scan: Scan, since: Revision) -> Changes {
@@ -40,7 +54,7 @@ impl Changes {
         (self.least_unseen(key), High::from_bound(next_step.or(self.scan.to.as_deref())))
     }
 
-    pub(crate) fn validate(&self) -> Result<(), String> {
+    pub(super) fn validate(&self) -> Result<(), String> {
         let Changes { scan, steps, .. } = self;
         if steps.len() > Changes::MAX_STEPS || steps.iter().any(|(low, _)| low.len() > MAX_KEY_BYTES + 1) {
             return Err(format!(

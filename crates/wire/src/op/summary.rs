@@ -4,7 +4,9 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, High};
 use serde::{Deserialize, Serialize};
 
-/// Asks about as many of the first keys of a range as one group can in one step. It needs format 8.
+use super::{Access, Cost, Declaration, Keys, Server};
+
+/// Asks about as many of the first keys of a range as one group can in one step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub from: Bytes,
@@ -56,6 +58,26 @@ const HOUR_MICROS: u64 = 3_600_000_000;
 const PREFIX_BYTES: usize = 12;
 
 impl Summary {
+    #[inline(always)]
+    pub(super) fn declaration(&self) -> Declaration<'_> {
+        Declaration {
+            name: "a count",
+            keys: Keys::ascending(&self.from, &self.to),
+            access: Access::Read,
+            cost: Cost::Walk,
+            is_load: true,
+            server: Server::Leader,
+            format: 8,
+        }
+    }
+
+    pub(super) fn validate(&self) -> Result<(), String> {
+        match self.declaration().keys.is_empty_range() {
+            true => Err("the end of a summary's range must be above its start".into()),
+            false => Ok(()),
+        }
+    }
+
     pub fn of(keys: &Fences, wanted: Wanted) -> Summary {
         Summary { from: keys.low.clone().into(), to: keys.high.key().cloned().map(Bytes::from), wanted }
     }

@@ -4,6 +4,8 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Rows};
 use serde::{Deserialize, Serialize};
 
+use super::{Access, Cost, Declaration, Keys, Server};
+
 /// Rows in ascending order, which are stored all together or not at all.
 ///
 /// They are stored only if no key from their first to their last has a record. A group may also decline them for reasons of
@@ -24,6 +26,19 @@ impl Fill {
         Fill { first_key, rows }
     }
 
+    #[inline(always)]
+    pub(super) fn declaration(&self) -> Declaration<'_> {
+        Declaration {
+            name: "storing rows in one write",
+            keys: Keys::Rows(self),
+            access: Access::Add,
+            cost: Cost::Slight,
+            is_load: true,
+            server: Server::Leader,
+            format: 8,
+        }
+    }
+
     pub fn first_key(&self) -> &Bytes {
         &self.first_key
     }
@@ -38,7 +53,7 @@ impl Fill {
         Fences::new(&self.first_key, Some(&Key::after(last)))
     }
 
-    pub(crate) fn validate(&self) -> Result<(), String> {
+    pub(super) fn validate(&self) -> Result<(), String> {
         let keys = || self.rows.iter().map(|(key, _)| key);
         let is_sound = (1..=Fill::MAX_BYTES).contains(&self.rows.packed_len())
             && keys().all(|key| key.len() <= MAX_KEY_BYTES)

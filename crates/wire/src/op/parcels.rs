@@ -1,9 +1,11 @@
 //! Looking a parcel up in the index that the cluster keeps.
 
 use bytes::Bytes;
-use rightlink_tree::Rows;
+use rightlink_tree::{MAX_KEY_BYTES, Rows};
 use serde::{Deserialize, Serialize};
 
+use super::declaration::fits;
+use super::{Access, Cost, Declaration, Keys, Server};
 use crate::{END_OF_SCAN_TIMES, Receipt, depot_and_time};
 
 /// While the index is on, the keys from this one to the end of the key space are its own.
@@ -12,7 +14,7 @@ pub const INDEX_START: &[u8] = &[0xff; 8];
 /// How the refusal of a lookup begins if the machine could not reach the index, and so has no scan to give.
 pub const ENTRIES_UNREAD: &str = "the parcel's entries cannot be read";
 
-/// Asks any machine for a parcel's scans at all depots. It needs format 8.
+/// Asks any machine for a parcel's scans at all depots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Where {
     /// If it is empty, only the state of the index is asked for.
@@ -47,6 +49,25 @@ pub struct Gap {
     pub records_left: u64,
     /// The index cannot start, since users have keys in its range.
     pub is_blocked: bool,
+}
+
+impl Where {
+    #[inline(always)]
+    pub(super) fn declaration(&self) -> Declaration<'_> {
+        Declaration {
+            name: "lookup by parcel",
+            keys: Keys::Any,
+            access: Access::Read,
+            cost: Cost::Walk,
+            is_load: false,
+            server: Server::Machine,
+            format: 8,
+        }
+    }
+
+    pub(super) fn validate(&self) -> Result<(), String> {
+        fits("parcel", &self.parcel, MAX_KEY_BYTES - 12).and_then(|()| fits("cursor", &self.cursor, 12))
+    }
 }
 
 /// The years 2000 to 2099, in which a scan is plausible, in seconds since 1970.

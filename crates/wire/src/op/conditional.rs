@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rightlink_tree::{Record, Revision};
 use serde::{Deserialize, Serialize};
 
-use crate::Write;
+use super::{Access, Cost, Declaration, Keys, Server, Write};
 
 /// What a key must have for a write to be made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub enum Condition {
     AddsOnly,
 }
 
-/// A put or a delete with what format 8 adds to them.
+/// A put or a delete that may have a condition, and may ask for its revision.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conditional {
     pub key: Bytes,
@@ -37,26 +37,26 @@ impl Conditional {
         Conditional { key, value, condition, wants_revision: true }
     }
 
+    #[inline(always)]
+    pub(super) fn declaration(&self) -> Declaration<'_> {
+        let only_adds =
+            self.value.is_some() && matches!(self.condition, Some(Condition::Absent | Condition::AddsOnly));
+        Declaration {
+            name: "a conditional write",
+            keys: Keys::One(&self.key),
+            access: if only_adds { Access::Add } else { Access::Replace },
+            cost: Cost::Slight,
+            is_load: true,
+            server: Server::Leader,
+            format: 8,
+        }
+    }
+
     /// Returns the put or the delete without its condition, and without asking for its revision.
     pub fn into_plain(self) -> Write {
         match self.value {
             Some(value) => Write::Put { key: self.key, value },
             None => Write::Delete { key: self.key },
-        }
-    }
-}
-
-impl Write {
-    /// Whether the write can destroy nothing. No delete is such a write, not even one of a key that has no record: the feed
-    /// reports it, so it removes what a backup or a mirror has kept under that key.
-    #[deny(clippy::wildcard_enum_match_arm)]
-    pub fn only_adds(&self) -> bool {
-        match self {
-            Write::PutIfAbsent { .. } | Write::Fill(_) | Write::Reserve { .. } => true,
-            Write::Put { .. } | Write::Delete { .. } | Write::Clear { .. } => false,
-            Write::Conditional(Conditional { value, condition, .. }) => {
-                value.is_some() && matches!(condition, Some(Condition::Absent | Condition::AddsOnly))
-            }
         }
     }
 }
