@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, Point, Revision, prefetch};
 use rightlink_wire::{
-    Caller, ChangePage, Cost, Failure, FailureKind, Op, Outcome, Receipt, Removals, Seen, Via, WriteId,
+    Caller, ChangePage, Cost, Failure, FailureKind, Op, Outcome, Receipt, Removals, Seen, Via, Write, WriteId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -228,12 +228,30 @@ impl Ask {
     }
 
     /// The client's operation, in either form.
+    #[inline]
     fn op(&self) -> Option<&Op> {
         match self {
             Ask::Op(op) => Some(op),
             Ask::Presenting(packed) => Some(&packed.0),
             _ => None,
         }
+    }
+
+    /// The client's write, if it is one.
+    #[inline]
+    pub fn write(&self) -> Option<&Write> {
+        if let Op::Write { write, .. } = self.op()? { Some(write) } else { None }
+    }
+
+    /// Whether the balancer counts it.
+    #[inline]
+    pub fn is_load(&self) -> bool {
+        self.op().is_some_and(|op| op.declaration().is_load)
+    }
+
+    /// Whether it only reads a node of the tree, for a client.
+    pub fn reads_tree(&self) -> bool {
+        self.op().is_some_and(Op::is_read) || matches!(self, Ask::Descend(..))
     }
 
     /// What its client's operation costs. The machines' own questions count as slight.
@@ -244,8 +262,7 @@ impl Ask {
 
     /// The size of the value that it carries, if it is a put.
     pub fn value_bytes(&self) -> usize {
-        let Some(Op::Write { write, .. }) = self.op() else { return 0 };
-        write.value().map_or(0, Bytes::len)
+        self.write().and_then(Write::value).map_or(0, Bytes::len)
     }
 
     /// The place in the tree whose node must answer. The roster has none.
@@ -299,7 +316,7 @@ impl Ask {
     }
 
     pub fn is_write(&self) -> bool {
-        matches!(self.op(), Some(Op::Write { .. }))
+        self.write().is_some()
     }
 }
 

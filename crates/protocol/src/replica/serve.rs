@@ -1,7 +1,7 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
 use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit, prefetch_bytes};
-use rightlink_wire::{Changes, Op, Outcome, Receipt, Write};
+use rightlink_wire::{Changes, Op, Outcome, Receipt};
 
 use super::Core;
 use crate::admin::Chore;
@@ -12,49 +12,8 @@ use crate::ops::index::hide::{self, Hidden};
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::removals;
 use crate::ops::records::tail::Tail;
-use crate::ops::records::{changes, logged, summary};
-use crate::ops::{Command, WriteEffect};
-use crate::recovery::GroupRequest;
+use crate::ops::records::{changes, summary};
 use crate::state::GroupState;
-
-/// The log's form of a query that changes something.
-pub fn command(query: &Query) -> Command<'_> {
-    match &query.ask {
-        Ask::Op(Op::Write { write, .. }) => {
-            let effect = match write {
-                Write::Put { key, value } => WriteEffect::Put { key, value },
-                Write::Delete { key } => WriteEffect::Delete { key },
-                Write::Reserve { key } => WriteEffect::Keep { key },
-                Write::Conditional(conditional) if conditional.condition.is_none() => WriteEffect::of(write),
-                Write::Clear { .. } | Write::PutIfAbsent { .. } | Write::Conditional(_) | Write::Fill(_) => {
-                    unreachable!("its command depends on the key's leaf")
-                }
-            };
-            logged::command(query, effect)
-        }
-        Ask::Post(facts) => Command::Post(facts.clone()),
-        Ask::Relink(fact) => Command::Relink(fact.clone()),
-        Ask::Roster(change) => Command::Roster(change.clone()),
-        Ask::EmptyLeaving(_, keys) => Command::EmptyLeaving(keys.clone()),
-        Ask::Recover(_, request) => match &**request {
-            GroupRequest::Fence(fence) => Command::Fence(fence.clone()),
-            GroupRequest::Adopt(adoption) => Command::Adopt(adoption.clone()),
-            GroupRequest::Revert(reversion) => Command::Revert(reversion.clone()),
-            GroupRequest::List(_) => unreachable!("it needs no log entry"),
-        },
-        Ask::Op(_)
-        | Ask::Presenting(_)
-        | Ask::Adopt(_)
-        | Ask::Descend(..)
-        | Ask::Move(_)
-        | Ask::Index(_)
-        | Ask::CheckReceipt(_)
-        | Ask::RaiseRevisions(..)
-        | Ask::Scatter(_) => {
-            unreachable!("it needs no log entry")
-        }
-    }
-}
 
 /// Calls `read` on each of the reads, a few dozen at a time, with their leaves fetched side by side.
 pub fn each_read(reads: Vec<Query>, core: &mut Core, mut read: impl FnMut(Query, &mut Core)) {
@@ -101,6 +60,7 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
 }
 
 #[inline]
+#[deny(clippy::wildcard_enum_match_arm)]
 fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
     let mut reader = Reader::of(state, env);
     match op {
@@ -111,7 +71,9 @@ fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Res
         Op::Locate { key } if reader.nodes.serves(Level::LEAF, Point::At(key)) => {
             Ok(Outcome::Located { path: Vec::new() })
         }
-        _ => Err(Miss::Elsewhere),
+        Op::Locate { .. } => Err(Miss::Elsewhere),
+        // These are served by `changes`, by the log, or by the machine that takes them.
+        Op::Changes(_) | Op::Write { .. } | Op::Admin(_) | Op::Ping | Op::Where(_) => Err(Miss::Elsewhere),
     }
 }
 

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, Level, Point, Revision};
-use rightlink_wire::{Changes, FailureKind, INDEX_START, Op, Outcome, Page, Scan, Summary, Write};
+use rightlink_wire::{Changes, FailureKind, INDEX_START, Keys, Op, Outcome, Page, Scan, Summary, Write};
 
 use super::entry;
 use crate::message::query::{Ask, Query};
@@ -70,6 +70,8 @@ pub fn read(op: &Op) -> Option<Hidden<Op>> {
         Op::Summary(summary) if reaches_in(&summary.to) => {
             Hidden::Narrowed(Op::Summary(Box::new(Summary { to: start(), ..(**summary).clone() })))
         }
+        // A read that has no rule here must not see the entries.
+        _ if may_reach_in(op.declaration().keys) => Hidden::Answered(refusal()),
         _ => return None,
     })
 }
@@ -97,11 +99,22 @@ pub fn changes(request: &Changes, source: Source, extent: &Fences) -> Option<Hid
 
 /// Whether the write may change a key in the range, or is for one there.
 pub fn is_for_range(write: &Write) -> bool {
-    match write {
-        Write::Fill(fill) => fill.range().overlaps(&entry::range()),
-        Write::Clear { to, .. } => reaches_in(to),
-        _ => is_reserved(write.key()),
+    may_reach_in(write.declaration().keys)
+}
+
+fn may_reach_in(keys: Keys<'_>) -> bool {
+    match keys {
+        Keys::One(key) => is_reserved(key),
+        Keys::Range { to, .. } => to.is_none_or(|to| to > INDEX_START),
+        Keys::Rows(fill) => fill.range().overlaps(&entry::range()),
+        Keys::Any => true,
+        Keys::None | Keys::Near(_) => false,
     }
+}
+
+fn refusal() -> Outcome {
+    let reason = "keys that begin with eight bytes of 0xff are reserved while the parcel index is on";
+    Outcome::failed(FailureKind::Invalid, reason)
 }
 
 /// Ends a step of a range delete where the range begins. That is done while the index is off too, if it has ever been on, since
@@ -143,9 +156,6 @@ pub fn write(write: &Write, nodes: &Nodes) -> Option<Outcome> {
         }
         // Its sender then puts the rows one by one.
         Write::Fill(_) => is_for_range(write).then_some(Outcome::Kept),
-        _ => is_for_range(write).then(|| {
-            let reason = "keys that begin with eight bytes of 0xff are reserved while the parcel index is on";
-            Outcome::failed(FailureKind::Invalid, reason)
-        }),
+        _ => is_for_range(write).then(refusal),
     }
 }

@@ -8,7 +8,7 @@
 //! [conditional write](super::conditions), Raft commits the step behind exactly those entries or not at all.
 
 use rightlink_tree::{Fences, Key, Level, Point, Record};
-use rightlink_wire::{FailureKind, Op, Outcome, Write};
+use rightlink_wire::{FailureKind, Keys, Op, Outcome, Write};
 use serde::{Deserialize, Serialize};
 
 use super::{clear, logged, write};
@@ -182,13 +182,14 @@ fn adds_leaves(range: &Fences, nodes: &Nodes) -> bool {
 fn keys_to_be_stored(proposals: &Proposals) -> Option<Vec<&[u8]>> {
     let mut keys = Vec::new();
     for query in proposals.pending() {
-        match &query.ask {
-            Ask::Op(Op::Write { write: Write::Fill(fill), .. }) => {
-                keys.extend(fill.rows().iter().map(|(key, _)| key))
-            }
-            Ask::Op(Op::Write { write, .. }) if write.value().is_some() => keys.push(&write.key()[..]),
-            Ask::Recover(..) => return None,
-            _ => {}
+        if matches!(query.ask, Ask::Recover(..)) {
+            return None;
+        }
+        let Some(put) = query.ask.write().filter(|write| write.value().is_some()) else { continue };
+        match put.declaration().keys {
+            Keys::One(key) => keys.push(&key[..]),
+            Keys::Rows(fill) => keys.extend(fill.rows().iter().map(|(key, _)| key)),
+            Keys::None | Keys::Near(_) | Keys::Range { .. } | Keys::Any => return None,
         }
     }
     keys.sort();

@@ -8,14 +8,14 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fences, Point};
-use rightlink_wire::{Condition, FailureKind, Op, Outcome, Write};
+use rightlink_wire::{Condition, FailureKind, Outcome, Write};
 
-use super::unapplied::{self, Unapplied};
+use super::unapplied::Unapplied;
 use super::{fill, logged};
 use crate::Moment;
 use crate::base::planted::planted;
 use crate::env::Env;
-use crate::message::query::{Answer, Ask, Query, Question};
+use crate::message::query::{Answer, Query, Question};
 use crate::ops::{Proposals, WriteEffect};
 use crate::state::GroupState;
 
@@ -138,8 +138,7 @@ pub fn answer_to_unmet(query: &Query) -> Outcome {
 }
 
 fn write_of(query: &Query) -> &Write {
-    let Ask::Op(Op::Write { write, .. }) = &query.ask else { unreachable!("only writes come here") };
-    write
+    query.ask.write().expect("only writes come here")
 }
 
 /// Whether the condition of this write, which holds now, may fail at the end of the log.
@@ -160,5 +159,5 @@ fn may_mend(write: &Write, unapplied: &Unapplied) -> bool {
 }
 
 fn keys_of(write: &Write) -> Fences {
-    if let Write::Fill(fill) = write { fill.range() } else { unapplied::only(write.key()) }
+    write.declaration().keys.span().unwrap_or_else(Fences::all)
 }

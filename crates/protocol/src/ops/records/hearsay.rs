@@ -8,7 +8,6 @@
 
 use std::time::Duration;
 
-use rightlink_tree::Fences;
 use rightlink_wire::{Condition, FailureKind, Op, Outcome, Page, Scan, Write};
 
 use super::digest;
@@ -81,12 +80,7 @@ fn has_stray_cursor(write: &Write, outcome: &Outcome) -> bool {
 
 /// Whether the group remembers that it has applied the `write` in `query`, whatever has become of the records since.
 fn was_applied(query: &Query, write: &Write, outcome: &Outcome, state: &GroupState) -> bool {
-    let effect = match write {
-        Write::Clear { from, to } => WriteEffect::Clear(Fences::new(from, to.as_deref()).into()),
-        Write::Reserve { key } => WriteEffect::Keep { key },
-        _ => WriteEffect::of(write),
-    };
-    let command = logged::normalize(logged::command(query, effect));
+    let command = logged::normalize(logged::command(query, WriteEffect::of(write)));
     matches!(command, Command::Logged(write) if digest::is_known(&write, outcome, &state.ledger.sessions))
 }
 
@@ -109,7 +103,14 @@ fn is_borne_out(write: &Write, outcome: &Outcome, reader: &mut Reader<'_>) -> Re
             let scan = Scan { from: from.clone(), to, reverse: false, max_rows: 1, max_bytes: 0 };
             is_vacant(scan, reader)
         }
-        _ => Ok(reader.get(write.key())? == Outcome::Value(write.value().cloned())),
+        (
+            Write::Put { .. }
+            | Write::PutIfAbsent { .. }
+            | Write::Delete { .. }
+            | Write::Conditional(_)
+            | Write::Clear { .. },
+            _,
+        ) => Ok(reader.get(write.key())? == Outcome::Value(write.value().cloned())),
     }
 }
 

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, Record};
-use rightlink_wire::{FailureKind, Op, Outcome, Write};
+use rightlink_wire::{Conditional, FailureKind, Op, Outcome, Write};
 use serde::{Deserialize, Serialize};
 
 use super::clear_in_place::ClearInPlace;
@@ -126,13 +126,23 @@ pub enum Target<'a> {
 }
 
 impl WriteEffect<'_> {
-    /// Returns what a put, a delete or a fill does if it is made.
+    /// Returns what the write does if its condition holds. A step of a range delete also has [another form](ClearInPlace).
+    #[inline]
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn of(write: &Write) -> WriteEffect<'_> {
-        if let Write::Fill(fill) = write {
-            return WriteEffect::Fill { range: fill.range().into(), rows: fill.rows().packed() };
+        match write {
+            Write::Put { key, value }
+            | Write::PutIfAbsent { key, value }
+            | Write::Conditional(Conditional { key, value: Some(value), .. }) => {
+                WriteEffect::Put { key, value }
+            }
+            Write::Delete { key } | Write::Conditional(Conditional { key, value: None, .. }) => {
+                WriteEffect::Delete { key }
+            }
+            Write::Reserve { key } => WriteEffect::Keep { key },
+            Write::Clear { from, to } => WriteEffect::Clear(Fences::new(from, to.as_deref()).into()),
+            Write::Fill(fill) => WriteEffect::Fill { range: fill.range().into(), rows: fill.rows().packed() },
         }
-        let key = write.key();
-        write.value().map_or(WriteEffect::Delete { key }, |value| WriteEffect::Put { key, value })
     }
 
     #[inline]

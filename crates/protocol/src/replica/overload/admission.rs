@@ -142,7 +142,16 @@ impl Admission {
             Ask::Post(_) | Ask::Relink(_) | Ask::Roster(_) if core.has_stalled() => {
                 return Some(Answer::failed(FailureKind::Unavailable, STALLED));
             }
-            _ => proposals.is_backlog(),
+            Ask::Post(_)
+            | Ask::Relink(_)
+            | Ask::Adopt(_)
+            | Ask::Roster(_)
+            | Ask::Move(_)
+            | Ask::Scatter(_)
+            | Ask::Recover(..)
+            | Ask::EmptyLeaving(..)
+            | Ask::Presenting(_)
+            | Ask::RaiseRevisions(..) => proposals.is_backlog(),
         };
         is_overloaded.then(|| {
             Answer::failed(FailureKind::Overloaded, "the group's leader has more work than it can queue")

@@ -1,0 +1,131 @@
+//! Where a query goes once it has passed the [gates](super::gates).
+
+#![deny(clippy::wildcard_enum_match_arm)]
+
+use rightlink_tree::{Key, Level, Point};
+use rightlink_wire::{FailureKind, Op, Write};
+
+use super::Leader;
+use crate::admin::AdminReply;
+use crate::env::Env;
+use crate::message::index::IndexAsk;
+use crate::message::query::{Answer, Ask, Query};
+use crate::ops::identity::recover;
+use crate::ops::index::IndexCommand;
+use crate::ops::records::logged;
+use crate::ops::tree::handoff;
+use crate::ops::{Command, WriteEffect};
+use crate::recovery::GroupRequest;
+use crate::replica::leaves::compaction;
+use crate::replica::{Core, serve};
+
+impl Leader {
+    #[inline]
+    pub(super) fn dispatch(&mut self, query: Query, core: &mut Core, env: &mut Env) {
+        if query.ask.may_change_records() {
+            self.revocations.catch_up(&env.roster, &core.state.ledger.sessions, &mut self.proposals);
+            let clocks = || core.mates.median_clocks(core, env);
+            self.revision_clock.catch_up(&query.ask, env.now, clocks, &mut self.proposals);
+        }
+        match &query.ask {
+            Ask::Op(Op::Write { .. }) => self.take_write(query, core, env),
+            Ask::Op(_) | Ask::CheckReceipt(_) => self.rounds.push(query),
+            Ask::Presenting(_) => unreachable!("it was unpacked when it arrived"),
+            Ask::Descend(level, point) => {
+                let answer = serve::descend(*level, point.point(), &core.state);
+                env.answer(query, answer);
+            }
+            Ask::Post(facts) => self.propose(Command::Post(facts.clone()), query),
+            Ask::Relink(fact) => self.propose(Command::Relink(fact.clone()), query),
+            Ask::Roster(change) => self.propose(Command::Roster(change.clone()), query),
+            Ask::Index(_) => self.handle_index_query(query, core, env),
+            Ask::Move(wish) => {
+                let outcome = self.chores.handle_move(wish, &core.state.nodes, env);
+                env.answer(query, Answer::Done { outcome, found: None });
+            }
+            Ask::RaiseRevisions(key, past) => {
+                let (point, clocks) = (Point::At(key), core.mates.median_clocks(core, env));
+                // A leader that hears nobody has only its own clock.
+                if self.is_in_touch(core, env) {
+                    self.revision_clock.catch_up(&query.ask, env.now, || clocks, &mut self.proposals);
+                }
+                match self.revision_clock.raise(*past, point, clocks, &core.state, &mut self.proposals) {
+                    Some(outcome) => env.answer(query, Answer::Done { outcome, found: None }),
+                    None => self.park(query, env),
+                }
+            }
+            Ask::Scatter(keys) => {
+                self.chores.handle_scatter(keys.clone(), query, &core.state.nodes, &mut self.proposals, env)
+            }
+            Ask::EmptyLeaving(_, keys)
+                if !handoff::may_empty(keys, &core.state.nodes, &env.storage.pages) =>
+            {
+                let reason = "those are not whole leaves that the group has let go of and cannot read";
+                env.answer(query, Answer::failed(FailureKind::Invalid, reason));
+            }
+            Ask::EmptyLeaving(_, keys) => self.propose(Command::EmptyLeaving(keys.clone()), query),
+            Ask::Recover(_, request)
+                if recover::is_needless_revert(request, &core.state.nodes, &env.storage.pages) =>
+            {
+                env.answer(query, Answer::Done { outcome: AdminReply::Done.into(), found: None });
+            }
+            Ask::Recover(_, request) => match &**request {
+                GroupRequest::List(_) => self.rounds.push(query),
+                GroupRequest::Fence(fence) => self.propose(Command::Fence(fence.clone()), query),
+                GroupRequest::Adopt(adoption) => self.propose(Command::Adopt(adoption.clone()), query),
+                GroupRequest::Revert(reversion) => self.propose(Command::Revert(reversion.clone()), query),
+            },
+            Ask::Adopt(_) => {
+                let is_open = self.admission.is_open(core, env);
+                self.chores.handle_plea(query, is_open, &core.state.nodes, &mut self.proposals, env)
+            }
+        }
+    }
+
+    /// Proposes a client's write, at once unless its command depends on the key's leaf.
+    #[inline]
+    fn take_write(&mut self, query: Query, core: &mut Core, env: &mut Env) {
+        let write = write_of(&query);
+        if write.condition().is_some() {
+            self.conditional_writes.push(query, env)
+        } else if !matches!(write, Write::Clear { .. }) {
+            self.proposals.push_for(query, |query| logged::command(query, WriteEffect::of(write_of(query))))
+        } else if self.clears.has_room_for(&query, env) {
+            self.clears.push(query, &core.state, &mut self.proposals, env)
+        } else {
+            env.counters.refusals += 1;
+            let reason = "the group's leader has more range deletes than it can queue";
+            env.answer(query, Answer::failed(FailureKind::Overloaded, reason));
+        }
+    }
+
+    /// Proposes a command, whose outcome will answer the query.
+    fn propose(&mut self, command: Command<'static>, query: Query) {
+        self.proposals.push_for(query, |_| command);
+    }
+
+    /// Proposes the entries that this group can take just now, or has a question about the index wait for a round.
+    fn handle_index_query(&mut self, query: Query, core: &mut Core, env: &mut Env) {
+        let Ask::Index(ask) = &query.ask else { unreachable!("its caller has looked") };
+        let IndexAsk::Store(build, entries) = &**ask else { return self.rounds.push(query) };
+        self.chores.index_sweep.spare(entries);
+        let nodes = &mut core.state.nodes;
+        let mut can_take = |entry: &&Key| {
+            let point = Point::At(entry);
+            nodes.serves(Level::LEAF, point) && {
+                self.chores.count(point, true, nodes, env);
+                compaction::obstacle_to_write(point, nodes, env).is_none()
+            }
+        };
+        let store = IndexCommand::Store(
+            *build,
+            entries.iter().map(|entry| Some(entry).filter(&mut can_take).cloned()).collect(),
+        );
+        self.propose(Command::Index(store), query);
+    }
+}
+
+#[inline]
+fn write_of(query: &Query) -> &Write {
+    query.ask.write().expect("only writes come here")
+}

@@ -1,0 +1,207 @@
+//! The gates that every query passes at its leader, again each time that it has waited.
+//!
+//! They name no operation, and go by what each [declares](rightlink_wire::Declaration). Nothing has been done for a query that a
+//! gate stops, so it may be refused.
+
+use rightlink_tree::{GroupId, Level, Point};
+use rightlink_wire::{Access, FailureKind, Write};
+
+use super::Leader;
+use crate::base::planted::planted;
+use crate::env::Env;
+use crate::message::query::{Answer, Query};
+use crate::ops::index::hide;
+use crate::ops::records::expired_puts::OldPut;
+use crate::persist::Unread;
+use crate::replica::Core;
+use crate::replica::identity::foreign_receipts::Verdict;
+use crate::replica::identity::receipts;
+use crate::replica::leaves::compaction;
+use crate::replica::raft::group_peers::NoHorizon;
+use crate::{Moment, Time};
+
+/// What becomes of a query that does not pass a gate.
+pub(super) enum Stop {
+    Answer(Answer),
+    Redirect,
+    /// Its client has heard of a recovery that this group has not.
+    RefuseForMissedRecovery,
+    RefuseAsRolledBack(GroupId),
+    /// It waits until more of the log has been applied, or another group has checked a receipt.
+    Park,
+    AwaitFirstCommit,
+    AwaitRound,
+    AwaitOverdueCommit,
+    AwaitPage(Unread),
+}
+
+type Passage = Result<(), Stop>;
+
+impl Leader {
+    #[inline]
+    pub(super) fn pass_gates(&mut self, query: &mut Query, core: &mut Core, env: &mut Env) -> Passage {
+        self.validity(query, core, env)?;
+        self.reserved_keys(query, core, env)?;
+        let place = query.ask.place();
+        ownership(place, core)?;
+        currency(query, core, env)?;
+        self.retention(query, core, env)?;
+        self.admission(query, place.map(|(_, point)| point), core, env)
+    }
+
+    pub(super) fn stop(&mut self, query: Query, stop: Stop, core: &mut Core, env: &mut Env) {
+        match stop {
+            Stop::Answer(answer) => env.answer(query, answer),
+            Stop::Redirect => self.redirect(query, core, env),
+            Stop::RefuseForMissedRecovery => receipts::refuse_for_missed_recovery(query, core, env),
+            Stop::RefuseAsRolledBack(group) => receipts::refuse_as_rolled_back(query, group, env),
+            Stop::Park => self.park(query, env),
+            Stop::AwaitFirstCommit => self.await_first_commit(query, core, env),
+            Stop::AwaitRound => self.await_round(query, env),
+            Stop::AwaitOverdueCommit => self.hold(query, env),
+            Stop::AwaitPage(unread) => self.await_page(query, unread, env),
+        }
+    }
+
+    /// Is the query in time, and does this leader have all that its client has seen of the group?
+    #[inline]
+    fn validity(&mut self, query: &mut Query, core: &mut Core, env: &mut Env) -> Passage {
+        if env.is_too_late_for(query) {
+            return Err(Stop::Answer(Answer::lapsed()));
+        }
+        self.admission.claim_value(query, env);
+        if !self.may_read(core) {
+            return Err(Stop::Park);
+        }
+        if core.has_missed_recovery(&query.seen, env) {
+            let may_hear_of_it = receipts::awaits_electors(query, core, env);
+            return Err(if may_hear_of_it { Stop::Park } else { Stop::RefuseForMissedRecovery });
+        }
+        if core.lacks_receipt(&query.seen) {
+            if planted!(UnconfirmedLeaderJudgesReceipt) {
+                return Err(Stop::RefuseAsRolledBack(core.state.group()));
+            }
+            // A leader that has been replaced lacks receipts too, and its round never ends.
+            return Err(Stop::AwaitRound);
+        }
+        Ok(())
+    }
+
+    /// Does a write stay out of the parcel index's range? One that begins before it is cut short.
+    #[inline]
+    fn reserved_keys(&self, query: &mut Query, core: &Core, env: &Env) -> Passage {
+        let Some(write) = query.ask.write() else { return Ok(()) };
+        let hides = self.indexer.hides_range_from(write, &core.state, &self.proposals, env);
+        if hides && let Some(outcome) = hide::write(write, &core.state.nodes) {
+            return Err(Stop::Answer(Answer::Done { outcome, found: None }));
+        }
+        if hides || core.state.ledger.ext.indexed.build.switches > 0 {
+            hide::narrow_clear(query);
+        }
+        Ok(())
+    }
+
+    /// Would a record that it puts be kept?
+    #[inline]
+    fn retention(&mut self, query: &Query, core: &Core, env: &Env) -> Passage {
+        let refusal = OldPut::of(query, env).and_then(|put| self.refusal_if_expired(&put, core, env));
+        refusal.map_or(Ok(()), |refusal| Err(Stop::Answer(refusal)))
+    }
+
+    /// Has the group room for the query, and could it commit a write just now?
+    #[inline]
+    fn admission(
+        &mut self,
+        query: &Query,
+        point: Option<Point<'_>>,
+        core: &mut Core,
+        env: &mut Env,
+    ) -> Passage {
+        let write = query.ask.write();
+        // A quiescent machine misses its mates slowly, and a write that is in the log can no longer be refused.
+        if write.is_some() && !self.is_in_touch(core, env) {
+            return Err(Stop::AwaitRound);
+        }
+        let is_held = write.is_some() && core.stall.is_overdue_at(core.consensus.committed());
+        // What is refused is demand too.
+        if let Some(point) = point.filter(|_| query.ask.is_load() && !is_held) {
+            self.chores.count(point, write.is_some(), &core.state.nodes, env);
+        }
+        let must_wait = self.chores.is_sealing_behind() && query.ask.value_bytes() > 0;
+        let refusal = must_wait
+            .then(|| Answer::failed(FailureKind::Busy, "the group is sealing leaves to make room in memory"));
+        if let Some(refusal) =
+            refusal.or_else(|| self.admission.refusal(query, &self.rounds, &self.proposals, core, env))
+        {
+            env.counters.refusals += 1;
+            if self.proposals.is_backlog() {
+                env.moments |= Moment::QueueFull;
+            }
+            return Err(Stop::Answer(refusal));
+        }
+        if is_held {
+            return Err(Stop::AwaitOverdueCommit);
+        }
+        let point = point.filter(|_| write.is_some_and(may_add_page));
+        let unread = point.and_then(|point| compaction::obstacle_to_write(point, &mut core.state.nodes, env));
+        unread.map_or(Ok(()), |unread| Err(Stop::AwaitPage(unread)))
+    }
+
+    #[inline]
+    pub(super) fn is_in_touch(&mut self, core: &Core, env: &Env) -> bool {
+        if env.now >= self.in_touch_until {
+            let membership = core.consensus.membership();
+            let overdue_at = |voter| if voter == env.me { Time::NEVER } else { env.peers.overdue_at(voter) };
+            let times = membership.voters.iter().copied().map(overdue_at);
+            let of_majorities =
+                times.filter(|&time| membership.has_majority(|voter| overdue_at(voter) >= time));
+            self.in_touch_until = of_majorities.max().unwrap_or(Time::ZERO);
+        }
+        env.now < self.in_touch_until
+    }
+
+    fn refusal_if_expired(&mut self, put: &OldPut<'_>, core: &Core, env: &Env) -> Option<Answer> {
+        let under_way = self.proposals.pending().chain(self.conditional_writes.waiting());
+        match core.mates.horizon(put.retention, core, env) {
+            // Expiry has stopped, so the record will stay.
+            Err(NoHorizon::ClocksDisagree) => None,
+            _ if env.identity.roster_lease.is_overdue() => None,
+            Ok(horizon) => {
+                let refusal =
+                    self.expired_puts.refusal(put, horizon, &core.state.ledger.sessions, under_way, env)?;
+                let reason =
+                    "the key is too old for a retention that its group's leader cannot confirm just now";
+                Some(if env.has_roster_lease() { refusal } else { Answer::failed(FailureKind::Busy, reason) })
+            }
+            Err(NoHorizon::TooFewClocks) => {
+                let reason = "the group's leader hears too few clocks to tell whether the key is too old";
+                Some(Answer::failed(FailureKind::Busy, reason))
+            }
+        }
+    }
+}
+
+/// Rule 1: does the group serve the node that must answer?
+#[inline]
+fn ownership(place: Option<(Level, Point<'_>)>, core: &Core) -> Passage {
+    let is_elsewhere = place.is_some_and(|(level, point)| !core.state.nodes.serves(level, point));
+    if is_elsewhere { Err(Stop::Redirect) } else { Ok(()) }
+}
+
+/// Do other groups still have what the client has seen of them, and has this leader applied enough to act?
+#[inline]
+fn currency(query: &Query, core: &mut Core, env: &mut Env) -> Passage {
+    match core.judge_foreign_receipts(&query.seen, env) {
+        Verdict::Wait => Err(Stop::Park),
+        Verdict::RolledBack(group) => Err(Stop::RefuseAsRolledBack(group)),
+        Verdict::Serve if core.is_current() || query.ask.reads_tree() => Ok(()),
+        Verdict::Serve => Err(Stop::AwaitFirstCommit),
+    }
+}
+
+/// Whether the write may put a record or a tombstone into the leaf of its first key.
+#[inline]
+fn may_add_page(write: &Write) -> bool {
+    (write.value().is_some() || write.declaration().access == Access::Replace)
+        && !matches!(write, Write::PutIfAbsent { .. })
+}
