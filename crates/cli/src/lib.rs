@@ -11,7 +11,6 @@ mod erase;
 mod failure;
 mod files;
 mod founding;
-mod index_range;
 mod memory;
 mod notation;
 mod output;

@@ -25,7 +25,7 @@ pub struct Counter {
 
 impl Client {
     /// Returns the number of selected records. Like a scan, it has every key that was acknowledged before it began and not
-    /// removed since, exactly once, and is no snapshot. The cluster must be in format 8.
+    /// removed since, exactly once, and is no snapshot.
     pub async fn count(&self, selection: Selection) -> Result<u64, Error> {
         Ok(self.count_by(selection, Grouping::Total).await?.values().sum())
     }

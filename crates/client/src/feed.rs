@@ -39,7 +39,7 @@ pub struct Feed {
 
 impl Client {
     /// Reads the latest state of every key in `[from, to)` that was written or deleted after `cursor`, which an earlier
-    /// feed of the same range gave. Without one, it reads every record. The cluster must be in format 8.
+    /// feed of the same range gave. Without one, it reads every record.
     pub fn changes(
         &self,
         from: &[u8],

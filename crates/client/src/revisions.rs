@@ -22,7 +22,7 @@ pub struct Entry {
 pub struct KeyAnswer {
     /// What a lookup found.
     pub value: Option<Bytes>,
-    /// That of the record which was found or written, if it was asked for and the cluster is in format 8.
+    /// That of the record which was found or written, if it was asked for.
     pub revision: Option<Revision>,
     /// Whether it was a write, and its condition held or it had none.
     pub is_written: bool,
@@ -30,18 +30,18 @@ pub struct KeyAnswer {
 }
 
 impl Client {
-    /// Reads a record as [`Client::get`] does, together with its revision. The cluster must be in format 8.
+    /// Reads a record as [`Client::get`] does, together with its revision.
     pub async fn lookup(&self, key: impl Into<Bytes>) -> Result<Option<Entry>, Error> {
         match self.pass_on(Op::Lookup { key: key.into() }, Seen::default()).await? {
             KeyAnswer { value: Some(value), revision: Some(revision), .. } => Ok(Some(Entry { value, revision })),
             KeyAnswer { value: None, .. } => Ok(None),
             _ => Err(Error::Invalid {
-                reason: "records have revisions only after `rightlink upgrade finalize`, and through upgraded proxies".into(),
+                reason: "the answer has no revision, so a machine or a proxy runs a release that is no longer supported".into(),
             }),
         }
     }
 
-    /// Stores a record as [`Client::put`] does, and returns its revision. There is none until the cluster is in format 8.
+    /// Stores a record as [`Client::put`] does, and returns its revision.
     pub async fn put_returning_revision(
         &self,
         key: impl Into<Bytes>,

@@ -154,11 +154,7 @@ impl<T: Send + 'static> SideBySide<T> {
     async fn find_pieces(&mut self) -> Result<(), Error> {
         let Some(keys) = self.uncut.clone() else { return self.enter_next_depot().await };
         let wanted = Wanted::Cuts { piece_bytes: self.piece_bytes };
-        let page = match self.client.summarise(&keys, wanted, &self.seen).await {
-            // A cluster of format 7 or an older proxy gives no cuts, and the range is then read in one piece.
-            Err(Error::Invalid { .. }) => SummaryPage::default(),
-            page => page?,
-        };
+        let page = self.client.summarise(&keys, wanted, &self.seen).await?;
         self.uncut = page.end.as_ref().and_then(|end| keys.intersect(&Fences::new(end, None)));
         let lows = [&keys.low[..]].into_iter().chain(page.cuts.iter().map(|cut| &cut[..]));
         let highs = page.cuts.iter().map(|cut| Some(&cut[..])).chain([page.end.as_deref()]);

@@ -224,7 +224,6 @@ impl LocalCluster {
         for setting in ["TLS", "CONFIG", "ADVERTISE", "JOIN", "CLUSTER_ID"] {
             command.env_remove(format!("RIGHTLINK_{setting}"));
         }
-        // An earlier release ignores the variable, but would refuse the flag.
         command.env("RIGHTLINK_TRIAL", "true");
         if let Some(certificates) = &self.certificates {
             command.arg("--tls").arg(certificates.of_node(node, self.ip(node))?);

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use rightlink_client::ScanKey;
+use rightlink_protocol::MachineId;
 use rightlink_protocol::roster::{REPLICAS, Ranges};
 use rightlink_protocol::storage::WatermarkPlace;
-use rightlink_protocol::{Format, MachineId};
 
 use super::{addresses, health};
 use crate::Census;
@@ -36,7 +36,6 @@ pub fn notes(census: &Census) -> Vec<String> {
         .chain(super::proofs::reboots_to_avoid(census))
         .chain(too_few_machines(census))
         .chain(past_losses(census.roster.ranges_at_risk()))
-        .chain(old_index(census))
         .chain(twins(census))
         .chain(super::remains::note(census))
         .chain(super::remains::set_aside_note(census))
@@ -68,14 +67,6 @@ pub fn past_losses(recoveries: &[Ranges]) -> impl Iterator<Item = String> {
         // The list is not abridged, since the operator has to restore each range and can find them nowhere else.
         let named = ranges.list.iter().map(ScanKey::show_range).collect::<Vec<_>>().join(", ");
         format!("When {recovery} was accepted, writes may have been lost in {named}.{caveat}")
-    })
-}
-
-fn old_index(census: &Census) -> Option<String> {
-    (census.roster.parcel_index().is_on() && census.roster.format() < Format::V9).then(|| {
-        "The parcel index is in format 8, in which it may have lost entries unnoticed, so `where` may miss scans. Once every \
-         machine runs this release, `rightlink upgrade finalize` builds it again."
-            .into()
     })
 }
 

@@ -1,9 +1,8 @@
 //! `rightlink audit`
 
 use rightlink_census::audit::{Trail, to_cells, to_json};
-use rightlink_protocol::Format;
 
-use crate::failure::{Exit, Failure, Result};
+use crate::failure::{Failure, Result};
 use crate::output::{self, list, note, one_line};
 use crate::target::Target;
 
@@ -17,7 +16,6 @@ pub struct Args {
 pub async fn run(target: &Target, Args { json }: Args) -> Result {
     let fleet = target.fleet()?;
     let roster = fleet.newest_roster().await?;
-    roster.require(Format::V8, "the audit trail").map_err(|problem| Exit::BadInput.because(problem))?;
     let machines = roster.machines.values().map(|entry| entry.address.clone()).collect();
     let Trail { entries, mut unread, .. } = Trail::read(&fleet, machines, u32::MAX).await;
     let is_partial = unread.len() == roster.machines.len();

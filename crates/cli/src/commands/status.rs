@@ -9,7 +9,6 @@ use rightlink_protocol::storage::WatermarkPlace;
 use serde_json::{Value, json};
 
 use crate::failure::Result;
-use crate::index_range::Occupant;
 use crate::output::{self, count};
 use crate::target::Target;
 
@@ -28,18 +27,8 @@ pub async fn run(target: &Target, args: Args) -> Result {
         fleet = fleet.bound_by(&rightlink_client::Binding::to(cluster));
     }
     let census = Census::take_confirmed(&fleet).await?;
-    let mut notes = diagnosis::notes(&census);
-    notes.extend(stray_entries(target, &census).await);
+    let notes = diagnosis::notes(&census);
     if args.json { output::line(to_json(&census, &notes)) } else { output::line(to_text(&census, &notes)) }
-}
-
-/// This takes a scan, so it is left out while any trouble might hold that up.
-async fn stray_entries(target: &Target, census: &Census) -> Option<String> {
-    if census.roster.parcel_index().switches == 0 || !diagnosis::problems(census).is_empty() {
-        return None;
-    }
-    let occupant = Occupant::find(&target.client().await.ok()?).await.ok()??;
-    (occupant == Occupant::StrayEntry).then(|| occupant.advice())
 }
 
 fn to_json(census: &Census, notes: &[String]) -> Value {

@@ -41,16 +41,3 @@ fn a_peer_is_admitted_only_if_each_reads_what_the_other_writes() {
         );
     }
 }
-
-/// Expected to fail (bug 101). The greeting is that of the builds of format 6, which read no other.
-#[test]
-#[should_panic(expected = "a machine of the previous release was refused")]
-fn known_101_a_peer_of_the_previous_release_is_admitted() {
-    let dir = tempdir().unwrap();
-    let node = Node::start(options(dir.path()));
-    let cluster = node.found_alone().0;
-    let format = Some(Format { writes: 6, reads: Versions { oldest: 6, newest: 6 } });
-    let peer = Some(PeerHello { from: 2, to: 1, address: free_address().into(), start: 1, checksum: None });
-    let answer = Wire::open(node.address()).greet(Hello { format, peer, ..Hello::new(Some(cluster)) });
-    assert_eq!(answer.error, None, "a machine of the previous release was refused");
-}

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use rightlink_census::fleet::for_each;
 use rightlink_check::Overview;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MAX_RUN_DIGESTS};
-use rightlink_protocol::{Format, MachineId};
+use rightlink_protocol::MachineId;
 use rightlink_tree::{Fences, Key, Level, RunMap};
 use rightlink_wire::Address;
 
@@ -89,16 +89,12 @@ async fn compare_level(
     Ok(has_any)
 }
 
-/// A machine of format 7 gives none, so all its pages are fetched.
 async fn digests(
     reader: &Reader<'_>,
     machine: MachineId,
     level: Level,
     pages: &[(Fences, u64)],
 ) -> Result<Vec<u64>> {
-    if reader.roll().census.roster.format() < Format::V8 {
-        return Ok(Vec::new());
-    }
     let request =
         AdminRequest::RunDigests { level, pages: pages.iter().map(|(page, _)| page.clone()).collect() };
     let read = |reply| if let AdminReply::RunDigests(digests) = reply { Some(digests) } else { None };

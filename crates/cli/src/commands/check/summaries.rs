@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures::future::{join, join_all};
-use rightlink_check::{Overview, summarise};
-use rightlink_protocol::Format;
+use rightlink_check::Overview;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Summary};
 use rightlink_tree::{Fences, GroupId, High, Key, Level};
 
@@ -113,12 +112,7 @@ impl Walk<'_> {
         (all != Summary::default() || !self.reader.is_behind(seat)).then_some(all)
     }
 
-    /// A machine of format 7 can only report every node, so the summary is then made here.
     async fn page(&self, seat: Seat, level: Level, keys: Fences) -> Option<(Summary, Option<Key>)> {
-        if self.reader.roll().census.roster.format() < Format::V8 {
-            let (page, next) = self.reader.nodes(seat, level, keys).await?;
-            return Some((summarise(seat.1, &page.nodes), next));
-        }
         let read = |reply| match reply {
             AdminReply::Summary { applied, summary, next } => Some((applied, (summary, next))),
             _ => None,

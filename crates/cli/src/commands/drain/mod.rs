@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rightlink_census::{Census, Fleet};
 use rightlink_client::Error;
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::{Format, MachineId};
+use rightlink_protocol::MachineId;
 use rightlink_wire::Address;
 
 use self::watch::watch;
@@ -70,10 +70,8 @@ pub async fn run(target: &Target, args: Args) -> Result {
         return Err(Exit::Refused.because(format!("cannot drain {names}: {reason}. Nothing was changed.")));
     }
     // It asks even if they are draining already, to shut out a cancellation that may still be on its way.
-    let request = |&machine: &MachineId| match census.roster.format() >= Format::V9 {
-        true => AdminRequest::DrainOnto { machine, staying: feasibility::staying(&census, &leaving) },
-        false => AdminRequest::Drain(machine),
-    };
+    let staying = feasibility::staying(&census, &leaving);
+    let request = |&machine: &MachineId| AdminRequest::DrainOnto { machine, staying: staying.clone() };
     ask(&fleet, named.iter().map(request)).await?;
     watch(&fleet, &leaving, args.patience).await?;
     until_stopped(&fleet, &args.machines, target.timeout).await;

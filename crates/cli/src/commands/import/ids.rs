@@ -14,8 +14,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rightlink_client::{Client, Error};
-use rightlink_tree::MAX_KEY_BYTES;
-use rightlink_wire::{Fill, SessionId, Stamp, Write, WriteId};
+use rightlink_wire::{Fill, SessionId, Stamp, WriteId};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::stretch::{MOST_LINES, STRETCH_BYTES};
@@ -90,22 +89,13 @@ impl WriteIds {
             digest.update(bytes);
         }
         let ids = WriteIds { session: SessionId(digest.digest()), stamp, stamped_at };
-        let (key, unused_key) =
-            (Bytes::copy_from_slice(first_key), unused_key_beside(first_key, digest.digest128()));
+        let key = Bytes::copy_from_slice(first_key);
         // These writes change no record, so one that lands late does no harm.
         let client = client.outwaiting_writes(false);
         for count in 0..RESERVING_WRITES {
             // With the stamp as it was issued, a group that has forgotten the earlier import refuses the write too.
             let id = WriteId { stamp, ..ids.id(count, count) };
-            let reserve = || async {
-                match client.reserve(id, key.clone()).await {
-                    // Format 7 has no such write.
-                    Err(Error::Invalid { .. }) => {
-                        client.write(Some(id), Write::Delete { key: unused_key.clone() }).await
-                    }
-                    outcome => outcome,
-                }
-            };
+            let reserve = || client.reserve(id, key.clone());
             match patience.retry(is_back_pressure, reserve).await {
                 Err(Error::Unknown { reason }) => {
                     return Err(Exit::Refused.because(format!(
@@ -134,11 +124,4 @@ impl WriteIds {
             settled_below: number(settled_count),
         }
     }
-}
-
-/// Returns a key that has no record, which the same certificate may write as `key` and the same group nearly always has.
-fn unused_key_beside(key: &[u8], digest: u128) -> Bytes {
-    // The zero puts it before the longer keys of text, with one of which the next range may begin.
-    let suffix = [&[0][..], &digest.to_be_bytes()].concat();
-    [&key[..key.len().min(MAX_KEY_BYTES - suffix.len())], &suffix].concat().into()
 }

@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use rightlink_client::{Client, Gap};
+use rightlink_client::{Client, Gap, ScanRange};
 use rightlink_protocol::admin::Setting;
+use rightlink_wire::INDEX_START;
 
 use super::change;
 use crate::failure::{Exit, Failure, Result};
-use crate::index_range::Occupant;
 use crate::output::{count, note};
 use crate::target::Target;
 
@@ -24,8 +24,8 @@ pub enum Switch {
 
 pub async fn run(target: &Target, switch: Switch) -> Result {
     let (client, is_on) = (target.client().await?, switch == Switch::On);
-    if is_on && let Some(occupant) = Occupant::find(&client).await? {
-        return Err(keys_in_the_way(occupant));
+    if is_on && has_keys_in_the_way(&client).await? {
+        return Err(keys_in_the_way());
     }
     change(target, Setting::ParcelIndex(is_on)).await?;
     match await_groups(&client, is_on, target.timeout * PATIENCE_IN_TIMEOUTS).await {
@@ -33,7 +33,7 @@ pub async fn run(target: &Target, switch: Switch) -> Result {
         None => note("The parcel index is off, and its entries are removed."),
         Some(Gap { is_blocked: true, .. }) if is_on => {
             change(target, Setting::ParcelIndex(false)).await?;
-            return Err(keys_in_the_way(Occupant::UsersRecord));
+            return Err(keys_in_the_way());
         }
         Some(Gap { reason, .. }) => note(format!(
             "The setting is changed, but {reason}. The cluster goes on by itself, and this command shows how far it is."
@@ -42,10 +42,16 @@ pub async fn run(target: &Target, switch: Switch) -> Result {
     Ok(())
 }
 
-fn keys_in_the_way(occupant: Occupant) -> Failure {
+async fn has_keys_in_the_way(client: &Client) -> Result<bool> {
+    let mut scan =
+        client.scan(ScanRange { from: INDEX_START.into(), limit: Some(1), ..ScanRange::default() });
+    Ok(scan.next_page().await.map_err(|stopped| stopped.error)?.is_some())
+}
+
+fn keys_in_the_way() -> Failure {
     Exit::BadInput.because(format!(
         "the index needs the keys that begin with eight bytes of 0xff, and there are records among them. Nothing was \
-         changed. {}", occupant.advice()
+         changed. `rightlink scan --hex --from {}` lists them", hex::encode(INDEX_START)
     ))
 }
 
