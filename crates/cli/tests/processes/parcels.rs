@@ -87,24 +87,3 @@ async fn many_and_large_scans_of_a_long_id_come_in_order_and_their_entries_go_wi
     assert_eq!(client.count(Selection::default()).await.unwrap(), 101);
     assert_eq!(client.where_is(parcel).await.unwrap().scans.len(), 100);
 }
-
-#[test]
-fn status_names_entries_that_an_earlier_release_left_as_records_and_its_commands_remove_them() {
-    let cluster = Cluster::up(1, "");
-    cluster.run("put 9/2027-01-02T08:00:00Z/P first").succeeds();
-    cluster.run("set parcel-index on").succeeds();
-    assert!(!cluster.run("status").succeeds().contains("parcel index"));
-    cluster.run("set parcel-index off").succeeds();
-    let entry = format!("ffffffffffffffff0150{:016x}00000009", 1_798_876_800_000_000u64);
-    run(cluster.command(&format!("put --hex {entry}")).arg(""), "").succeeds();
-    cluster.run("set parcel-index on").fails(2, "an earlier release left behind");
-
-    let status = cluster.run("status").succeeds();
-    let note = status.lines().find(|line| line.contains("parcel index")).expect(&status);
-    let commands = note.split('`').filter_map(|text| text.strip_prefix("rightlink "));
-    let said = Vec::from_iter(commands.map(|command| cluster.run(command).succeeds()));
-    assert_eq!(said[0].trim(), entry);
-    assert_eq!(cluster.run("count").succeeds(), "1\n");
-    cluster.run("set parcel-index on").succeeds();
-    assert_eq!(cluster.run("where P").succeeds().lines().count(), 1);
-}

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use rightlink_census::fleet::for_each;
 use rightlink_check::Overview;
-use rightlink_protocol::admin::{AdminReply, AdminRequest, MAX_RUN_DIGESTS};
 use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, MAX_RUN_DIGESTS};
 use rightlink_tree::{Fences, Key, Level, RunMap};
 use rightlink_wire::Address;
 

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use rightlink_census::{Census, Fleet};
 use rightlink_client::Error;
-use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::AdminRequest;
 use rightlink_wire::Address;
 
 use self::watch::watch;
