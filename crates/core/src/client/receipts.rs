@@ -393,7 +393,7 @@ mod tests {
     const START: Time = Time::ZERO;
 
     fn connections() -> [Source; 2] {
-        let mut all = Connections::new(fastrand::Rng::with_seed(0));
+        let mut all = Connections::new(fastrand::Rng::with_seed(0), &[]);
         ["a", "b"].map(|address| all.introduce(&address.into())).map(|peer| (0, all.id(peer)))
     }
 

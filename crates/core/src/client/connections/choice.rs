@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Connections, MIN_PATIENCE, Machine, Peer, State};
+use super::{Connections, MIN_PATIENCE, Machine, Peer, Reach, State};
 use crate::Time;
 use crate::client::Effect;
 use crate::client::routes::Members;
@@ -125,6 +125,9 @@ impl Connections {
             let peers = self.everyone().filter(|&peer| wanted(peer));
             return self.choose_open(now, peers).unwrap_or(Choice::Nobody);
         }
+        if self.reach == Reach::Confined {
+            return self.choose_while_confined(now, leader, wanted, effects);
+        }
         if let Some(leader) = leader
             && self.is_probably_innocent(leader)
         {
@@ -161,7 +164,7 @@ impl Connections {
             && self.machines.iter().filter(|m| m.failures == 1).count() > 1
     }
 
-    fn choose_open(&self, now: Time, peers: impl Iterator<Item = Peer>) -> Option<Choice> {
+    pub(super) fn choose_open(&self, now: Time, peers: impl Iterator<Item = Peer>) -> Option<Choice> {
         // A connection that has been idle may lead to a machine that has since frozen.
         let staleness =
             |&peer: &Peer| (now - self.machine(peer).answered_at).as_millis() / MIN_PATIENCE.as_millis();
@@ -212,7 +215,7 @@ impl Connections {
         silent.max().map(|(_, peer)| peer)
     }
 
-    fn everyone(&mut self) -> impl Iterator<Item = Peer> + Clone + use<> {
+    pub(super) fn everyone(&mut self) -> impl Iterator<Item = Peer> + Clone + use<> {
         self.rotation(self.machines.len()).map(|i| Peer(i as u32))
     }
 

@@ -19,6 +19,7 @@
 mod choice;
 mod follower_reads;
 mod pipeline;
+mod reach;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ pub use self::choice::Choice;
 use self::choice::Rate;
 use self::follower_reads::OffloadRequest;
 use self::pipeline::Pipeline;
+use self::reach::Reach;
 pub use self::transfer::Transfer;
 use super::Effect;
 use super::agenda::Slot;
@@ -55,6 +57,9 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(100);
 const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(10);
 /// A dial is abandoned once one of its steps has taken this long. With TLS it has three, of a round trip each.
 const DIAL_LIFE: Duration = Duration::from_secs(2);
+/// After several failures, the steps that follow TCP's handshake get up to so many times as long. A relay may take the
+/// connection at once, and only then make its own over a long link.
+const MAX_DIAL_LIVES: u32 = 3;
 /// How long a queued dial holds back others. Its [`DIAL_LIFE`] begins only then, and ends before the machine would give up.
 const QUEUED_DIAL_PATIENCE: Duration = Duration::from_secs(2);
 /// A machine that may be cut off is asked to forward requests again after this long.
@@ -154,7 +159,11 @@ impl Machine {
         match self.state {
             State::Closed { .. } | State::Open { quiet_since: None } => Time::NEVER,
             State::Dialing { since, patience: Some(patience) } => since + patience,
-            State::Dialing { since, patience: None } => since.max(self.dial_advanced_at) + DIAL_LIFE,
+            State::Dialing { since, patience: None } => {
+                let lives =
+                    if self.dial_advanced_at > since { self.failures.clamp(1, MAX_DIAL_LIVES) } else { 1 };
+                since.max(self.dial_advanced_at) + lives * DIAL_LIFE
+            }
             State::Queued { since } => since + QUEUED_DIAL_PATIENCE,
             State::Open { quiet_since: Some(since) } => since + self.patience,
             State::Silent { check_at, pong_due, .. } => check_at.min(pong_due.unwrap_or(Time::NEVER)),
@@ -200,6 +209,9 @@ pub enum Lapse {
 pub struct Connections {
     machines: Vec<Machine>,
     by_address: BTreeMap<Address, Peer>,
+    /// The first so many machines are those whose addresses the client was given.
+    given: usize,
+    reach: Reach,
     /// No machine is due before this. It is allowed to be early, so that an answer need not move it.
     next_check: Time,
     /// How often the client begins an operation.
@@ -210,15 +222,21 @@ pub struct Connections {
 }
 
 impl Connections {
-    pub fn new(rng: Rng) -> Connections {
-        Connections {
+    pub fn new(rng: Rng, given: &[Address]) -> Connections {
+        let mut connections = Connections {
             machines: Vec::new(),
             by_address: BTreeMap::new(),
+            given: 0,
+            reach: Reach::default(),
             next_check: Time::NEVER,
             rate: Rate::default(),
             lottery_number: None,
             rng,
+        };
+        for address in given {
+            connections.introduce(address);
         }
+        Connections { given: connections.machines.len(), ..connections }
     }
 
     pub fn introduce(&mut self, address: &Address) -> Peer {
@@ -257,10 +275,23 @@ impl Connections {
     /// Dials the closed machines one after another, for operations that have nobody to ask. Returns when
     /// it should be called again, unless a dial ends first.
     pub fn dial_around<T>(&mut self, now: Time, effects: &mut Vec<Effect<T>>) -> Time {
-        if self.has_queued_dial() || self.machines.iter().any(Machine::is_dialing_briskly) {
+        let has_own_turns = self.reach == Reach::Confined;
+        let own_turn_at =
+            if has_own_turns { self.dial_among(now, Connections::is_given, effects) } else { Time::NEVER };
+        own_turn_at.min(self.dial_among(now, |_, _| true, effects))
+    }
+
+    fn dial_among<T>(
+        &mut self,
+        now: Time,
+        is_among: fn(&Connections, Peer) -> bool,
+        effects: &mut Vec<Effect<T>>,
+    ) -> Time {
+        let among = self.peers().filter(|&(peer, _)| is_among(self, peer));
+        if self.has_queued_dial() || among.clone().any(|(_, m)| m.is_dialing_briskly()) {
             return Time::NEVER;
         }
-        let closed = self.peers().filter_map(|(peer, m)| match m.state {
+        let closed = among.filter_map(|(peer, m)| match m.state {
             State::Closed { redial_at } => Some((redial_at, peer)),
             _ => None,
         });
@@ -446,12 +477,14 @@ impl Connections {
     }
 
     pub fn opened(&mut self, now: Time, peer: Peer) {
+        self.note_reach(peer, true);
         self.machine_mut(peer).heard_at = now;
         self.set_state(peer, State::Open { quiet_since: None });
     }
 
     /// Returns the requests that will now never be answered.
     pub fn closed(&mut self, now: Time, peer: Peer) -> BTreeMap<u64, Slot> {
+        self.note_reach(peer, false);
         let pause = backoff(MIN_REDIAL, MAX_REDIAL, self.machine(peer).failures, &mut self.rng);
         let machine = self.machine_mut(peer);
         machine.state = State::Closed { redial_at: now + pause };
@@ -583,6 +616,7 @@ impl Connections {
         Some(match machine.state {
             State::Dialing { since, patience: Some(_) } => {
                 self.set_state(peer, State::Dialing { since, patience: None });
+                self.note_reach(peer, false);
                 Lapse::SlowDial(peer)
             }
             State::Queued { .. } => {
@@ -642,7 +676,7 @@ mod tests {
 
     /// Sends a request with 300 ms left every 50 ms. Each gets this answer 400 ms later.
     fn is_clogged_by_late(outcome: Outcome) -> bool {
-        let mut connections = Connections::new(Rng::with_seed(1));
+        let mut connections = Connections::new(Rng::with_seed(1), &[]);
         let peer = connections.introduce(&"m1".to_owned().into());
         let at = |step: u64| Time::ZERO + Duration::from_millis(50 * step);
         connections.opened(at(0), peer);

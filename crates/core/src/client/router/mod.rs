@@ -71,10 +71,7 @@ impl<T> Router<T> {
     /// routers that talk to one cluster may share a seed: outside a simulation, make it random.
     pub fn new(seed: u64, machines: &[Address]) -> Router<T> {
         let mut rng = Rng::with_seed(seed);
-        let mut connections = Connections::new(rng.fork());
-        for address in machines {
-            connections.introduce(address);
-        }
+        let connections = Connections::new(rng.fork(), machines);
         Router {
             operations: Slab::new(),
             admission: Admission::default(),

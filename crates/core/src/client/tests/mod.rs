@@ -4,6 +4,7 @@ mod chaos;
 mod deadlines;
 mod doubt;
 mod former_groups;
+mod one_address;
 mod outage;
 mod pressure;
 mod probing;
