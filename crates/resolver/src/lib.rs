@@ -15,29 +15,49 @@ mod tests;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 
 use cache::Cache;
 
 /// This bounds the work if a name stands for all the machines of a large cluster.
 const MAX_ADDRESSES: usize = 16;
 
-static CACHE: LazyLock<Arc<Cache>> =
-    LazyLock::new(|| Cache::new(|name| race::first_to_answer(&sample(name)?)));
+/// One process's cache, and that of a child which has been forked from it.
+struct Generation {
+    process: u32,
+    cache: Arc<Cache>,
+    child: OnceLock<Box<Generation>>,
+}
+
+/// Returns this process's cache. An inherited one may wait for a lookup, or be locked, by a thread that only the parent has.
+fn cache() -> &'static Arc<Cache> {
+    static FIRST: OnceLock<Box<Generation>> = OnceLock::new();
+    let (process, mut place) = (std::process::id(), &FIRST);
+    loop {
+        let generation = place.get_or_init(|| {
+            let cache = Cache::new(|name| race::first_to_answer(&sample(name)?));
+            Box::new(Generation { process, cache, child: OnceLock::new() })
+        });
+        if generation.process == process && generation.child.get().is_none() {
+            return &generation.cache;
+        }
+        place = &generation.child;
+    }
+}
 
 /// Returns where to dial. It may block on a name server, so no event loop calls it.
 pub fn resolve(address: &str) -> io::Result<SocketAddr> {
-    CACHE.resolve(address)
+    cache().resolve(address)
 }
 
 /// Hands `deliver` the result of [`resolve`], at once or from another thread.
 pub fn resolve_then(address: &str, deliver: impl FnOnce(io::Result<SocketAddr>) + Send + 'static) {
-    CACHE.resolve_then(address, Box::new(deliver));
+    cache().resolve_then(address, Box::new(deliver));
 }
 
 /// Returns where the address last led, without looking it up.
 pub fn last_known(address: &str) -> Option<SocketAddr> {
-    address.parse().ok().or_else(|| CACHE.last_known(address))
+    address.parse().ok().or_else(|| cache().last_known(address))
 }
 
 /// Looks the name up afresh, and returns up to 16 of its addresses, drawn at random. It may block on a name server.
