@@ -1,7 +1,7 @@
 //! The handle that applications hold.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use rightlink_core::client::{Lane, Router};
 use rightlink_tree::{Fact, Fences};
 use rightlink_wire::{Op, Outcome, Page, Reading, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::driver::{Answer, Call, Caller, Driver};
@@ -20,7 +21,7 @@ use crate::{
 };
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
-pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -62,6 +63,9 @@ pub struct Location {
 pub struct Client {
     /// The driver empties it as fast as it can, and ends each call by its deadline.
     calls: mpsc::UnboundedSender<Call>,
+    driver: AbortHandle,
+    /// See [`Client::shut_out_dropped_writes`].
+    has_dropped_writes: Arc<AtomicBool>,
     lane: Lane,
     pub(crate) timeout: Duration,
     patience: Duration,
@@ -82,22 +86,30 @@ impl Client {
     /// Fails if the address is malformed, or if it is unclear which cluster is meant. It is no error if no machine
     /// answers just now: each call keeps trying until its timeout, as it would through a restart.
     pub async fn connect(address: &[impl AsRef<str>], options: Options) -> Result<Client, Error> {
+        let address = ClusterAddress::from_parts(address).map_err(|reason| Error::Invalid { reason })?;
+        let client = Client::start(address.clone(), options)?;
+        client.binding.compare(&address.hosts, client.timeout, client.credentials()).await?;
+        Ok(client)
+    }
+
+    /// Does the part of [`Client::connect`] that needs no network. Await [`Binding::compare`] before the first call.
+    pub fn start(mut address: ClusterAddress, options: Options) -> Result<Client, Error> {
         let Options { timeout, max_in_flight, tls, cluster: mut binding } = options;
-        let invalid = |reason| Error::Invalid { reason };
-        let mut address = ClusterAddress::from_parts(address).map_err(invalid)?;
         if let Some(id) = address.id {
-            address = address.with_id(binding.cluster()).map_err(invalid)?;
+            address = address.with_id(binding.cluster()).map_err(|reason| Error::Invalid { reason })?;
             binding = Binding::to(id);
         }
-        let addresses = address.hosts;
-        binding.compare(&addresses, timeout, tls.as_ref()).await?;
         let seed = getrandom::u64().expect("the operating system has a source of randomness");
-        let router = Router::new(seed, &addresses).sharing(binding.receipts());
+        let router = Router::new(seed, &address.hosts).sharing(binding.receipts());
         let (calls, inbox) = mpsc::unbounded_channel();
-        tokio::spawn(Driver::new(router, inbox, binding.clone(), tls.clone()).run());
+        let driver = Driver::new(router, inbox, binding.clone(), tls.clone());
+        let has_dropped_writes = driver.has_dropped_writes.clone();
+        let driver = tokio::spawn(driver.run()).abort_handle();
         let lane = new_lane(max_in_flight);
         Ok(Client {
             calls,
+            driver,
+            has_dropped_writes,
             lane,
             timeout: timeout.min(MAX_TIMEOUT),
             patience: Duration::ZERO,
@@ -109,6 +121,17 @@ impl Client {
             principal: None,
             receipt_log: None,
         })
+    }
+
+    /// Ends the calls of this client and all its clones, and closes their connections. A write that was under way is unknown.
+    pub fn close(&self) {
+        self.driver.abort();
+    }
+
+    /// Keeps each write whose future has been dropped from replacing one that this client begins from now on. The next call
+    /// then looks through all that are under way.
+    pub fn shut_out_dropped_writes(&self) {
+        self.has_dropped_writes.store(true, Ordering::Release);
     }
 
     /// Returns what keeps this client to its cluster, for other clients to share.
@@ -347,7 +370,7 @@ impl Client {
         op: Op,
         seen: Seen,
     ) -> impl Future<Output = Result<Answer, Error>> + use<> {
-        const STOPPED: &str = "the runtime on which this client was made has stopped";
+        const STOPPED: &str = "the client is closed, or the runtime on which it was made has stopped";
         let deadline = Instant::now() + self.timeout;
         let writes = matches!(op, Op::Write { .. });
         let (reply, answer) = oneshot::channel();

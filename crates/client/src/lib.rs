@@ -33,6 +33,7 @@
 
 mod admin;
 mod binding;
+mod bulk;
 mod client;
 mod cluster_address;
 mod connection;
@@ -41,6 +42,7 @@ mod driver;
 mod error;
 mod export;
 mod feed;
+mod feed_steps;
 mod key_text;
 mod parcels;
 mod principal;
@@ -56,12 +58,14 @@ pub mod under_way;
 
 pub use admin::{AdminConnection, CommandId, admin};
 pub use binding::{Binding, Host};
-pub use client::{Client, Location, Options};
+pub use bulk::Bulk;
+pub use client::{Client, Location, MAX_TIMEOUT, Options};
 pub use cluster_address::ClusterAddress;
 pub use count::{Counter, Counts};
 pub use error::Error;
 pub use export::Export;
 pub use feed::{Feed, Update};
+pub use feed_steps::{Step, Steps};
 pub use principal::Principal;
 pub use receipt_log::ReceiptLog;
 pub use revisions::{Entry, KeyAnswer};

@@ -260,6 +260,16 @@ impl<T> Router<T> {
         }
     }
 
+    /// Ends the [abandoned](Router::abandoning_if) operations without waiting for their answers. That settles their ids, so
+    /// every later write shuts them out.
+    pub fn give_up_abandoned(&mut self, now: Time) {
+        let is_abandoned = |operation: &Operation<T>| matches!(&operation.purpose, Purpose::Caller(tag) if (self.is_abandoned)(tag));
+        let slots = self.operations.iter().filter(|(_, operation)| is_abandoned(operation));
+        for slot in slots.map(|(slot, _)| Slot(slot)).collect::<Vec<_>>() {
+            self.give_up(now, slot);
+        }
+    }
+
     fn give_up(&mut self, now: Time, slot: Slot) {
         let error = self.operations[slot.0].verdict();
         self.finish(now, slot, Err(error), None);
