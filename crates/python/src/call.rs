@@ -1,0 +1,207 @@
+//! A call that has yet to end, and the two ways to wait for it: on the caller's thread, or on asyncio's event loop.
+
+use std::io::{Read, Write};
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use futures_util::future::{BoxFuture, FutureExt};
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+use rightlink_client::Error;
+
+use crate::convert::raise;
+use crate::fork::Own;
+use crate::running::Running;
+
+/// A blocked call lets Python run the handlers of signals this often.
+const SIGNALS_EVERY: Duration = Duration::from_millis(20);
+
+/// Makes a call's result into a Python object.
+type Answer = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
+
+/// Nothing is sent until it is waited for or polled.
+#[pyclass(generic, module = "rightlink._native")]
+pub struct Call {
+    /// The lock is never taken. It only makes the class `Sync`.
+    work: Mutex<Option<Own<Work>>>,
+}
+
+struct Work {
+    future: BoxFuture<'static, Result<Answer, Error>>,
+    /// This comes second, so that it is dropped after the future.
+    caller: Caller,
+}
+
+struct Caller {
+    running: Arc<Running>,
+    has_writes_under_way: bool,
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        if self.has_writes_under_way {
+            self.running.client.shut_out_dropped_writes();
+        }
+    }
+}
+
+/// What a call can return to Python.
+pub trait Output: for<'py> IntoPyObject<'py> + Send + 'static {}
+
+impl<T: for<'py> IntoPyObject<'py> + Send + 'static> Output for T {}
+
+impl Call {
+    /// Makes a call that changes nothing.
+    pub fn read<T: Output>(
+        running: Arc<Running>,
+        read: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Call {
+        Call::new(running.clone(), false, async move { running.unless_closed(read).await })
+    }
+
+    pub fn write<T: Output>(
+        running: Arc<Running>,
+        write: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Call {
+        Call::new(running, true, write)
+    }
+
+    fn new<T: Output>(
+        running: Arc<Running>,
+        writes: bool,
+        work: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Call {
+        let caller = Caller { running: running.clone(), has_writes_under_way: writes };
+        let future = async move {
+            running.bind().await?;
+            let output = work.await?;
+            Ok(Box::new(|py: Python<'_>| output.into_py_any(py)) as Answer)
+        };
+        Call { work: Mutex::new(Some(Own::new(Work { future: future.boxed(), caller }))) }
+    }
+
+    fn work(&mut self) -> &mut Option<Own<Work>> {
+        self.work.get_mut().expect("the lock is never taken")
+    }
+
+    fn take_work(&mut self) -> PyResult<Own<Work>> {
+        self.work().take().ok_or_else(|| PyRuntimeError::new_err("the call has ended"))
+    }
+}
+
+#[pymethods]
+impl Call {
+    /// Blocks until the call ends, and lets other threads run. If a signal's handler raises, the call is given up.
+    pub fn wait(&mut self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let mut own = self.take_work()?;
+        loop {
+            let work = own.get_mut()?;
+            if let Poll::Ready(ending) = py.detach(|| work.block_for(SIGNALS_EVERY)) {
+                return ending.map_err(raise)?(py);
+            }
+            py.check_signals()?;
+        }
+    }
+
+    /// Returns a tuple of the result if the call has ended. Otherwise `bell` will ring with `token` when it can get on.
+    fn poll(&mut self, py: Python<'_>, bell: &Bell, token: u64) -> PyResult<Option<(Py<PyAny>,)>> {
+        let (mut own, rope) = (self.take_work()?, Rope { bell: bell.0.get()?.clone(), token });
+        let Poll::Ready(ending) = own.get_mut()?.poll(&Arc::new(rope).into()) else {
+            *self.work() = Some(own);
+            return Ok(None);
+        };
+        Ok(Some((ending.map_err(raise)?(py)?,)))
+    }
+
+    /// Gives the call up, unless it has ended.
+    fn cancel(&mut self) {
+        *self.work() = None;
+    }
+}
+
+impl Work {
+    fn poll(&mut self, waker: &Waker) -> Poll<Result<Answer, Error>> {
+        let _entered = self.caller.running.enter();
+        let ending = self.future.as_mut().poll(&mut Context::from_waker(waker));
+        self.caller.has_writes_under_way &= ending.is_pending();
+        ending
+    }
+
+    fn block_for(&mut self, patience: Duration) -> Poll<Result<Answer, Error>> {
+        let (waker, began) = (Arc::new(Sleeper(thread::current())).into(), Instant::now());
+        loop {
+            match (self.poll(&waker), patience.checked_sub(began.elapsed())) {
+                (Poll::Pending, Some(left)) => thread::park_timeout(left),
+                (ending, _) => return ending,
+            }
+        }
+    }
+}
+
+struct Sleeper(Thread);
+
+impl Wake for Sleeper {
+    fn wake(self: Arc<Sleeper>) {
+        self.0.unpark();
+    }
+}
+
+/// Tells an event loop which calls to poll again, by a socket that becomes readable.
+#[pyclass(frozen, module = "rightlink._native")]
+pub struct Bell(Own<Arc<Ringing>>);
+
+struct Ringing {
+    tokens: Mutex<Vec<u64>>,
+    /// It has one byte to read exactly while there are tokens.
+    reader: UnixStream,
+    writer: UnixStream,
+}
+
+#[pymethods]
+impl Bell {
+    #[new]
+    fn new() -> PyResult<Bell> {
+        let (reader, writer) = UnixStream::pair()?;
+        Ok(Bell(Own::new(Arc::new(Ringing { tokens: Mutex::default(), reader, writer }))))
+    }
+
+    fn fileno(&self) -> PyResult<RawFd> {
+        Ok(self.0.get()?.reader.as_raw_fd())
+    }
+
+    /// Returns the tokens with which it has rung since this was last called.
+    fn take(&self) -> PyResult<Vec<u64>> {
+        let bell = self.0.get()?;
+        let mut tokens = bell.tokens();
+        if !tokens.is_empty() {
+            (&bell.reader).read_exact(&mut [0])?;
+        }
+        Ok(std::mem::take(&mut tokens))
+    }
+}
+
+impl Ringing {
+    fn tokens(&self) -> MutexGuard<'_, Vec<u64>> {
+        self.tokens.lock().expect("nothing panics under this lock")
+    }
+}
+
+struct Rope {
+    bell: Arc<Ringing>,
+    token: u64,
+}
+
+impl Wake for Rope {
+    fn wake(self: Arc<Rope>) {
+        let mut tokens = self.bell.tokens();
+        if tokens.is_empty() {
+            (&self.bell.writer).write_all(&[0]).expect("an empty socket takes a byte");
+        }
+        tokens.push(self.token);
+    }
+}

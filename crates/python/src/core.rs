@@ -1,0 +1,238 @@
+//! The calls of a client. The package checks their arguments, and describes them.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use rightlink_client::{
+    ClusterAddress, ClusterId, Condition, Error, Grouping, Revision, ScanRange, Selection,
+};
+
+use crate::call::{Call, Output};
+use crate::convert::{Data, Exception, Records, all_data, raise};
+use crate::feed::Changes;
+use crate::fork::Own;
+use crate::items::Source;
+use crate::running::{Running, Settings, closed};
+
+/// What both Python clients hold.
+#[pyclass(frozen, module = "rightlink._native")]
+pub struct Core {
+    settings: Arc<Settings>,
+    /// It is locked only by a thread that holds the interpreter's lock, and so never during a fork.
+    state: Mutex<State>,
+}
+
+enum State {
+    Open(Own<Arc<Running>>),
+    Closed(Option<ClusterId>),
+}
+
+/// The package's `Selection`, with its depots as text and its times in microseconds.
+#[derive(FromPyObject)]
+struct Selected(Option<Data>, Option<Data>, Option<String>, Option<u64>, Option<u64>);
+
+impl Selected {
+    /// Returns `None` if it has no depots.
+    fn into_selection(self) -> PyResult<Option<Selection>> {
+        let Selected(start, end, depots, since, until) = self;
+        if depots.as_deref() == Some("") {
+            return Ok(None);
+        }
+        let depots = depots.map(|depots| depots.parse()).transpose();
+        let depots = depots.map_err(|reason| raise(Error::Invalid { reason }))?;
+        let keys = Selection::between(&start.unwrap_or_default().0, end.as_ref().map(|end| &end.0[..]));
+        Ok(Some(Selection { depots, since, until, ..keys }))
+    }
+}
+
+impl Core {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics under this lock")
+    }
+
+    /// Returns this process's client. A child that used its parent's session would have its writes taken for repeats.
+    fn running(&self) -> PyResult<Arc<Running>> {
+        if let State::Open(own) = &mut *self.state() {
+            if own.is_inherited() {
+                *own = Own::new(Arc::new(Running::start(self.settings.clone())?));
+            }
+            return own.get().cloned();
+        }
+        Err(raise(closed()))
+    }
+
+    fn read<T: Output, F>(&self, read: impl FnOnce(Arc<Running>) -> F) -> PyResult<Call>
+    where
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        self.running().map(|running| Call::read(running.clone(), read(running)))
+    }
+
+    fn write<T: Output, F>(&self, write: impl FnOnce(Arc<Running>) -> F) -> PyResult<Call>
+    where
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        self.running().map(|running| Call::write(running.clone(), write(running)))
+    }
+}
+
+impl State {
+    fn cluster(&self) -> Option<ClusterId> {
+        match self {
+            State::Open(own) if own.is_inherited() => None,
+            State::Open(own) => own.get().ok()?.client.binding().cluster(),
+            State::Closed(cluster) => *cluster,
+        }
+    }
+}
+
+#[pymethods]
+impl Core {
+    #[new]
+    fn new(
+        address: Vec<String>,
+        cluster_id: Option<&str>,
+        timeout_s: f64,
+        tls: Option<PathBuf>,
+    ) -> PyResult<Core> {
+        let id = cluster_id.map(|id| id.trim().parse::<ClusterId>()).transpose();
+        let id = id.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        let address = ClusterAddress::from_parts(&address).and_then(|address| address.with_id(id));
+        let timeout = Duration::try_from_secs_f64(timeout_s)
+            .unwrap_or(Duration::MAX)
+            .min(rightlink_client::MAX_TIMEOUT);
+        let settings = Arc::new(Settings { address: address.map_err(PyValueError::new_err)?, timeout, tls });
+        let running = Own::new(Arc::new(Running::start(settings.clone())?));
+        Ok(Core { settings, state: Mutex::new(State::Open(running)) })
+    }
+
+    #[getter]
+    fn cluster_id(&self) -> Option<String> {
+        self.settings.address.id.or(self.state().cluster()).map(|id| id.to_string())
+    }
+
+    fn close(&self) {
+        let mut state = self.state();
+        let closed = State::Closed(state.cluster());
+        let before = std::mem::replace(&mut *state, closed);
+        drop(state);
+        if let State::Open(own) = before
+            && let Ok(running) = own.get()
+        {
+            running.close();
+        }
+    }
+
+    fn get(&self, key: Data) -> PyResult<Call> {
+        self.read(async |on| on.client.get(key.0).await)
+    }
+
+    fn lookup(&self, key: Data) -> PyResult<Call> {
+        self.read(async |on| Ok(on.client.lookup(key.0).await?.map(|entry| (entry.value, entry.revision.0))))
+    }
+
+    fn get_many(&self, keys: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let keys = all_data(keys)?;
+        self.read(async |on| on.bulk.get_many(keys).await)
+    }
+
+    fn put(&self, key: Data, value: Data) -> PyResult<Call> {
+        self.write(async |on| {
+            Ok(on.client.put_returning_revision(key.0, value.0).await?.map_or(0, |new| new.0))
+        })
+    }
+
+    /// Without a revision, the key must have no record.
+    fn put_if(&self, key: Data, value: Data, revision: Option<u64>) -> PyResult<Call> {
+        let condition =
+            revision.map_or(Condition::Absent, |revision| Condition::Revision(Revision(revision)));
+        self.write(async move |on| Ok(on.client.put_if(key.0, value.0, condition).await?.map(|new| new.0)))
+    }
+
+    fn put_many(&self, keys: &Bound<'_, PyAny>, values: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let (keys, values) = (all_data(keys)?, all_data(values)?);
+        if keys.len() != values.len() {
+            return Err(PyValueError::new_err(
+                "the records changed while they were read. Nothing was changed.",
+            ));
+        }
+        self.write(async |on| Ok(exceptions(on.bulk.put_many(keys.into_iter().zip(values).collect()).await)))
+    }
+
+    fn delete(&self, key: Data) -> PyResult<Call> {
+        self.write(async |on| on.client.delete(key.0).await)
+    }
+
+    fn delete_if(&self, key: Data, revision: u64) -> PyResult<Call> {
+        self.write(async move |on| on.client.delete_if(key.0, Condition::Revision(Revision(revision))).await)
+    }
+
+    fn delete_many(&self, keys: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let keys = all_data(keys)?;
+        self.write(async |on| Ok(exceptions(on.bulk.delete_many(keys).await)))
+    }
+
+    fn delete_range(&self, start: Data, end: Data) -> PyResult<Call> {
+        self.write(async |on| on.client.clear(start.0, Some(end.0)).await)
+    }
+
+    fn where_is(&self, parcel: Data) -> PyResult<Call> {
+        self.read(async |on| {
+            let found = on.client.where_is(parcel.0).await?;
+            Ok((Records(found.scans), found.gap.map(|gap| (gap.reason, gap.complete_until))))
+        })
+    }
+
+    /// Returns the depot, the hour and the count of each bucket.
+    fn count(&self, selected: Selected, by: &str) -> PyResult<Call> {
+        let grouping = match by {
+            "total" => Grouping::Total,
+            "depot" => Grouping::Depot,
+            "hour" => Grouping::Hour,
+            _ => return Err(PyValueError::new_err(format!("records cannot be counted by {by}"))),
+        };
+        let selection = selected.into_selection()?;
+        self.read(async move |on| {
+            let Some(selection) = selection else { return Ok(Vec::new()) };
+            let counts = on.client.count_by(selection, grouping).await?;
+            Ok(counts.into_iter().map(|(bucket, records)| (bucket.depot, bucket.hour, records)).collect())
+        })
+    }
+
+    fn scan(
+        &self,
+        start: Option<Data>,
+        end: Option<Data>,
+        reverse: bool,
+        limit: Option<u64>,
+    ) -> PyResult<Source> {
+        let range = ScanRange { from: start.unwrap_or_default().0, to: end.map(|end| end.0), reverse, limit };
+        self.running().map(|on| Source::new(on.clone(), Some(on.client.scan(range))))
+    }
+
+    fn export(&self, selected: Selected) -> PyResult<Source> {
+        let selection = selected.into_selection()?;
+        self.running()
+            .map(|on| Source::new(on.clone(), selection.map(|selection| on.client.export(selection))))
+    }
+
+    fn changes(
+        &self,
+        start: Option<Data>,
+        end: Option<Data>,
+        cursor: Option<Data>,
+        follow: bool,
+    ) -> PyResult<Source> {
+        let (start, end, cursor) =
+            (start.unwrap_or_default().0, end.map(|end| end.0), cursor.map(|cursor| cursor.0));
+        self.running().map(|on| Source::new(on.clone(), Some(Changes::new(on, start, end, cursor, follow))))
+    }
+}
+
+fn exceptions(failures: Vec<(Bytes, Error)>) -> Vec<(Bytes, Exception)> {
+    failures.into_iter().map(|(key, error)| (key, Exception(error))).collect()
+}

@@ -1,0 +1,30 @@
+//! Keys as text, exactly as the `rightlink` program reads and prints them.
+
+use bytes::Bytes;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use rightlink_client::{KeyError, ScanKey};
+
+#[pyfunction]
+pub fn parse_key(text: &str) -> PyResult<Bytes> {
+    ScanKey::parse_key(text).map_err(value_error)
+}
+
+#[pyfunction]
+pub fn parse_bound(text: &str) -> PyResult<Bytes> {
+    ScanKey::parse_bound(text).map_err(value_error)
+}
+
+#[pyfunction]
+pub fn show_key(key: &[u8]) -> String {
+    ScanKey::show_key(key)
+}
+
+#[pyfunction]
+pub fn show_bound(bound: &[u8]) -> String {
+    ScanKey::show(bound)
+}
+
+fn value_error(error: KeyError) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}

@@ -1,0 +1,84 @@
+//! One process's Rust client, with the thread that serves its sockets and timers.
+
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use pyo3::exceptions::{PyOSError, PyValueError};
+use pyo3::prelude::*;
+use rightlink_client::{Bulk, Client, ClusterAddress, Credentials, Error, Options};
+use tokio::runtime::{Builder, EnterGuard, Runtime};
+use tokio::sync::watch;
+
+pub struct Settings {
+    pub address: ClusterAddress,
+    pub timeout: Duration,
+    pub tls: Option<PathBuf>,
+}
+
+/// Every call and iterator shares it, so the runtime outlasts all that need it.
+pub struct Running {
+    pub client: Client,
+    pub bulk: Bulk,
+    pub settings: Arc<Settings>,
+    is_closed: watch::Sender<bool>,
+    runtime: Option<Runtime>,
+}
+
+impl Running {
+    /// Uses no network. The client has a session of its own.
+    pub fn start(settings: Arc<Settings>) -> PyResult<Running> {
+        let tls = settings.tls.as_deref().map(Credentials::load).transpose();
+        let tls = tls.map_err(|error| PyOSError::new_err(error.to_string()))?;
+        let runtime =
+            Builder::new_multi_thread().worker_threads(1).thread_name("rightlink").enable_all().build()?;
+        let client = {
+            let _entered = runtime.enter();
+            Client::start(
+                settings.address.clone(),
+                Options { timeout: settings.timeout, tls, ..Options::default() },
+            )
+        };
+        let client = client.map_err(|error| PyValueError::new_err(error.reason().to_owned()))?;
+        let (bulk, is_closed) = (Bulk::new(client.clone()), watch::Sender::new(false));
+        Ok(Running { client, bulk, settings, is_closed, runtime: Some(runtime) })
+    }
+
+    /// Lets this thread poll the client's futures.
+    pub fn enter(&self) -> Option<EnterGuard<'_>> {
+        self.runtime.as_ref().map(Runtime::enter)
+    }
+
+    /// Waits until it is clear which cluster is meant.
+    pub async fn bind(&self) -> Result<(), Error> {
+        let Settings { address, timeout, .. } = &*self.settings;
+        self.unless_closed(self.client.binding().compare(&address.hosts, *timeout, self.client.credentials()))
+            .await
+    }
+
+    /// Does work that changes nothing, and that might otherwise go on trying after the client has been closed.
+    pub async fn unless_closed<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let mut is_closed = self.is_closed.subscribe();
+        match select(pin!(is_closed.wait_for(|&is_closed| is_closed)), pin!(work)).await {
+            Either::Left(_) => Err(closed()),
+            Either::Right((result, _)) => result,
+        }
+    }
+
+    pub fn close(&self) {
+        self.is_closed.send_replace(true);
+        self.client.close();
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+pub fn closed() -> Error {
+    Error::Refused { reason: "the client is closed".into(), kind: None }
+}
