@@ -17,6 +17,8 @@ pub const FULL: u32 = 1;
 pub const CHAIN: u32 = 2;
 /// A whole file of another format, encrypted.
 const ENCRYPTED: u32 = 3;
+/// No appendix has more fields.
+const MOST_LATER_FIELDS: usize = 32;
 
 #[derive(Debug)]
 pub enum Flaw {
@@ -55,14 +57,14 @@ impl Unsealed {
     }
 
     /// Also decodes the appendix, which follows the value. Files of earlier releases have none, and those releases pass over it.
-    pub fn decode_with_appendix<T: DeserializeOwned, A: DeserializeOwned + Default>(
+    pub fn decode_with_appendix<T: DeserializeOwned, A: DeserializeOwned>(
         &self,
         format: u32,
     ) -> Result<(T, A), Flaw> {
         let mut rest = Some(self.value()).filter(|_| format == self.format).ok_or(Flaw::Swapped)?;
         let value = codec::decode_next(&mut rest).map_err(|_| Flaw::Damaged)?;
-        // With one more zero, an `Option` at the end of the appendix may be absent.
-        let appendix = if rest.is_empty() { Ok(A::default()) } else { codec::decode(&[rest, &[0]].concat()) };
+        // The fields that an earlier release did not write read as zeros, which are `None`, `false` and empty lists.
+        let appendix = codec::decode(&[rest, &[0; MOST_LATER_FIELDS]].concat());
         Ok((value, appendix.map_err(|_| Flaw::Damaged)?))
     }
 

@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use rightlink_tree::{Fences, High, Key, RowsBuilder};
 
 use super::chain::Link;
-use super::{Archive, Listed, Origin, PART_BYTES, Part};
-use crate::bulk::Record;
+use super::{Archive, Listed, Origin, PART_BYTES, Part, Stored};
 use crate::crew::Crew;
 use crate::divide::divide;
 use crate::failure::Result;
@@ -29,7 +28,7 @@ pub struct Layer {
 }
 
 /// A record, and the number of the link that wrote it.
-pub type Version<'a> = (Record<'a>, u64);
+pub type Version<'a> = (Stored<'a>, u64);
 
 /// What some layers have of one range, the newest first.
 pub struct Section(Vec<(Part, Option<u64>)>);
@@ -50,17 +49,18 @@ impl Section {
     pub fn versions(&self) -> Vec<Version<'_>> {
         let mut versions = Vec::new();
         for (part, link) in &self.0 {
-            versions.extend(part.records().map(|(key, value)| match *link {
-                Some(link) => ((key, value), link),
+            versions.extend(part.stored().map(|record| match *link {
+                Some(link) => (record, link),
                 None => {
-                    let (link, value) = value.split_first_chunk().expect("a merge put the number there");
-                    ((key, value), u64::from_be_bytes(*link))
+                    let (link, value) =
+                        record.value.split_first_chunk().expect("a merge put the number there");
+                    (Stored { value, ..record }, u64::from_be_bytes(*link))
                 }
             }));
         }
         // The sort is stable, so the newest value of each key comes first.
-        versions.sort_by_key(|&((key, _), _)| key);
-        versions.dedup_by_key(|&mut ((key, _), _)| key);
+        versions.sort_by_key(|(record, _)| record.key);
+        versions.dedup_by_key(|(record, _)| record.key);
         versions
     }
 
@@ -111,29 +111,32 @@ pub fn cuts(layers: &[Layer]) -> BTreeSet<Key> {
 
 /// Divides records that ascend into parts of about `bytes`. Each reaches from its first key to just after its last.
 pub fn divide_records<'a>(
-    records: impl Iterator<Item = Record<'a>>,
+    records: impl Iterator<Item = impl Into<Stored<'a>>>,
     bytes: usize,
     origin: Origin,
 ) -> Vec<Part> {
-    let records = Vec::from_iter(records);
-    assert!(records.is_sorted_by(|one, next| one.0 < next.0), "each key comes once, in order");
-    let fences =
-        |run: &[Record]| Fences { low: run[0].0.into(), high: High::Key(Key::after(run[run.len() - 1].0)) };
+    let records = Vec::from_iter(records.map(Into::into));
+    assert!(records.is_sorted_by(|one: &Stored, next| one.key < next.key), "each key comes once, in order");
+    let fences = |run: &[Stored]| Fences {
+        low: run[0].key.into(),
+        high: High::Key(Key::after(run[run.len() - 1].key)),
+    };
     runs(&records, bytes).map(|run| part_of(run, fences(run), origin)).collect()
 }
 
-pub fn part_of(records: &[Record], fences: Fences, origin: Origin) -> Part {
-    let page = |run: &[Record]| {
+pub fn part_of(records: &[Stored], fences: Fences, origin: Origin) -> Part {
+    let page = |run: &[Stored]| {
         let mut rows = RowsBuilder::default();
-        run.iter().for_each(|(key, value)| rows.push(key, value));
+        run.iter().for_each(|record| rows.push(record.key, record.value));
         rows.finish()
     };
-    Part { origin, fences, pages: runs(records, PAGE_BYTES).map(page).collect() }
+    let revisions = records.iter().map(|record| record.revision).collect();
+    Part { origin, fences, pages: runs(records, PAGE_BYTES).map(page).collect(), revisions }
 }
 
-fn runs<'a, 'b>(records: &'a [Record<'b>], bytes: usize) -> impl Iterator<Item = &'a [Record<'b>]> {
+fn runs<'a, 'b>(records: &'a [Stored<'b>], bytes: usize) -> impl Iterator<Item = &'a [Stored<'b>]> {
     let mut taken = 0;
-    records.split_inclusive(move |(key, value)| {
+    records.split_inclusive(move |Stored { key, value, .. }| {
         taken = (taken + key.len() + value.len() + 1).min(bytes) % bytes;
         taken == 0
     })
@@ -171,10 +174,13 @@ fn merge(layers: &[Layer], keys: &Fences, origin: Origin, archive: &Archive, cre
         let numbered = section
             .versions()
             .into_iter()
-            .map(|((key, value), link)| (key, [&link.to_be_bytes(), value].concat()));
+            .map(|(record, link)| (record, [&link.to_be_bytes(), record.value].concat()));
         let numbered = Vec::from_iter(numbered);
-        let parts =
-            divide_records(numbered.iter().map(|(key, value)| (*key, &value[..])), LINK_PART_BYTES, origin);
+        let parts = divide_records(
+            numbered.iter().map(|(record, value)| Stored { value, ..*record }),
+            LINK_PART_BYTES,
+            origin,
+        );
         parts.iter().map(|part| archive.write_part(0, part)).collect::<Result<Vec<_>>>()
     };
     let mut parts = crew.work_offline(&divide(vec![keys.clone()], &cuts(layers)), write)?.concat();
@@ -191,12 +197,18 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
     use rightlink_protocol::ClusterId;
+    use rightlink_tree::Revision;
 
     use super::*;
     use crate::archive::Manifest;
     use crate::archive::chain::Chain;
     use crate::archive::view::Stack;
     use crate::target::Target;
+
+    /// Its revision follows from its key and its value, and neighbours' differ widely.
+    fn stored<'a>((key, value): (&'a [u8; 1], &'a [u8; 8])) -> Stored<'a> {
+        Stored { key, value, revision: Revision(xxhash_rust::xxh3::xxh3_64_with_seed(value, key[0].into())) }
+    }
 
     #[test]
     fn many_links_read_as_if_each_were_applied_in_turn() {
@@ -216,20 +228,18 @@ mod tests {
             let replaced = Fences::new(&[low], Some(&[low + rng.random_range(1..8)]));
             let written: BTreeMap<_, _> =
                 (0..3).map(|_| ([rng.random::<u8>()], number.to_be_bytes())).collect();
-            let parts = divide_records(written.iter().map(|(key, value)| (&key[..], &value[..])), 15, origin);
+            let parts = divide_records(written.iter().map(stored), 15, origin);
             let parts = parts.iter().map(|part| archive.write_part(number, part).unwrap()).collect();
             all.retain(|key: &[u8; 1], _| !replaced.contains(key));
             all.extend(written);
             links.push(Link { number, replaced: vec![replaced], parts, ..chain.base.clone() });
         }
-        let expected = Vec::from_iter(
-            all.iter().map(|(key, value)| (&key[..], &value[..])).filter(|(key, _)| keys.contains(key)),
-        );
+        let expected = Vec::from_iter(all.iter().map(stored).filter(|record| keys.contains(record.key)));
         let mut stack = Stack::new(&chain, &links, keys.clone(), &crew).unwrap();
         assert_eq!(stack.layers[1..].len(), 2);
-        assert!(expected.len() > 50 && stack.read(&keys).unwrap().records().eq(expected.iter().copied()));
+        assert!(expected.len() > 50 && stack.read(&keys).unwrap().stored().eq(expected.iter().copied()));
 
         stack.layers = links.iter().map(|link| Layer::new(&archive, link, &keys)).collect();
-        assert!(stack.read(&keys).unwrap().records().eq(expected));
+        assert!(stack.read(&keys).unwrap().stored().eq(expected));
     }
 }

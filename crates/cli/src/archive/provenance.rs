@@ -4,10 +4,10 @@
 
 use std::collections::BTreeMap;
 
+use rightlink_protocol::Index;
 use rightlink_protocol::base::identity::history::{Ending, Prefix};
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::roster::Salvaged;
-use rightlink_protocol::{Index, TimeOfDay};
 use rightlink_tree::GroupId;
 
 use super::chain::Link;
@@ -24,11 +24,8 @@ pub fn latest_terms(base: &Link, links: &[Link]) -> Terms {
 }
 
 pub struct Provenance {
-    /// Each record is as it was at this place in the change feed, or later.
-    cursor: Cursor,
     /// How far the backup has read each group's log, and the terms that led there.
     logs: BTreeMap<GroupId, (Index, Ending)>,
-    expired_before: Option<TimeOfDay>,
 }
 
 impl Provenance {
@@ -45,17 +42,12 @@ impl Provenance {
                 *read = Prefix::of(&receipt).index.max(*read);
             }
         }
-        Some(Provenance { cursor, logs, expired_before: last.expired_before() })
+        Some(Provenance { logs })
     }
 
-    /// Whether the backup's history has the whole log from which `key` was `salvaged`, and the backup has read the key since. Within
-    /// one history a key's revisions rise, even if it changes group.
-    pub fn supersedes(&self, key: &[u8], salvaged: &Salvaged) -> bool {
-        let Salvaged { group, log, newest, .. } = *salvaged;
-        // Its last write may have expired before any link had it.
-        let may_have_expired = TimeOfDay::of_key(key).is_some_and(|date| Some(date) < self.expired_before);
-        !may_have_expired
-            && self.logs.get(&group).is_some_and(|(read, terms)| log.index <= *read && terms.may_lead_to(log))
-            && self.cursor.has_seen(key, newest)
+    /// Whether the backup's history has the whole log from which these keys were salvaged. Within one history a key's revisions
+    /// rise, even if it changes group.
+    pub fn has_log_of(&self, &Salvaged { group, log, .. }: &Salvaged) -> bool {
+        self.logs.get(&group).is_some_and(|(read, terms)| log.index <= *read && terms.may_lead_to(log))
     }
 }

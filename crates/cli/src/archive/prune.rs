@@ -69,7 +69,7 @@ fn split(whole: Part) -> Vec<Part> {
         return vec![whole];
     }
     let (mut parts, mut high) =
-        (divide_records(whole.records(), PART_BYTES, whole.origin), whole.fences.high.clone());
+        (divide_records(whole.stored(), PART_BYTES, whole.origin), whole.fences.high.clone());
     for part in parts.iter_mut().rev() {
         part.fences.high = std::mem::replace(&mut high, High::Key(part.fences.low.clone()));
     }

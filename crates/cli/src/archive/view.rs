@@ -5,8 +5,9 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use rightlink_protocol::TimeOfDay;
+use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::roster::Salvaged;
-use rightlink_tree::{Fences, High, Key};
+use rightlink_tree::{Fences, High, Key, RangeSet, Revision};
 
 use super::chain::{Chain, Link, Point};
 use super::layers::{self, Layer, Section};
@@ -146,6 +147,8 @@ pub struct Stack {
     keys: Fences,
     claim: Claim,
     provenance: Option<Provenance>,
+    /// The last link's place in the change feed, unless the backup was made without that.
+    cursor: Option<Cursor>,
     pub layers: Vec<Layer>,
     removals: Removals,
 }
@@ -159,9 +162,16 @@ impl Stack {
         let mut layers =
             layers::flatten(links.iter().map(layer).collect(), &keys, origin, &mut scratch, crew)?;
         layers.insert(0, layer(&chain.base));
-        let (claim, removals) =
-            (Claim::of(links.last().unwrap_or(&chain.base)), Removals::new(&chain.base, links));
-        Ok(Stack { origin, keys, claim, provenance: Provenance::of(&chain.base, links), layers, removals })
+        let last = links.last().unwrap_or(&chain.base);
+        Ok(Stack {
+            origin,
+            keys,
+            claim: Claim::of(last),
+            provenance: Provenance::of(&chain.base, links),
+            cursor: Cursor::decode(&last.cursor).ok(),
+            layers,
+            removals: Removals::new(&chain.base, links),
+        })
     }
 
     /// Divides the keys that the base covers into ranges that each fit in memory.
@@ -189,16 +199,17 @@ impl Stack {
 
     fn sift(&self, section: &Section, range: &Fences) -> (Part, Vec<Fences>) {
         let versions = section.versions();
-        let fates =
-            self.removals.fates(&Vec::from_iter(versions.iter().map(|&((key, _), link)| (key, link))), range);
+        let fates = self
+            .removals
+            .fates(&Vec::from_iter(versions.iter().map(|&(record, link)| (record.key, link))), range);
         let (mut records, mut spared, mut run) = (Vec::new(), Vec::new(), None);
         for ((record, _), fate) in versions.into_iter().zip(fates) {
             match fate {
                 Fate::Deleted => continue,
                 Fate::Spared if records.is_empty() => run = Some(range.low.clone()),
-                Fate::Spared => _ = run.get_or_insert_with(|| record.0.into()),
+                Fate::Spared => _ = run.get_or_insert_with(|| record.key.into()),
                 Fate::InCluster => {
-                    spared.extend(run.take().map(|low| Fences { low, high: High::Key(record.0.into()) }))
+                    spared.extend(run.take().map(|low| Fences { low, high: High::Key(record.key.into()) }))
                 }
             }
             records.push(record);
@@ -270,12 +281,33 @@ impl View {
         self.stack_of(range).read(range)
     }
 
+    /// Reads one of those ranges, and also returns where its records are [spared](super::removals). The cluster has lost those
+    /// by itself, and no user has deleted them.
+    pub fn read_with_spared(&self, range: &Fences) -> Result<(Part, RangeSet)> {
+        self.stack_of(range).merge(range).map(|(part, spared)| (part, range_set(&spared)))
+    }
+
+    /// Returns a bound for a key of its ranges. It has every put and delete of the key with a lower revision, unless it
+    /// [may lack](View::may_lack) some. So a key that it does not have had no record just before that revision.
+    pub fn complete_below(&self, key: &[u8]) -> Revision {
+        self.stack_at(key).cursor.as_ref().map_or(Revision::NONE, |cursor| cursor.least_unseen(key))
+    }
+
+    /// Whether a write of this key may have expired before the backup read it.
+    pub fn may_lack(&self, key: &[u8]) -> bool {
+        TimeOfDay::of_key(key).is_some_and(|date| Some(date) < self.stack_at(key).claim.expired_before)
+    }
+
+    fn stack_at(&self, key: &[u8]) -> &Stack {
+        self.0.iter().find(|stack| stack.keys.contains(key)).expect("a key lies in one share")
+    }
+
     fn stack_of(&self, range: &Fences) -> &Stack {
         self.0.iter().find(|stack| stack.keys.encloses(range)).expect("a range lies in one share")
     }
 
-    /// Returns those of these `records` of one range that [supersede](Provenance::supersedes) what was salvaged. A spared
-    /// record does not, since its last write may have been lost before any link had it.
+    /// Returns those of these `records` of one range that were read after what was salvaged. A spared
+    /// record is left out, since its last write may have been lost before any link had it.
     pub fn superseding<'a>(
         &self,
         range: &Fences,
@@ -283,9 +315,10 @@ impl View {
         salvaged: &Salvaged,
     ) -> Result<Vec<Record<'a>>> {
         let stack = self.stack_of(range);
-        records.retain(|(key, _)| stack.provenance.as_ref().is_some_and(|it| it.supersedes(key, salvaged)));
+        records.retain(|(key, _)| !self.may_lack(key) && salvaged.newest < self.complete_below(key));
+        records.retain(|_| stack.provenance.as_ref().is_some_and(|it| it.has_log_of(salvaged)));
         if !records.is_empty() {
-            let spared = range_set(&stack.merge(range)?.1);
+            let spared = self.read_with_spared(range)?.1;
             records.retain(|(key, _)| !spared.covers(rightlink_tree::Point::At(key)));
         }
         Ok(records)

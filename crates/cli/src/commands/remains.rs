@@ -15,6 +15,7 @@ use rightlink_tree::{Fences, GroupId, Key, RowsBuilder, Version};
 use rightlink_wire::Address;
 
 use super::vouch::{ask_status, identify, with_further_shards};
+use crate::archive::layers::part_of;
 use crate::archive::{Archive, Entry, Listed, Manifest, Origin, PART_BYTES, Part};
 use crate::failure::{Exit, Failure, Result, partway, unexpected};
 use crate::output::{self, count, list, note};
@@ -211,13 +212,13 @@ impl Replica<'_> {
                     parts.push(archive.write_part(0, &part)?.entry);
                     bytes = 0;
                 }
+                let part = open.get_or_insert_with(|| part_of(&[], fences.clone(), origin));
                 let mut rows = RowsBuilder::default();
-                for (key, value) in records.iter().filter_map(|record| Some((record.key, record.value?))) {
-                    rows.push(key, value);
+                for (record, value) in records.iter().filter_map(|record| Some((record, record.value?))) {
+                    rows.push(record.key, value);
+                    part.revisions.push(record.public_revision());
                 }
                 bytes += rows.bytes();
-                let part =
-                    open.get_or_insert_with(|| Part { origin, fences: fences.clone(), pages: Vec::new() });
                 part.fences.high = fences.high;
                 part.pages.extend(Some(rows.finish()).filter(|rows| !rows.is_empty()));
             }

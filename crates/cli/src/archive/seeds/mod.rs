@@ -82,7 +82,7 @@ impl Site<'_> {
         };
         let (origin, records, mut parts) = (begun.origin, records_at(version), Vec::new());
         for keys in [Fences::new(&[], Some(&[5])), Fences::new(&[5], Some(&[10])), Fences::new(&[10], None)] {
-            let here = Vec::from_iter(pairs(&records).filter(|(key, _)| keys.contains(key)));
+            let here = Vec::from_iter(pairs(&records).filter(|(key, _)| keys.contains(key)).map(Into::into));
             parts.push(archive.write_part(0, &part_of(&here, keys, origin))?.entry);
         }
         archive.write_manifest(&Manifest { origin, parts: Some(parts), start }).map(drop)

@@ -3,8 +3,9 @@
 use std::sync::{Mutex, MutexGuard};
 
 use rightlink_census::{Census, Fleet};
-use rightlink_client::{Client, Error, FailureKind, Page, Scan, Until, Update};
+use rightlink_client::{Client, Error, FailureKind, Scan, Until, Update};
 use rightlink_tree::{Fences, High, Key, Point, RangeSet, Revision, RowsBuilder};
+use rightlink_wire::ChangePage;
 
 use crate::archive::{Archive, Entry, Origin, PART_BYTES, Part, Reading};
 use crate::crew::Crew;
@@ -23,8 +24,6 @@ pub struct Copier<'a> {
     pub progress: Progress,
     /// It is set only if refused keys may be left out.
     pub served: Option<&'a Served>,
-    /// Whether the cluster has a change feed. Unlike a scan, that says which deletes came before each page.
-    pub has_feed: bool,
 }
 
 /// Which keys each group had when the cluster was last asked. Only those of a group that is down are left out unasked.
@@ -77,39 +76,43 @@ impl Copier<'_> {
     /// Reads a part from the low end of the range, and returns it with the key at which the next part begins.
     /// The part's high key is the scan's cursor, so a part never claims a key that was not read.
     async fn read_part(&self, client: &Client, range: &Fences) -> Result<(Part, Reading, High)> {
-        let (mut scan, mut pages, mut bytes) = (Scan::of(range), Vec::new(), 0);
+        let (mut scan, mut pages, mut revisions, mut bytes) = (Scan::of(range), Vec::new(), Vec::new(), 0);
         let mut reading = Reading { is_reported: true, after_deletes: Vec::new() };
         let (high, next) = loop {
-            let Some((page, last_delete)) = self.read_page(client, &scan).await? else {
+            let Some(page) = self.read_page(client, &scan).await? else {
                 break (High::Key(scan.from[..].into()), self.end_of_gap(client, &scan.from).await);
             };
+            let last_delete = page.removals.as_ref().map(|it| it.last_delete.min(page.next_revision));
             reading.is_reported &= last_delete.is_some();
             if let Some(revision) = last_delete.filter(|&revision| revision > Revision::NONE) {
-                let keys = Fences::new(&scan.from, page.cursor.as_deref().or(scan.to.as_deref()));
+                let keys = Fences::new(&scan.from, page.end.as_deref().or(scan.to.as_deref()));
                 reading.after_deletes.push((keys, revision.next()));
             }
-            self.progress.advance(0, page.rows.len() as u64);
-            bytes += page.rows.packed_len();
-            pages.extend(Some(page.rows).filter(|rows| !rows.is_empty()));
-            match page.cursor {
+            let mut rows = RowsBuilder::default();
+            for (key, value, revision) in page.entries() {
+                rows.push(key, value);
+                revisions.push(revision);
+            }
+            let rows = rows.finish();
+            self.progress.advance(0, rows.len() as u64);
+            bytes += rows.packed_len();
+            pages.extend(Some(rows).filter(|rows| !rows.is_empty()));
+            match page.end {
                 Some(cursor) if bytes < PART_BYTES => scan.resume(cursor),
                 Some(cursor) => break (High::Key(cursor[..].into()), High::Key(cursor[..].into())),
                 None => break (range.high.clone(), range.high.clone()),
             }
         };
         Ok((
-            Part { origin: self.origin, fences: Fences { low: range.low.clone(), high }, pages },
+            Part { origin: self.origin, fences: Fences { low: range.low.clone(), high }, pages, revisions },
             reading,
             next,
         ))
     }
 
     /// Returns `None` if the cluster refuses the page and its keys may be left out.
-    async fn read_page(&self, client: &Client, scan: &Scan) -> Result<Option<(Page, Option<Revision>)>> {
-        let request = async || match self.has_feed {
-            true => read_from_feed(client, scan).await,
-            false => Ok((client.scan_page(scan.clone()).await?, None)),
-        };
+    async fn read_page(&self, client: &Client, scan: &Scan) -> Result<Option<ChangePage>> {
+        let request = async || read_from_feed(client, scan).await;
         let Some(served) = &self.served else { return self.crew.insist(request).await.map(Some) };
         // A group that served a moment ago is waited for. One that was down already is asked once.
         let answer = match served.covers(&scan.from) {
@@ -152,20 +155,12 @@ impl Copier<'_> {
     }
 }
 
-/// Returns a page of this scan, and the revision of the last delete among its keys if its group reports that.
-async fn read_from_feed(
-    client: &Client,
-    scan: &Scan,
-) -> std::result::Result<(Page, Option<Revision>), Error> {
+/// Returns a page of this scan. Unlike a scan's own, it has the revisions of its records and of the last delete among its keys.
+async fn read_from_feed(client: &Client, scan: &Scan) -> std::result::Result<ChangePage, Error> {
     let mut feed = client.changes(&scan.from, scan.to.as_deref(), None, Until::CaughtUp)?;
     match feed.next_update().await?.expect("the range is not empty") {
         Update::HeldBack { error, .. } => Err(error),
-        Update::Page(page) => {
-            let mut rows = RowsBuilder::default();
-            page.entries().for_each(|(key, value, _)| rows.push(key, value));
-            let last_delete = page.removals.map(|removals| removals.last_delete.min(page.next_revision));
-            Ok((Page { rows: rows.finish(), cursor: page.end }, last_delete))
-        }
+        Update::Page(page) => Ok(*page),
     }
 }
 

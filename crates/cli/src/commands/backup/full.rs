@@ -139,8 +139,7 @@ impl FullCopy<'_> {
         let (mut parts, mut readings): (Vec<_>, Vec<_>) = kept.into_iter().unzip();
         let ranges = divide::divide(gaps_within(&parts, keys), cuts);
         let progress = Progress::begin("Copying", ranges.len() as u64);
-        let has_cursor = manifest.start.as_ref().is_some_and(|start| !start.cursor.is_empty());
-        let copier = Copier { archive, origin, crew, progress, served, has_feed: has_cursor };
+        let copier = Copier { archive, origin, crew, progress, served };
         for (part, reading) in
             crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat()
         {

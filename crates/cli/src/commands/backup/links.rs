@@ -16,12 +16,12 @@ use super::follow::INTERVAL;
 use super::observer::{News, Observer};
 use super::{reported, survivors, terms};
 use crate::archive::Archive;
-use crate::archive::Origin;
 use crate::archive::chain::{Link, Point};
 use crate::archive::layers::{LINK_PART_BYTES, divide_records};
 use crate::archive::removals::{Reported, is_one_key, range_set};
 use crate::archive::tip::Tip;
 use crate::archive::view::Claim;
+use crate::archive::{Origin, Stored};
 use crate::crew::Crew;
 use crate::failure::{Exit, Failure, Result};
 use crate::progress::Progress;
@@ -301,7 +301,11 @@ impl<'a> Linker<'a> {
             watch: self.observer.watch.clone(),
         };
         pages.sort_by(|a, b| a.entries().next().cmp(&b.entries().next()));
-        let records = pages.iter().flat_map(ChangePage::entries).map(|(key, value, _)| (key, value));
+        let records = pages.iter().flat_map(ChangePage::entries).map(|(key, value, revision)| Stored {
+            key,
+            value,
+            revision,
+        });
         if !self
             .tip
             .append(link, &divide_records(records, LINK_PART_BYTES, origin), self.crew)

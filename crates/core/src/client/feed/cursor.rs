@@ -160,9 +160,9 @@ impl Cursor {
         page.replaced.sort_by(|left, right| left.low.cmp(&right.low));
     }
 
-    /// Whether the reader has seen every change of `key` up to this revision.
-    pub fn has_seen(&self, key: &[u8], revision: Revision) -> bool {
-        self.range.contains(key) && revision < self.piece_at(&key.into()).since
+    /// Returns the least revision of `key` that the reader has yet to see.
+    pub fn least_unseen(&self, key: &[u8]) -> Revision {
+        if self.range.contains(key) { self.piece_at(&key.into()).since } else { Revision::NONE }
     }
 
     pub fn receipts(&self) -> impl Iterator<Item = Receipt> {
