@@ -505,10 +505,10 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [522](bug-522-shards-hide-a-range-delete.md) | With shards, an increment missed a range delete | fixed |
 | [523](bug-523-lifted-retention-hides-deletes.md) | After a retention was lifted, deletes of some live scans missed the backup | fixed |
 | [531](bug-531-retention-ends-after-a-leap.md) | After a recovery, a change of the retention hid deletes from a backup | fixed |
-| [532](bug-532-ended-retention-hides-deletes.md) | A retention that had long ended, or was refused, hid deletes from a backup | fixed from format 9 on |
+| [532](bug-532-ended-retention-hides-deletes.md) | A retention that had long ended, or was refused, hid deletes from a backup | fixed |
 | [533](bug-533-merged-scan-stays.md) | A scan that was merged back and deleted stayed in the backup | fixed |
 | [534](bug-534-follower-asks-a-drained-machine.md) | A following backup failed every other pass once its first machines had gone | fixed |
-| [535](bug-535-late-retention.md) | A backup dropped scans that a late retention had removed | fixed from format 9 on |
+| [535](bug-535-late-retention.md) | A backup dropped scans that a late retention had removed | fixed |
 | [536](bug-536-trail-lacks-a-retention.md) | An increment that read only new disks' trails dropped expired scans | fixed from format 9 on |
 | [538](bug-538-links-repeat-every-depot.md) | Under a retention, every link of a backup had a range for each depot | fixed |
 | [539](bug-539-dropped-expiry-spares-live-scans.md) | Once a note of an expiry was dropped, deleted live scans were restored | fixed |

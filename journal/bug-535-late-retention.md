@@ -1,6 +1,6 @@
 # Bug 535: a backup dropped scans that a late retention had removed
 
-Status: fixed from format 9 on.
+Status: fixed. Backups no longer infer removals, and one that still did is restored but not continued. The rest of this entry is about the deleted code.
 
 **Found by** an independent test of operators' tools.
 

@@ -6,7 +6,7 @@ Only a user's delete may remove a record from a backup. But a leaf remembers onl
 
 ## The first answer: inferring it
 
-Of these, we built the last. It is still used until an upgrade is finalized.
+Of these, we built the last. It went with formats 7 and 8.
 
 | | Verdict |
 |---|---|

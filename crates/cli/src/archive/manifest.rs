@@ -17,7 +17,7 @@ pub struct Manifest {
     /// In key order. `None` until the backup is finished. A partial backup's parts have [`gaps`], which are
     /// exactly the keys that it left out. A release that knows no partial backups refuses such a manifest.
     pub parts: Option<Vec<Entry>>,
-    /// A backup of a cluster that has no change feed lacks this, and its manifest is of the first format.
+    /// A backup of a cluster in format 7, or of saved remains, lacks this, and its manifest is of the first format.
     #[serde(skip)]
     pub start: Option<Start>,
 }
@@ -38,6 +38,13 @@ pub struct Start {
     pub watch: Option<Watch>,
     #[serde(skip)]
     pub reported: Option<Reported>,
+}
+
+impl Start {
+    /// Returns that of a backup which begins at this time.
+    pub fn new(keys: Fences, cursor: Vec<u8>, began: SystemTime, division: Option<u128>) -> Start {
+        Start { keys, cursor, ended: began, division, watch: None, reported: None }
+    }
 }
 
 impl Manifest {

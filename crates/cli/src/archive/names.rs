@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 pub const BEGUN: &str = "begun";
 pub const MANIFEST: &str = "manifest";
-/// Earlier releases began a backup under the name [`MANIFEST`]. Such a backup is finished under this one.
+/// Releases up to `ddb46317` began a backup under the name [`MANIFEST`], and `49cb1986` finished those under this one.
 pub const FINISHED: &str = "finished";
 pub const LATEST: &str = "latest";
 pub const SHARES: &str = "shares";

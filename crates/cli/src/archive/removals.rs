@@ -23,6 +23,7 @@ pub struct Causes {
     pub erased: Vec<Fences>,
     /// The leaves of these keys were given up. In a base, these are the ranges in which its own records are spared.
     pub spared: Vec<Fences>,
+    /// Only links from before format 9 have these.
     pub expired: Vec<Expired>,
 }
 
@@ -44,28 +45,20 @@ pub struct Reported {
     pub terms: Option<Terms>,
 }
 
-/// What a backup knew of its cluster when it made a link, so that it can tell what has happened since. It keeps one only until
-/// the feed reports that.
+/// What `49cb1986` inferred of removals before format 9. A backup whose last link still has one cannot be continued.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Watch {
-    pub recoveries: u16,
-    pub retention: Option<Retention>,
-    /// The roster's count, if its format has one.
-    pub retention_changes: Option<u64>,
-    /// The retentions that have ended, until what they left in the cluster is read again.
-    pub lapsed: Vec<Expired>,
-    /// When no group can go by those any more.
-    pub lapsed_by: Stamp,
-    /// The trail's entries that gave up leaves or set the retention.
-    pub known_entries: BTreeSet<EntryId>,
-    /// The keys that were to be given up, and that the feed has not replaced since.
-    pub giving_up: Vec<Fences>,
+    recoveries: u16,
+    retention: Option<Retention>,
+    retention_changes: Option<u64>,
+    lapsed: Vec<Expired>,
+    lapsed_by: Stamp,
+    known_entries: BTreeSet<EntryId>,
+    giving_up: Vec<Fences>,
     /// Scans with earlier dates may have expired, and taken along a write that no link had copied yet.
     pub expired_before: Option<TimeOfDay>,
-    /// The keys that are being read again, each with the revision from which their deletes are still to be asked for.
-    pub rewound: Vec<(Fences, Revision)>,
-    /// The last retention that was seen in force. No earlier request can still take effect.
-    pub last_in_force: Option<Retention>,
+    rewound: Vec<(Fences, Revision)>,
+    last_in_force: Option<Retention>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +69,7 @@ pub enum Fate {
 }
 
 /// Says whether a replaced range is the delete of one key, as the feed tells it to a reader that keeps up.
-pub fn is_one_key(range: &Fences) -> bool {
+fn is_one_key(range: &Fences) -> bool {
     range.high.is(&Key::after(&range.low))
 }
 

@@ -68,14 +68,7 @@ impl Site<'_> {
     fn copy(&self, archive: &Archive) -> Result {
         let version = self.version.fetch_add(1, SeqCst);
         let origin = Origin { cluster: ClusterId(1), began: time_of(version), retention: None };
-        let start = Some(Start {
-            keys: Fences::all(),
-            cursor: Vec::new(),
-            ended: origin.began,
-            division: None,
-            watch: None,
-            reported: None,
-        });
+        let start = Some(Start::new(Fences::all(), Vec::new(), origin.began, None));
         let begun = match archive.manifest()? {
             Some(begun) => begun,
             None => archive.write_manifest(&Manifest { origin, parts: None, start: start.clone() })?,

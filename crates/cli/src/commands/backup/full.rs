@@ -9,15 +9,13 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use rightlink_census::Census;
-use rightlink_protocol::Format;
 use rightlink_tree::{Fences, Key};
 
 use super::copy::{Copied, Copier, Served};
 use super::follow::INTERVAL;
 use super::links::{decode, explain};
-use super::observer::{Survey, time_of_day};
 use super::{contents, terms};
-use crate::archive::removals::{Reported, Watch};
+use crate::archive::removals::Reported;
 use crate::archive::shares::Slot;
 use crate::archive::{Archive, Entry, Manifest, Origin, Reading, Start, gaps_within};
 use crate::crew::Crew;
@@ -27,6 +25,7 @@ use crate::output::note;
 use crate::progress::Progress;
 use crate::runtime::block_on;
 use crate::target::Target;
+use crate::wall_clock;
 
 pub struct FullCopy<'a> {
     pub slot: &'a Slot,
@@ -74,12 +73,15 @@ impl FullCopy<'_> {
         // Another run may begin at any moment, so what else is here is looked at first.
         let stranger = archive.occupant()?;
         let occupant = match archive.manifest()? {
-            Some(begun @ Manifest { parts: None, origin, .. }) if origin.cluster == roster.cluster => {
+            Some(Manifest { origin, parts: None, .. }) if origin.cluster != roster.cluster => {
+                Some(format!("an unfinished {origin}, another cluster"))
+            }
+            Some(begun @ Manifest { origin, parts: None, .. }) if !archive.can_finish(&begun)? => {
+                Some(format!("an unfinished {origin}, from before format 9"))
+            }
+            Some(begun @ Manifest { origin, parts: None, .. }) => {
                 note(format!("Resuming the {origin}."));
                 return Ok(begun);
-            }
-            Some(Manifest { origin, parts: None, .. }) => {
-                Some(format!("an unfinished {origin}, another cluster"))
             }
             Some(finished) if self.continues => return Ok(finished),
             // To call that success would tell a nightly job that it has tonight's records.
@@ -97,29 +99,12 @@ impl FullCopy<'_> {
         }
         let retention = roster.settings.retention.as_ref().map(|retention| retention.span);
         let origin = Origin { cluster: roster.cluster, began: SystemTime::now(), retention };
-        let (cursor, watch) =
-            if roster.format() >= Format::V8 { self.present(origin)? } else { Default::default() };
-        // Without a cursor or a share, the backup is one that the last release can restore.
-        let is_plain = cursor.is_empty() && *keys == Fences::all();
-        let division = self.slot.division();
-        let start = (!is_plain).then(|| Start {
-            keys: keys.clone(),
-            cursor,
-            ended: origin.began,
-            division,
-            watch,
-            reported: None,
-        });
+        let start =
+            Some(Start::new(keys.clone(), self.present_cursor(origin)?, origin.began, self.slot.division()));
         match archive.write_manifest(&Manifest { origin, parts: None, start })? {
             begun if begun.origin == origin => Ok(begun),
             _ => self.begin_or_resume(),
         }
-    }
-
-    /// Returns the present place in the change feed, and what is known of the cluster just before it.
-    fn present(&self, origin: Origin) -> Result<(Vec<u8>, Option<Watch>)> {
-        let survey = block_on(async { Survey::take(&self.target.fleet()?, self.census).await });
-        Ok((self.present_cursor(origin)?, survey.ok().map(|survey| survey.watch())))
     }
 
     fn present_cursor(&self, origin: Origin) -> Result<Vec<u8>> {
@@ -171,9 +156,6 @@ impl FullCopy<'_> {
 /// Returns how a backup goes on whose parts were read in this way, and that ends now.
 fn conclude(mut start: Start, readings: &[Reading], origin: Origin, target: &Target) -> Result<Start> {
     start.ended = SystemTime::now();
-    if start.cursor.is_empty() {
-        return Ok(start);
-    }
     // The first link must not obey a delete that came before a page was read. The page may have later records.
     let mut cursor = decode(&start.cursor)?;
     for (keys, since) in readings.iter().flat_map(|reading| &reading.after_deletes) {
@@ -181,7 +163,7 @@ fn conclude(mut start: Start, readings: &[Reading], origin: Origin, target: &Tar
     }
     start.cursor = cursor.encode();
     if readings.iter().all(|reading| reading.is_reported) {
-        let expired_before = origin.retention.map(|span| time_of_day(start.ended).earlier_by(span));
+        let expired_before = origin.retention.map(|span| wall_clock::now().earlier_by(span));
         // They are asked for last, since the copy may have been resumed after a rollback.
         let terms = Some(block_on(async { Ok(terms::ask(&start.cursor, None, &target.fleet()?).await) })?);
         (start.watch, start.reported) = (None, Some(Reported { expired: Vec::new(), expired_before, terms }));
@@ -217,10 +199,10 @@ fn salvage(archive: &Archive, origin: Origin, crew: &Crew) -> Result<(Vec<Copied
     let (mut sound, mut unused) = (Vec::new(), BTreeSet::new());
     for (checksum, part) in read {
         match part {
-            Some((of, entry)) if of == origin => sound.push(entry),
             // Another backup's part is not ours to remove.
-            Some(_) => {}
-            None => _ = unused.insert(checksum),
+            Some((of, _)) if of != origin => {}
+            Some((_, (entry, reading))) if reading.is_reported => sound.push((entry, reading)),
+            _ => _ = unused.insert(checksum),
         }
     }
     sound.sort_by(|(a, _), (b, _)| a.fences.low.cmp(&b.fences.low));

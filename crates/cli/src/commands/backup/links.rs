@@ -9,16 +9,15 @@ use std::time::{Duration, Instant, SystemTime};
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, ScanKey, Until, Update};
 use rightlink_protocol::client::feed::Cursor;
-use rightlink_tree::{Fences, Revision};
+use rightlink_tree::Fences;
 use rightlink_wire::ChangePage;
 
 use super::follow::INTERVAL;
-use super::observer::{News, Observer};
-use super::{reported, survivors, terms};
+use super::{reported, terms};
 use crate::archive::Archive;
 use crate::archive::chain::{Link, Point};
 use crate::archive::layers::{LINK_PART_BYTES, divide_records};
-use crate::archive::removals::{Reported, is_one_key, range_set};
+use crate::archive::removals::Reported;
 use crate::archive::tip::Tip;
 use crate::archive::view::Claim;
 use crate::archive::{Origin, Stored};
@@ -35,7 +34,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const GRACE: Duration = Duration::from_secs(1);
 const ACCEPTED_LOSS: &str =
     "the cluster has accepted a loss since, and the backup may have writes that it lacks";
-const UNREPORTED: &str = "a proxy of an earlier release does not pass on why records have gone. Upgrade it.";
+const UNREPORTED: &str = "the cluster does not say why records have gone. Upgrade its machines and proxies.";
 
 /// The keys and values that have been stored.
 #[derive(Clone, Copy, Default)]
@@ -51,7 +50,7 @@ pub enum Pass {
     Partial(Failure),
     /// The cluster gave nothing that could be stored.
     Refused(Failure),
-    /// It must be made again. Another command has changed the backup, the cluster has [news](News), or it has read [`survivors`].
+    /// It must be made again, since another command has changed the backup.
     Outdated,
 }
 
@@ -66,15 +65,10 @@ pub struct Linker<'a> {
     tip: Tip,
     /// Whether the chain must be opened again before the next pass.
     is_outdated: bool,
-    /// Whether the last pass was whole.
-    was_whole: bool,
-    /// The places from which this pass has [set its cursor back](survivors), until it stores a link.
-    rewound: Option<Vec<(Fences, Revision)>>,
-    /// Whether every page of this pass has reported its removals.
-    is_all_reported: bool,
     /// The keys that passes have found held back. A pass may end among those, and the next must get further.
     held_back: Vec<Fences>,
-    observer: Observer,
+    /// The edition of the roster from which `fleet` has its machines.
+    edition: u64,
     added: Added,
     pub fleet: Fleet,
     target: &'a Target,
@@ -92,22 +86,18 @@ impl<'a> Linker<'a> {
         let tip = Tip::open(archive)?;
         let obstacle = if tip.link.origin.cluster != census.roster.cluster {
             "that is another cluster"
-        } else if tip.link.cursor.is_empty() {
-            "it was made before the cluster's upgrade was finalized"
+        } else if tip.link.reported.is_none() || tip.link.watch.is_some() {
+            "it does not know which records the cluster removed before format 9"
         } else if !tip.chain.gaps().is_empty() {
             "it is partial"
         } else {
-            let (observer, fleet) = (Observer::after(&tip.link), target.fleet()?);
             return Ok(Linker {
                 tip,
                 is_outdated: false,
-                was_whole: false,
-                rewound: None,
-                is_all_reported: false,
                 held_back: Vec::new(),
-                observer,
+                edition: 0,
                 added: Added::default(),
-                fleet,
+                fleet: target.fleet()?,
                 target,
                 crew,
             });
@@ -133,10 +123,7 @@ impl<'a> Linker<'a> {
             let mut ever_held_back = HashSet::new();
             while whole_passes.len() <= 2 {
                 match self.pass(&client, Some(&progress)).await {
-                    Ok(Pass::Whole) => match self.observer.lapsed() {
-                        Some((_, lapsed_by)) => tokio::time::sleep_until(lapsed_by.into()).await,
-                        None => break,
-                    },
+                    Ok(Pass::Whole) => break,
                     Ok(Pass::Outdated) => {}
                     Ok(Pass::Partial(outage) | Pass::Refused(outage)) => {
                         // Readable keys may follow a range that is refused for the first time.
@@ -166,21 +153,12 @@ impl<'a> Linker<'a> {
         progress: Option<&Progress>,
     ) -> std::result::Result<Pass, Stop> {
         self.take_place()?;
-        self.look(false).await?;
-        let (mut cursor, was_whole) = (self.tip.link.cursor.clone(), std::mem::take(&mut self.was_whole));
-        // It takes every range to be up, and must not keep the others from being saved while one is down.
-        let lapsed = self.observer.lapsed().filter(|&(_, by)| was_whole && Instant::now() >= by);
-        (self.rewound, self.is_all_reported) = (None, true);
-        if let Some((lapsed, _)) = lapsed {
-            match survivors::rewind(&cursor, lapsed, client, &self.fleet, self.target.timeout).await {
-                Ok((rewound, places)) => (cursor, self.rewound) = (rewound, Some(places)),
-                Err(failure) => return Ok(Pass::Refused(Failure { exit: Exit::Refused, ..failure })),
-            }
-        }
+        self.find_machines().await.map_err(Stop::ForGood)?;
         let (began, keys, origin) = (SystemTime::now(), self.tip.chain.keys.clone(), self.origin());
         let refused = |error| Stop::ForGood(explain(origin, error));
         let to = keys.high.key().map(|high| &high[..]);
-        let mut feed = client.changes(&keys.low, to, Some(&cursor), Until::CaughtUp).map_err(refused)?;
+        let mut feed =
+            client.changes(&keys.low, to, Some(&self.tip.link.cursor), Until::CaughtUp).map_err(refused)?;
         feed.set_apart(&self.held_back, rand::random());
         let (mut pages, mut bytes, mut outage, mut has_read) = (Vec::new(), 0, None, false);
         let mut give_up_at = Instant::now() + INTERVAL;
@@ -200,8 +178,7 @@ impl<'a> Linker<'a> {
                     continue;
                 }
             };
-            self.is_all_reported &= page.removals.is_some();
-            if !self.is_all_reported && self.tip.link.reported.is_some() {
+            if page.removals.is_none() {
                 return Ok(Pass::Refused(Exit::Refused.because(UNREPORTED)));
             }
             progress.iter().for_each(|progress| progress.advance(0, page.records.len() as u64));
@@ -219,7 +196,7 @@ impl<'a> Linker<'a> {
         }
         self.held_back = feed.held_back();
         let end = match outage {
-            Some(_) if pages.is_empty() || self.rewound.is_some() => None,
+            Some(_) if pages.is_empty() => None,
             _ => self.store(pages, feed.cursor(), outage.is_none().then_some(began)).await?,
         };
         Ok(end.or(outage.map(if has_read { Pass::Partial } else { Pass::Refused })).unwrap_or(Pass::Whole))
@@ -239,23 +216,20 @@ impl<'a> Linker<'a> {
                     self.origin()
                 ))));
             }
-            self.observer = Observer::after(&tip.link);
             (self.tip, self.is_outdated) = (tip, false);
         }
         archive.lock().map_err(Stop::Store)
     }
 
-    /// See [`Observer::look`]. It returns how the pass ends, if the pages that have been read cannot be stored.
-    async fn look(&mut self, is_needed: bool) -> std::result::Result<Option<Pass>, Stop> {
-        match self.observer.look(self.target, &mut self.fleet, is_needed).await {
-            Ok(News::None) => Ok(None),
-            Ok(News::OfLosses) => Ok(Some(Pass::Outdated)),
-            Ok(News::OfRecovery) => Err(Stop::ForGood(cannot_continue(self.origin(), ACCEPTED_LOSS))),
-            Err(failure) => Ok(Some(Pass::Refused(Exit::Refused.because(format!(
-                "the audit trail, which tells deleted records from lost ones, cannot be read: {}",
-                failure.message
-            ))))),
+    /// Points `fleet` at the machines that the cluster has now, since those that the command was given may leave.
+    async fn find_machines(&mut self) -> Result {
+        if let Ok(roster) = self.fleet.roster_since(self.edition).await {
+            let named = self.target.fleet()?;
+            let listed = roster.machines.keys().filter_map(|&machine| roster.address_of(machine).cloned());
+            let seeds = named.seeds().iter().cloned().chain(listed).collect();
+            (self.fleet, self.edition) = (named.through(seeds), roster.edition);
         }
+        Ok(())
     }
 
     /// Stores pages of one pass as the next link. The pass after it goes on at `cursor`. If they make the pass whole,
@@ -263,42 +237,23 @@ impl<'a> Linker<'a> {
     async fn store(
         &mut self,
         mut pages: Vec<ChangePage>,
-        mut cursor: Vec<u8>,
-        mut complete_to: Option<SystemTime>,
+        cursor: Vec<u8>,
+        complete_to: Option<SystemTime>,
     ) -> std::result::Result<Option<Pass>, Stop> {
         let Link { origin, number, point, .. } = self.tip.link;
-        let of_users = pages.iter().filter(|page| !page.is_reserved()).flat_map(|page| &page.replaced);
-        let unexplained = range_set(of_users.filter(|range| !is_one_key(range)));
-        if let Some(end) = self.look(unexplained.iter().next().is_some()).await? {
-            return Ok(Some(end));
-        }
         self.is_outdated = true;
-        if let Some(places) = self.rewound.take() {
-            self.observer.handle_rewind(places);
-        }
-        // Keys that are read anew report no deletes. So once all have been, the next pass takes them up where they were.
-        let rewound = complete_to.map(|_| self.observer.take_rewound()).unwrap_or_default();
-        if !rewound.is_empty() {
-            let mut earlier = decode(&cursor).map_err(Stop::ForGood)?;
-            rewound.iter().for_each(|(keys, since)| earlier.go_back_to(keys, *since));
-            (cursor, complete_to) = (earlier.encode(), None);
-        }
         let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
-        let mut causes = self.observer.explain(&unexplained, point.ended);
-        reported::add_causes(&mut causes, &pages);
-        let is_reported = self.tip.link.reported.is_some()
-            || complete_to.is_some() && self.is_all_reported && self.observer.relieve();
-        let reported = if is_reported { Some(self.report(&pages, &cursor).await) } else { None };
+        let (causes, reported) = (reported::causes(&pages), self.report(&pages, &cursor).await);
         let link = Link {
             origin,
             number: number + 1,
             point,
             cursor,
-            reported,
+            reported: Some(reported),
             replaced: pages.iter_mut().flat_map(|page| page.replaced.drain(..)).collect(),
             parts: Vec::new(),
             causes,
-            watch: self.observer.watch.clone(),
+            watch: None,
         };
         pages.sort_by(|a, b| a.entries().next().cmp(&b.entries().next()));
         let records = pages.iter().flat_map(ChangePage::entries).map(|(key, value, revision)| Stored {
@@ -313,10 +268,10 @@ impl<'a> Linker<'a> {
         {
             return Ok(Some(Pass::Outdated));
         }
-        (self.is_outdated, self.was_whole) = (false, complete_to.is_some());
+        self.is_outdated = false;
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
-        Ok((!rewound.is_empty()).then_some(Pass::Outdated))
+        Ok(None)
     }
 
     /// Returns what the cluster reports for the next link, which has these pages and this cursor.

@@ -4,10 +4,8 @@ mod copy;
 mod follow;
 mod full;
 mod links;
-mod observer;
 mod report;
 mod reported;
-mod survivors;
 mod terms;
 
 use indicatif::HumanBytes;
@@ -77,12 +75,7 @@ pub fn run(target: &Target, args: Args) -> Result {
         Ok((census, cuts))
     })?;
     let continues = args.incremental || args.follow;
-    if continues {
-        census
-            .roster
-            .require(Format::V8, "an incremental backup")
-            .map_err(|problem| Exit::Refused.because(problem))?;
-    }
+    census.roster.require(Format::V9, "a backup").map_err(|problem| Exit::Refused.because(problem))?;
     let slot = match args.share {
         Some(share) => root.join(share, census.roster.cluster, &cuts)?,
         None => Slot::whole(&root),
@@ -108,9 +101,7 @@ pub fn run(target: &Target, args: Args) -> Result {
         if !args.follow {
             reporter.require_files()?;
         }
-        if census.roster.format() >= Format::V8 {
-            reporter.report(&target.fleet()?);
-        }
+        reporter.report(&target.fleet()?);
         output::line(format!("Finished the {origin}. It holds {}.", contents(&parts)))?;
     }
     if args.follow {

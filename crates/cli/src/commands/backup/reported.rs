@@ -1,4 +1,4 @@
-//! Making a link's account of removed records from what the feed's pages report, as they do from format 9 on.
+//! Making a link's account of removed records from what the feed's pages report.
 
 use rightlink_protocol::{Retention, TimeOfDay};
 use rightlink_wire::ChangePage;
@@ -6,13 +6,15 @@ use rightlink_wire::ChangePage;
 use crate::archive::chain::Link;
 use crate::archive::removals::{Causes, Reported};
 
-/// Adds the ranges that users have deleted, and the leaves that were given up.
-pub fn add_causes(causes: &mut Causes, pages: &[ChangePage]) {
+/// Returns the ranges that users have deleted, and the leaves that were given up.
+pub fn causes(pages: &[ChangePage]) -> Causes {
+    let mut causes = Causes::default();
     for (page, removals) in pages.iter().filter_map(|page| Some((page, page.removals.as_ref()?))) {
         let named = page.replaced.iter().filter(|_| removals.replaces_only_deleted);
         causes.erased.extend(removals.deleted.iter().chain(named).cloned());
         causes.spared.extend_from_slice(&removals.given_up);
     }
+    causes
 }
 
 /// Returns what the link after `last`, which has these pages, says of expiry.

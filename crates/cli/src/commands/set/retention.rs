@@ -67,7 +67,7 @@ pub async fn run(target: &Target, Args { duration, depots, consent }: Args) -> R
 }
 
 /// Waits until the leaders have applied what is in their logs now, which may be removals by the old setting.
-pub async fn await_logs(fleet: &Fleet, timeout: Duration) -> Result {
+async fn await_logs(fleet: &Fleet, timeout: Duration) -> Result {
     let (deadline, mut ends) = (Instant::now() + timeout, BTreeMap::new());
     let unsure = || {
         Exit::Unknown.because(

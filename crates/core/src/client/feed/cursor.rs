@@ -69,13 +69,6 @@ impl Cursor {
         found
     }
 
-    /// Forgets what the reader has seen of these keys, so that it is sent all their records again. Returns where they had got to.
-    pub fn rewind(&mut self, keys: &Fences) -> Vec<(Fences, Revision)> {
-        let places = self.divide(keys).into_iter().map(|(keys, piece)| (keys, piece.since)).collect();
-        self.go_back_to(keys, Revision::NONE);
-        places
-    }
-
     /// Has the changes of these keys from `since` on sent again.
     pub fn go_back_to(&mut self, keys: &Fences, since: Revision) {
         self.change_since(keys, |own| own.min(since));
