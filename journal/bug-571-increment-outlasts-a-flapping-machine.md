@@ -10,4 +10,6 @@ Status: fixed. It came with the fix of [bug 570](bug-570-increment-stops-among-d
 
 **Fix.** Each range renews it only once in a command. We considered counting only keys that were never refused, but one refusal of all keys would then hide the progress through a run of damaged leaves.
 
-**Test.** CI has none for the relapses. The finder's script was run again.
+A later reading found that a range with new bounds still counted as new, so edges that moved between relapses could renew it for ever. A range now counts only if the command has read none of its keys. Such a range has been down all along, so its bounds stand still.
+
+**Test.** `headway.rs` has one of relapses at a moving edge. They were not staged on processes.

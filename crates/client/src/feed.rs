@@ -34,6 +34,7 @@ pub struct Feed {
     began: Instant,
     page_bytes: u32,
     passed: Seen,
+    last_covered: Fences,
     calls: FuturesUnordered<BoxFuture<'static, (Span, Result<Answer, Error>)>>,
 }
 
@@ -61,6 +62,7 @@ impl Client {
             began: Instant::now(),
             page_bytes: Scan::MAX_BYTES,
             passed: Seen::default(),
+            last_covered: Fences::new(from, Some(from)),
             calls: FuturesUnordered::new(),
         })
     }
@@ -122,6 +124,12 @@ impl Feed {
     /// Returns the place after the updates that have been returned. Store it once you have applied them.
     pub fn cursor(&self) -> Vec<u8> {
         self.poller.cursor().encode()
+    }
+
+    /// Returns the keys for which the last page spoke.
+    #[doc(hidden)]
+    pub fn last_covered(&self) -> &Fences {
+        &self.last_covered
     }
 
     /// Returns the ranges whose last request failed, in order.
@@ -197,7 +205,10 @@ impl Feed {
             self.poller.cursor().replace_unseen(&keys, &mut page);
         }
         match self.poller.handle_page(self.now(), span, &page, receipt) {
-            Ok(()) => Ok(Update::Page(page)),
+            Ok(()) => {
+                self.last_covered = page.covered(&keys);
+                Ok(Update::Page(page))
+            }
             Err(wrong @ WrongEpoch::GroupIsBehind) => {
                 let error =
                     Error::Refused { reason: wrong.to_string(), kind: Some(FailureKind::Unavailable) };

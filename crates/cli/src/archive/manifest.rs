@@ -38,12 +38,15 @@ pub struct Start {
     pub watch: Option<Watch>,
     #[serde(skip)]
     pub reported: Option<Reported>,
+    /// Whether a later run finished the copy than began it. That run then owes the backup an increment.
+    #[serde(skip)]
+    pub is_resumed: bool,
 }
 
 impl Start {
     /// Returns that of a backup which begins at this time.
     pub fn new(keys: Fences, cursor: Vec<u8>, began: SystemTime, division: Option<u128>) -> Start {
-        Start { keys, cursor, ended: began, division, watch: None, reported: None }
+        Start { keys, cursor, ended: began, division, watch: None, reported: None, is_resumed: false }
     }
 }
 

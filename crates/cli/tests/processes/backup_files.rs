@@ -58,6 +58,51 @@ fn a_resumed_backup_keeps_no_part_of_another_backup() {
     assert!(said.contains("holds 2 records"), "{said}");
 }
 
+/// Returns a cluster and the place of its backup, which has its one part and lacks its manifest.
+fn interrupted_backup() -> (Cluster, String) {
+    let cluster = Cluster::up(1, "");
+    let dir = cluster.dir().join("backup");
+    cluster.run("put 17/1/corrected first").succeeds();
+    cluster.run("put 17/2/deleted v").succeeds();
+    fs::create_dir(&dir).unwrap();
+    traced_backup(&cluster, &dir, "-e inject=fsync:error=EIO:when=4").0.fails(1, "cannot write");
+    assert!(names_in(&dir).iter().any(|name| name.ends_with(".part")) && !dir.join("manifest").exists());
+    cluster.run("put 17/1/corrected second").succeeds();
+    cluster.run("delete 17/2/deleted").succeeds();
+    cluster.run("put 17/3/added v").succeeds();
+    (cluster, dir.display().to_string())
+}
+
+fn assert_restores_all_of(cluster: &Cluster, path: &str) {
+    let target = Cluster::up(1, "");
+    target.run(&format!("restore {path}")).succeeds();
+    assert_eq!(target.run("scan").succeeds(), cluster.run("scan").succeeds());
+}
+
+#[test]
+fn a_resumed_backup_has_all_that_was_acknowledged_before_its_last_run() {
+    for flags in ["", "--incremental", "--partial"] {
+        let (cluster, path) = interrupted_backup();
+        cluster.run(&format!("backup {path} {flags}")).succeeds();
+        assert_restores_all_of(&cluster, &path);
+        cluster.run(&format!("backup {path}")).fails(2, "already holds a finished backup");
+    }
+}
+
+#[test]
+fn a_resumed_backup_that_stops_before_its_increment_is_finished_by_the_same_command() {
+    let (cluster, path) = interrupted_backup();
+    cluster.run(&format!("backup {path}")).succeeds();
+    for name in
+        names_in(path.as_ref()).iter().filter(|name| name.starts_with("0000000001") || *name == "latest")
+    {
+        fs::remove_file(format!("{path}/{name}")).unwrap();
+    }
+    cluster.run("put 17/4/later v").succeeds();
+    cluster.run(&format!("backup {path}")).succeeds();
+    assert_restores_all_of(&cluster, &path);
+}
+
 #[test]
 fn a_resumed_backup_removes_neither_a_part_that_it_failed_to_read_nor_a_strangers_file() {
     let (cluster, scratch) = (Cluster::up(1, ""), TempDir::new().unwrap());

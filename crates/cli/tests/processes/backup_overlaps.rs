@@ -215,12 +215,13 @@ async fn delete_what_was_copied(is_interrupted: bool) {
     site.cluster.run("delete --from 900 --to 901 --yes").succeeds();
     if is_interrupted {
         drop(first);
-        site.run("backup").succeeds();
+    } else {
+        drop(holds);
+        until("the copy has ended", || site.run("backup --verify").stdout.contains("holds 2 records")).await;
     }
-    drop(holds);
-    until("the copy has ended", || site.run("backup --verify").stdout.contains("holds 2 records")).await;
     site.cluster.run("set retention 1h --depots 900 --yes").succeeds();
-    site.run("backup --incremental").succeeds();
+    let said = site.run("backup --incremental").succeeds();
+    assert_eq!(said.contains("It holds 2 records"), is_interrupted, "{said}");
     let said = site.run("backup --verify").succeeds();
     assert!(said.contains("holds 1 record "), "the deleted scan is still there: {said}");
 }

@@ -1,7 +1,7 @@
 //! The full copy with which every backup begins.
 //!
 //! It is many scans, which between them cover every key. Each begins after the backup did, and so
-//! returns every record that was acknowledged before then.
+//! returns every record that was acknowledged before then. A run that resumes the copy promises more, and ends with an increment.
 //!
 //! With `--partial`, keys that the cluster refuses are left out, and the manifest's parts then have gaps.
 
@@ -17,6 +17,7 @@ use super::links::{decode, explain};
 use super::{contents, terms};
 use crate::archive::removals::Reported;
 use crate::archive::shares::Slot;
+use crate::archive::tip::Tip;
 use crate::archive::{Archive, Entry, Manifest, Origin, Reading, Start, gaps_within};
 use crate::crew::Crew;
 use crate::divide;
@@ -36,6 +37,14 @@ pub struct FullCopy<'a> {
     pub target: &'a Target,
     pub census: &'a Census,
     pub crew: &'a Crew<'a>,
+}
+
+/// What a run has found in the backup's place.
+pub enum Found {
+    /// Nothing, so all of the backup that it has begun is read after the run began.
+    New(Manifest),
+    Resumed(Manifest),
+    Finished,
 }
 
 impl FullCopy<'_> {
@@ -68,7 +77,7 @@ impl FullCopy<'_> {
     }
 
     /// Returns the manifest of the backup that is here, or else of one that it begins. Another run may just have finished either.
-    pub fn begin_or_resume(&self) -> Result<Manifest> {
+    pub fn begin_or_resume(&self) -> Result<Found> {
         let (roster, Slot { archive, keys, .. }) = (&self.census.roster, self.slot);
         // Another run may begin at any moment, so what else is here is looked at first.
         let stranger = archive.occupant()?;
@@ -79,11 +88,14 @@ impl FullCopy<'_> {
             Some(begun @ Manifest { origin, parts: None, .. }) if !archive.can_finish(&begun)? => {
                 Some(format!("an unfinished {origin}, from before format 9"))
             }
-            Some(begun @ Manifest { origin, parts: None, .. }) => {
+            Some(Manifest { origin, parts: None, start }) => {
                 note(format!("Resuming the {origin}."));
-                return Ok(begun);
+                let start = start.map(|start| Start { is_resumed: true, ..start });
+                return Ok(Found::Resumed(Manifest { origin, parts: None, start }));
             }
-            Some(finished) if self.continues => return Ok(finished),
+            Some(finished) if self.continues || self.is_owed_a_link(&finished)? => {
+                return Ok(Found::Finished);
+            }
             // To call that success would tell a nightly job that it has tonight's records.
             Some(Manifest { origin, .. }) => {
                 Some(format!("a finished {origin}, to which only --incremental adds"))
@@ -102,9 +114,17 @@ impl FullCopy<'_> {
         let start =
             Some(Start::new(keys.clone(), self.present_cursor(origin)?, origin.began, self.slot.division()));
         match archive.write_manifest(&Manifest { origin, parts: None, start })? {
-            begun if begun.origin == origin => Ok(begun),
+            begun if begun.origin == origin => Ok(Found::New(begun)),
             _ => self.begin_or_resume(),
         }
+    }
+
+    /// Says whether a run that resumed this copy stopped after finishing it, and before its increment was whole.
+    fn is_owed_a_link(&self, Manifest { origin, start, parts }: &Manifest) -> Result<bool> {
+        let is_whole = parts.as_ref().is_some_and(|parts| gaps_within(parts, &self.slot.keys).is_empty());
+        Ok(is_whole
+            && start.as_ref().is_some_and(|start| start.is_resumed)
+            && Tip::open(&self.slot.archive)?.link.point.complete_to == origin.began)
     }
 
     fn present_cursor(&self, origin: Origin) -> Result<Vec<u8>> {

@@ -3,7 +3,6 @@
 //! A *pass* asks about each key once. If nothing was held back, the backup then has every write that was acknowledged before the
 //! pass began. A long pass is stored as several links, so an interrupted one loses little.
 
-use std::collections::HashSet;
 use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::{Census, Fleet};
@@ -13,6 +12,7 @@ use rightlink_tree::Fences;
 use rightlink_wire::ChangePage;
 
 use super::follow::INTERVAL;
+use super::headway::Headway;
 use super::{reported, terms};
 use crate::archive::Archive;
 use crate::archive::chain::{Link, Point};
@@ -67,6 +67,8 @@ pub struct Linker<'a> {
     is_outdated: bool,
     /// The keys that passes have found held back. A pass may end among those, and the next must get further.
     held_back: Vec<Fences>,
+    /// Only a command that may give up keeps this.
+    headway: Option<Headway>,
     /// The edition of the roster from which `fleet` has its machines.
     edition: u64,
     added: Added,
@@ -95,6 +97,7 @@ impl<'a> Linker<'a> {
                 tip,
                 is_outdated: false,
                 held_back: Vec::new(),
+                headway: None,
                 edition: 0,
                 added: Added::default(),
                 fleet: target.fleet()?,
@@ -120,16 +123,15 @@ impl<'a> Linker<'a> {
             let (client, mut give_up_at) = (self.target.client().await?, None);
             // Of two whole passes that other commands end meanwhile, the second began after this command did, and so will do.
             let mut whole_passes = vec![self.tip.link.point.complete_to];
-            let mut ever_held_back = HashSet::new();
+            self.headway = Some(Headway::default());
             while whole_passes.len() <= 2 {
                 match self.pass(&client, Some(&progress)).await {
                     Ok(Pass::Whole) => break,
                     Ok(Pass::Outdated) => {}
                     Ok(Pass::Partial(outage) | Pass::Refused(outage)) => {
-                        // Readable keys may follow a range that is refused for the first time.
-                        let known = ever_held_back.len();
-                        ever_held_back.extend(self.held_back.iter().cloned());
-                        give_up_at = give_up_at.filter(|_| ever_held_back.len() == known);
+                        if self.headway.as_mut().is_some_and(|it| it.has_got_further(&self.held_back)) {
+                            give_up_at = None;
+                        }
                         if Instant::now() >= *give_up_at.get_or_insert(Instant::now() + self.crew.patience())
                         {
                             return Err(outage.and(
@@ -181,6 +183,7 @@ impl<'a> Linker<'a> {
             if page.removals.is_none() {
                 return Ok(Pass::Refused(Exit::Refused.because(UNREPORTED)));
             }
+            self.headway.iter_mut().for_each(|headway| headway.note_read(feed.last_covered()));
             progress.iter().for_each(|progress| progress.advance(0, page.records.len() as u64));
             (bytes, has_read) = (bytes + page.bytes(), true);
             pages.extend(Some(page).filter(|page| {

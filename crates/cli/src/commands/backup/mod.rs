@@ -3,6 +3,7 @@
 mod copy;
 mod follow;
 mod full;
+mod headway;
 mod links;
 mod report;
 mod reported;
@@ -13,7 +14,7 @@ use rightlink_census::Census;
 use rightlink_protocol::Format;
 use rightlink_tree::Fences;
 
-use self::full::FullCopy;
+use self::full::{Found, FullCopy};
 use self::links::Linker;
 use self::report::Reporter;
 use crate::archive::prune::prune;
@@ -90,18 +91,18 @@ pub fn run(target: &Target, args: Args) -> Result {
         census: &census,
         crew: &crew,
     };
-    let manifest = match slot.manifest()? {
-        Some(finished) if continues && finished.parts.is_some() => finished,
+    let found = match slot.manifest()? {
+        Some(finished) if continues && finished.parts.is_some() => Found::Finished,
         _ => full.begin_or_resume()?,
     };
-    let is_new = manifest.parts.is_none() || !continues;
-    if is_new {
+    let is_new = matches!(found, Found::New(_));
+    if let Found::New(manifest) | Found::Resumed(manifest) = found {
         let (origin, parts, gaps) = full.finish(manifest, &cuts, args.partial)?;
         require_whole(origin, &parts, &gaps)?;
-        if !args.follow {
+        if is_new && !args.follow {
             reporter.require_files()?;
+            reporter.report(&target.fleet()?);
         }
-        reporter.report(&target.fleet()?);
         output::line(format!("Finished the {origin}. It holds {}.", contents(&parts)))?;
     }
     if args.follow {
