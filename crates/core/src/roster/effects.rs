@@ -40,8 +40,12 @@ const LONG: Duration = Duration::from_secs(30 * 24 * 3600);
 
 #[test]
 fn no_entry_changes_its_effect_while_an_older_log_is_read() {
-    let line = |(seed, zones)| format!("zones {zones:?}: {:016x}\n", History::digest(zones, seed));
-    let found: String = (0..).zip(LAYOUTS).map(line).collect();
+    let line =
+        |(seed, zones)| format!("zones {zones:?}: {:016x}\n", History::digest(Format::V7, zones, seed));
+    let line_of_9 = |(seed, zones)| {
+        format!("format 9, zones {zones:?}: {:016x}\n", History::digest(Format::V9, zones, seed))
+    };
+    let found: String = (0..).zip(LAYOUTS).map(line).chain((0..).zip(LAYOUTS).map(line_of_9)).collect();
     let pinned = fs::read_to_string(PINNED).unwrap();
     let (since, digests) = pinned.strip_prefix(HEADING).unwrap().split_once(".\n\n").unwrap();
     let (since, oldest) = (since.parse::<u32>().unwrap(), FORMAT.reads.oldest);
@@ -72,10 +76,18 @@ struct History {
 }
 
 impl History {
-    fn digest(zones: &[u32], seed: u64) -> u64 {
+    /// In format 9, two nodes share each host, and those of every other history have two shards.
+    fn digest(format: Format, zones: &[u32], seed: u64) -> u64 {
         let name = |zone| if zones.len() == 1 { String::new() } else { format!("z{zone}") };
         let names = zones.iter().enumerate().flat_map(|(zone, &size)| (0..size).map(move |_| name(zone)));
-        let applicants: Vec<_> = (1..).zip(names).map(|(number, zone)| applicant(number, zone)).collect();
+        let mut applicants: Vec<_> = (1..).zip(names).map(|(number, zone)| applicant(number, zone)).collect();
+        if format == Format::V9 {
+            let on_shared_host = |(number, node)| {
+                let address = format!("shared{}:{}", number / 2, 1 + number % 2).into();
+                (Applicant { address, ..node }, 1 + seed as usize % 2)
+            };
+            applicants = Applicant::with_shards(&Vec::from_iter((0..).zip(applicants).map(on_shared_host)));
+        }
         let settings = Settings {
             leaf_records: 8,
             leaf_bytes: 1024,
@@ -84,7 +96,7 @@ impl History {
             retention: None,
             revoked: BTreeSet::new(),
         };
-        let roster = Roster::found_in(crate::Format::V7, ClusterId(1), settings, &applicants);
+        let roster = Roster::found_in(format, ClusterId(1), settings, &applicants);
         let mut history = History { roster, digest: Xxh3::new(), seed, draws: 0 };
         // The repair of a zone puts machines beyond their limits. Each such state is followed in several ways.
         let founded = history.roster.clone();
