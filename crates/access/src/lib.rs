@@ -10,6 +10,7 @@
 
 mod authority;
 mod certificate;
+mod concealment;
 mod credentials;
 mod denials;
 mod error;

@@ -1,5 +1,6 @@
 //! Calls that a program makes on somebody else's behalf.
 
+use rightlink_core::Depots;
 use rightlink_wire::{CallerNumber, Via};
 
 /// Whoever a call is really for. See [`Client::on_behalf_of`](crate::Client::on_behalf_of).
@@ -9,6 +10,11 @@ pub trait Principal: Send + Sync {
 
     /// Tells it from the program's other principals, so that a leader keeps room for the sessions of each.
     fn number(&self) -> Option<CallerNumber> {
+        None
+    }
+
+    /// Returns the depots to which it is confined, if it is. Its errors then name no key of another.
+    fn depots(&self) -> Option<&Depots> {
         None
     }
 

@@ -46,6 +46,10 @@ impl Principal for Visitor {
         self.number
     }
 
+    fn depots(&self) -> Option<&rightlink_client::Depots> {
+        self.pass.as_ref()?.identity().role.depots()
+    }
+
     fn via(&self) -> Via {
         self.pass.as_ref().and_then(|pass| pass.identity().origin_of_write(None)).unwrap_or_default().via
     }

@@ -98,6 +98,21 @@ impl Depots {
             && self.0.is_sorted_by(|run, next| run.end().saturating_add(1) < *next.start())
     }
 
+    /// Returns the least range that has all of these depots' keys among `keys`. Its bounds tell nothing of another depot's keys.
+    pub fn narrow(&self, keys: &Fences) -> Option<Fences> {
+        let mut parts = self.ranges().filter_map(|range| range.intersect(keys));
+        let first = parts.next()?;
+        Some(Fences { high: parts.last().map_or(first.high, |last| last.high), low: first.low })
+    }
+
+    /// The keys of each run, in ascending order.
+    pub fn ranges(&self) -> impl Iterator<Item = Fences> {
+        self.0.iter().map(|run| {
+            let end = run.end().checked_add(1).map(u32::to_be_bytes);
+            Fences::new(&run.start().to_be_bytes(), end.as_ref().map(|end| &end[..]))
+        })
+    }
+
     /// Whether every key in `[from, to)` is in one of these depots.
     pub fn cover(&self, from: &[u8], to: Option<&[u8]>) -> bool {
         self.run_around_bound(from).is_some_and(|run| match run.end().checked_add(1) {

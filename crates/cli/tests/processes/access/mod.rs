@@ -10,6 +10,7 @@ mod forging_proxy;
 mod frames;
 mod intruder;
 mod long_lists;
+mod neighbours;
 mod own_authority;
 mod proxies;
 mod renewal;

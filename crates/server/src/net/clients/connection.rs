@@ -393,6 +393,9 @@ impl Connection {
         }
         // The client has to greet again, to learn which cluster the machine has entered.
         self.ending |= self.future_cluster.as_ref().is_some_and(|cluster| cluster.get().is_some());
+        if let Some(pass) = self.stream.pass() {
+            pass.identity().role.conceal(&mut response);
+        }
         let before = self.stream.unsent_bytes();
         if let Some(message) = self.reason_to_drop(&response.outcome) {
             response.outcome = Outcome::failed(FailureKind::Overloaded, message);
