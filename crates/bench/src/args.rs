@@ -22,8 +22,12 @@ pub struct Args {
     /// How long to measure. With 0s, only preload
     #[arg(long, default_value = "20s", value_parser = parse_duration)]
     pub duration: Duration,
+    /// Use the depots from 1 to this one
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub depots: u32,
+    /// Write invented scans even into depots that have real records. They stay there
+    #[arg(long)]
+    pub beside_real_records: bool,
     /// First insert this many records of the depots' past
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub preload: u64,

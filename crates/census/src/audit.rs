@@ -131,7 +131,7 @@ fn what(act: &Act) -> String {
         Act::Set(Setting::RepairAfter(span)) => format!("repair-after {}", format_duration(*span)),
         Act::Set(Setting::Retention(None)) => "retention off".into(),
         Act::Set(Setting::Retention(Some(retention))) => {
-            format!("retention {} --depots {}", format_duration(retention.span), retention.depots)
+            format!("retention {} --depots {}", retention.span_text(), retention.depots)
         }
         Act::Set(Setting::ParcelIndex(is_on)) => {
             format!("parcel-index {}", if *is_on { "on" } else { "off" })

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rightlink_tree::{Fences, High};
 use rightlink_wire::{Bucket, Grouping, Seen, Wanted};
 
-use crate::selection::SideBySide;
+use crate::selection::{Piece, SideBySide};
 use crate::{Client, Error, ScanError, Selection};
 
 /// Large enough that the pieces under way lie on many machines.
@@ -55,7 +55,7 @@ impl Counter {
     /// Returns the counts of the next keys, and where those end. A bucket may go on in later parts.
     pub async fn next_part(&mut self) -> Result<Option<(Counts, High)>, ScanError> {
         let grouping = self.grouping;
-        let count = move |client, keys, seen| count_piece(client, keys, grouping, seen);
+        let count = move |piece| count_piece(piece, grouping);
         let Some((keys, counted)) = self.pieces.next(WIDTH, count).await? else { return Ok(None) };
         let (counts, rest) = counted.map_err(|error| self.pieces.fail_at(&keys.low, error))?;
         let end = rest.as_ref().map_or(keys.high, |rest| High::Key(rest.low.clone()));
@@ -66,14 +66,18 @@ impl Counter {
 
 /// Returns the counts of the piece's first keys, and the keys that are left.
 async fn count_piece(
-    client: Client,
-    mut keys: Fences,
+    Piece { client, mut keys, seen, has_stray_text }: Piece,
     grouping: Grouping,
-    seen: Seen,
 ) -> Result<(Counts, Option<Fences>), Error> {
     let mut counts = Counts::new();
     while counts.len() < BUCKETS_A_PART {
-        let page = client.summarise(&keys, Wanted::Counts(grouping), &seen).await?;
+        // Only a count by depot tells these scans from text. They are dated too late to have an hour.
+        let asked = if has_stray_text { Grouping::Depot } else { grouping };
+        let mut page = client.summarise(&keys, Wanted::Counts(asked), &seen).await?;
+        page.counts.retain(|(bucket, _)| !has_stray_text || bucket.depot.is_some());
+        if asked != grouping {
+            page.counts.iter_mut().for_each(|(bucket, _)| *bucket = Bucket::default());
+        }
         add(&mut counts, page.counts);
         let Some(end) = page.end else { return Ok((counts, None)) };
         keys.low = end[..].into();

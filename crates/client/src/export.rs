@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rightlink_tree::{Fences, Key, Rows};
-use rightlink_wire::{Scan, Seen};
+use rightlink_tree::{Fences, Key, Rows, RowsBuilder};
+use rightlink_wire::{Scan, Seen, parcel_of};
 use tokio::time::Instant;
 
-use crate::selection::SideBySide;
+use crate::selection::{Piece, SideBySide};
 use crate::{Client, Error, ScanError, Selection};
 
 const PIECE_BYTES: u32 = 512 << 10;
@@ -17,7 +17,7 @@ const MAX_WIDTH: usize = 16;
 
 /// An export under way. After an error it has skipped nothing, and [`Export::next_page`] tries again from the same place.
 pub struct Export {
-    pieces: SideBySide<Piece>,
+    pieces: SideBySide<Reading>,
     pages: VecDeque<Rows>,
     /// Why the keys after those pages could not be read, and the first of them.
     failure: Option<(Error, Key)>,
@@ -27,7 +27,8 @@ pub struct Export {
     quick: Duration,
 }
 
-struct Piece {
+/// What was read of a piece.
+struct Reading {
     pages: VecDeque<Rows>,
     rest: Option<Fences>,
     error: Option<Error>,
@@ -74,18 +75,25 @@ impl Export {
     }
 }
 
-async fn read_piece(client: Client, keys: Fences, seen: Seen) -> Piece {
+async fn read_piece(Piece { client, keys, seen, has_stray_text }: Piece) -> Reading {
     let (began, mut bytes) = (Instant::now(), 0);
-    let mut piece = Piece { pages: VecDeque::new(), rest: Some(keys), error: None, took: Duration::ZERO };
+    let mut piece = Reading { pages: VecDeque::new(), rest: Some(keys), error: None, took: Duration::ZERO };
     while let Some(keys) = piece.rest.as_ref().filter(|_| bytes < MAX_HELD_BYTES && piece.error.is_none()) {
         match client.scan_page_presenting(Scan::of(keys), seen.clone()).await {
             Ok((page, _)) => {
                 piece.rest = page.cursor.and_then(|cursor| keys.intersect(&Fences::new(&cursor, None)));
                 bytes += page.rows.packed_len();
-                piece.pages.extend(Some(page.rows).filter(|rows| !rows.is_empty()));
+                let rows = if has_stray_text { scans_among(&page.rows) } else { page.rows };
+                piece.pages.extend(Some(rows).filter(|rows| !rows.is_empty()));
             }
             Err(error) => piece.error = Some(error),
         }
     }
-    Piece { took: began.elapsed(), ..piece }
+    Reading { took: began.elapsed(), ..piece }
+}
+
+fn scans_among(rows: &Rows) -> Rows {
+    let mut scans = RowsBuilder::default();
+    rows.iter().filter(|(key, _)| parcel_of(key).is_some()).for_each(|(key, value)| scans.push(key, value));
+    scans.finish()
 }

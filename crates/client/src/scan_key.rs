@@ -54,11 +54,24 @@ pub enum KeyError {
     TimeOutOfRange(String),
     #[error("`{0}` is a leap second, which a key's time cannot tell from the second before it")]
     LeapSecond(String),
+    #[error(
+        "depot {0} and the time {1} spell text, so no lookup by parcel or by time would find the scan. Give the time in \
+         microseconds since 1970"
+    )]
+    SpellsText(u32, u64),
 }
 
 impl ScanKey {
     pub fn new(depot: u32, micros: u64, parcel: impl Into<Bytes>) -> ScanKey {
         ScanKey { depot, micros, parcel: parcel.into() }
+    }
+
+    /// The same, but refuses a scan that could not be told from a key of text. No time before the year 70,000 makes one.
+    pub fn checked(depot: u32, micros: u64, parcel: impl Into<Bytes>) -> Result<ScanKey, KeyError> {
+        if rightlink_wire::is_text(&ScanKey::bound(depot, Some(micros))) {
+            return Err(KeyError::SpellsText(depot, micros));
+        }
+        Ok(ScanKey::new(depot, micros, parcel))
     }
 
     pub fn encode(&self) -> Bytes {
@@ -110,7 +123,7 @@ impl FromStr for ScanKey {
     fn from_str(text: &str) -> Result<ScanKey, KeyError> {
         match text.splitn(3, '/').collect::<Vec<_>>()[..] {
             [depot, time, parcel] if !parcel.is_empty() => {
-                Ok(ScanKey::new(parse_depot(depot)?, ScanKey::parse_time(time)?, unescape(parcel)))
+                ScanKey::checked(parse_depot(depot)?, ScanKey::parse_time(time)?, unescape(parcel))
             }
             _ => Err(KeyError::Shape(text.into())),
         }
@@ -169,7 +182,8 @@ mod tests {
     proptest! {
         #[test]
         fn text_and_bytes_round_trip_and_bytes_sort_as_fields_do(a in scan_key(), b in scan_key()) {
-            prop_assert_eq!(&a.to_string().parse::<ScanKey>()?, &a);
+            let spells_text = rightlink_wire::is_text(&a.encode()).then_some(KeyError::SpellsText(a.depot, a.micros));
+            prop_assert_eq!(a.to_string().parse::<ScanKey>(), spells_text.map_or(Ok(a.clone()), Err));
             prop_assert_eq!(ScanKey::decode(&a.encode()), Some(a.clone()));
             prop_assert_eq!(a.encode().cmp(&b.encode()), a.cmp(&b));
         }

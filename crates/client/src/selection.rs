@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rightlink_core::Depots;
 use rightlink_tree::{Fences, Key};
-use rightlink_wire::{Op, Outcome, Scan, Seen, Summary, SummaryPage, Wanted, depot_and_time, end_of_times};
+use rightlink_wire::{Op, Outcome, Scan, Seen, Summary, SummaryPage, Wanted, depot_and_time, start_of_text};
 use tokio::task::JoinHandle;
 
 use crate::client::mismatch;
@@ -44,17 +44,18 @@ impl Selection {
         let Some(depots) = &self.depots else {
             return self.keys.intersect(&Fences::all()).into_iter().collect();
         };
-        let keys_of = |first: u32, last: u32| {
-            let end = last.checked_add(1).map(u32::to_be_bytes);
-            Fences::new(&first.to_be_bytes(), end.as_ref().map(|end| &end[..]))
-        };
-        depots.iter().filter_map(|run| keys_of(*run.start(), *run.end()).intersect(&self.keys)).collect()
+        depots.ranges().filter_map(|keys| keys.intersect(&self.keys)).collect()
+    }
+
+    /// Whether it selects by time, and so leaves out text.
+    fn is_timed(&self) -> bool {
+        self.since.or(self.until).is_some()
     }
 
     /// Returns the keys of the depot whose times are selected.
     fn times_at(&self, depot: u32) -> Fences {
         // No depot's span may be empty unless all are, since going through such depots would never yield the thread.
-        let end = match self.until.or(end_of_times(depot).filter(|&end| self.since < Some(end))) {
+        let end = match self.until {
             // Without its trailing zeros, or keys that are too short for any depot would come before it.
             None => depot
                 .checked_add(1)
@@ -63,6 +64,15 @@ impl Selection {
         };
         Fences::new(&ScanKey::bound(depot, Some(self.since.unwrap_or(0))), end.as_deref())
     }
+}
+
+/// Some keys of a selection, which one task reads.
+pub(crate) struct Piece {
+    pub client: Client,
+    pub keys: Fences,
+    pub seen: Seen,
+    /// Text may lie among the scans here, and is not selected.
+    pub has_stray_text: bool,
 }
 
 /// Reads the pieces of a selection in tasks of their own, and gives their results in key order.
@@ -102,11 +112,11 @@ impl<T: Send + 'static> SideBySide<T> {
     pub async fn next<F: Future<Output = T> + Send + 'static>(
         &mut self,
         width: usize,
-        read: impl Fn(Client, Fences, Seen) -> F,
+        read: impl Fn(Piece) -> F,
     ) -> Result<Option<(Fences, T)>, ScanError> {
         while self.tasks.len() < width && self.failure.is_none() {
             if let Some(piece) = self.pieces.pop_front() {
-                let task = tokio::spawn(read(self.client.clone(), piece.clone(), self.seen.clone()));
+                let task = tokio::spawn(read(self.piece(&piece)));
                 self.tasks.push_back((piece, task));
             } else if self.uncut.is_some() || !self.ranges.is_empty() {
                 self.failure = self.find_pieces().await.err();
@@ -126,10 +136,20 @@ impl<T: Send + 'static> SideBySide<T> {
     pub fn put_back<F: Future<Output = T> + Send + 'static>(
         &mut self,
         keys: Fences,
-        read: impl Fn(Client, Fences, Seen) -> F,
+        read: impl Fn(Piece) -> F,
     ) {
-        let task = tokio::spawn(read(self.client.clone(), keys.clone(), self.seen.clone()));
+        let task = tokio::spawn(read(self.piece(&keys)));
         self.tasks.push_front((keys, task));
+    }
+
+    fn piece(&self, keys: &Fences) -> Piece {
+        let has_stray_text = self.start_of_stray_text(keys).is_some_and(|start| start[..] <= keys.low[..]);
+        Piece { client: self.client.clone(), keys: keys.clone(), seen: self.seen.clone(), has_stray_text }
+    }
+
+    /// Returns the bound from which a selection by time may meet text in the depot of these keys. No piece crosses it.
+    fn start_of_stray_text(&self, keys: &Fences) -> Option<[u8; 5]> {
+        start_of_text(depot_and_time(&keys.low).0).filter(|_| self.selection.is_timed())
     }
 
     /// Ends the reading, and returns the error that says where to carry on.
@@ -152,10 +172,13 @@ impl<T: Send + 'static> SideBySide<T> {
 
     /// Takes one step, with one request at most.
     async fn find_pieces(&mut self) -> Result<(), Error> {
-        let Some(keys) = self.uncut.clone() else { return self.enter_next_depot().await };
+        let Some(uncut) = self.uncut.clone() else { return self.enter_next_depot().await };
+        let before_text = self.start_of_stray_text(&uncut).map(|start| Fences::new(&[], Some(&start)));
+        let keys = before_text.and_then(|before| uncut.intersect(&before)).unwrap_or_else(|| uncut.clone());
         let wanted = Wanted::Cuts { piece_bytes: self.piece_bytes };
         let page = self.client.summarise(&keys, wanted, &self.seen).await?;
-        self.uncut = page.end.as_ref().and_then(|end| keys.intersect(&Fences::new(end, None)));
+        let end = page.end.as_deref().or(keys.high.key().map(|high| &high[..]));
+        self.uncut = end.and_then(|end| uncut.intersect(&Fences::new(end, None)));
         let lows = [&keys.low[..]].into_iter().chain(page.cuts.iter().map(|cut| &cut[..]));
         let highs = page.cuts.iter().map(|cut| Some(&cut[..])).chain([page.end.as_deref()]);
         self.pieces.extend(lows.zip(highs).filter_map(|(low, high)| keys.intersect(&Fences::new(low, high))));
@@ -164,7 +187,7 @@ impl<T: Send + 'static> SideBySide<T> {
 
     async fn enter_next_depot(&mut self) -> Result<(), Error> {
         let range = self.ranges[0].clone();
-        if self.selection.since.is_none() && self.selection.until.is_none() {
+        if !self.selection.is_timed() {
             self.uncut = self.ranges.pop_front();
             return Ok(());
         }

@@ -114,7 +114,7 @@ def slow_syncs(r):
     r.load(ways=LIGHT)
     r.fault("every disk is slow")
     r.disk(*r.members, slow=200000)
-    report = json.loads(r.run("bench", "--rate=2000", "--connections=1", "--duration=15s", "--mix=100/0/0", "--json").stdout)
+    report = json.loads(r.run("bench", "--beside-real-records", "--rate=2000", "--connections=1", "--duration=15s", "--mix=100/0/0", "--json").stdout)
     r.disk(*r.members, slow=0)
     r.expect("D27", not report["errors"], "writes that slow disks can take are served", report["errors"])
 

@@ -138,7 +138,7 @@ def move_the_index(r: Rig) -> None:
     """A burst of inserts spreads the entries, if the box can make one. Draining the machines that hold them always moves some."""
     homes = [index_homes(r)]
     r.fault("a burst of inserts")
-    bench = r.spawn(r.command("bench", "--rate=60000", "--connections=4", "--clients=2000", "--duration=12s", "--value-bytes=16", "--mix=100/0/0"), "bench.log")
+    bench = r.spawn(r.command("bench", "--beside-real-records", "--rate=60000", "--connections=4", "--clients=2000", "--duration=12s", "--value-bytes=16", "--mix=100/0/0"), "bench.log")
     sleep(5)
     while bench.poll() is None:
         jolt(r, kinds=["kill", "pause", "cut"], seconds=0.5)

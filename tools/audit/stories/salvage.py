@@ -71,7 +71,7 @@ def remains(r, moving):
         if moving:
             if turn == 0:
                 join(r, 6)
-            r.spawn(r.command("bench", "--rate=4000", "--clients=32", "--depots=20", "--duration=7s"), "bench.log")
+            r.spawn(r.command("bench", "--beside-real-records", "--rate=4000", "--clients=32", "--depots=20", "--duration=7s"), "bench.log")
             sleep(random.uniform(1, 3))
         survivor, *lost = random.sample(r.busiest(), 3)
         r.fault("majority lost", lost, "survivor", survivor)

@@ -28,6 +28,11 @@ use record::{Edition, mix};
 use retention::Retention;
 pub use stretches::Stretch;
 
+/// Whether some run of the generator made this key.
+pub fn is_invented(key: &[u8]) -> bool {
+    record::Key::recognise(key).is_some()
+}
+
 /// How far apart scanners' clocks are.
 pub const CLOCK_SKEW: Duration = Duration::from_millis(50);
 const RECENT: Duration = Duration::from_secs(1);

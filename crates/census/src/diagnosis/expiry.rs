@@ -3,7 +3,6 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use humantime::{format_duration, format_rfc3339_seconds};
-use rightlink_protocol::Retention;
 
 use crate::Census;
 
@@ -24,8 +23,7 @@ pub fn stopped(census: &Census) -> Option<String> {
         false => format!("the clocks have gone back by {by}, or a loss was accepted"),
     };
     let time = format_rfc3339_seconds(UNIX_EPOCH + now.time_of_day.since_1970());
-    let (Retention { span, depots, .. }, cluster) = (retention, census.roster.cluster);
-    let span = format_duration(*span).to_string().replace(' ', "");
+    let (span, depots, cluster) = (retention.span_text(), &retention.depots, census.roster.cluster);
     Some(format!(
         "Expiry has stopped, so old records are piling up: {cause}. The clocks say that it is {time}. If that is \
          wrong, set them right, and expiry resumes by itself. If it is right, resume it with `rightlink set \

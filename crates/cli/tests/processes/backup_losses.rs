@@ -67,8 +67,7 @@ fn fleet_of(cluster: &Cluster) -> Fleet {
 async fn set_stopped_retention(fleet: &Fleet) {
     let mut anchor = Census::take(fleet).await.unwrap().clocks().unwrap();
     anchor.time_of_day = anchor.time_of_day.earlier_by(2 * Retention::CLOCK_TOLERANCE);
-    let retention =
-        Retention { span: Duration::from_secs(3600), depots: "0-4000000000".parse().unwrap(), anchor };
+    let retention = Retention::new(Duration::from_secs(3600), "0-4000000000".parse().unwrap(), anchor);
     fleet.ask_any(AdminRequest::Set(Setting::Retention(Some(retention)))).await.unwrap();
 }
 
@@ -175,7 +174,7 @@ async fn expired_records_stay_in_a_backup_although_the_retention_is_set_again_by
     let fleet = fleet_of(&site.cluster);
     let mut anchor = Census::take(&fleet).await.unwrap().clocks().unwrap();
     anchor.time_of_day = anchor.time_of_day.earlier_by(Duration::from_secs(10 * 3600));
-    let retention = Retention { span: Duration::from_secs(3600), depots: "1-2".parse().unwrap(), anchor };
+    let retention = Retention::new(Duration::from_secs(3600), "1-2".parse().unwrap(), anchor);
     fleet.ask_any(AdminRequest::Set(Setting::Retention(Some(retention)))).await.unwrap();
     site.delete(&recent[0]).await;
     site.assert_saved().await;

@@ -95,7 +95,11 @@ fn an_import_of_several_stretches_at_once_still_keeps_the_last_line() {
     let ascending = (0..3_000).map(|time| format!("1,{time},P,{bulky}\n"));
     let again = (0..3_000).step_by(100).map(|time| format!("1,{time},P,again\n"));
     std::fs::write(&file, ascending.chain(again).collect::<String>()).unwrap();
-    assert_eq!(cluster.run(&format!("import {}", file.display())).succeeds(), "Imported 3,030 records.\n");
+    assert_eq!(
+        cluster.run(&format!("import {}", file.display())).succeeds(),
+        "Imported 3,000 records from 3,030 lines. 30 lines replaced an earlier one with the same key and a different value, as line \
+ 3001 did line 1.\n"
+    );
     for time in (0..3_000).step_by(100) {
         assert_eq!(cluster.run(&format!("get 1/{time}/P")).succeeds(), "again\n");
     }
@@ -272,12 +276,50 @@ fn a_write_that_is_never_answered_has_an_unknown_outcome() {
 }
 
 #[test]
+fn import_says_how_many_lines_replaced_a_different_value() {
+    let cluster = Cluster::up(1, "");
+    let import = |lines: &str| run(&mut cluster.command("import"), lines).succeeds();
+    let line = |second: u32, value: &str| format!("17,2027-01-01T08:00:{second:02}Z,1Z9,{value}\n");
+    assert_eq!(
+        import(&[line(1, "a"), line(1, "a")].concat()),
+        "Imported 1 record from 2 lines. The others repeat a key with the same value.\n"
+    );
+    // The repeats follow more lines in order than one stretch holds.
+    let in_order: String = (0..300)
+        .map(|parcel| format!("16,2027-01-01T08:00:00Z,{parcel:03}P,{}\n", "v".repeat(60_000)))
+        .collect();
+    let repeats = [line(2, "a"), "16,2027-01-01T08:00:00Z,000P,other\n".into(), line(2, "b"), line(2, "b")];
+    assert_eq!(
+        import(&(in_order + &repeats.concat())),
+        "Imported 301 records from 304 lines. 2 lines replaced an earlier one with the same key and a different value, as line \
+         302 did line 1.\n"
+    );
+    assert_eq!(cluster.run("count").succeeds(), "302\n");
+}
+
+#[test]
 fn bench_reports_the_standard_figures() {
     let cluster = Cluster::up(3, "");
     let ran = cluster.run("bench --rate 500 --clients 16 --duration 1s --preload 1000 --json");
     assert!(ran.code == Some(0) && ran.stderr.contains("measuring"), "{ran:?}");
     let report = ran.json();
     assert!(report["operations"].as_u64() > Some(0) && report["wrong_answers"] == 0, "{report}");
+}
+
+#[test]
+fn bench_writes_beside_real_records_only_if_it_is_told_to() {
+    let cluster = Cluster::up(1, "");
+    let bench = |flags: &str| cluster.run(&format!("bench --preload 3000 --duration 0s {flags}"));
+    cluster.run("put 21/2020-01-01T08:00:00Z/1Z9 real").succeeds();
+    bench("--depots 21").fails(2, "such as 21/2020-01-01T08:00:00Z/1Z9");
+    assert_eq!(cluster.run("count").succeeds(), "1\n");
+
+    bench("--depots 20").succeeds();
+    bench("--depots 20").succeeds();
+    cluster.run("put 1/2999-01-01T08:00:00Z/1Z9 real").succeeds();
+    bench("--depots 20").fails(2, "--beside-real-records");
+    bench("--depots 21 --beside-real-records").succeeds();
+    assert_eq!(cluster.run("count").succeeds(), "9002\n");
 }
 
 #[test]

@@ -57,8 +57,9 @@ async fn any_selection_is_counted_and_exported_as_a_filter_over_all_records_woul
     let cluster = Cluster::up(1, "--leaf-records 16");
     let (client, mut rng) = (cluster.client().await, fastrand::Rng::with_seed(1));
     let key = |rng: &mut fastrand::Rng| {
-        let depot = [0, 1, 255, 256, 70_000, u32::MAX][rng.usize(..6)];
-        let micros = [rng.u64(..3 * HOUR), rng.u64(..3000) * HOUR, rng.u64(..)][rng.usize(..3)];
+        let depot = [0, 1, 255, 256, 70_000, u32::from_be_bytes(*b"user"), u32::MAX][rng.usize(..7)];
+        let text = u64::from_be_bytes(std::array::from_fn(|_| rng.alphanumeric() as u8));
+        let micros = [rng.u64(..3 * HOUR), rng.u64(..3000) * HOUR, rng.u64(..), text][rng.usize(..4)];
         ScanKey::new(depot, micros, "P")
             .encode()
             .slice(..if rng.u8(..20) == 0 { rng.usize(..13) } else { 13 })
@@ -80,8 +81,13 @@ async fn any_selection_is_counted_and_exported_as_a_filter_over_all_records_woul
             let Selection { keys, depots, since, until } = &selection;
             let is_in_span = key.len() >= 4 && {
                 let bound = |micros: u64| [&key[..4], &micros.to_be_bytes()].concat();
-                let end = until.or((key[..4] == [0xff; 4]).then_some(rightlink_wire::END_OF_SCAN_TIMES));
-                *key >= *bound(since.unwrap_or(0)) && end.is_none_or(|end| *key < *bound(end))
+                let is_no_scan = key.starts_with(b"user")
+                    && key.get(4).is_some_and(|&byte| byte >= b' ')
+                    && (key.len() <= 12
+                        || str::from_utf8(&key[..12]).err().is_none_or(|cut| cut.error_len().is_none()));
+                *key >= *bound(since.unwrap_or(0))
+                    && until.is_none_or(|end| *key < *bound(end))
+                    && !is_no_scan
             };
             keys.contains(key)
                 && depots.as_ref().is_none_or(|depots| depots.run_around_bound(key).is_some())
@@ -97,7 +103,8 @@ async fn any_selection_is_counted_and_exported_as_a_filter_over_all_records_woul
                 .iter()
                 .map(|(key, value)| (&key[..], value))
                 .eq(expected.iter().map(|&(key, value)| (&key[..], value))),
-            "{selection:?}"
+            "{selection:?} lacks {:?}",
+            expected.iter().find(|(key, _)| found.iter().all(|(found, _)| found != *key)).map(|(key, _)| key)
         );
         for grouping in [Grouping::Total, Grouping::Depot, Grouping::Hour] {
             let mut counts = Counts::new();
@@ -116,4 +123,25 @@ fn a_scan_with_a_wild_time_counts_for_its_depot() {
         cluster.run(&format!("put {key} v")).succeeds();
     }
     assert_eq!(cluster.run("count --by depot").succeeds(), "-\t1\n17\t2\n19\t1\n");
+}
+
+/// The depot's four bytes are the text `AAAA`.
+#[test]
+fn a_scan_is_found_however_it_is_dated_and_text_is_not() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("set parcel-index on").succeeds();
+    let times = [5, 1_798_761_600_000_000_000, i64::MAX as u64, u64::MAX];
+    for time in times {
+        cluster.run(&format!("put 1094795585/{time}/P v")).succeeds();
+    }
+    cluster.run("put AAAAAAAAAAAAP text").succeeds();
+    let spelling_text = u64::from_be_bytes(*b"BBBBBBBB");
+    cluster.run(&format!("put 1094795585/{spelling_text}/P v")).fails(2, "spell text");
+
+    for command in ["where P", "scan --since 1970-01-01", "scan --since 1970-01-01 --depots 1094795585"] {
+        let found = cluster.run(command).succeeds();
+        assert!(found.lines().map(|line| line.ends_with("\tv")).eq([true; 4]), "{command}: {found}");
+    }
+    assert_eq!(cluster.run("count --since 1970-01-01").succeeds(), "4\n");
+    assert_eq!(cluster.run("count --by depot").succeeds(), "-\t1\n1094795585\t4\n");
 }

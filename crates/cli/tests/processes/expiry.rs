@@ -139,7 +139,7 @@ async fn expired_records_are_refused_for_exactly_as_long_as_the_retention_is_set
     for way in [String::new(), format!("--cluster {}", proxy.address())] {
         cluster.run("delete --from 0 --yes").succeeds();
         cluster.run("set retention 30d --depots 1-8 --yes").succeeds();
-        cluster.run(&format!("put 1/2001-01-01T00:00:00Z/P v {way}")).fails(3, "retention of 30days");
+        cluster.run(&format!("put 1/2001-01-01T00:00:00Z/P v {way}")).fails(3, "retention of 30d.");
         let import = || run(&mut cluster.command(&format!("import {way}")), INPUT);
         let imported = import().fails(1, "Left out 2 records").fails(1, "on line 2");
         assert_eq!((imported.stdout.trim(), count()), ("Imported 2 records.", 2));

@@ -17,6 +17,16 @@ fn node(file: &str, variables: &[(&str, &str)], flags: &[&str]) -> Ran {
 }
 
 #[test]
+fn a_retention_is_confirmed_and_audited_as_it_was_typed() {
+    let cluster = Cluster::up(1, "");
+    for span in ["120d", "48h", "1y"] {
+        let ran = cluster.run(&format!("set retention {span} --depots 1-200 --yes"));
+        assert!(ran.stderr.contains(&format!("retention is now {span} for depots 1-200")), "{ran:?}");
+        assert!(cluster.run("audit").succeeds().contains(&format!("retention {span} --depots 1-200")));
+    }
+}
+
+#[test]
 fn a_flag_overrides_a_variable_which_overrides_the_file() {
     let (file, variable) = ("dir = 'd'\nlisten = 'from-file'", [("RIGHTLINK_LISTEN", "from-variable")]);
     node(file, &[], &[]).fails(2, "`from-file`");

@@ -85,6 +85,9 @@ fn check_retention(retention: &Retention) -> Result<(), String> {
             "a retention needs runs of depots that ascend and do not touch. Nothing was changed.".into()
         );
     }
+    if retention.ext.typed.as_ref().is_some_and(|text| text.len() > Retention::MAX_TYPED_BYTES) {
+        return Err("the text of a retention's span is too long. Nothing was changed.".into());
+    }
     check_span("a retention", retention.span)
 }
 

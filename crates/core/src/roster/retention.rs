@@ -15,6 +15,7 @@ use rightlink_tree::{Fences, Key, first_bytes};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
+use crate::base::extension::extension;
 use crate::{Depots, TimeOfDay};
 
 /// The start of 1990. A smaller number in a key is no date, but a counter or a time in seconds or milliseconds.
@@ -22,10 +23,21 @@ const EARLIEST_DATE: TimeOfDay = TimeOfDay(631_152_000_000_000);
 
 /// Records of these depots are removed once the time in their keys is older than `span`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Retention {
     pub span: Duration,
     pub depots: Depots,
     pub anchor: ClockReading,
+    #[serde(skip)]
+    pub ext: RetentionExt,
+}
+
+extension! {
+    #[derive(Eq)]
+    pub struct RetentionExt for Retention {
+        /// The span as the operator typed it. Needs format 10.
+        1 => pub typed: Option<String>,
+    }
 }
 
 /// The time of day and the cluster's clock, read at one instant.
@@ -47,6 +59,26 @@ impl Retention {
     pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(5 * 60);
     /// A machine removes records by a retention only for this long after it asked the roster's leader to confirm it.
     pub const LEASE: Duration = Duration::from_secs(4);
+    pub const MAX_TYPED_BYTES: usize = 64;
+
+    pub fn new(span: Duration, depots: Depots, anchor: ClockReading) -> Retention {
+        Retention { span, depots, anchor, ext: RetentionExt::default() }
+    }
+
+    /// Returns the span as it was typed, such as `120d`, so that an auditor can match it with a policy. A span whose text was
+    /// not kept is given in the largest unit that divides it.
+    pub fn span_text(&self) -> String {
+        const UNITS: [(&str, u128); 5] =
+            [("d", 86_400_000), ("h", 3_600_000), ("m", 60_000), ("s", 1000), ("ms", 1)];
+        let nanos = self.span.as_nanos();
+        let in_one_unit = || match UNITS.iter().find(|(_, millis)| nanos.is_multiple_of(millis * 1_000_000)) {
+            Some((unit, millis)) => format!("{}{unit}", nanos / (millis * 1_000_000)),
+            None => format!("{nanos}ns"),
+        };
+        // The audit trail shows this text even if the change was refused, so it may never say anything but the span.
+        let typed = self.ext.typed.as_ref().filter(|text| humantime::parse_duration(text) == Ok(self.span));
+        typed.map_or_else(in_one_unit, |text| text.split_whitespace().collect())
+    }
 
     /// Returns the time before which records have expired, or `None` if the clocks disagree and nothing may expire.
     pub fn horizon(&self, now: ClockReading) -> Option<TimeOfDay> {
@@ -110,7 +142,7 @@ mod tests {
 
     fn retention() -> Retention {
         let anchor = ClockReading { time_of_day: TimeOfDay(SET_AT), elapsed: Stamp(7_000) };
-        Retention { span: Duration::from_secs(100), depots: "2,4-5,4294967295".parse().unwrap(), anchor }
+        Retention::new(Duration::from_secs(100), "2,4-5,4294967295".parse().unwrap(), anchor)
     }
 
     #[test]
@@ -151,5 +183,18 @@ mod tests {
         }
         assert_eq!(expired, [2, 4, 5, u32::MAX].map(|d| [(d, EARLIEST_DATE.0), (d, SET_AT - 1)]).concat());
         assert_eq!(retention.expired_range_from(b"", EARLIEST_DATE), None);
+    }
+
+    #[test]
+    fn a_span_is_shown_as_it_was_typed_unless_that_text_says_something_else() {
+        let shown = |seconds, typed: Option<&str>| {
+            let ext = RetentionExt { typed: typed.map(String::from) };
+            Retention { span: Duration::from_secs(seconds), ext, ..retention() }.span_text()
+        };
+        assert_eq!([shown(172_800, Some("48h")), shown(129_600, Some("1d 12h"))], ["48h", "1d12h"]);
+        assert_eq!(
+            [shown(10_368_000, None), shown(5400, None), shown(1, Some("120d"))],
+            ["120d", "90m", "1s"]
+        );
     }
 }

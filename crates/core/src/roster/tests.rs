@@ -337,7 +337,7 @@ fn recoveries_of_format_7_that_never_heard_of_each_other_are_kept_apart() {
 fn a_new_era_begins_without_a_retention() {
     let mut roster = cluster(3, 0);
     let anchor = crate::ClockReading { time_of_day: crate::TimeOfDay(0), elapsed: Default::default() };
-    roster.settings.retention = Some(Retention { span: DUE, depots: "7".parse().unwrap(), anchor });
+    roster.settings.retention = Some(Retention::new(DUE, "7".parse().unwrap(), anchor));
     assert_eq!(roster.begin_era(RunId(1), &[]).unwrap().settings.retention, None);
 }
 

@@ -102,6 +102,8 @@ impl Replica {
         recover::read_older_copy(keys, history, &self.core.consensus, &self.core.state, env)
     }
 
+    /// Entries of the parcel index are no records.
+    ///
     /// The leaves of an open handoff count for their receiver. But a replica that may be salvaged or discarded must show all it has.
     fn records_to_show(&self, env: &Env) -> usize {
         let state = &self.core.state;
@@ -110,7 +112,7 @@ impl Replica {
         let runs = runs.filter(|run| is_stopped && run.level == Level::LEAF);
         let leaves = runs.flat_map(|run| state.nodes.overlapping(Level::LEAF, &run.fences));
         let leaving = leaves.filter(|node| node.leaving).filter_map(|node| Some(node.leaf()?.size().records));
-        state.nodes.total().records + leaving.sum::<usize>()
+        state.nodes.total().records - self.mender.recount.entries(state) + leaving.sum::<usize>()
     }
 
     fn ending_to_show(&self, leads: bool) -> Option<Ending> {

@@ -54,6 +54,17 @@ impl Indexed {
         self.debts.push(Debt { id: self.last_debt, keys, since });
     }
 
+    /// Returns the keys among which format 9 took oddly dated scans for text, and made no entries for them.
+    pub fn keys_like_text() -> Fences {
+        Fences::new(b"    ", Some(rightlink_wire::INDEX_START))
+    }
+
+    /// Owes those entries, as the group passes into format 10. The leaves of its open handoffs may lack them too.
+    pub fn owe_odd_dates(&mut self) {
+        self.owe(Indexed::keys_like_text(), Revision::NONE);
+        self.leaving_since = Revision::NONE;
+    }
+
     /// Notes that a debt's keys below `end` have their entries.
     pub fn pay(&mut self, id: DebtId, end: &High) {
         self.debts.retain_mut(|debt| match end.key() {

@@ -141,6 +141,9 @@ impl GroupMetaExt {
 
     /// Raises the group's format to at least `format`.
     pub fn activate(&mut self, format: Format) {
+        if self.format < Format::V10 && format >= Format::V10 {
+            self.indexed.owe_odd_dates();
+        }
         self.format = self.format.max(format);
     }
 }

@@ -68,7 +68,7 @@ impl World {
             self.running().filter_map(|(_, machine)| machine.status().clock).max().unwrap_or_default();
         let anchor = ClockReading { time_of_day: World::time_of_day(self.now), elapsed };
         let depots = depots.parse().expect("a list of depots");
-        AdminRequest::Set(Setting::Retention(Some(Retention { span, depots, anchor })))
+        AdminRequest::Set(Setting::Retention(Some(Retention::new(span, depots, anchor))))
     }
 
     /// Gives up unreadable leaves in an open handoff, as `rightlink delete --in-handoff` does, and says whether the

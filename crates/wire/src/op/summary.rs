@@ -51,7 +51,7 @@ pub struct Bucket {
     pub hour: Option<u64>,
 }
 
-/// A key with this time, near the end of the year 9999, or a later one is no parcel scan's. Text hardly ever has an earlier one.
+/// This time, near the end of the year 9999, and later ones have no date and no hour.
 pub const END_OF_SCAN_TIMES: u64 = 253_402_207_200_000_001;
 const HOUR_MICROS: u64 = 3_600_000_000;
 /// A depot and a time. A scan's key is longer, since it has a parcel.
@@ -90,7 +90,7 @@ impl Summary {
 impl Grouping {
     /// Returns the bucket of the record with this key.
     pub fn bucket_of(self, key: &[u8]) -> Bucket {
-        if key.len() > PREFIX_BYTES { self.bucket_at(depot_and_time(key)) } else { Bucket::default() }
+        if parcel_of(key).is_some() { self.bucket_at(depot_and_time(key)) } else { Bucket::default() }
     }
 
     /// Returns the bucket of every key in `keys` that is long enough for a scan's, if they all have the same.
@@ -108,9 +108,7 @@ impl Grouping {
 
     fn bucket_at(self, (depot, micros): (u32, u64)) -> Bucket {
         match self {
-            Grouping::Depot if end_of_times(depot).is_none_or(|end| micros < end) => {
-                Bucket { depot: Some(depot), hour: None }
-            }
+            Grouping::Depot => Bucket { depot: Some(depot), hour: None },
             Grouping::Hour if micros < END_OF_SCAN_TIMES => {
                 Bucket { depot: Some(depot), hour: Some(micros - micros % HOUR_MICROS) }
             }
@@ -119,10 +117,25 @@ impl Grouping {
     }
 }
 
-/// Returns the time from which keys of this depot are taken for text. Only a depot whose own bytes could be text has one. At any
-/// other, a scan counts however wrong its scanner's time is, as when that is given in nanoseconds.
-pub fn end_of_times(depot: u32) -> Option<u64> {
-    depot.to_be_bytes().iter().all(|&byte| byte >= b' ').then_some(END_OF_SCAN_TIMES)
+/// Returns what follows the depot and the time, if this is a scan's key. Every key of over 12 bytes is, however it is dated,
+/// unless it is text.
+pub fn parcel_of(key: &[u8]) -> Option<&[u8]> {
+    key.get(PREFIX_BYTES..).filter(|parcel| !parcel.is_empty() && !is_text(key))
+}
+
+/// Whether the key has text where a scan's has its depot and time: UTF-8, with no control character in the first five bytes.
+///
+/// A time in microseconds or, until 2043, in nanoseconds begins with a control character, so it is never taken for text.
+pub fn is_text(key: &[u8]) -> bool {
+    let start = &key[..key.len().min(PREFIX_BYTES)];
+    start.iter().take(5).all(|&byte| byte >= b' ')
+        && str::from_utf8(start).map_or_else(|error| error.error_len().is_none(), |_| true)
+}
+
+/// Returns the bound from which text may lie among this depot's scans, if the depot's own bytes could be text.
+pub fn start_of_text(depot: u32) -> Option<[u8; 5]> {
+    let [a, b, c, d] = depot.to_be_bytes();
+    Some([a, b, c, d, b' ']).filter(|bound| is_text(&bound[..4]))
 }
 
 /// Returns the least depot and time that a scan's key at or above `bound` can have.

@@ -167,7 +167,9 @@ impl Reading {
         };
         match parcel.ok_or_else(|| missing("parcel"))? {
             "" => Err("the parcel is empty".into()),
-            parcel => Ok(ScanKey::new(depot, micros, parcel.to_owned()).encode()),
+            parcel => ScanKey::checked(depot, micros, parcel.to_owned())
+                .map(|key| key.encode())
+                .map_err(|error| error.to_string()),
         }
     }
 

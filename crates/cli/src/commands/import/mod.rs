@@ -34,7 +34,7 @@ use self::ids::WriteIds;
 pub use self::parse::FORMATS;
 use self::parse::{BadLine, Parsed};
 use self::source::Source;
-use self::stretch::{Stretch, stretches};
+use self::stretch::{Conflicts, Stretch, stretches};
 use crate::bulk::{self, Fate, Record};
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, count, note};
@@ -59,7 +59,7 @@ pub struct Args {
 pub async fn run(target: &Target, args: Args) -> Result {
     target.addresses()?;
     let mut source = Source::open(args.file.as_deref())?;
-    let total = validate(parse::lines(source.read()?, &args.reading).1)?;
+    let (total, ascends) = validate(parse::lines(source.read()?, &args.reading).1)?;
     let clients = try_join_all((0..LANES).map(|_| target.client())).await?;
 
     let (sender, input) = mpsc::channel(1);
@@ -68,7 +68,8 @@ pub async fn run(target: &Target, args: Args) -> Result {
         if title_lines > 0 {
             note(format!("Skipped {} before the header as a title.", count(title_lines, "line")));
         }
-        stretches(lines, |stretch| sender.blocking_send(stretch).is_ok()).map_err(|error| cannot_sort(&error))
+        stretches(lines, ascends, |stretch| sender.blocking_send(stretch).is_ok())
+            .map_err(|error| cannot_sort(&error))
     });
     let (progress, patience) = (Progress::begin("Importing", Some(total)), Patience::new(target.timeout));
     let mut tally = store_all(&clients, input, progress.into(), patience.into()).await;
@@ -89,12 +90,15 @@ fn cannot_sort(error: &std::io::Error) -> Failure {
     ))
 }
 
-/// Returns the number of records.
-fn validate(lines: impl Iterator<Item = Parsed>) -> Result<u64> {
-    let (mut good, mut bad) = (0, 0);
+/// Returns the number of records, and whether each has a greater key than the one before.
+fn validate(lines: impl Iterator<Item = Parsed>) -> Result<(u64, bool)> {
+    let (mut good, mut bad, mut last_key, mut ascends) = (0, 0, None, true);
     for line in lines {
         match line {
-            Ok(_) => good += 1,
+            Ok(line) => {
+                ascends &= last_key.as_ref().is_none_or(|last| *last < line.key);
+                (good, last_key) = (good + 1, Some(line.key));
+            }
             Err(line) => {
                 bad += 1;
                 if bad <= BAD_LINES_SHOWN {
@@ -107,7 +111,7 @@ fn validate(lines: impl Iterator<Item = Parsed>) -> Result<u64> {
         let bad = count(bad, "bad line");
         return Err(Exit::BadInput.because(format!("the input has {bad}. Nothing was imported.")));
     }
-    Ok(good)
+    Ok((good, ascends))
 }
 
 /// Begins no stretch after a failure, but waits for those under way, so that the tally is complete.
@@ -147,7 +151,12 @@ async fn store(client: Client, stretch: Stretch, progress: Arc<Progress>, patien
     let records: Vec<_> = stretch.lines.iter().map(|line| (line.key, line.value)).collect();
     bulk::scatter(&client, &stretch.range, &records).await;
     let (mut left, (first_key, _)) = (Vec::from_iter(0..records.len()), records[0]);
-    let mut tally = Tally { superseded: stretch.superseded.values().sum(), ..Tally::default() };
+    let mut tally = Tally {
+        superseded: stretch.superseded.values().sum(),
+        conflicts: stretch.conflicts,
+        sections: stretch.must_wait.into(),
+        ..Tally::default()
+    };
     let mut advanced_at = Instant::now();
     loop {
         let stamp = ids::fresh_stamp(&client, first_key, &patience).await;
@@ -270,8 +279,11 @@ impl Place {
 #[derive(Default)]
 struct Tally {
     stored: u64,
-    /// The lines that were not sent, since a later one has the same key. They count as imported.
+    /// The lines that were not sent, since a later one has the same key.
     superseded: u64,
+    conflicts: Conflicts,
+    /// How many parts of the input were put in order separately. Lines of two parts are not compared.
+    sections: u64,
     unknown: u64,
     expired: u64,
     first_expired_line: Option<u64>,
@@ -300,6 +312,8 @@ impl Tally {
     fn add(&mut self, later: Tally) {
         self.stored += later.stored;
         self.superseded += later.superseded;
+        self.conflicts.add(later.conflicts);
+        self.sections += later.sections;
         self.unknown += later.unknown;
         self.expired += later.expired;
         self.first_expired_line = self.first_expired_line.into_iter().chain(later.first_expired_line).min();
@@ -314,12 +328,30 @@ impl Tally {
         Err(Exit::Negative.because(left_out))
     }
 
+    fn describe_success(&self) -> String {
+        let mut text = format!("Imported {}", count(self.stored, "record"));
+        if self.superseded > 0 {
+            text += &format!(" from {}. ", count(self.stored + self.superseded, "line"));
+            text += &match self.conflicts.first {
+                Some((line, replaced)) => format!(
+                    "{} replaced an earlier one with the same key and a different value, as line {line} did line {replaced}",
+                    count(self.conflicts.lines, "line")
+                ),
+                None => "The others repeat a key with the same value".into(),
+            };
+        }
+        if self.sections > 1 {
+            text += ". The input was sorted in sections of 4 GiB, and a key that is in several counts once for each";
+        }
+        text + "."
+    }
+
     fn report_stored(self, validated: u64) -> Result {
-        let stored = count(self.stored + self.superseded, "record");
+        let (stored, success) = (count(self.stored + self.superseded, "record"), self.describe_success());
         match (self.failure, &self.bad_line) {
             (None, bad) if validated != self.stored + self.superseded + self.expired || bad.is_some() => Err(Exit::Unknown
                 .because(format!("the input changed while it was read. Its first {stored} were imported."))),
-            (None, _) => output::line(format!("Imported {stored}.")),
+            (None, _) => output::line(success),
             (Some((_, failure)), _) if self.stored + self.unknown == 0 => Err(failure),
             (Some((place, failure)), _) => Err(Exit::Unknown.because(format!(
                 "{}{}\n{}. Importing the same input again is safe, and shuts out any puts of this run that are still on \

@@ -1,6 +1,6 @@
 //! Cutting the input into stretches of ascending keys, and telling which of them can be stored at the same time.
 //!
-//! Lines go straight into stretches for as long as their keys ascend. From the first that does not, they are sorted.
+//! An input whose keys ascend goes straight into stretches. Any other is sorted first, which also brings the lines of one key together.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -65,11 +65,28 @@ impl Lines {
     }
 }
 
+/// The lines that replaced an earlier one with the same key and another value.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Conflicts {
+    pub lines: u64,
+    /// The numbers of the first such line, and of the one that it replaced.
+    pub first: Option<(u64, u64)>,
+}
+
+impl Conflicts {
+    pub fn add(&mut self, more: Conflicts) {
+        self.lines += more.lines;
+        self.first = self.first.into_iter().chain(more.first).min();
+    }
+}
+
 pub struct Stretch {
     /// There is one at least, and each has a greater key than the one before.
     pub lines: Lines,
     /// By the index of a line, how many earlier ones with its key were left out.
     pub superseded: BTreeMap<usize, u64>,
+    /// How many lines have taken the place of one with another value.
+    pub conflicts: Conflicts,
     /// It covers the keys, and begins where that of the stretch before ended, unless this one `must_wait`.
     pub range: Fences,
     /// An earlier stretch may have one of its keys, and the later line must win.
@@ -82,22 +99,34 @@ pub struct Stretch {
 /// It fails if the temporary files do.
 pub fn stretches(
     input: impl Iterator<Item = Parsed>,
+    ascends: bool,
     send: impl FnMut(Stretch) -> bool,
 ) -> io::Result<Option<BadLine>> {
-    cut(input, STRETCH_BYTES, send)
+    cut(input, ascends, STRETCH_BYTES, send)
 }
 
 fn cut(
     input: impl Iterator<Item = Parsed>,
+    ascends: bool,
     most_bytes: usize,
     send: impl FnMut(Stretch) -> bool,
 ) -> io::Result<Option<BadLine>> {
     let mut bad_line = None;
     let mut lines = input.map_while(|line| line.map_err(|bad| bad_line = Some(bad)).ok()).fuse().peekable();
-    let (lines_so_far, superseded, low) = Default::default();
-    let mut cutter =
-        Cutter { most_bytes, send, is_wanted: true, is_in_order: true, lines: lines_so_far, superseded, low };
-    while cutter.is_wanted
+    let (lines_so_far, superseded, conflicts, low) = Default::default();
+    let mut cutter = Cutter {
+        most_bytes,
+        send,
+        is_wanted: true,
+        is_in_order: true,
+        lines: lines_so_far,
+        superseded,
+        conflicts,
+        low,
+    };
+    // The input may have changed since it was found to ascend.
+    while ascends
+        && cutter.is_wanted
         && let Some(line) = lines.next_if(|line| cutter.last_key().is_none_or(|last| last < &line.key[..]))
     {
         cutter.push(entry(&line));
@@ -135,6 +164,7 @@ struct Cutter<S> {
     is_in_order: bool,
     lines: Lines,
     superseded: BTreeMap<usize, u64>,
+    conflicts: Conflicts,
     /// Where the last stretch ended, if the next follows it in key order.
     low: Option<Key>,
 }
@@ -147,6 +177,9 @@ impl<S: FnMut(Stretch) -> bool> Cutter<S> {
     /// Returns whether more lines are wanted.
     fn push(&mut self, entry: Entry<'_>) -> bool {
         if self.last_key() == Some(entry.key) {
+            let replaced = self.lines.iter().next_back().filter(|earlier| earlier.value != entry.value);
+            let first = replaced.map(|earlier| (entry.number, earlier.number));
+            self.conflicts.add(Conflicts { lines: first.is_some().into(), first });
             self.lines.pop();
             *self.superseded.entry(self.lines.places.len()).or_default() += 1;
         } else if self.lines.memory() >= self.most_bytes {
@@ -162,8 +195,14 @@ impl<S: FnMut(Stretch) -> bool> Cutter<S> {
         let (lines, superseded) = (std::mem::take(&mut self.lines), std::mem::take(&mut self.superseded));
         let low = self.low.replace(high.clone());
         let range = Fences::new(low.as_deref().unwrap_or(lines.get(0).key), Some(&high));
-        let stretch =
-            Stretch { lines, superseded, range, must_wait: low.is_none(), is_in_order: self.is_in_order };
+        let stretch = Stretch {
+            lines,
+            superseded,
+            conflicts: std::mem::take(&mut self.conflicts),
+            range,
+            must_wait: low.is_none(),
+            is_in_order: self.is_in_order,
+        };
         self.is_wanted = self.is_wanted && (self.send)(stretch);
     }
 }
@@ -190,7 +229,7 @@ mod tests {
             ));
             true
         };
-        assert_eq!(cut(keys.bytes().zip(1..).map(line), 2 * LINE_BYTES, show).unwrap(), None);
+        assert_eq!(cut(keys.bytes().zip(1..).map(line), true, 2 * LINE_BYTES, show).unwrap(), None);
         all
     }
 

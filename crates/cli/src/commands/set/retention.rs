@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use humantime::format_duration;
 use rightlink_census::{Census, Fleet};
 use rightlink_protocol::admin::Setting;
-use rightlink_protocol::{ClockReading, Depots, Retention, TimeOfDay};
+use rightlink_protocol::{ClockReading, Depots, Format, Retention, TimeOfDay};
 use rightlink_tree::Fences;
 
 use crate::confirm::{self, Consent, Selection};
@@ -30,13 +29,15 @@ pub struct Args {
     consent: Consent,
 }
 
-/// `None` is off. The alias keeps `clap` from taking the argument for an optional one.
-type Span = Option<Duration>;
+/// A span with its text. `None` is off. The alias keeps `clap` from taking the argument for an optional one.
+type Span = Option<(Duration, String)>;
 
 fn span(text: &str) -> std::result::Result<Span, String> {
     match text {
         "off" => Ok(None),
-        _ => target::duration(text).map(Some).map_err(|problem| format!("{problem}, or off")),
+        _ => target::duration(text)
+            .map(|span| Some((span, text.into())))
+            .map_err(|problem| format!("{problem}, or off")),
     }
 }
 
@@ -90,14 +91,15 @@ async fn await_logs(fleet: &Fleet, timeout: Duration) -> Result {
 
 /// Shows what the retention would remove. It is anchored to the time that was shown, so the user's consent covers
 /// no jump of the clocks that comes later, not even one while the question is open.
-async fn propose(target: &Target, span: Duration, depots: Depots) -> Result<Retention> {
+async fn propose(target: &Target, (span, typed): (Duration, String), depots: Depots) -> Result<Retention> {
     let asked_at = wall_clock::now();
     let census = Census::take(&target.fleet()?).await?;
     let unknown =
         || Exit::Refused.because("no machine that answers knows the time yet. Nothing was changed.");
     let clocks = census.clocks().ok_or_else(unknown)?;
     let anchor = witnessed(clocks, asked_at)?;
-    let retention = Retention { span, depots, anchor };
+    let mut retention = Retention::new(span, depots, anchor);
+    retention.ext.typed = (census.roster.format() >= Format::V10).then_some(typed);
     let horizon = retention.horizon(anchor).expect("a reading agrees with itself");
     let [now, own, before] = [clocks.time_of_day, anchor.time_of_day, horizon].map(wall_clock::show);
     if retention.delay(clocks) >= Duration::from_secs(1) {
@@ -132,7 +134,7 @@ fn witnessed(clocks: ClockReading, asked_at: TimeOfDay) -> Result<ClockReading> 
 }
 
 fn describe(retention: &Retention) -> String {
-    format!("{} for depots {}", format_duration(retention.span), retention.depots)
+    format!("{} for depots {}", retention.span_text(), retention.depots)
 }
 
 /// The records that a retention removes at once.

@@ -105,7 +105,7 @@ async fn roles_hold_on_every_machine_whether_it_forwards_or_serves() {
     let write = |write| Op::Write { id: None, write };
     let clear = |from, to| write(Write::Clear { from, to });
     let anchor = ClockReading { time_of_day: TimeOfDay(0), elapsed: Default::default() };
-    let retention = Retention { span: Duration::from_secs(1), depots: "17".parse().unwrap(), anchor };
+    let retention = Retention::new(Duration::from_secs(1), "17".parse().unwrap(), anchor);
     let changes = [
         AdminRequest::Set(Setting::Retention(Some(retention))),
         AdminRequest::Set(Setting::Retention(None)),

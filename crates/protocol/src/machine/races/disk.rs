@@ -11,7 +11,7 @@ use crate::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, PageId, Rec
 #[derive(Clone, Default)]
 pub struct Disk {
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
-    pages: BTreeMap<PageId, Records>,
+    pub pages: BTreeMap<PageId, Records>,
     covered: LogSeq,
     synced: Vec<LogBatch>,
     unsynced: VecDeque<LogBatch>,

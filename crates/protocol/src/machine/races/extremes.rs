@@ -21,7 +21,7 @@ fn depots(runs: &[RangeInclusive<u32>]) -> Depots {
 
 fn retention(span: Duration) -> Retention {
     let anchor = ClockReading { time_of_day: FIRST_TIME_OF_DAY, elapsed: Stamp(10_000) };
-    Retention { span, depots: depots(&[0..=17]), anchor }
+    Retention::new(span, depots(&[0..=17]), anchor)
 }
 
 fn assert_serves(trio: &mut Trio) {
@@ -96,7 +96,7 @@ fn extreme_request(rng: &mut fastrand::Rng) -> AdminRequest {
     let span = rng.choice(SPANS).unwrap();
     let depots = depots(&[rng.choice([0..=0, 0..=u32::MAX, u32::MAX..=u32::MAX]).unwrap()]);
     match rng.u8(..16) {
-        0 => AdminRequest::Set(Setting::Retention(Some(Retention { span, depots, anchor }))),
+        0 => AdminRequest::Set(Setting::Retention(Some(Retention::new(span, depots, anchor)))),
         1 => AdminRequest::Set(Setting::RepairAfter(span)),
         2 => AdminRequest::Set(Setting::Revoke("x".repeat(low.len()))),
         3 => AdminRequest::Set(Setting::ParcelIndex(rng.bool())),

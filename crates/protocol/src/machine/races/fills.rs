@@ -104,7 +104,7 @@ fn a_fill_whose_leaf_is_cut_before_it_is_applied_stores_nothing() {
 #[test]
 fn a_fill_is_declined_if_any_of_its_keys_may_have_expired() {
     let anchor = ClockReading { time_of_day: FIRST_TIME_OF_DAY, elapsed: Stamp(0) };
-    let retention = Retention { span: Duration::from_secs(3600), depots: "2".parse().unwrap(), anchor };
+    let retention = Retention::new(Duration::from_secs(3600), "2".parse().unwrap(), anchor);
     let mut trio = Trio::with(Settings { retention: Some(retention), ..Settings::default() });
     let key = |depot: u32, hours_ago: u64| {
         [&depot.to_be_bytes()[..], &(FIRST_TIME_OF_DAY.0 - hours_ago * 3_600_000_000).to_be_bytes(), b"P"]

@@ -127,8 +127,7 @@ fn the_sweep_removes_few_entries_at_a_time_and_all_in_one_pass() {
 
     let span = Duration::from_secs(200);
     trio.run_ms(span.as_millis() as u32);
-    let retention =
-        Retention { span, depots: "17".parse().unwrap(), anchor: trio.machine(leader).env.clocks() };
+    let retention = Retention::new(span, "17".parse().unwrap(), trio.machine(leader).env.clocks());
     trio.ask(leader, &AdminRequest::Set(Setting::Retention(Some(retention)))).unwrap();
     trio.ask(leader, &AdminRequest::Hold(Chore::Balance, Duration::from_secs(3600))).unwrap();
     trio.ask(leader, &AdminRequest::Hold(Chore::Moves, Duration::ZERO)).unwrap();

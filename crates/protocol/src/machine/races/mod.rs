@@ -28,6 +28,7 @@ mod old_groups;
 mod page_stacks;
 mod phases;
 mod reads;
+mod recounts;
 mod recovery;
 mod removal_notes;
 mod set_aside;

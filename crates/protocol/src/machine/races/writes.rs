@@ -142,7 +142,7 @@ fn a_key_without_a_date_outlasts_splits_and_expiry() {
     }
 
     let anchor = ClockReading { time_of_day: FIRST_TIME_OF_DAY, elapsed: Stamp(0) };
-    let retention = Retention { span: Duration::from_secs(3600), depots: "7".parse().unwrap(), anchor };
+    let retention = Retention::new(Duration::from_secs(3600), "7".parse().unwrap(), anchor);
     trio.call(leader, Op::from(&AdminRequest::Set(Setting::Retention(Some(retention)))));
     trio.run_ms(5000);
     assert_eq!(trio.call(leader, Op::Get { key: key(20, "parcel") }), Outcome::Value(None));
@@ -156,7 +156,7 @@ fn a_retry_is_recognised_before_its_key_is_found_expired() {
         let mut trio = Trio::new();
         let [leader, ..] = trio.roles();
         let anchor = ClockReading { time_of_day: FIRST_TIME_OF_DAY, elapsed: Stamp(0) };
-        let retention = Retention { span: Duration::from_millis(1), depots: "7".parse().unwrap(), anchor };
+        let retention = Retention::new(Duration::from_millis(1), "7".parse().unwrap(), anchor);
         trio.ask(leader, &AdminRequest::Set(Setting::Retention(Some(retention)))).unwrap();
         trio.run_ms(500);
         let status = trio.machine(leader).status();

@@ -3,7 +3,8 @@
 //! So a parcel's entries are neighbours, oldest first. A long parcel id is cut short, which is harmless since each record is read.
 
 use rightlink_tree::{Fences, Key};
-use rightlink_wire::{INDEX_START, depot_and_time, end_of_times};
+pub use rightlink_wire::parcel_of;
+use rightlink_wire::{INDEX_START, depot_and_time};
 
 const MAX_PARCEL_BYTES: usize = 64;
 
@@ -18,13 +19,6 @@ pub fn range() -> Fences {
 /// Returns the entry for the record with this key, if it is a scan.
 pub fn of_record(key: &[u8]) -> Option<Key> {
     Some(at(parcel_of(key)?, &position_of_record(key)))
-}
-
-/// Returns what follows the depot and the time. Text has no parcel.
-pub fn parcel_of(key: &[u8]) -> Option<&[u8]> {
-    let (depot, micros) = depot_and_time(key);
-    let is_scan = end_of_times(depot).is_none_or(|end| micros < end);
-    key.get(size_of::<Position>()..).filter(|parcel| is_scan && !parcel.is_empty())
 }
 
 /// Undoes [`of_record`], except that a long parcel id stays cut short.

@@ -7,25 +7,40 @@ use rightlink_tree::{Fact, Fences, Level, Record, Records, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::{drop_entries, entry, switch};
+use crate::base::extension::extension;
 use crate::base::planted::planted;
 use crate::message::leaves::Run;
 use crate::roster::IndexBuild;
-use crate::state::{GroupMeta, GroupState, Nodes, Outgoing, Staged};
+use crate::state::{GroupMeta, GroupState, Indexed, Nodes, Outgoing, Staged};
 use crate::{Format, Index};
 
 /// What a handoff says of the index.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Handed {
     build: IndexBuild,
     since: Revision,
+    #[serde(skip)]
+    ext: HandedExt,
+}
+
+extension! {
+    pub struct HandedExt for Handed {
+        /// `since` also holds of the scans among [`Indexed::keys_like_text`], as it does from format 10 on.
+        1 => covers_every_date: bool,
+    }
 }
 
 impl Handed {
     /// Returns what this handoff must say, unless its group has never heard of an index.
     pub fn of(handoff: &Outgoing, ledger: &GroupMeta) -> Option<Handed> {
         let build = handoff.ext.index_build.unwrap_or(ledger.ext.indexed.build);
-        (build.switches > 0 || build.ext.is_reserved)
-            .then_some(Handed { build, since: ledger.ext.indexed.leaving_since })
+        let ext = HandedExt { covers_every_date: ledger.format() >= Format::V10 };
+        (build.switches > 0 || build.ext.is_reserved).then_some(Handed {
+            build,
+            since: ledger.ext.indexed.leaving_since,
+            ext,
+        })
     }
 }
 
@@ -95,8 +110,8 @@ pub fn take_over(
     state: &mut GroupState,
     settle_in: impl FnOnce(&mut Nodes),
 ) {
-    let Handed { build, since } =
-        handed.unwrap_or(Handed { build: IndexBuild::default(), since: Revision::NONE });
+    let Handed { build, since, ext: HandedExt { covers_every_date } } = handed.unwrap_or_default();
+    let is_ahead_of_giver = state.ledger.format() >= Format::V10 && !covers_every_date;
     let is_in_range = reaches_in(&Run::of(run));
     if is_in_range && state.ledger.format() < Format::V9 {
         switch(build, at, state);
@@ -116,7 +131,8 @@ pub fn take_over(
             ext.note_lost_entries(build);
         }
     }
-    let since = if build == ext.indexed.build { since } else { Revision::NONE };
+    let lacks_odd_dates = is_ahead_of_giver && run.fences.overlaps(&Indexed::keys_like_text());
+    let since = if build == ext.indexed.build && !lacks_odd_dates { since } else { Revision::NONE };
     let mut leaves = state.nodes.overlapping(Level::LEAF, &run.fences);
     if run.level == Level::LEAF
         && leaves.any(|leaf| leaf.ext.revisions.newest >= since)
@@ -160,12 +176,52 @@ mod tests {
         records.insert(Record::new(&key(number), Some(b"")));
         let (run, leaf) =
             (header.fact(FIRST_GROUP), Node::new(header, Body::Leaf(Leaf::new(records.into())), Index(5)));
-        let handed =
-            Handed { build: IndexBuild { switches, ..IndexBuild::default() }, since: Revision::NONE };
+        let handed = Handed { build: IndexBuild { switches, ..IndexBuild::default() }, ..Handed::default() };
         take_over(&run, Some(handed), true, Index(5), state, |nodes| {
             handoff::settle_in([leaf], &run, Index(5), nodes)
         });
         Run::of(&run)
+    }
+
+    /// Format 9 took a scan in nanoseconds at the depot `AAAA` for text, and made no entry for it.
+    #[test]
+    fn scans_that_format_9_took_for_text_are_owed_once_whichever_group_is_finalized_first() {
+        let keys = Fences::new(b"AAAA", Some(b"AAAB"));
+        let run = Header { fences: keys.clone(), is_root: false, ..Header::root(Level::LEAF) };
+        let indexed_group = |format| {
+            let mut state = GroupState::empty(FIRST_GROUP, &Settings::default());
+            state.ledger.ext.activate(format);
+            state.ledger.ext.indexed.begin(IndexBuild { switches: 1, ..IndexBuild::default() }, Revision(9));
+            state.ledger.ext.indexed.debts.clear();
+            state
+        };
+        let owes = |state: &GroupState| state.ledger.ext.indexed.least_owed(&keys) == Revision::NONE;
+        let take = |giver: &GroupState| {
+            let (mut receiver, run_fact) = (indexed_group(Format::V10), run.fact(FIRST_GROUP));
+            let open = Outgoing {
+                number: Default::default(),
+                forwarding: run_fact.clone(),
+                was_taken: false,
+                ext: Default::default(),
+            };
+            let leaf = Node::new(run.clone(), Body::Leaf(Leaf::new(Records::default().into())), Index(5));
+            take_over(&run_fact, Handed::of(&open, &giver.ledger), false, Index(5), &mut receiver, |nodes| {
+                handoff::settle_in([leaf], &run_fact, Index(5), nodes)
+            });
+            receiver
+        };
+
+        let mut giver = indexed_group(Format::V9);
+        note_letting_go(&keys, &mut giver);
+        assert!(!owes(&giver) && owes(&take(&giver)));
+        giver.ledger.ext.activate(Format::V10);
+        assert!(owes(&giver) && owes(&take(&giver)));
+        assert_eq!(giver.ledger.ext.indexed.least_owed(&Fences::new(&[], Some(&[1]))), Revision(9));
+
+        giver.ledger.ext.indexed.debts.clear();
+        giver.ledger.ext.activate(Format::V10);
+        note_letting_go(&keys, &mut giver);
+        assert!(!owes(&giver) && !owes(&take(&giver)));
     }
 
     /// Bug 453.

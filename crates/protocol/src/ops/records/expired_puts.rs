@@ -65,7 +65,7 @@ impl ExpiredPuts {
             self.under_way = under_way.filter_map(|query| Some(OldPut::of(query, env)?.name())).collect();
         }
         (!self.under_way.contains(&put.name())).then(|| {
-            let span = humantime::format_duration(put.retention.span);
+            let span = put.retention.span_text();
             let reason = format!("{EXPIRED}: its time is older than its depot's retention of {span}. Check the clock that dated it");
             Answer::failed(FailureKind::Invalid, reason)
         })

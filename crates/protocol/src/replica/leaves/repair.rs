@@ -10,6 +10,7 @@ use std::time::Duration;
 use rightlink_tree::{Fences, Key, Level, Point};
 
 use super::compaction::LeafCompactor;
+use super::recount::Recount;
 use super::repair_transfer::{Fetch, Replacement, Supplies};
 use super::scrub::Scrub;
 use crate::admin::UnreadableRun;
@@ -54,6 +55,7 @@ pub struct PageRepair {
     supplies: Supplies,
     tidier: LeafCompactor,
     scrub: Scrub,
+    pub recount: Recount,
 }
 
 struct DamagedLeaf {
@@ -108,6 +110,7 @@ impl PageRepair {
         {
             self.look(&verified, usize::MAX, core, env);
         }
+        self.recount.tick(&mut core.state, &mut self.tidier, env);
         self.tidier.tick(&core.state.nodes, env);
         self.find_wounds(core, env);
         // The groups share one file, so damage to any of them is a warning to all.

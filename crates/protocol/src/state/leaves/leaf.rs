@@ -7,6 +7,7 @@
 
 mod layout;
 mod mend;
+mod recount;
 mod segment;
 
 use std::sync::Arc;
@@ -53,7 +54,7 @@ pub struct Leaf {
     used: bool,
     /// Whether its node is a [segment].
     is_segment: bool,
-    /// Whether too much lies above its first page: late records in a segment, and tombstones in any other leaf.
+    /// Whether too much lies above its first page: late records in a segment, or changes that hide much of that page.
     is_crowded: bool,
     /// How many bytes of the image the cache has counted.
     cached: u32,
@@ -156,7 +157,7 @@ impl Leaf {
         }
     }
 
-    /// This is exact while the leaf is in memory. Otherwise each write is taken for a new key.
+    /// This is exact while the leaf is in memory. Otherwise each write is taken for a new key, until a [recount](Leaf::recount).
     pub fn size(&self) -> Size {
         Size { records: self.records as usize, bytes: self.bytes as usize }
     }
@@ -401,7 +402,7 @@ impl Leaf {
         self.has_untidy_pages() || self.is_hollow()
     }
 
-    /// Whether it is no segment, and its pages hold many records that have been deleted. Only the compactor writes it again
+    /// Whether it is no segment, and its pages hold many records that have been deleted or overwritten. Only the compactor writes it again
     /// for that, since a full disk has room for only a few such leaves at a time.
     pub fn is_hollow(&self) -> bool {
         self.is_crowded && !self.is_segment

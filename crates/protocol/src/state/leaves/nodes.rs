@@ -59,6 +59,8 @@ struct Indexes {
     leaf_limits: LeafLimits,
     fanout: usize,
     total: Size,
+    /// The part of those records that is in leaves which begin in the parcel index's range.
+    in_index_range: usize,
     segments: usize,
     /// The leaves in segments, beyond one in each.
     further_leaves: usize,
@@ -95,6 +97,7 @@ impl Nodes {
             leaf_limits: settings.leaf_limits(),
             fanout: settings.fanout as usize,
             total: Size::default(),
+            in_index_range: 0,
             segments: 0,
             further_leaves: 0,
             metadata_bytes: 0,
@@ -245,6 +248,11 @@ impl Nodes {
     /// The size of all the leaves that are not leaving.
     pub fn total(&self) -> Size {
         self.index.total
+    }
+
+    /// How many of those records are in leaves that begin in the parcel index's range.
+    pub fn records_in_index_range(&self) -> usize {
+        self.index.in_index_range
     }
 
     /// The sum of [`Node::metadata_bytes`] over the nodes that are not leaving.
@@ -604,6 +612,9 @@ impl Indexes {
     fn update(&mut self, node: &Node, before: Entry, after: Entry) {
         self.total.records = self.total.records + after.size.records - before.size.records;
         self.total.bytes = self.total.bytes + after.size.bytes - before.size.bytes;
+        if node.fences().low.starts_with(rightlink_wire::INDEX_START) {
+            self.in_index_range = self.in_index_range + after.size.records - before.size.records;
+        }
         self.further_leaves = self.further_leaves + after.further_leaves - before.further_leaves;
         self.metadata_bytes = self.metadata_bytes + after.metadata_bytes - before.metadata_bytes;
         if before.needs != after.needs {

@@ -1,0 +1,122 @@
+//! Correcting the figures of `status`, and finding the room that overwritten values take.
+//!
+//! Applying a write reads no page, so a leaf on disk takes each put for a new record, and keeps the value beneath it. This goes
+//! through the leaves that have changed since its last pass, and [recounts](Leaf::recount) those with several pages.
+
+use std::time::Duration;
+
+use rightlink_tree::{Fences, Key, Level, Point};
+use rightlink_wire::INDEX_START;
+
+use super::compaction::LeafCompactor;
+use crate::env::Env;
+use crate::persist::Unread;
+use crate::state::{GroupState, Leaf, Node, Nodes};
+use crate::{Index, Time};
+
+/// A leaf that takes many writes is read once for all those of this time.
+const REST: Duration = Duration::from_secs(5);
+/// Clients' reads queue behind these, so a replica at work reads a quarter as fast as the scrub does.
+const BYTES_A_BUSY_TICK: usize = 16 << 10;
+const BYTES_AN_IDLE_TICK: usize = 512 << 10;
+const LOOKS_A_TICK: usize = 4096;
+
+#[derive(Default)]
+pub struct Recount {
+    /// The leaves that have not changed since this entry are done.
+    done_to: Index,
+    /// The entry up to which the pass that is under way will have done so, and the key at which that goes on.
+    pass: Option<(Index, Key)>,
+    rest_until: Option<Time>,
+    /// The low keys of the leaves whose pages are being read.
+    reading: Vec<Key>,
+    /// Bytes that were asked for and that no tick has paid for yet.
+    owed_bytes: usize,
+    /// The machine's requests and the group's last change, as of the last tick.
+    activity: (u64, Index),
+    /// The parcel index's entries in the leaf that it shares with records, and that leaf's last change.
+    shared_leaf: (usize, Index),
+}
+
+impl Recount {
+    pub fn tick(&mut self, state: &mut GroupState, compactor: &mut LeafCompactor, env: &mut Env) {
+        if state.ledger.ext.indexed.build.is_on() {
+            self.count_shared_leaf(&state.nodes, env);
+        }
+        let nodes = &mut state.nodes;
+        let activity = (env.counters.reads + env.counters.writes, nodes.edited_at());
+        let is_idle = std::mem::replace(&mut self.activity, activity) == activity;
+        let allowance = if is_idle { BYTES_AN_IDLE_TICK } else { BYTES_A_BUSY_TICK };
+        self.owed_bytes = self.owed_bytes.saturating_sub(allowance);
+        self.reading.retain(|low| matches!(recount(low, nodes, compactor, env), Err(Unread::Reading(_))));
+        if self.pass.is_none() && nodes.edited_at() != self.done_to {
+            let rest_until = *self.rest_until.get_or_insert(env.now + REST);
+            self.pass = (env.now >= rest_until).then(|| (nodes.edited_at(), Key::first()));
+        }
+        if self.reading.is_empty() {
+            self.ask_for_more(allowance, nodes, env);
+        }
+    }
+
+    /// Returns how many of the records that the group counts are entries of the parcel index.
+    pub fn entries(&self, state: &GroupState) -> usize {
+        let shared = shared_leaf(&state.nodes).and_then(Node::leaf).map_or(0, |leaf| match leaf.image() {
+            Some(records) => records.within(&Fences::new(INDEX_START, None)).len(),
+            None => self.shared_leaf.0.min(leaf.size().records),
+        });
+        if state.ledger.ext.indexed.build.is_on() { state.nodes.records_in_index_range() + shared } else { 0 }
+    }
+
+    fn ask_for_more(&mut self, allowance: usize, nodes: &Nodes, env: &mut Env) {
+        let Some((mut up_to, from)) = self.pass.take() else { return };
+        env.hasten_background_work();
+        for (looks, node) in nodes.overlapping(Level::LEAF, &Fences::new(&from, None)).enumerate() {
+            if looks >= LOOKS_A_TICK || self.owed_bytes >= allowance {
+                self.pass = Some((up_to, node.fences().low.clone()));
+                return;
+            }
+            let is_due = self.done_to < node.changed_at && !node.leaving;
+            match node.leaf().filter(|leaf| is_due && leaf.is_layered()) {
+                // The compactor needs the disk first, and the next pass comes back.
+                Some(_) if node.awaits_layout() => up_to = up_to.min(Index(node.changed_at.0 - 1)),
+                Some(leaf) => {
+                    _ = env.storage.pages.request_in_background(leaf.pages());
+                    self.owed_bytes += leaf.size().bytes.max(BYTES_A_BUSY_TICK);
+                    self.reading.push(node.fences().low.clone());
+                }
+                None => {}
+            }
+        }
+        (self.done_to, self.rest_until) = (up_to, None);
+    }
+
+    fn count_shared_leaf(&mut self, nodes: &Nodes, env: &mut Env) {
+        let has_changed = |node: &&Node| node.changed_at != self.shared_leaf.1;
+        if let Some(node) = shared_leaf(nodes).filter(has_changed)
+            && node.leaf().is_some_and(|leaf| leaf.image().is_none())
+            && let Ok(image) = node.image(&mut env.storage.pages)
+        {
+            let entries =
+                image.leaf().map_or(0, |records| records.within(&Fences::new(INDEX_START, None)).len());
+            self.shared_leaf = (entries, node.changed_at);
+        }
+    }
+}
+
+/// Returns the leaf that has both the last records and the first entries, if the group serves one.
+fn shared_leaf(nodes: &Nodes) -> Option<&Node> {
+    nodes.serving(Level::LEAF, Point::At(INDEX_START)).filter(|node| node.fences().low[..] < *INDEX_START)
+}
+
+fn recount(low: &Key, nodes: &mut Nodes, compactor: &mut LeafCompactor, env: &mut Env) -> Result<(), Unread> {
+    let point = Point::At(low);
+    let Some(leaf) = nodes.serving(Level::LEAF, point).and_then(Node::leaf).filter(|leaf| leaf.is_layered())
+    else {
+        return Ok(());
+    };
+    env.storage.pages.request_in_background(leaf.pages())?;
+    nodes.rearrange(point, |leaf| leaf.recount(&mut env.storage.pages));
+    let is_hollow = nodes.serving(Level::LEAF, point).and_then(Node::leaf).is_some_and(Leaf::is_hollow);
+    compactor.add(Vec::from_iter(is_hollow.then(|| (Level::LEAF, low.clone()))));
+    Ok(())
+}
