@@ -10,7 +10,7 @@ that the work began from.
 | [leaves-without-reads](leaves-without-reads.md) | Applying the log without reading the disk |
 | [write-ids](write-ids.md) | Remembering clients, not writes |
 | [sessions-by-way](sessions-by-way.md) | One session for all depots, doubting a revoked proxy, and one logged write |
-| [revisions](revisions.md) | A counter for each group that keeps up with the time of day, and conditions that the leader judges |
+| [revisions](revisions.md) | A counter for each group, and conditions that the leader judges |
 | [change-feed](change-feed.md) | A scan that filters by revision, with all state in the reader's cursor |
 | [counts-and-exports](counts-and-exports.md) | One read for counts and for cuts, and CSV that is exact |
 | [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |
@@ -468,7 +468,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [428](bug-428-fork-beside-an-earlier-release.md) | `fork` stopped halfway at a survivor of the earlier release | fixed |
 | [444](bug-444-time-format-misreads.md) | `--time-format` misread a literal Z, and a month in place of the minute | fixed |
 | [455](bug-455-proxy-raises-revisions.md) | Any proxy could take a group's revisions to their ceiling | fixed |
-| [456](bug-456-restoring-computers-clock.md) | A fast clock on the computer that restores can later lower revisions | partly fixed |
+| [456](bug-456-restoring-computers-clock.md) | A fast clock on the computer that restores can later lower revisions | fixed, but for the fault model |
 | [458](bug-458-old-survivor-gives-entries-as-records.md) | A survivor of the earlier release gives index entries as records | fixed |
 | [466](bug-466-older-copy-goes-by-an-earlier-build.md) | An older copy mistook index entries and records for each other | fixed |
 | [471](bug-471-no-command-reads-a-drained-machine.md) | No command read a drained machine's copy once no member was left | fixed |

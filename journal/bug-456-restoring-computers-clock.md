@@ -1,6 +1,6 @@
 # Bug 456: a fast clock on the computer that restores can later lower revisions
 
-Status: partly fixed.
+Status: fixed, but for the case in the fault model.
 
 **Found by** an independent test of the fixes of the index and of retention.
 
@@ -29,3 +29,33 @@ No vote can mend the first: a slow node that restores beside a sound one reads t
 - Before `upgrade finalize` a restore cannot read the counters. It waits for the machines' clocks to pass its start and the backup's last revision. It cannot if it reaches only a proxy.
 
 The first variant also showed that a recovery's leaps take revisions about three seconds ahead of true clocks. A restore of an earlier backup within those seconds falls below them, so the test waits.
+
+## Revisions stop following the clocks
+
+All of the above had one cause: leaders logged the time of day before writes, so a wrong date on a running machine reached its revisions, and stayed there. The claim above, that revisions which ignored the clocks would not help, holds only for a restore whose own clocks are wrong.
+
+**The design** (`roster/revision_base.rs`). A counter now only counts. The roster has a base, which every counter passes before its next write, and the reading of the cluster's own clock at which that was set. There are three rates, each well above the one before:
+
+| What rises | By how much a second | Who leaps to it |
+|---|---|---|
+| A counter | One for each write | |
+| The ceiling, from the base | 250 million, by the cluster's clock | A recovery, which reads no wall clock and waits for none |
+| The time of day | A billion | `init`, `upgrade finalize`, `restore` and `fork` |
+
+`init` takes the earliest of the founders' clocks and its own, since a low base harms nobody. A restore and a fork must be neither early nor late, so they still wait until the clocks agree.
+
+| Option | Why not |
+|---|---|
+| An epoch in the high bits | It suits a recovery, whose number is unique. But two restores of one backup would choose the same epoch, and 63 bits cannot hold seconds, epochs and years of writes |
+| A ceiling that rises as fast as the time of day | The cluster's clock follows the fastest machine, so after a year it can be hours ahead, and a restore would fall below a recovery |
+| A fork that leaps to the ceiling, as a recovery does | Its survivors may have been down for a month. Their clock stood still meanwhile, and the others may have had recoveries |
+| No base, and a leap from the survivors' counters by the cluster's age | After a restore into an old cluster, or the upgrade, that is months ahead of the time of day |
+| Counters that follow the ceiling, as they followed the clocks | A recovery would then need its clock to be ahead of the lost leader's. Counting leaves it all the time since the base as a margin |
+| The time of day for recoveries too, read only then | It needs no base, but a recovery is refused while one clock is wrong, and is wrong if all are |
+
+**What else relied on times.** Nothing did. The feed, the index and backups compare revisions only with others of the same key or group, and a backup's points and retention have clocks of their own. Format 9 has no base, so there a restore or a recovery still takes the counters to the time of day. Writes do not, in either format, and `upgrade finalize` sets the first base to the time of day, which has passed them.
+
+**What it gives up.** If both copies of a write are rolled back and vouched for, the next write may get the lost one's revision, where the time of day used to keep them apart. Receipts detect that rollback as before.
+A recovery's margin is the time since the base was set, plus 2^30. A group that wrote 100,000 records a second while most machines were off would pass it only if they were off 2,500 times as long as they had run.
+
+**Tests.** `fixed/456-clocks-of-a-running-cluster.py`, the variants `node alone` and `two` of `fixed/456-restoring-computers-clock.py`, and `sim/tests/sim/revisions.rs`. `fault-model/456-every-clock-is-ahead.py` tests the detection of what is left.

@@ -129,7 +129,8 @@ impl Role {
                         .is_none_or(|depots| depots.cover(&keys.low, keys.high.key().map(|high| &high[..]))),
                     "may not use a range that leaves its depots",
                 ),
-                // Without a revision, it takes a counter no further than any write does.
+                // Without a revision, these take a counter no further than the clocks of its group.
+                Ok(AdminRequest::RaiseRevisionBase { past: rightlink_wire::Revision::NONE, .. }) => Ok(()),
                 Ok(AdminRequest::RaiseRevisions { key, past: rightlink_wire::Revision::NONE, .. }) => {
                     self.permits(&Op::Get { key: key.into() })
                 }

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use rightlink_census::Fleet;
 use rightlink_census::fleet::{Reply, for_each, was_answered};
 use rightlink_client::{ClusterAddress, Error};
-use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, ShardOffer};
 use rightlink_protocol::roster::{Applicant, REPLICAS, ReceiptKey, Roster, Settings};
+use rightlink_protocol::{ClusterId, revision_at};
 use rightlink_wire::{Address, FailureKind};
 
 use crate::failure::{Exit, Failure, Result, unexpected};
 use crate::output::note;
-use crate::wait;
+use crate::{clocks, wait};
 
 /// A draft takes many syncs, so a slow disk gets so many timeouts for it.
 const DRAFT_ATTEMPTS: u32 = 6;
@@ -72,6 +72,8 @@ pub async fn found(fleet: &Fleet, shape: Shape, patience: Duration) -> Result<Ro
     let mut roster =
         Roster::found(ClusterId(rand::random()), settings, &with_shards(fleet, &applicants).await?);
     roster.offer_receipt_key(ReceiptKey(rand::random()), 0);
+    let nodes = Vec::from_iter(applicants.iter().map(|applicant| applicant.address.clone()));
+    roster.raise_revision_base(revision_at(clocks::earliest(&nodes, fleet).await), Default::default());
 
     // No machine becomes a member until every one has a disk that would be believed after a power cut.
     let drafts = for_each(&applicants, |applicant| draft(fleet, &applicant.address, &roster)).await;

@@ -2,6 +2,7 @@
 
 mod archive;
 mod bulk;
+mod clocks;
 mod commands;
 mod confirm;
 mod crew;

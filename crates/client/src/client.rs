@@ -327,6 +327,16 @@ impl Client {
         }
     }
 
+    /// Raises the cluster's base of revisions to `past`, and towards this `time`. It exists for `rightlink restore`.
+    #[doc(hidden)]
+    pub async fn raise_revision_base(
+        &self,
+        past: rightlink_tree::Revision,
+        time: rightlink_core::TimeOfDay,
+    ) -> Result<(), Error> {
+        self.call(Op::from(&AdminRequest::RaiseRevisionBase { past, time })).await.map(drop)
+    }
+
     /// [`admin`](crate::admin()), with this client's cluster, timeout and certificate.
     pub async fn admin(&self, address: &str, request: AdminRequest) -> Result<AdminReply, Error> {
         AdminConnection::new(address, &self.binding, self.timeout, self.tls.as_ref()).call(request).await

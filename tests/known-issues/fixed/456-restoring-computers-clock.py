@@ -12,12 +12,14 @@ before. A restore may refuse while clocks disagree, but must then write nothing,
 # passes: computer
 # passes: computer alone
 # passes: node
+# passes: node alone
 # passes: node slow
 # passes: node slow proxy
 # passes: node computer
 # passes: node computer slow
 # passes: node computer slow slightly
 # passes: node stolen
+# passes: two
 # passes: two slow
 # passes: old proxy
 
@@ -69,8 +71,8 @@ def restore(site, words):
     if not words or "slightly" in words or done.returncode != 3 or advice not in done.stderr:
         return must(done)
     assert site.count(at=[0]) == 0, "a refused restore has written"
-    if "two" in words:
-        for node in 0, 1:
+    if "two" in words or words == {"node", "alone"}:
+        for node in range(2 if "two" in words else 1):
             site.stop(node)
             site.start(node)
             site.until_well()

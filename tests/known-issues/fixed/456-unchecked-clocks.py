@@ -3,7 +3,7 @@ write of a key must get a greater revision than the one before.
 
 - `spares` forks a survivor that has missed a write, with two slow spares.
 - `fast` does so with one fast spare. That cluster is lost too, and an earlier backup is restored.
-- `unfinalized` restores into a slow cluster of format 8.
+- `unfinalized` restores into a slow cluster of format 9.
 """
 
 # passes: spares
@@ -51,7 +51,7 @@ with Site() as site:
     cluster = site.status()["cluster"]
     show(site.cli("backup", BACKUP))
     site.kill(2)
-    # A recovery leaps a few seconds past what has survived.
+    # A recovery leaps about a second past what has survived.
     time.sleep(6)
     write(site)
     site.kill(0, 1)
@@ -63,7 +63,7 @@ with Site() as site:
 
 with Site() as site:
     if VARIANT == "fast":
-        # Even with true clocks, the fork's leaps have taken its revisions some seconds ahead.
+        # Even with true clocks, the fork's recovery has taken its revisions about a second ahead.
         time.sleep(6)
         site.found(3)
         insist(site, ["restore", BACKUP], [])

@@ -10,14 +10,14 @@ use rightlink_census::fleet::for_each;
 use rightlink_client::ScanKey;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{
-    Action, Doubtful, Failure, ForkPlan, LostGroup, Options, Plan, Procedure, Progress, RunId, Waivers,
+    Action, Doubtful, Failure, LostGroup, Options, Plan, Procedure, Progress, RunId, Waivers,
 };
 use rightlink_protocol::roster::is_roster_group;
 use rightlink_protocol::{Limits, Time};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
-use super::recovery_clocks::await_clocks;
+use crate::clocks::await_clocks;
 use crate::failure::{Exit, Result};
 use crate::output::{count, list, note};
 use crate::wait;
@@ -106,6 +106,7 @@ impl Driver {
                     };
                     procedure.handle_replies(for_each(requests, ask).await);
                 }
+                Action::AwaitClocks(nodes) => procedure.handle_clocks(await_clocks(&nodes, fleet).await),
                 Action::Wait(span) => tokio::time::sleep(span).await,
                 Action::Tell(Progress::Reading { machines, has_begun }) => {
                     if let Err(reason) = require_this_release("a salvage", &machines, fleet).await {
@@ -113,14 +114,7 @@ impl Driver {
                     }
                 }
                 Action::Tell(progress) => {
-                    if let Progress::Planned(Plan { present, .. })
-                    | Progress::ForkPlanned(ForkPlan { present, .. }) = &progress
-                    {
-                        if let Err(reason) = await_clocks(present, fleet).await {
-                            break Failure::Refused(reason);
-                        }
-                        self.has_plan = true;
-                    }
+                    self.has_plan |= matches!(progress, Progress::Planned(_) | Progress::ForkPlanned(_));
                     tell(&progress);
                     return Ok(Some(progress));
                 }

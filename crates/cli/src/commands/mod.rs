@@ -23,7 +23,6 @@ mod locate;
 mod node;
 mod proxy;
 mod put;
-mod recovery_clocks;
 mod remains;
 mod restore;
 mod scan;

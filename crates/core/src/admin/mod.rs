@@ -139,11 +139,17 @@ pub enum AdminRequest {
         machine: MachineId,
         staying: Vec<MachineId>,
     },
-    /// Has later writes of `key` take revisions above `past`, and moves its group's counter on as a write would. It is answered
-    /// with [`AdminReply::Revisions`]. Any machine will do. Needs format 9.
+    /// Has later writes of `key` take revisions above `past`, and above the roster's base, or in format 9 the time of day. It is
+    /// answered with [`AdminReply::Revisions`]. Any machine will do.
     RaiseRevisions {
         key: Key,
         past: Revision,
+    },
+    /// Raises the [base of revisions](crate::roster::revision_base) to `past`, and to the earlier of `time` and the clocks of the
+    /// roster's group. Any machine will do. Needs format 10.
+    RaiseRevisionBase {
+        past: Revision,
+        time: crate::TimeOfDay,
     },
 }
 
@@ -254,7 +260,7 @@ pub struct RevisionCounter {
     /// All later writes of these keys take revisions above `last`, even after a handoff.
     pub keys: Fences,
     pub last: Revision,
-    /// The lower and the upper median of the members' clocks. The counter follows the lower.
+    /// The lower and the upper median of the members' clocks.
     pub clocks: [TimeOfDay; 2],
 }
 
@@ -295,6 +301,7 @@ impl AdminRequest {
                     | NoteBackup(_)
                     | Announce { .. }
                     | AdminRequest::RaiseRevisions { .. }
+                    | AdminRequest::RaiseRevisionBase { .. }
             )
     }
 

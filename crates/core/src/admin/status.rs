@@ -175,6 +175,8 @@ extension! {
         50 => pub lacks_witnessed: Option<Position>,
         /// It is halted, and a recovery would read only what its log has written: no leaves of an unfinished copy or of a stash.
         141 => pub has_only_its_log: bool,
+        /// Its counter of revisions, from format 10 on.
+        142 => pub last_revision: rightlink_tree::Revision,
     }
 }
 

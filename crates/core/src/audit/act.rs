@@ -110,6 +110,7 @@ impl Act {
             | Move(_)
             | Scatter(_)
             | RaiseRevisions { .. }
+            | RaiseRevisionBase { .. }
             | Naming(_)
             | NoteBackup(_) => return None,
         })

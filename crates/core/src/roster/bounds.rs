@@ -31,6 +31,7 @@ impl Change {
             | Change::NoteSalvage(..)
             | Change::NoteRecovery(..)
             | Change::Activate(_)
+            | Change::RaiseRevisionBase { .. }
             | Change::NoteBackup { .. } => Ok(()),
             // Only machines make these.
             Change::Missing(_)

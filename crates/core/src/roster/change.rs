@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::GroupId;
-use rightlink_wire::{Address, FailureKind, Outcome};
+use rightlink_tree::{GroupId, Revision};
+use rightlink_wire::{Address, FailureKind, Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
 use super::identity::electorate::ElectorateChange;
 use super::identity::{findings, loss};
 use super::planner::Move;
+use super::revision_base::revision_at;
 use super::{
     Applicant, Finding, IndexBuild, Loss, ReceiptKey, Room, Roster, RosterExt, RunId, Stage, drain, growth,
     planner, repair,
@@ -94,6 +95,13 @@ pub enum Change {
     OfferReceiptKey {
         key: ReceiptKey,
         lacked_in: u64,
+    },
+    /// From a restore or an upgrade: the [base of revisions](super::revision_base) is to reach both `past` and this `time`. The roster's
+    /// leader sees to it that the time is no later than its group's clocks. Needs format 10.
+    RaiseRevisionBase {
+        past: Revision,
+        time: TimeOfDay,
+        now: Stamp,
     },
 }
 
@@ -215,6 +223,9 @@ impl Roster {
             Change::OfferReceiptKey { key, lacked_in } => {
                 self.require(Format::V9, "a key for receipts")?;
                 self.offer_receipt_key(key, lacked_in)
+            }
+            Change::RaiseRevisionBase { past, time, now } => {
+                self.raise_revision_base(past.max(revision_at(time)), now)
             }
             Change::Activate(format) => self.activate(format)?,
         }

@@ -217,6 +217,7 @@ impl History {
         let run = RunId(self.draw());
         let lost = self.pick(&groups);
         let loss = Loss {
+            ext: Default::default(),
             number: self.roster.recoveries().next(),
             run,
             groups: vec![lost],

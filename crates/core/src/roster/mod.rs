@@ -36,6 +36,7 @@ mod parcel_index;
 mod planner;
 mod repair;
 pub(crate) mod retention;
+pub mod revision_base;
 mod shards;
 pub mod surplus;
 #[cfg(test)]
@@ -60,13 +61,14 @@ use self::identity::endings::Endings;
 pub use self::identity::era::{STASH_NUMBERS, SpentGroups, is_roster_group, is_stash};
 pub use self::identity::findings::{Finding, Ranges, Survivors};
 use self::identity::loss::Recoveries;
-pub use self::identity::loss::{Lineage, Loss, Recovery, RecoveryNumber, RunId};
+pub use self::identity::loss::{Lineage, Loss, LossExt, Recovery, RecoveryNumber, RunId};
 use self::identity::origin::Origin;
 pub use self::identity::receipt_key::ReceiptKey;
 use self::identity::receipt_key::ReceiptKeyEntry;
 pub use self::identity::salvages::{Salvaged, Salvages};
 pub use self::parcel_index::IndexBuild;
 pub use self::repair::Outage;
+use self::revision_base::RevisionBase;
 pub use self::shards::MAX_SHARDS;
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
@@ -120,6 +122,7 @@ extension! {
         60 => pub backed_up: Option<TimeOfDay>,
         61 => parcel_index: IndexBuild,
         41 => salvages: Salvages,
+        42 => revision_base: RevisionBase,
         /// How often the retention has changed since the cluster reached format 9.
         62 => pub retention_changes: u64,
         90 => receipt_key: ReceiptKeyEntry,

@@ -347,6 +347,7 @@ fn a_recovery_cancels_the_drain_of_a_survivor_that_was_still_taken_for_missing()
     roster.apply(Change::Drain(drained));
     roster.apply(Change::Missing(drained));
     roster.apply(Change::BeginRecovery(Loss {
+        ext: Default::default(),
         number: roster.recoveries().next(),
         run: RunId(1),
         groups: vec![FIRST_GROUP],
@@ -367,6 +368,7 @@ fn successor_of_one_member() -> (Roster, GroupId) {
         |machine| Change::Describe(machine, Description { zone: String::new(), room: Room::LittleDisk });
     roster.apply_all(absent.map(no_room));
     roster.apply(Change::BeginRecovery(Loss {
+        ext: Default::default(),
         number: roster.recoveries().next(),
         run: RunId(1),
         groups: vec![FIRST_GROUP],

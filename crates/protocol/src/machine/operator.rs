@@ -228,6 +228,10 @@ impl Machine {
                 check_range(&Fences::new(&key, None))?;
                 Sequel::Search(Ask::RaiseRevisions(key, past))
             }
+            AdminRequest::RaiseRevisionBase { past, time } => {
+                roster.require(crate::Format::V10, "a base of revisions").map_err(invalid)?;
+                change(Change::RaiseRevisionBase { past, time, now: Default::default() })
+            }
             AdminRequest::Scatter(keys) => {
                 check_range(&keys)?;
                 Sequel::Search(Ask::Scatter(keys))

@@ -380,13 +380,14 @@ impl Proxy {
 
 /// Whether an operator's request means the same to every machine, and does no harm if several receive it.
 fn suits_any_machine(request: &[u8]) -> bool {
-    use AdminRequest::{Announce, RaiseRevisions, Revocations, Roster, Scatter};
+    use AdminRequest::{Announce, RaiseRevisionBase, RaiseRevisions, Revocations, Roster, Scatter};
     matches!(
         codec::decode(request),
         Ok(Roster
             | Revocations { .. }
             | Scatter(_)
             | Announce { .. }
+            | RaiseRevisionBase { past: rightlink_wire::Revision::NONE, .. }
             | RaiseRevisions { past: rightlink_wire::Revision::NONE, .. })
     )
 }

@@ -10,8 +10,8 @@ use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
 use super::{Action, GroupRequest, Progress, RecoveryRequest};
-use crate::Time;
 use crate::admin::{AdminReply, AdminRequest};
+use crate::{Time, TimeOfDay};
 
 /// How long one step may fail before the run gives up.
 pub const PATIENCE: Duration = Duration::from_secs(20);
@@ -29,6 +29,7 @@ struct Mailbox {
     now: Time,
     action: Option<Action>,
     replies: Vec<Attempt<AdminReply>>,
+    time_of_day: Option<Attempt<TimeOfDay>>,
 }
 
 /// A request, and the machines to try it on, one after the other.
@@ -59,6 +60,16 @@ impl Link {
 
     pub fn handle_replies(&self, replies: Vec<Attempt<AdminReply>>) {
         self.0.borrow_mut().replies = replies;
+    }
+
+    pub fn handle_clocks(&self, time: Attempt<TimeOfDay>) {
+        self.0.borrow_mut().time_of_day = Some(time);
+    }
+
+    /// See [`Action::AwaitClocks`].
+    pub async fn await_clocks(&self, nodes: Vec<Address>) -> Attempt<TimeOfDay> {
+        self.perform(Action::AwaitClocks(nodes)).await;
+        self.0.borrow_mut().time_of_day.take().expect("the caller has read the clocks")
     }
 
     pub fn now(&self) -> Time {

@@ -14,7 +14,7 @@ use super::link::Link;
 use super::{Consent, Doubtful, ForkPlan, Plan, RunId, fork, revert, steps};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::roster::Ranges;
-use crate::{ClusterId, Time};
+use crate::{ClusterId, Time, TimeOfDay};
 
 /// One run of a recovery. To interrupt it, drop it.
 pub struct Procedure {
@@ -53,6 +53,9 @@ pub enum Action {
     /// Send each request once, and pass the results to [`Procedure::handle_replies`] in the same order.
     Ask(Vec<(Address, AdminRequest)>),
     Wait(Duration),
+    /// Find the latest of these nodes' clocks and your own, wait until the others have passed it, and give it to
+    /// [`Procedure::handle_clocks`].
+    AwaitClocks(Vec<Address>),
     /// Show this to the operator.
     Tell(Progress),
     /// The run is over, and must not be polled again.
@@ -139,6 +142,11 @@ impl Procedure {
     /// Takes the results of the last [`Action::Ask`]. An error says why a request failed, for the operator.
     pub fn handle_replies(&mut self, replies: Vec<Result<AdminReply, String>>) {
         self.link.handle_replies(replies);
+    }
+
+    /// Takes the result of the last [`Action::AwaitClocks`].
+    pub fn handle_clocks(&mut self, time: Result<TimeOfDay, String>) {
+        self.link.handle_clocks(time);
     }
 
     /// Runs until the next action. The time only decides when to give up waiting.

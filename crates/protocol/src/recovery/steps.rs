@@ -13,10 +13,11 @@ use super::salvage::Source;
 use super::{
     Failure, Fence, Fenced, GroupRequest, Options, Progress, RecoveryReply, RecoveryRequest, Waivers, plan,
 };
+use crate::Format;
 use crate::admin::{AdminReply, AdminRequest, ReplicaStatus};
 use crate::base::identity::history::Ending;
 use crate::base::planted::planted;
-use crate::roster::{Finding, Loss, Recovery, Roster, RunId, Stage, Survivors};
+use crate::roster::{Finding, Loss, LossExt, Recovery, Roster, RunId, Stage, Survivors};
 
 const SUPERSEDED: &str = "another run of the recovery has taken over from this one";
 
@@ -26,6 +27,9 @@ pub async fn run(link: Link, named: BTreeSet<GroupId>, options: Options) -> Resu
     let Some((view, plan)) = planned.map_err(Failure::Refused)? else { return Ok(()) };
     let survivors = plan.lost.iter().flat_map(|group| view.holders(group.id)).map(|(machine, _)| machine);
     link.tell(Progress::Reading { machines: view.names(survivors), has_begun: false }).await;
+    if view.roster.format() < Format::V10 {
+        link.await_clocks(plan.present.clone()).await.map_err(Failure::Refused)?;
+    }
     link.tell(Progress::Planned(plan.clone())).await;
     Run::new(link, view, options).carry_out(&plan).await.map_err(Failure::Unfinished)
 }
@@ -108,6 +112,7 @@ impl Run {
             absent: self.view.absent().collect(),
             full: self.view.full().collect(),
             founder: self.view.founder(),
+            ext: self.revisions_so_far(),
         };
         self.link.call(Call::new(&self.machines, RecoveryRequest::Begin(loss))).await?;
         let has_begun = |roster: &Roster| roster.recoveries() >= number;
@@ -115,6 +120,17 @@ impl Run {
         let recovery = self.own_recovery(&roster)?.clone();
         self.record(&roster).await?;
         Ok(recovery)
+    }
+
+    /// Returns what the roster needs to take its [base of revisions](crate::roster::revision_base) past the lost ones.
+    fn revisions_so_far(&self) -> LossExt {
+        let machines = || self.view.answering.values().filter(|_| self.view.roster.format() >= Format::V10);
+        let counters =
+            machines().flat_map(|status| &status.replicas).map(|replica| replica.ext.last_revision);
+        LossExt {
+            now: machines().filter_map(|status| status.clock).max().unwrap_or_default(),
+            last_revision: counters.max().unwrap_or_default(),
+        }
     }
 
     /// Waits until the successor has all the members that it can get. One is not enough, since the survivors will

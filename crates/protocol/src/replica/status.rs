@@ -74,6 +74,9 @@ impl Replica {
             repair: self.repair_status(env),
             ext: crate::admin::ReplicaStatusExt {
                 lacks_witnessed: unmet.map(|receipt| receipt.position),
+                last_revision: Some(state.ledger.last_revision())
+                    .filter(|_| env.format() >= crate::Format::V10)
+                    .unwrap_or_default(),
                 has_only_its_log: self.is_halted()
                     && !is_beside_stash
                     && state.staged.fetched_leaves().next().is_none(),

@@ -348,6 +348,7 @@ impl World {
                 let ids = ids.collect();
                 run.asked = Some((ids, self.now + REQUEST_TIMEOUT));
             }
+            Action::AwaitClocks(_) => run.procedure.handle_clocks(Ok(World::time_of_day(self.now))),
             Action::Wait(span) => pause = span,
             Action::Tell(progress) => {
                 trace!(self, Story, "recovery: {progress:?}");

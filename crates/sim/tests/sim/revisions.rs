@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rightlink_protocol::MachineId;
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, Crash, Fault, Setup, World};
+use rightlink_sim::world::{ClientKind, Crash, Fault, Injury, Setup, World};
 use rightlink_wire::{Op, Outcome, Revision, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -35,6 +35,33 @@ fn a_fork_of_two_machines_passes_the_lost_revisions_although_one_clock_is_slow()
         survivors.iter().try_for_each(|&machine| world.inject(Fault::Restart(machine)))?;
         assert_eq!(world.fork(&survivors, 0)?, Ok(()));
         assert!(put(&mut world, &survivors)? > last);
+    }
+    Ok(())
+}
+
+/// Bug 456. The survivor sees nothing of a time in which the others' clocks are a day ahead, and all clocks are slow when it is read.
+#[test]
+fn a_recovery_passes_the_lost_revisions_whatever_the_clocks_say() -> Result<(), Violation> {
+    const DAY: i64 = 86_400_000_000;
+    let (all @ [one, other, survivor], mut world) = ([1, 2, 3].map(MachineId), World::new(Setup::default()));
+    world.await_groups()?;
+    put(&mut world, &all)?;
+    for _ in 0..2 {
+        world.inject(Fault::Crash(survivor, Crash::Kill))?;
+        [one, other].iter().try_for_each(|&machine| world.inject(Fault::WallClock(machine, DAY)))?;
+        world.run_for(10 * SECOND)?;
+        let lost = put(&mut world, &[one, other])?;
+        for machine in [one, other] {
+            world.inject(Fault::Crash(machine, Crash::Kill))?;
+            world.inject(Fault::Injure(machine, Injury::Wipe))?;
+        }
+        all.iter().try_for_each(|&machine| world.inject(Fault::WallClock(machine, -DAY)))?;
+        all.iter().try_for_each(|&machine| world.inject(Fault::Restart(machine)))?;
+        world.run_for(10 * SECOND)?;
+        let groups = Vec::from_iter(world.roster().groups.keys().copied());
+        assert_eq!(world.accept_loss(&groups, &all)?, Ok(()));
+        assert!(put(&mut world, &all)? > lost);
+        world.run_for(20 * SECOND)?;
     }
     Ok(())
 }

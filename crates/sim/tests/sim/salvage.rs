@@ -82,6 +82,7 @@ impl Command {
                     }
                     self.procedure.handle_replies(replies);
                 }
+                Action::AwaitClocks(_) => unreachable!("a recovery reads no clock"),
                 Action::Wait(span) => world.run_for(span)?,
                 Action::Tell(progress) if is_awaited(&progress) => return Ok(None),
                 Action::Tell(progress) => self.told.push(progress),

@@ -7,13 +7,14 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use rightlink_tree::{Fences, GroupId, Version};
+use rightlink_tree::{Fences, GroupId, Revision, Version};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::era::{Blocks, EraEnd};
 use super::origin;
 use super::remains::Remains;
+use crate::base::extension::extension;
 use crate::roster::{ElectorId, Quorum, Ranges, Roster, Stage, Survivors, growth, is_roster_group, repair};
 use crate::{Format, MachineId, Start};
 
@@ -131,6 +132,7 @@ pub struct Recovery {
 
 /// The change with which a run begins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Loss {
     /// The change does nothing unless this is the next number, so a late copy of it is harmless.
     pub number: RecoveryNumber,
@@ -144,6 +146,18 @@ pub struct Loss {
     pub full: BTreeSet<MachineId>,
     /// The first member of the successor.
     pub founder: (MachineId, Start),
+    #[serde(skip)]
+    pub ext: LossExt,
+}
+
+extension! {
+    #[derive(Eq)]
+    pub struct LossExt for Loss {
+        /// The latest reading of the cluster's clock that a machine gave. From format 10 on.
+        1 => pub now: Stamp,
+        /// The greatest counter of revisions that a replica has. From format 10 on.
+        2 => pub last_revision: Revision,
+    }
 }
 
 impl Roster {
@@ -256,7 +270,7 @@ impl Roster {
 
 /// Retires the lost groups, and founds their successor.
 pub fn begin(roster: &mut Roster, loss: Loss) -> Result<(), String> {
-    let Loss { number, run, groups, survivors, absent, full, founder } = loss;
+    let Loss { number, run, groups, survivors, absent, full, founder, ext } = loss;
     if number != roster.recoveries.latest.next() {
         return Ok(());
     }
@@ -273,6 +287,7 @@ pub fn begin(roster: &mut Roster, loss: Loss) -> Result<(), String> {
     let successor = growth::found_group(roster, founder);
 
     roster.recoveries.latest = number;
+    roster.leap_revision_base(number, ext.last_revision, ext.now);
     roster.recoveries.remains.note_lost(&lost);
     let recovery = roster.open_recovery(run);
     recovery.number = number;

@@ -886,6 +886,7 @@ fn no_loss_is_accepted_while_the_survivors_have_two_histories() {
                 };
                 procedure.handle_replies(requests.into_iter().map(ask).collect());
             }
+            Action::AwaitClocks(_) => procedure.handle_clocks(Ok(Default::default())),
             Action::Wait(span) => {
                 trio.run_ms(span.as_millis() as u32);
                 now = now + span;

@@ -1,9 +1,8 @@
-//! What keeps a group's counter of revisions above those of histories that it does not have.
+//! A leader's part in keeping revisions above those of writes that the cluster has lost.
 //!
-//! Within one history no clock is needed: each change takes the counter's next value, and a handoff carries the counter along.
-//! But a restore, a fork and an accepted loss go on without some writes, whose revisions clients may still hold. So leaders keep
-//! their counters up with the time of day, in nanoseconds, which passes faster than any group can write.
-//! A clock may be wrong, so a restore and a recovery also take the counters past the last revisions that they know of.
+//! Within one history each change takes the counter's next value, and a handoff carries the counter along. A restore, a fork and a
+//! recovery go on without some writes, so they raise the [roster's base](crate::roster::revision_base), which every counter passes
+//! before its next write. Format 9 has no base. There a restore or a recovery takes the counters to the time of day.
 
 use std::time::Duration;
 
@@ -11,88 +10,97 @@ use rightlink_tree::{Level, Point, Revision};
 use rightlink_wire::Outcome;
 
 use crate::admin::{AdminReply, RevisionCounter};
-use crate::message::query::Ask;
+use crate::env::Env;
+use crate::message::query::{Answer, Ask, Query};
 use crate::ops::{Command, Proposals};
+use crate::roster::Change;
+use crate::roster::revision_base::{LATEST_KNOWN, past_lost_history, revision_at};
 use crate::state::{GroupMeta, GroupState};
-use crate::{Time, TimeOfDay};
+use crate::{Format, TimeOfDay};
 
-/// Revisions that lie close together take less room in a page.
-const ADVANCE_EVERY: Duration = Duration::from_millis(100);
-/// No clock takes a counter beyond this, which is in the year 2116. So a revision always fits in a signed 64-bit integer.
-const LATEST: u64 = 1 << 62;
-/// No leap begins beyond this.
-const LATEST_KNOWN: Revision = Revision(LATEST + LATEST / 2);
-/// More writes than a lost history is likely to have. By the clock it is about a second.
-const LEAP: u64 = 1 << 30;
+/// A request that moves revisions on by less time than this is not logged, so that no caller can flood a log with them.
+const LEAST_STEP: Duration = Duration::from_secs(1);
 
-/// The leader's half: logs the time of day while there are writes.
-#[derive(Default)]
-pub struct RevisionClock {
-    due_at: Time,
-    raised_to: Revision,
+/// Proposes to take the counter where it must be. Call this before proposing a command that may take a revision.
+///
+/// `clocks` gives the lower and the upper median of the group's. A recovery in format 9 goes by the later, since it must pass
+/// revisions that nobody here has seen.
+#[inline]
+pub fn catch_up(
+    ask: &Ask,
+    clocks: impl FnOnce() -> [TimeOfDay; 2],
+    ledger: &GroupMeta,
+    proposals: &mut Proposals,
+    env: &Env,
+) {
+    let floor = match ask {
+        Ask::Recover(..) if env.format() < Format::V10 => revision_at(clocks()[1]),
+        _ => env.roster.revision_base(),
+    };
+    if ledger.last_revision() < floor {
+        proposals.push(&Command::AdvanceRevisions(floor));
+    }
 }
 
-impl RevisionClock {
-    /// Proposes to advance the counter, if that is due. Call this before proposing a command that may take a revision.
-    ///
-    /// Of two `clocks`, either may be the wrong one. A write goes by the earlier, since a counter never comes back from the future.
-    /// A recovery goes by the later, since it must pass revisions that nobody here has seen.
-    #[inline]
-    pub fn catch_up(
-        &mut self,
-        ask: &Ask,
-        now: Time,
-        clocks: impl FnOnce() -> [TimeOfDay; 2],
-        proposals: &mut Proposals,
-    ) {
-        let is_recovery = matches!(ask, Ask::Recover(..));
-        if now >= self.due_at || is_recovery {
-            self.due_at = now + ADVANCE_EVERY;
-            let [earlier, later] = clocks();
-            proposals.push(&Command::AdvanceRevisions(revision_at(if is_recovery {
-                later
+/// Proposes to advance the counter to `past` and to the base. Once it is there, this returns the answer, which names the group's keys
+/// around `point`. A handoff of those takes the counter along. The leader must be in touch with a majority.
+pub fn raise(
+    past: Revision,
+    point: Point<'_>,
+    clocks: [TimeOfDay; 2],
+    state: &GroupState,
+    proposals: &mut Proposals,
+    env: &Env,
+) -> Option<Outcome> {
+    let (least, last) =
+        (past.min(LATEST_KNOWN).max(env.roster.revision_base()), state.ledger.last_revision());
+    // It goes by the earlier clock, since a counter never comes back from the future.
+    let time = Some(clocks[0]).filter(|&time| env.format() < Format::V10 && is_a_step(last, time));
+    let wanted = time.map_or(least, |time| least.max(revision_at(time)));
+    if last >= wanted {
+        let keys = state.nodes.extent(Level::LEAF, point)?;
+        return Some(AdminReply::Revisions(RevisionCounter { keys, last, clocks }).into());
+    }
+    let is_enough = |command| matches!(command, Command::AdvanceRevisions(to) if to >= least);
+    if !proposals.pending_commands().any(is_enough) {
+        proposals.push(&Command::AdvanceRevisions(wanted));
+    }
+    None
+}
+
+/// Proposes a change of the roster that raises its base, by no later a time than the group's `clock`. The change to format 10 does
+/// so because the counters of format 9 followed the time of day.
+pub fn raise_base(query: Query, clock: TimeOfDay, proposals: &mut Proposals, env: &mut Env) {
+    let now = env.clock.read(env.now);
+    let raise = |past, time| Command::Roster(Change::RaiseRevisionBase { past, time, now });
+    match query.ask {
+        Ask::Roster(Change::RaiseRevisionBase { past, time, .. }) => {
+            let (base, time) = (env.roster.revision_base(), time.min(clock));
+            if past > base || is_a_step(base, time) {
+                proposals.push_for(query, |_| raise(past, time));
             } else {
-                earlier
-            })));
+                env.answer(query, Answer::Done { outcome: AdminReply::Done.into(), found: None });
+            }
         }
-    }
-
-    /// Proposes to advance the counter to `past`. Once it is there, this returns the answer, which names the group's keys around
-    /// `point`. A handoff of those takes the counter along.
-    pub fn raise(
-        &mut self,
-        past: Revision,
-        point: Point<'_>,
-        clocks: [TimeOfDay; 2],
-        state: &GroupState,
-        proposals: &mut Proposals,
-    ) -> Option<Outcome> {
-        let (past, last) = (past.min(LATEST_KNOWN), state.ledger.last_revision());
-        if last >= past {
-            let keys = state.nodes.extent(Level::LEAF, point)?;
-            return Some(AdminReply::Revisions(RevisionCounter { keys, last, clocks }).into());
+        Ask::Roster(Change::Activate(format)) => {
+            proposals.push_for(query, |_| Command::Roster(Change::Activate(format)));
+            if env.format() < Format::V10 && format >= Format::V10 {
+                proposals.push(&raise(Revision::NONE, clock));
+            }
         }
-        if self.raised_to < past {
-            self.raised_to = past;
-            proposals.push(&Command::AdvanceRevisions(past));
-        }
-        None
+        _ => unreachable!("no other change raises the base"),
     }
 }
 
-/// Returns the revision that a counter has reached at this time.
-pub fn revision_at(time: TimeOfDay) -> Revision {
-    Revision(time.0.saturating_mul(1000).min(LATEST))
+fn is_a_step(from: Revision, to: TimeOfDay) -> bool {
+    from < revision_at(to.earlier_by(LEAST_STEP))
 }
 
-/// Returns a revision above those that a lost history has given out after `known`, unless its clocks took it further.
-pub fn past_lost_history(known: Revision) -> Revision {
-    Revision(known.min(LATEST_KNOWN).0 + LEAP)
-}
-
-/// Skips the revisions that a lost history may have given out after `known`, if a wrong clock had taken it ahead of the time of day.
+/// Takes the counter past a revision that a lost history is `known` to have given out. Format 9 has no base that would allow
+/// for those after it.
 pub fn leap_past(known: Revision, ledger: &mut GroupMeta) {
-    ledger.ext.advance_revisions(past_lost_history(known));
+    let floor = if ledger.format() < Format::V10 { past_lost_history(known) } else { known };
+    ledger.ext.advance_revisions(floor);
 }
 
 #[cfg(test)]

@@ -27,9 +27,10 @@ use super::link::{Attempt, Call, Link, PATIENCE};
 use super::plan::View;
 use super::steps::Run;
 use super::{Failure, ForkRequest, Options, Progress};
-use crate::ClusterId;
 use crate::admin::MachineStatus;
+use crate::roster::revision_base::revision_at;
 use crate::roster::{ElectorId, Roster};
+use crate::{ClusterId, TimeOfDay};
 
 /// Runs one fork, from its plan to the end of its recovery. See [`Procedure::fork`](super::Procedure::fork).
 pub async fn run(
@@ -49,16 +50,19 @@ pub async fn run(
         }
     };
     let claim = survey.claim((cluster, options.id)).map_err(Failure::Refused)?;
-    link.tell(Progress::ForkPlanned(survey.plan(&claim))).await;
-    carry_out(&link, &claim, options).await.map_err(Failure::Unfinished)?;
+    let plan = survey.plan(&claim);
+    // The survivors may have been down for long, and know neither how far the cluster's clock has gone, nor of every recovery.
+    let time = link.await_clocks(plan.present.clone()).await.map_err(Failure::Refused)?;
+    link.tell(Progress::ForkPlanned(plan)).await;
+    carry_out(&link, &claim, time, options).await.map_err(Failure::Unfinished)?;
     link.tell(Progress::Forked { cluster, machines: present(&claim) }).await;
     Ok(())
 }
 
-async fn carry_out(link: &Link, claim: &Roster, options: Options) -> Attempt<()> {
+async fn carry_out(link: &Link, claim: &Roster, time: TimeOfDay, options: Options) -> Attempt<()> {
     enter(link, claim).await?;
     link.tell(Progress::Entered(claim.cluster)).await;
-    let founded = found(link, claim).await?;
+    let founded = found(link, claim, time).await?;
     let (view, lost) = await_leaders(link, &founded).await?;
     let (view, plan) = view.into_plan(&lost);
     Run::new(link.clone(), view, options).carry_out(&plan).await
@@ -99,10 +103,12 @@ async fn enter(link: &Link, claim: &Roster) -> Attempt<()> {
     }
 }
 
-/// Vouches for the disks, and gives the roster its group and its electorate.
-async fn found(link: &Link, claim: &Roster) -> Attempt<Roster> {
+/// Vouches for the disks, and gives the roster its group and its electorate, and this `time` as its base of revisions.
+async fn found(link: &Link, claim: &Roster, time: TimeOfDay) -> Attempt<Roster> {
     let (view, ()) = await_view(link, claim, |_| Ok(())).await?;
     let mut founded = claim.found_home(view.founder());
+    let now = view.answering.values().filter_map(|status| status.clock).max().unwrap_or_default();
+    founded.raise_revision_base(revision_at(time), now);
     let electors = view.answering.iter().map(|(&machine, status)| (machine, ElectorId(status.start)));
     founded.appoint_electors(electors.collect());
     let request = |status: &MachineStatus| {

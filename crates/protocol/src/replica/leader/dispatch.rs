@@ -12,12 +12,13 @@ use crate::message::index::IndexAsk;
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::identity::recover;
 use crate::ops::index::IndexCommand;
-use crate::ops::records::logged;
+use crate::ops::records::{logged, revisions};
 use crate::ops::tree::handoff;
 use crate::ops::{Command, WriteEffect};
 use crate::recovery::GroupRequest;
 use crate::replica::leaves::compaction;
 use crate::replica::{Core, serve};
+use crate::roster::Change;
 
 impl Leader {
     #[inline]
@@ -25,7 +26,7 @@ impl Leader {
         if query.ask.may_change_records() {
             self.revocations.catch_up(&env.roster, &core.state.ledger.sessions, &mut self.proposals);
             let clocks = || core.mates.median_clocks(core, env);
-            self.revision_clock.catch_up(&query.ask, env.now, clocks, &mut self.proposals);
+            revisions::catch_up(&query.ask, clocks, &core.state.ledger, &mut self.proposals, env);
         }
         match &query.ask {
             Ask::Op(Op::Write { .. }) => self.take_write(query, core, env),
@@ -37,6 +38,15 @@ impl Leader {
             }
             Ask::Post(facts) => self.propose(Command::Post(facts.clone()), query),
             Ask::Relink(fact) => self.propose(Command::Relink(fact.clone()), query),
+            // A leader that hears nobody has only its own clock.
+            Ask::RaiseRevisions(..) | Ask::Roster(Change::RaiseRevisionBase { .. })
+                if !self.is_in_touch(core, env) =>
+            {
+                self.park(query, env)
+            }
+            Ask::Roster(Change::RaiseRevisionBase { .. } | Change::Activate(_)) => {
+                revisions::raise_base(query, core.mates.median_clocks(core, env)[0], &mut self.proposals, env)
+            }
             Ask::Roster(change) => self.propose(Command::Roster(change.clone()), query),
             Ask::Index(_) => self.handle_index_query(query, core, env),
             Ask::Move(wish) => {
@@ -45,11 +55,7 @@ impl Leader {
             }
             Ask::RaiseRevisions(key, past) => {
                 let (point, clocks) = (Point::At(key), core.mates.median_clocks(core, env));
-                // A leader that hears nobody has only its own clock.
-                if self.is_in_touch(core, env) {
-                    self.revision_clock.catch_up(&query.ask, env.now, || clocks, &mut self.proposals);
-                }
-                match self.revision_clock.raise(*past, point, clocks, &core.state, &mut self.proposals) {
+                match revisions::raise(*past, point, clocks, &core.state, &mut self.proposals, env) {
                     Some(outcome) => env.answer(query, Answer::Done { outcome, found: None }),
                     None => self.park(query, env),
                 }

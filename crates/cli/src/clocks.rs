@@ -1,13 +1,14 @@
-//! Clients may hold revisions of the writes that a recovery gives up, and only the time of day takes new ones past those.
+//! Reading the time of day for a new cluster's [base of revisions](rightlink_protocol::roster::revision_base).
 //!
-//! A group goes by the upper median of its clocks. Two slow ones decide that, and so does a fast one beside only one other, which
-//! would spoil a later [restore](super::restore). Nothing says which clock is right. So a recovery waits until all clocks but one,
-//! counting this computer's, have passed its start by the latest of them.
+//! A time that is too early would give out lost revisions again, and one that is too late would spoil a later
+//! restore. Nothing says which clock is right. So a fork takes the latest, and waits until all clocks but one have
+//! passed that. A recovery in format 9 waits likewise, since its groups go by the upper median of their clocks.
 
 use std::time::Duration;
 
 use rightlink_census::Fleet;
 use rightlink_census::fleet::for_each;
+use rightlink_protocol::TimeOfDay;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::recovery::{ForkRequest, RecoveryReply};
 use rightlink_wire::Address;
@@ -17,12 +18,14 @@ use crate::wall_clock;
 
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
-/// Returns when any group of these nodes would log a time that is later than now, or says why that would take too long.
-pub async fn await_clocks(nodes: &[Address], fleet: &Fleet) -> Result<(), String> {
-    let read = async |node: &Address| Some((micros_ahead(node, fleet).await?, node.clone()));
-    let mut clocks = Vec::from_iter(for_each(nodes, read).await.into_iter().flatten());
-    clocks.push((0, "this computer".into()));
-    clocks.sort();
+/// Returns the earliest of these nodes' clocks and this computer's. A cluster that begins empty has no lost revisions to pass.
+pub async fn earliest(nodes: &[Address], fleet: &Fleet) -> TimeOfDay {
+    now_plus(read_all(nodes, fleet).await[0].0)
+}
+
+/// Returns a time that is no earlier than the call and no later than its return, or says why that would take too long.
+pub async fn await_clocks(nodes: &[Address], fleet: &Fleet) -> Result<TimeOfDay, String> {
+    let clocks = read_all(nodes, fleet).await;
     let (latest, witness) = &clocks[clocks.len() - 1];
     let lag =
         |(ahead, _): &(i128, Address)| Duration::from_micros(u64::try_from(latest - ahead).unwrap_or(0));
@@ -38,13 +41,27 @@ pub async fn await_clocks(nodes: &[Address], fleet: &Fleet) -> Result<(), String
             wait.as_secs()
         ));
     }
+    let time = now_plus(*latest);
     tokio::time::sleep(wait).await;
-    Ok(())
+    Ok(time)
+}
+
+/// Returns how many microseconds each clock that can be read is ahead of this computer's, the earliest first.
+async fn read_all(nodes: &[Address], fleet: &Fleet) -> Vec<(i128, Address)> {
+    let read = async |node: &Address| Some((micros_ahead(node, fleet).await?, node.clone()));
+    let mut clocks = Vec::from_iter(for_each(nodes, read).await.into_iter().flatten());
+    clocks.push((0, "this computer".into()));
+    clocks.sort();
+    clocks
+}
+
+fn now_plus(micros: i128) -> TimeOfDay {
+    TimeOfDay(u64::try_from(i128::from(wall_clock::now().0) + micros).unwrap_or(0))
 }
 
 /// Returns how far a node's clock is ahead of this computer's.
 async fn micros_ahead(node: &Address, fleet: &Fleet) -> Option<i128> {
-    // A fork's spare has no roster yet, and would leave a request for its status unanswered.
+    // A founder or a fork's spare has no roster yet, and would leave a request for its status unanswered.
     let request = match fleet.probe(node, ForkRequest::Inspect.into()).await {
         Ok(AdminReply::Recovery(RecoveryReply::Candidate(found))) if found.edition == 0 => {
             ForkRequest::ReadClock.into()
