@@ -170,7 +170,7 @@ func (c *client) put(key, value []byte) error {
 		if status.Code(err) == codes.DeadlineExceeded {
 			c.stampedAt = time.Time{}
 		}
-		if allRefused && strings.Contains(status.Convert(err).Message(), errForeseen.Error()) {
+		if allRefused && reasonOf(err, trailer) == pb.Failure_ID_USED_BY_PROXY {
 			err = errForeseen
 		}
 		allRefused = allRefused && slices.Contains(trailer.Get("rightlink-outcome"), "refused")
@@ -184,6 +184,17 @@ func (c *client) put(key, value []byte) error {
 		return fmt.Errorf("nothing was stored: %w", err)
 	}
 	return fmt.Errorf("it may have been stored, or may yet be: %w", err)
+}
+
+// reasonOf returns why a call failed. A machine of the release 49cb1986 sends no reason, so its words must tell.
+func reasonOf(err error, trailer metadata.MD) pb.Failure_Reason {
+	if names := trailer.Get("rightlink-reason"); len(names) > 0 {
+		return pb.Failure_Reason(pb.Failure_Reason_value[names[0]])
+	}
+	if strings.Contains(status.Convert(err).Message(), errForeseen.Error()) {
+		return pb.Failure_ID_USED_BY_PROXY
+	}
+	return pb.Failure_UNSTATED
 }
 
 // fitToLink has the next stream bring more if the one that began then was quick, and otherwise less.

@@ -14,7 +14,7 @@ import (
 	pb "rightlink/storepb"
 )
 
-type failure struct{ outcome, message string }
+type failure struct{ outcome, message, reason string }
 
 // A scriptedStore fails its first puts, confirms the rest, and notes which were marked as first attempts.
 type scriptedStore struct {
@@ -34,12 +34,16 @@ func (s *scriptedStore) Put(ctx context.Context, put *pb.PutRequest) (*pb.PutRes
 	}
 	failure := s.failures[len(s.marks)-1]
 	grpc.SetTrailer(ctx, metadata.Pairs("rightlink-outcome", failure.outcome))
+	if failure.reason != "" {
+		grpc.SetTrailer(ctx, metadata.Pairs("rightlink-reason", failure.reason))
+	}
 	return nil, status.Error(codes.Unknown, failure.message)
 }
 
 func TestAPutIsMarkedAsFirstUntilItIsInDoubtAndEndsIfAThiefForesawIt(t *testing.T) {
-	refused, lost := failure{"refused", "busy"}, failure{"unknown", "no answer"}
-	doubted := failure{"unknown", "a proxy has used the write's id, and the records do not show the write"}
+	refused, lost := failure{"refused", "busy", "OTHER"}, failure{"unknown", "no answer", ""}
+	doubted := failure{"unknown", "in other words", "ID_USED_BY_PROXY"}
+	doubtedByOldMachine := failure{"unknown", "a proxy has used the write's id, and the records do not show the write", ""}
 	for _, story := range []struct {
 		failures    []failure
 		marks       []bool
@@ -47,6 +51,7 @@ func TestAPutIsMarkedAsFirstUntilItIsInDoubtAndEndsIfAThiefForesawIt(t *testing.
 	}{
 		{[]failure{refused, lost, doubted}, []bool{true, true, false, false}, true},
 		{[]failure{refused, doubted}, []bool{true, true}, false},
+		{[]failure{refused, doubtedByOldMachine}, []bool{true, true}, false},
 	} {
 		store := &scriptedStore{failures: story.failures}
 		client, server := serve(t, store)

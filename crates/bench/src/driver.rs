@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use rightlink_protocol::client::Room;
 use rightlink_tree::{Fences, GroupId};
-use rightlink_wire::{Op, Outcome};
+use rightlink_wire::{Explanation, Op, Outcome, Reason};
 use serde::{Deserialize, Serialize};
 
 /// The clients of one thread, numbered from zero.
@@ -64,7 +64,7 @@ pub struct Completion {
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Failed {
     #[error("refused: {0}")]
-    Refused(String, Cause),
+    Refused(Explanation, Cause),
     #[error("outcome unknown: {0}")]
     Unknown(String, Cause),
 }
@@ -99,6 +99,6 @@ impl Failed {
 
     /// Whether a put was refused because its key is older than the cluster's retention.
     pub fn is_expired(&self) -> bool {
-        matches!(self, Failed::Refused(reason, _) if reason.starts_with(rightlink_wire::EXPIRED))
+        matches!(self, Failed::Refused(refusal, _) if refusal.reason == Reason::Expired)
     }
 }

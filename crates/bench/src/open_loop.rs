@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rightlink_protocol::Time;
-use rightlink_protocol::client::{QUEUE_REFUSAL, Queues, Room, Turn};
+use rightlink_protocol::client::{Queues, Room, Turn};
 use rightlink_tree::{GroupId, Point};
 use slab::Slab;
 
@@ -289,7 +289,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
 
     fn refuse(&mut self, Job { seat, pending, due, .. }: Job, now: Duration) {
         if !std::mem::replace(&mut self.has_refused, true) {
-            keep_example(&mut self.tally.error_examples, QUEUE_REFUSAL);
+            keep_example(&mut self.tally.error_examples, rightlink_wire::words::SHED);
         }
         self.tally.count_failure(if now - due < self.pace.timeout {
             Cause::Shed

@@ -73,7 +73,7 @@ async fn read_into(
             "{} has not fetched the audit trail from another machine since it started",
             machine.address()
         );
-        return Err(Error::Refused { reason, kind: Some(FailureKind::Busy) });
+        return Err(Error::Refused { reason: reason.into(), kind: Some(FailureKind::Busy) });
     }
     Ok(())
 }
@@ -81,7 +81,10 @@ async fn read_into(
 async fn page(machine: &mut AdminConnection, before: Option<EntryId>, most: u32) -> Result<AuditPage, Error> {
     match machine.call(AdminRequest::Audit { before, most }).await? {
         AdminReply::Audit(page) => Ok(page),
-        _ => Err(Error::Refused { reason: format!("{} gave no audit trail", machine.address()), kind: None }),
+        _ => Err(Error::Refused {
+            reason: format!("{} gave no audit trail", machine.address()).into(),
+            kind: None,
+        }),
     }
 }
 

@@ -4,7 +4,7 @@ use rightlink_client::Error;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, NamingReply, NamingRequest, UnnamedCaller};
 use rightlink_protocol::roster::Roster;
 use rightlink_tree::{Fences, Level};
-use rightlink_wire::NAMES_NO_CLUSTER;
+use rightlink_wire::Reason;
 
 use crate::fleet::{Fleet, for_each};
 
@@ -13,7 +13,7 @@ impl Fleet {
     pub async fn require_id(&self) -> Result<(), Error> {
         let request = AdminRequest::Copies { level: Level::LEAF, keys: Fences::all() };
         let mut errors = self.probe_all(self.seeds(), &request).await.into_iter().filter_map(Result::err);
-        errors.find(|error| error.reason().starts_with(NAMES_NO_CLUSTER)).map_or(Ok(()), Err)
+        errors.find(|error| error.why() == Reason::NamesNoCluster).map_or(Ok(()), Err)
     }
 }
 

@@ -43,7 +43,7 @@ impl Fate {
     /// Returns the fate of a record whose put ended in `error`, or the error if it must stop the job.
     pub fn after(error: Error) -> std::result::Result<Fate, Error> {
         // If an earlier attempt went unanswered the outcome is unknown, but the record would not stay in any case.
-        if error.reason().contains(rightlink_wire::EXPIRED) { Ok(Fate::Expired) } else { Err(error) }
+        if error.why() == rightlink_client::Reason::Expired { Ok(Fate::Expired) } else { Err(error) }
     }
 }
 

@@ -15,7 +15,8 @@ pub fn require_right(target: &Target, range: &Fences) -> Result {
     let (from, to) = bounds(range);
     let mut op = Op::Write { id: None, write: Write::Clear { from, to } };
     let admitted = credentials.certificate().identity.admit(&mut op);
-    Ok(admitted.map_err(|denied| Error::Refused { reason: denied.0, kind: Some(FailureKind::Denied) })?)
+    Ok(admitted
+        .map_err(|denied| Error::Refused { reason: denied.0.into(), kind: Some(FailureKind::Denied) })?)
 }
 
 /// Deletes every record in `range`. If a proxy may not pass that on, it goes to the machines that the proxy names.

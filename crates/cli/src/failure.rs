@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use rightlink_census::fleet::NoRoster;
+use rightlink_client::Reason;
 use rightlink_local::LocalError;
 
 pub type Result<T = ()> = std::result::Result<T, Failure>;
@@ -22,11 +23,13 @@ pub enum Exit {
 pub struct Failure {
     pub exit: Exit,
     pub message: String,
+    /// Why the cluster failed the request behind it, if it did.
+    pub why: Reason,
 }
 
 impl Exit {
     pub fn because(self, message: impl Display) -> Failure {
-        Failure { exit: self, message: message.to_string() }
+        Failure { exit: self, message: message.to_string(), why: Reason::Other }
     }
 }
 
@@ -61,7 +64,7 @@ impl From<rightlink_client::Error> for Failure {
             Error::Refused { .. } => Exit::Refused,
             Error::Unknown { .. } => Exit::Unknown,
         };
-        exit.because(error)
+        Failure { why: error.why(), ..exit.because(error) }
     }
 }
 

@@ -235,9 +235,9 @@ async fn enrol(fleet: &Fleet, address: &Address, roster: &Roster) -> Result {
             Ok(AdminReply::Roster(held)) => (format!("it is in cluster {}", held.cluster), false),
             Ok(AdminReply::Waiting(_)) => ("it is in no cluster".to_owned(), true),
             Ok(_) => return Err(unexpected(address)),
-            Err(Error::Refused { reason, kind: Some(FailureKind::Busy) }) => (reason, true),
+            Err(Error::Refused { reason, kind: Some(FailureKind::Busy) }) => (reason.text, true),
             Err(Error::Refused { reason, kind: None }) => {
-                (reason, !connection.is_port_closed() && connection.other_cluster().is_none())
+                (reason.text, !connection.is_port_closed() && connection.other_cluster().is_none())
             }
             Err(other) => (other.reason().to_owned(), false),
         };

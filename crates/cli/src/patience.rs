@@ -3,8 +3,8 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use rightlink_client::{Error, FailureKind};
-use rightlink_protocol::{Limits, NO_ROOM_FOR_SESSIONS};
+use rightlink_client::{Error, FailureKind, Reason};
+use rightlink_protocol::Limits;
 use tokio::time::Instant;
 
 use crate::output::note;
@@ -57,7 +57,7 @@ impl Patience {
                     if is_back_pressure(*kind) {
                         waiting_since = waiting_since.max(*self.served.lock().expect(UNPOISONED));
                     }
-                    if waiting_since.elapsed() >= self.span_after(reason) {
+                    if waiting_since.elapsed() >= self.span_after(reason.reason) {
                         return answer;
                     }
                     self.complain(reason);
@@ -69,9 +69,9 @@ impl Patience {
     }
 
     /// Returns how long a refusal for this reason is waited out. Room for sessions returns only when old ones are forgotten.
-    fn span_after(&self, reason: &str) -> Duration {
+    fn span_after(&self, reason: Reason) -> Duration {
         let until_forgotten = 2 * Limits::default().shortest_session_life();
-        if reason.contains(NO_ROOM_FOR_SESSIONS) { self.span.max(until_forgotten) } else { self.span }
+        if reason == Reason::NoRoomForSessions { self.span.max(until_forgotten) } else { self.span }
     }
 
     fn complain(&self, reason: &str) {
@@ -122,8 +122,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_want_of_room_for_sessions_is_waited_out_until_they_are_forgotten() {
-        let refusal =
-            Error::Refused { reason: NO_ROOM_FOR_SESSIONS.into(), kind: Some(FailureKind::Overloaded) };
+        let refusal = Error::Refused {
+            reason: Reason::NoRoomForSessions.saying("no"),
+            kind: Some(FailureKind::Overloaded),
+        };
         assert_eq!(seconds_of_repeating(refusal).await, 400);
     }
 }

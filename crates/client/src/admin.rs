@@ -12,7 +12,7 @@ use rightlink_core::admin::{AdminReply, AdminRequest};
 use rightlink_core::client::not_after;
 use rightlink_core::{ClusterId, Format, codec, compat};
 use rightlink_wire::{
-    Attribution, FailureKind, Outcome, Request, Response, Validity, node_address, parse_address,
+    Attribution, FailureKind, Outcome, Reason, Request, Response, Validity, node_address, parse_address,
     shard_address, split_shard,
 };
 use tokio::time::{Instant, sleep, timeout_at};
@@ -35,7 +35,7 @@ pub async fn admin(
     tls: Option<&Credentials>,
 ) -> Result<AdminReply, Error> {
     let (address, shard) = split_shard(address);
-    let ClusterAddress { id, hosts } = address.parse().map_err(|reason| Error::Invalid { reason })?;
+    let ClusterAddress { id, hosts } = address.parse().map_err(Error::invalid)?;
     AdminConnection::new(
         &shard_address(&hosts.join(","), shard),
         &id.map_or_else(Binding::default, Binding::to),
@@ -236,7 +236,7 @@ impl AdminConnection {
         let mut connection = match self.connection.take().filter(is_trusted) {
             Some(connection) => connection,
             None => {
-                parse_address(node_address(address)).map_err(|reason| Error::Invalid { reason })?;
+                parse_address(node_address(address)).map_err(Error::invalid)?;
                 let opening =
                     Connection::open_for_admin(address, self.socket, &self.binding, self.tls.as_ref());
                 let opened = within(deadline, opening).await;
@@ -257,7 +257,10 @@ impl AdminConnection {
         });
         if let Some(reason) = objection {
             self.connection = Some(connection);
-            return Err(Error::Refused { reason, kind: Some(FailureKind::Invalid) });
+            return Err(Error::Refused {
+                reason: Reason::TooNew.saying(reason),
+                kind: Some(FailureKind::Invalid),
+            });
         }
         let request = Request { validity, ..Request::new(1, request.into()) };
         let response = within(deadline, connection.call(&request))

@@ -176,7 +176,8 @@ async fn common_cluster(
                     reason: format!(
                         "give the addresses of one cluster, or the id of the one that is meant: {witness} \
                          ({expected}) and {address} ({cluster}) are in different clusters"
-                    ),
+                    )
+                    .into(),
                 });
             }
             agreeing += 1;

@@ -86,7 +86,7 @@ impl Client {
     /// Fails if the address is malformed, or if it is unclear which cluster is meant. It is no error if no machine
     /// answers just now: each call keeps trying until its timeout, as it would through a restart.
     pub async fn connect(address: &[impl AsRef<str>], options: Options) -> Result<Client, Error> {
-        let address = ClusterAddress::from_parts(address).map_err(|reason| Error::Invalid { reason })?;
+        let address = ClusterAddress::from_parts(address).map_err(Error::invalid)?;
         let client = Client::start(address.clone(), options)?;
         client.binding.compare(&address.hosts, client.timeout, client.credentials()).await?;
         Ok(client)
@@ -96,7 +96,7 @@ impl Client {
     pub fn start(mut address: ClusterAddress, options: Options) -> Result<Client, Error> {
         let Options { timeout, max_in_flight, tls, cluster: mut binding } = options;
         if let Some(id) = address.id {
-            address = address.with_id(binding.cluster()).map_err(|reason| Error::Invalid { reason })?;
+            address = address.with_id(binding.cluster()).map_err(Error::invalid)?;
             binding = Binding::to(id);
         }
         let seed = getrandom::u64().expect("the operating system has a source of randomness");
@@ -252,7 +252,7 @@ impl Client {
                 Err(error) if begun => {
                     let (reached, reason) = (ScanKey::show(&from), error.reason());
                     let reason = format!("the keys before {reached} are removed, and then: {reason}");
-                    return Err(Error::Unknown { reason });
+                    return Err(Error::Unknown { reason: reason.into() });
                 }
                 Err(error) => return Err(error),
             }

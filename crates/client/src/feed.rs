@@ -5,14 +5,13 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use rightlink_core::Time;
 use rightlink_core::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
 use rightlink_tree::{Fences, Revision};
-use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Receipt, Scan, Seen};
+use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Reason, Receipt, Scan, Seen, words};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::mismatch;
 use crate::driver::Answer;
 use crate::{Client, Error, ScanKey};
 
-const STALE_CURSOR: &str = "the cursor is stale";
 const BEGIN_AGAIN: &str = "Discard your copy, and begin again without a cursor";
 
 /// What a feed has learnt of some of its keys.
@@ -52,7 +51,7 @@ impl Client {
         let cursor = cursor.map_or(Ok(Cursor::new(from, to)), decode)?;
         if *cursor.range() != Fences::new(from, to) {
             let reason = format!("the cursor is for another range, {}", ScanKey::show_range(cursor.range()));
-            return Err(Error::Invalid { reason });
+            return Err(Error::Invalid { reason: reason.into() });
         }
         let poller = Poller::new(cursor, until);
         Ok(Feed {
@@ -85,7 +84,7 @@ impl Client {
 }
 
 fn decode(cursor: &[u8]) -> Result<Cursor, Error> {
-    Cursor::decode(cursor).map_err(|damaged| Error::Invalid { reason: damaged.to_string() })
+    Cursor::decode(cursor).map_err(|damaged| Error::Invalid { reason: damaged.to_string().into() })
 }
 
 impl Feed {
@@ -186,7 +185,7 @@ impl Feed {
         let keys = self.poller.handle_failure(self.now(), span, refused.as_ref());
         match error {
             Error::Refused { reason, kind: kind @ Some(FailureKind::RolledBack) } => {
-                Err(Error::Refused { reason: format!("{reason}. {BEGIN_AGAIN}"), kind })
+                Err(Error::Refused { reason: reason.reworded(|text| format!("{text}. {BEGIN_AGAIN}")), kind })
             }
             Error::Invalid { .. }
             | Error::Refused { kind: Some(FailureKind::Denied | FailureKind::Invalid), .. } => Err(error),
@@ -211,10 +210,13 @@ impl Feed {
             }
             Err(wrong @ WrongEpoch::GroupIsBehind) => {
                 let error =
-                    Error::Refused { reason: wrong.to_string(), kind: Some(FailureKind::Unavailable) };
+                    Error::Refused { reason: wrong.to_string().into(), kind: Some(FailureKind::Unavailable) };
                 Ok(Update::HeldBack { keys, error })
             }
-            Err(wrong) => Err(Error::Invalid { reason: format!("{STALE_CURSOR}: {wrong}. {BEGIN_AGAIN}") }),
+            Err(wrong) => Err(Error::Invalid {
+                reason: Reason::StaleCursor
+                    .saying(format!("{}: {wrong}. {BEGIN_AGAIN}", words::STALE_CURSOR)),
+            }),
         }
     }
 }
@@ -222,6 +224,6 @@ impl Feed {
 impl Error {
     /// Whether a feed's cursor was refused, as [`Error::Invalid`], because of a restore, a fork or an accepted loss.
     pub fn is_stale_cursor(&self) -> bool {
-        matches!(self, Error::Invalid { reason } if reason.starts_with(STALE_CURSOR))
+        self.why() == Reason::StaleCursor
     }
 }

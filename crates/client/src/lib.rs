@@ -74,8 +74,8 @@ pub use rightlink_core::client::feed::Until;
 pub use rightlink_core::{ClusterId, Depots};
 pub use rightlink_tree::Rows;
 pub use rightlink_wire::{
-    Bucket, ChangePage, Condition, FailureKind, Gap, Grouping, Page, Revision, Route, Scan, Where,
-    Whereabouts,
+    Bucket, ChangePage, Condition, Explanation, FailureKind, Gap, Grouping, Page, Reason, Revision, Route,
+    Scan, Where, Whereabouts,
 };
 pub use scan::{Pages, ScanError, ScanRange};
 pub use scan_key::{KeyError, ScanKey};

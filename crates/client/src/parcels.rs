@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::RowsBuilder;
-use rightlink_wire::{ENTRIES_UNREAD, FailureKind, Gap, Op, Outcome, Seen, Where, Whereabouts};
+use rightlink_wire::{FailureKind, Gap, Op, Outcome, Reason, Seen, Where, Whereabouts};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::client::mismatch;
@@ -84,9 +84,10 @@ impl Client {
         match self.call_presenting(Op::Where(Box::new(request)), seen).await.map(|answer| answer.outcome) {
             Ok(Outcome::Whereabouts(page)) => Ok(*page),
             // No machine that the router has asked can reach them.
-            Err(Error::Refused { reason, .. }) if reason.starts_with(ENTRIES_UNREAD) => {
-                Ok(Whereabouts { gap: Some(Gap { reason, ..Gap::default() }), ..Whereabouts::default() })
-            }
+            Err(Error::Refused { reason, .. }) if reason.reason == Reason::EntriesUnread => Ok(Whereabouts {
+                gap: Some(Gap { reason: reason.into(), ..Gap::default() }),
+                ..Whereabouts::default()
+            }),
             Err(error) => Err(error),
             _ => Err(mismatch(false)),
         }

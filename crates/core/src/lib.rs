@@ -23,7 +23,7 @@ pub use self::base::dated::TimeOfDay;
 pub use self::base::depots::{Depots, id_depot};
 pub use self::base::format::{Format, Unserved};
 pub use self::base::ids::{ClientId, ClusterId, Index, MachineId, PartyId, Start, Term, proxy_id};
-pub use self::base::limits::{Limits, MODEST_REQUESTS, NO_ROOM_FOR_SESSIONS};
+pub use self::base::limits::{Limits, MODEST_REQUESTS};
 pub use self::base::moment::{Moment, Moments};
 pub use self::base::overload::request_queue::RequestQueue;
 pub use self::base::overload::value_budget::{VALUE_BUDGET_BYTES, largest_share};

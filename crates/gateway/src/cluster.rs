@@ -9,7 +9,7 @@ use axum::http::{HeaderName, HeaderValue};
 use axum::response::Response;
 use rightlink_client::{Binding, ClusterId};
 use rightlink_server::Naming;
-use rightlink_wire::NAMES_NO_CLUSTER;
+use rightlink_wire::words::NAMES_NO_CLUSTER;
 
 use crate::refusal::Refusal;
 
@@ -43,7 +43,7 @@ pub fn require_name(request: &Request, naming: &Naming, always_requires_header: 
 }
 
 fn unnamed() -> Refusal {
-    Refusal::WrongCluster(format!(
+    Refusal::NamesNoCluster(format!(
         "{NAMES_NO_CLUSTER}. Send its id in the metadata `{CLUSTER_ID}`, or give your client its address as \
          ID@HOST:PORT,HOST:PORT. The id is the one that `rightlink init` printed for the cluster that you mean"
     ))

@@ -42,7 +42,7 @@ impl Selected {
         if depots.as_deref() == Some("") {
             return Ok(None);
         }
-        let depots = depots.map(|depots| depots.parse()).transpose();
+        let depots = depots.map(|depots| depots.parse().map_err(Into::into)).transpose();
         let depots = depots.map_err(|reason| raise(Error::Invalid { reason }))?;
         let keys = Selection::between(&start.unwrap_or_default().0, end.as_ref().map(|end| &end.0[..]));
         Ok(Some(Selection { depots, since, until, ..keys }))

@@ -27,7 +27,7 @@ mod status_log;
 pub use self::error::{ServerError, is_wrong_path};
 pub use self::meter::Readings;
 pub use self::net::clients::IoThreads;
-pub use self::net::listener::{Charge, InProcess, OVER_ALLOWANCE, Party, Share};
+pub use self::net::listener::{Charge, InProcess, Party, Share};
 pub use self::net::naming::Naming;
 pub use self::net::web::{Web, WebCaller};
 pub use self::proxy::{ProxyMonitor, ProxyOptions, ProxyServer, ProxyStatus, UpstreamCounts};

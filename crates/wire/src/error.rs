@@ -7,7 +7,7 @@ pub enum WireError {
     #[error("a message is malformed: {0}")]
     Malformed(String),
     /// The request was well formed, so it can be answered and the connection can stay open.
-    #[error("request {id} names no operation that this version knows")]
+    #[error("request {id} {}", crate::words::UNKNOWN_OPERATION)]
     UnknownOp { id: u64 },
     #[error(transparent)]
     Damaged(#[from] crate::checksum::Damaged),

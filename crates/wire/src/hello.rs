@@ -4,9 +4,6 @@ use bytes::Bytes;
 
 use crate::{Address, FORMAT, Format, Framing, VERSIONS, Versions, WireError, frame, proto};
 
-/// How the refusal begins that a request gets if its connection's greeting named no cluster.
-pub const NAMES_NO_CLUSTER: &str = "the request names no cluster";
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hello {
     /// Of the client protocol: those that the caller speaks, and in the answer the one to be spoken.

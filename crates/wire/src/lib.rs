@@ -13,11 +13,13 @@ mod error;
 pub mod frame;
 mod hello;
 mod op;
+mod reason;
 mod receipt;
 mod request;
 mod response;
 mod validity;
 mod version;
+pub mod words;
 
 pub use address::{host_of, is_host, node_address, parse_address, shard_address, split_list, split_shard};
 pub use attribution::{Attribution, Author};
@@ -25,13 +27,14 @@ pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
 pub use checksum::Framing;
 pub use error::WireError;
 pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};
-pub use hello::{Hello, NAMES_NO_CLUSTER, PeerHello};
+pub use hello::{Hello, PeerHello};
 pub use op::*;
+pub use reason::{Explanation, Reason};
 pub use receipt::{Receipt, Seen};
 pub use request::{Address, Request, SessionId, Stamp, WriteId};
-pub use response::{EXPIRED, Failure, FailureKind, Response, Route};
+pub use response::{Failure, FailureKind, Response, Route};
 pub use rightlink_tree::Revision;
-pub use validity::{LAPSED, Reading, Run, Validity};
+pub use validity::{Reading, Run, Validity};
 pub use version::{FILE_FORMATS, FORMAT, Format, VERSIONS, Versions};
 
 /// The types generated from the schema.

@@ -3,11 +3,7 @@
 use rightlink_tree::{Fences, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Outcome, Reading, Receipt, Run, Stamp};
-
-/// Begins the message of the [`FailureKind::Invalid`] that refuses a put whose key is older than its depot's retention. A
-/// kind of its own would not do, since older clients and proxies take any new kind for an unknown outcome.
-pub const EXPIRED: &str = "the key has expired";
+use crate::{Address, Explanation, Outcome, Reading, Reason, Receipt, Run, Stamp, words};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
@@ -92,11 +88,20 @@ pub struct Failure {
     pub range: Option<Fences>,
     /// None of the machine's own groups has a majority that it can hear, so it is a poor judge of the others.
     pub may_be_cut_off: bool,
+    /// Format 9 has no place for it, so between machines it travels beside the failure.
+    #[serde(skip)]
+    pub reason: Reason,
 }
 
 impl Failure {
-    pub fn new(kind: FailureKind, message: impl Into<String>) -> Failure {
-        Failure { kind, message: message.into(), range: None, may_be_cut_off: false }
+    pub fn new(kind: FailureKind, explanation: impl Into<Explanation>) -> Failure {
+        let Explanation { text: message, reason, may_be_cut_off } = explanation.into();
+        debug_assert!(words::convey(&message, reason), "49cb1986 would not find {reason:?} in: {message}");
+        Failure { kind, message, range: None, may_be_cut_off, reason }
+    }
+
+    pub fn into_explanation(self) -> Explanation {
+        Explanation { text: self.message, reason: self.reason, may_be_cut_off: self.may_be_cut_off }
     }
 }
 

@@ -1,10 +1,6 @@
 //! What keeps a request from taking effect once its sender has given up on it.
 
-use crate::{Attribution, Author, Failure, FailureKind, Stamp};
-
-/// The message of [`Failure::lapsed`].
-pub const LAPSED: &str = "the request's time ran out on its way";
-const OVERTAKEN: &str = "the request was overtaken by another operator's, or by an election";
+use crate::{Attribution, Author, Failure, FailureKind, Reason, Stamp, words};
 
 /// Names the process whose copy of the cluster's clock gave a stamp, and how far that copy had jumped. Copies lag one another
 /// and a restart sets one back, so a deadline means something only to the machines that are in touch with that process.
@@ -54,19 +50,19 @@ impl Validity {
 impl Failure {
     /// Returns the refusal of a request that is past its [`Validity::not_after`]. The response also has a stamp.
     pub fn lapsed() -> Failure {
-        Failure::new(FailureKind::Busy, LAPSED)
+        Failure::new(FailureKind::Busy, Reason::Lapsed.saying(words::LAPSED))
     }
 
     pub fn is_lapsed(&self) -> bool {
-        self.kind == FailureKind::Busy && self.message == LAPSED
+        self.kind == FailureKind::Busy && self.reason == Reason::Lapsed
     }
 
     /// Returns the refusal of a request whose [`Validity::ticket`] is void.
     pub fn overtaken() -> Failure {
-        Failure::new(FailureKind::Busy, OVERTAKEN)
+        Failure::new(FailureKind::Busy, Reason::Overtaken.saying(words::OVERTAKEN))
     }
 
     pub fn is_overtaken(&self) -> bool {
-        self.kind == FailureKind::Busy && self.message == OVERTAKEN
+        self.kind == FailureKind::Busy && self.reason == Reason::Overtaken
     }
 }

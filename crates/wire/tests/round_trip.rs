@@ -130,6 +130,21 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         version: Version(version),
         group: GroupId(group),
     });
+    let reason = proptest::sample::select(vec![
+        Reason::Other,
+        Reason::Lapsed,
+        Reason::Expired,
+        Reason::NamesNoCluster,
+        Reason::TooNew,
+        Reason::IdTooOld,
+        Reason::IdUsedByProxy,
+        Reason::NoRoomForSessions,
+        Reason::OverAllowance,
+        Reason::Shed,
+        Reason::StaleCursor,
+        Reason::EntriesUnread,
+        Reason::Overtaken,
+    ]);
     let kind = prop::sample::select(vec![
         Invalid,
         RolledBack,
@@ -192,9 +207,9 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         }),
         Just(Outcome::Pong),
         bytes().prop_map(Outcome::Admin),
-        (kind, ".*", option::of(fences()), any::<bool>()).prop_map(
-            |(kind, message, range, may_be_cut_off)| {
-                Outcome::Failed(Failure { kind, message, range, may_be_cut_off })
+        (kind, ".*", option::of(fences()), any::<bool>(), reason).prop_map(
+            |(kind, message, range, may_be_cut_off, reason)| {
+                Outcome::Failed(Failure { kind, message, range, may_be_cut_off, reason })
             }
         ),
     ]

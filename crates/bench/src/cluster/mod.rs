@@ -15,7 +15,7 @@ use rightlink_protocol::Time;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::client::{self, Effect, Flow, Lane, Room, Router};
 use rightlink_tree::{Fences, GroupId, Point};
-use rightlink_wire::{Address, FailureKind, Op};
+use rightlink_wire::{Address, FailureKind, Op, Reason};
 
 use self::links::{Links, News, Owner};
 use crate::driver::{Cause, Completion, Driver, Failed, Ticket};
@@ -168,9 +168,9 @@ impl ClusterDriver {
     fn translate(&self, ticket: Ticket, done: client::Completion) -> Completion {
         let result = done.result.map_err(|error| match (error, &self.last_trouble) {
             (client::Error::Refused(cause @ client::Cause::Unreachable), Some(trouble)) => {
-                Failed::Refused(format!("{cause}: {trouble}"), Cause::Unreachable)
+                Failed::Refused(format!("{cause}: {trouble}").into(), Cause::Unreachable)
             }
-            (client::Error::Refused(cause), _) => Failed::Refused(cause.to_string(), classify(&cause)),
+            (client::Error::Refused(cause), _) => Failed::Refused(cause.to_string().into(), classify(&cause)),
             (client::Error::Invalid(reason), _) => Failed::Refused(reason, Cause::Other),
             (client::Error::Unknown(cause), _) => Failed::Unknown(cause.to_string(), classify(&cause)),
         });
@@ -249,7 +249,7 @@ fn classify(cause: &client::Cause) -> Cause {
         client::Cause::Unreachable => Cause::Unreachable,
         client::Cause::NoAnswer => Cause::NoAnswer,
         client::Cause::Failed(failure) => match failure.kind {
-            FailureKind::Overloaded if failure.message == client::QUEUE_REFUSAL => Cause::Shed,
+            FailureKind::Overloaded if failure.reason == Reason::Shed => Cause::Shed,
             FailureKind::Overloaded => Cause::Overloaded,
             FailureKind::Unavailable => Cause::Unavailable,
             FailureKind::Busy => Cause::Busy,

@@ -81,7 +81,7 @@ async fn tell(
     let mut connection = fleet.connect_to_probe(address);
     match connection.call(AdminRequest::Status).await? {
         AdminReply::Status(status) if status.machine != machine => {
-            Err(Error::Refused { reason: format!("{address} leads to another machine"), kind: None })
+            Err(Error::Refused { reason: format!("{address} leads to another machine").into(), kind: None })
         }
         _ => connection.call_as(command, request).await,
     }

@@ -187,6 +187,7 @@ fn a_machine_can_refuse_grpc_calls_that_name_no_cluster() {
     };
     let response = put("");
     assert!(response.contains("rightlink-outcome: refused"), "{response}");
+    assert!(response.contains("rightlink-reason: NAMES_NO_CLUSTER"), "{response}");
     assert_eq!(cluster.run("scan").succeeds(), "");
     put(&format!("rightlink-cluster-id: {}\r\n", cluster.status()["cluster"].as_str().unwrap()));
     cluster.run("get 1/1/a").succeeds();

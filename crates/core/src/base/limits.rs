@@ -164,7 +164,3 @@ impl Default for Limits {
 /// A sender with no more than this many requests at once is not the cause of an overload, and is served even when
 /// the queue is full. Scanners and operators' tools are among them.
 pub const MODEST_REQUESTS: usize = 4;
-
-/// Why a leader refuses a write for which [`Limits::session_bytes`] leaves no room. Bulk commands wait longer after this.
-pub const NO_ROOM_FOR_SESSIONS: &str =
-    "this depot's writers have more sessions than the key's group can remember";

@@ -1,7 +1,7 @@
 //! How an operation ended.
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Failure, Outcome, Receipt, Route};
+use rightlink_wire::{Explanation, Failure, Outcome, Receipt, Route};
 
 use crate::Time;
 
@@ -27,7 +27,7 @@ pub struct Completion {
 pub enum Error {
     /// The operation is malformed or too large. Nothing was changed.
     #[error("invalid: {0}")]
-    Invalid(String),
+    Invalid(Explanation),
     /// Nothing was changed, and nothing will be. Every read that fails ends so.
     #[error("refused: {0}")]
     Refused(Cause),
@@ -45,4 +45,14 @@ pub enum Cause {
     Unreachable,
     #[error("no machine answered in time")]
     NoAnswer,
+}
+
+impl Cause {
+    /// Returns what the failure said, or says that there was none.
+    pub fn into_explanation(self) -> Explanation {
+        match self {
+            Cause::Failed(failure) => failure.into_explanation(),
+            silence => silence.to_string().into(),
+        }
+    }
 }

@@ -46,7 +46,7 @@ use rightlink_wire::{Address, Request};
 pub use self::clock_sample::not_after;
 pub use self::completion::{Cause, Completion, Error};
 pub use self::connections::ConnectionId;
-pub use self::flow::{Flow, Lane, QUEUE_REFUSAL, Queues, Room, Turn};
+pub use self::flow::{Flow, Lane, Queues, Room, Turn};
 pub use self::receipts::SharedReceipts;
 pub use self::router::Router;
 pub use self::stuck::{Stuck, value_bytes};

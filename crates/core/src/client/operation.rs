@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_tree::GroupId;
-use rightlink_wire::{Failure, FailureKind, Op, Seen, Server, Stamp, WriteId};
+use rightlink_wire::{Failure, FailureKind, Op, Reason, Seen, Server, Stamp, WriteId};
 use smallvec::SmallVec;
 
 use super::agenda::Entry;
@@ -561,19 +561,16 @@ impl<T> Operation<T> {
         match cause {
             _ if planted!(CallUnknownRefused) => Error::Refused(cause),
             _ if self.may_have_written() => Error::Unknown(cause),
-            Cause::Failed(failure) if failure.kind == FailureKind::Invalid => Error::Invalid(failure.message),
+            Cause::Failed(failure) if failure.kind == FailureKind::Invalid => {
+                Error::Invalid(failure.into_explanation())
+            }
             _ => Error::Refused(cause),
         }
     }
 }
 
 /// Says whether a machine has refused a request because its release or its format is too old. That need not hold for the
-/// cluster, which may have removed the machine. Released programs give no other sign of this than their words.
+/// cluster, which may have removed the machine.
 fn is_too_new(failure: &Failure) -> bool {
-    let signs = [
-        "names no operation that this version knows",
-        "the operator's request is malformed",
-        "the cluster is still in format",
-    ];
-    failure.kind == FailureKind::Invalid && signs.iter().any(|sign| failure.message.contains(sign))
+    failure.kind == FailureKind::Invalid && failure.reason == Reason::TooNew
 }

@@ -1,5 +1,8 @@
 //! The cluster's format, which only ever rises.
 
+use rightlink_wire::words::OLD_FORMAT;
+use rightlink_wire::{Explanation, Reason};
+
 use super::Roster;
 use crate::Format;
 
@@ -10,15 +13,15 @@ impl Roster {
     }
 
     /// Refuses an operation, which is called `what`, if the cluster has yet to reach the format that it needs.
-    pub fn require(&self, format: Format, what: &str) -> Result<(), String> {
+    pub fn require(&self, format: Format, what: &str) -> Result<(), Explanation> {
         if self.format() >= format {
             return Ok(());
         }
-        Err(format!(
-            "{what} needs format {format}, and the cluster is still in format {}. Nothing was changed. \
+        Err(Reason::TooNew.saying(format!(
+            "{what} needs format {format}, and {OLD_FORMAT} {}. Nothing was changed. \
              Upgrade every machine, and then run `rightlink upgrade finalize`",
             self.format()
-        ))
+        )))
     }
 
     /// Moves the cluster to `format`, and begins whatever that format adds to the roster.

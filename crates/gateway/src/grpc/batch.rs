@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytes::Bytes;
 use futures_util::future::{join_all, ready};
 use futures_util::{FutureExt, TryFutureExt};
+use rightlink_wire::{Reason, words};
 use tonic::Code;
 
 use super::caller::Caller;
@@ -61,7 +62,7 @@ fn fit(value: Bytes, found_bytes: &AtomicUsize, caller: &Caller) -> Result<Bytes
     if found_bytes.fetch_add(value.len(), Ordering::Relaxed) < MAX_FOUND_BYTES {
         return caller.keep(value.len()).map(|()| value);
     }
-    let message = "the batch's response is full. Ask for this key again.".into();
+    let message = Reason::OverAllowance.saying(format!("{}. Ask for this key again.", words::BATCH_IS_FULL));
     Err(Failure::refusal(Code::ResourceExhausted, message))
 }
 

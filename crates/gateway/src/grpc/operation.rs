@@ -1,6 +1,8 @@
 //! Requests for one key, as operations of the store, each with the receipts that it presents.
 
-use rightlink_wire::{Condition, Conditional, Op, Revision, Seen, SessionId, Stamp, Write, WriteId};
+use rightlink_wire::{
+    Condition, Conditional, Op, Reason, Revision, Seen, SessionId, Stamp, Write, WriteId, words,
+};
 
 use super::proto::condition::Test;
 use super::proto::operation::Request;
@@ -68,7 +70,7 @@ pub fn any(operation: Operation) -> Result<Asked, Failure> {
         Some(Request::Delete(request)) => delete(request),
         Some(Request::PutIf(request)) => put_if(request),
         Some(Request::DeleteIf(request)) => delete_if(request),
-        None => Err(Failure::invalid("the operation is none that this machine knows")),
+        None => Err(Failure::invalid(Reason::TooNew.saying(words::UNKNOWN_BATCH_OPERATION))),
     }
 }
 

@@ -31,7 +31,7 @@ impl From<KeyError> for Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Problem {
         match error {
-            Error::Invalid { reason } => Problem(StatusCode::BAD_REQUEST, reason),
+            Error::Invalid { reason } => Problem(StatusCode::BAD_REQUEST, reason.text),
             error => Problem::unavailable(error.reason()),
         }
     }

@@ -1,7 +1,7 @@
 //! The machine's answers to operators' tools.
 
 use rightlink_tree::{Fences, GroupId, High, Level, MAX_KEY_BYTES};
-use rightlink_wire::{Failure, FailureKind, Outcome, Response, Route, Validity};
+use rightlink_wire::{Explanation, Failure, FailureKind, Outcome, Reason, Response, Route, Validity, words};
 
 use super::Machine;
 use super::requests::introduction;
@@ -61,7 +61,8 @@ impl Machine {
 
     fn answer_admin(&mut self, client: ClientId, id: u64, validity: Validity, request: &[u8]) {
         let deadline = Deadline { not_after: validity.not_after, ..Deadline::NONE };
-        let request = codec::decode(request).map_err(|_| invalid("the operator's request is malformed"));
+        let request = codec::decode(request)
+            .map_err(|_| invalid(Reason::TooNew.saying(words::UNKNOWN_OPERATORS_REQUEST)));
         let request = request.and_then(|request| self.unless_late(request, deadline, validity.ticket));
         match request.and_then(|request| self.obey(request, (client, id))) {
             Ok(Sequel::Reply(reply)) => {
@@ -397,6 +398,6 @@ fn no_replica(group: GroupId) -> Outcome {
     invalid(format!("this machine has no replica of group {group}"))
 }
 
-pub(super) fn invalid(problem: impl Into<String>) -> Outcome {
+pub(super) fn invalid(problem: impl Into<Explanation>) -> Outcome {
     Outcome::failed(FailureKind::Invalid, problem)
 }

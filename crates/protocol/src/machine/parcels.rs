@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, Key, Revision, RowsBuilder};
 use rightlink_wire::{
-    ENTRIES_UNREAD, Failure, FailureKind, Gap, Op, Outcome, Receipt, Scan, Seen, Where, Whereabouts,
+    Failure, FailureKind, Gap, Op, Outcome, Reason, Receipt, Scan, Seen, Where, Whereabouts, words,
 };
 
 use crate::base::codec;
@@ -148,7 +148,8 @@ impl ParcelLookups {
         {
             return None;
         }
-        (failure.message, failure.range) = (format!("{ENTRIES_UNREAD}: {}", failure.message), None);
+        failure.message = format!("{}: {}", words::ENTRIES_UNREAD, failure.message);
+        (failure.reason, failure.range) = (Reason::EntriesUnread, None);
         self.active.remove(&id).map(|lookup| lookup.asker)
     }
 

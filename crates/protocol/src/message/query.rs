@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, Point, Revision, prefetch};
 use rightlink_wire::{
-    Caller, ChangePage, Cost, Failure, FailureKind, Op, Outcome, Receipt, Removals, Seen, Via, Write, WriteId,
+    Caller, ChangePage, Cost, Explanation, Failure, FailureKind, Op, Outcome, Reason, Receipt, Removals,
+    Seen, Via, Write, WriteId, words,
 };
 use serde::{Deserialize, Serialize};
 
@@ -376,6 +377,12 @@ impl Answer {
                 page.removals = Some(*removals);
                 (Answer::Done { outcome: Outcome::Changes(page), found }, receipt)
             }
+            Answer::Done { outcome: Outcome::Failed(mut failure), found }
+                if failure.reason == Reason::Other =>
+            {
+                failure.reason = words::reason_in(&failure.message);
+                (Answer::Done { outcome: Outcome::Failed(failure), found }, None)
+            }
             answer => (answer, None),
         }
     }
@@ -384,7 +391,7 @@ impl Answer {
         Answer::Done { outcome: Outcome::Failed(Failure::lapsed()), found: None }
     }
 
-    pub fn failed(kind: FailureKind, message: impl Into<String>) -> Answer {
-        Answer::Done { outcome: Outcome::failed(kind, message), found: None }
+    pub fn failed(kind: FailureKind, explanation: impl Into<Explanation>) -> Answer {
+        Answer::Done { outcome: Outcome::failed(kind, explanation), found: None }
     }
 }

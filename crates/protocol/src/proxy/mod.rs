@@ -28,7 +28,8 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use rightlink_tree::MAX_KEY_BYTES;
 use rightlink_wire::{
-    Address, Attribution, Caller, Failure, FailureKind, Op, Outcome, Reading, Request, Response, Run, Seen,
+    Address, Attribution, Caller, Explanation, Failure, FailureKind, Op, Outcome, Reading, Request, Response,
+    Run, Seen,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -394,16 +395,20 @@ fn suits_any_machine(request: &[u8]) -> bool {
 
 /// Sums up an operation's attempts as the failure of one, which is what the client takes its request for.
 fn failure(error: Error, hops: u32) -> Failure {
+    let behind = |cause: Cause| {
+        let Explanation { text, reason, .. } = cause.into_explanation();
+        reason.saying(format!("behind this proxy, {text}"))
+    };
     match error {
         Error::Invalid(reason) => Failure::new(FailureKind::Invalid, reason),
         Error::Refused(Cause::Failed(failure)) => *failure,
         // The cluster may be restarting, or another proxy may reach it. The client decides how long to go on.
-        Error::Refused(cause) => Failure::new(FailureKind::Busy, format!("behind this proxy, {cause}")),
+        Error::Refused(cause) => Failure::new(FailureKind::Busy, behind(cause)),
         // A client that is told "forgotten" about its only attempt may send the write again under a new id. That is
         // safe only if the proxy made no other attempt either.
         Error::Unknown(Cause::Failed(failure)) if failure.kind == FailureKind::Forgotten && hops == 1 => {
             *failure
         }
-        Error::Unknown(cause) => Failure::new(FailureKind::Unknown, format!("behind this proxy, {cause}")),
+        Error::Unknown(cause) => Failure::new(FailureKind::Unknown, behind(cause)),
     }
 }

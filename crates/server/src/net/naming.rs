@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use rightlink_protocol::admin::{AdminRequest, NamingReply, NamingRequest, UnnamedCaller};
 use rightlink_protocol::codec;
-use rightlink_wire::{Failure, FailureKind, NAMES_NO_CLUSTER, Op};
+use rightlink_wire::{Failure, FailureKind, Op, Reason, words};
 
 use crate::net::listener::Party;
 
@@ -82,7 +82,10 @@ pub fn refuse_unnamed(op: &Op) -> Option<Failure> {
     }
     let remedy = "Write the cluster's address as ID@HOST:PORT,HOST:PORT, for the client and for any proxy. The id is the one \
                   that `rightlink init` printed for the cluster that you mean";
-    Some(Failure::new(FailureKind::Denied, format!("{NAMES_NO_CLUSTER}. {remedy}")))
+    Some(Failure::new(
+        FailureKind::Denied,
+        Reason::NamesNoCluster.saying(format!("{}. {remedy}", words::NAMES_NO_CLUSTER)),
+    ))
 }
 
 #[cfg(test)]

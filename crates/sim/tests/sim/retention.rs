@@ -11,7 +11,7 @@ use rightlink_sim::Violation;
 use rightlink_sim::seed::Mirror;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Party, Setup, World};
 use rightlink_tree::{GroupId, Level};
-use rightlink_wire::{EXPIRED, Op, Outcome, Write};
+use rightlink_wire::{Op, Outcome, Reason, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
@@ -55,7 +55,7 @@ impl Stage {
         let write = Write::Put { key: key.clone(), value: "scanned".into() };
         match self.world.call(self.client, Op::Write { id: None, write }, 5 * SECOND)?.result {
             Ok(_) => Ok(false),
-            Err(Error::Invalid(reason)) if reason.starts_with(EXPIRED) => Ok(!self.holds(key)?),
+            Err(Error::Invalid(refusal)) if refusal.reason == Reason::Expired => Ok(!self.holds(key)?),
             other => panic!("{other:?}"),
         }
     }

@@ -5,8 +5,8 @@ use rightlink_tree::{Fact, Fences, GroupId, Level, Version};
 
 use super::op::{outcome_from_proto, outcome_to_proto};
 use super::{receipt, shortcut};
-use crate::proto::failure::Kind;
-use crate::{Failure, FailureKind, Response, Route, Run, Stamp, WireError, frame, proto};
+use crate::proto::failure::{Kind, Reason as ProtoReason};
+use crate::{Failure, FailureKind, Reason, Response, Route, Run, Stamp, WireError, frame, proto, words};
 
 impl Response {
     /// Takes the response, since sharing its bytes would cost more than copying them.
@@ -69,12 +69,15 @@ fn required<T>(field: Option<T>, name: &str) -> Result<T, WireError> {
     field.ok_or_else(|| WireError::malformed(format_args!("{name} is missing")))
 }
 
-pub(super) fn failure_to_proto(Failure { kind, message, range, may_be_cut_off }: Failure) -> proto::Failure {
+pub(super) fn failure_to_proto(
+    Failure { kind, message, range, may_be_cut_off, reason }: Failure,
+) -> proto::Failure {
     proto::Failure {
         kind: kind_to_proto(kind).into(),
         message,
         range: range.as_ref().map(fences_to_proto),
         may_be_cut_off,
+        reason: reason_to_proto(reason).into(),
     }
 }
 
@@ -82,6 +85,7 @@ pub(super) fn failure_from_proto(failure: proto::Failure) -> Failure {
     Failure {
         // `kind()` reads a number from a later version as `Unknown`, the one kind that promises nothing.
         kind: kind_from_proto(failure.kind()),
+        reason: reason_from_proto(&failure),
         message: failure.message,
         range: failure.range.map(fences_from_proto),
         may_be_cut_off: failure.may_be_cut_off,
@@ -113,6 +117,43 @@ fn kind_from_proto(kind: Kind) -> FailureKind {
         Kind::Unknown => FailureKind::Unknown,
         Kind::Denied => FailureKind::Denied,
         Kind::RolledBack => FailureKind::RolledBack,
+    }
+}
+
+fn reason_to_proto(reason: Reason) -> ProtoReason {
+    match reason {
+        Reason::Other => ProtoReason::Other,
+        Reason::Lapsed => ProtoReason::Lapsed,
+        Reason::Expired => ProtoReason::Expired,
+        Reason::NamesNoCluster => ProtoReason::NamesNoCluster,
+        Reason::TooNew => ProtoReason::TooNew,
+        Reason::IdTooOld => ProtoReason::IdTooOld,
+        Reason::IdUsedByProxy => ProtoReason::IdUsedByProxy,
+        Reason::NoRoomForSessions => ProtoReason::NoRoomForSessions,
+        Reason::OverAllowance => ProtoReason::OverAllowance,
+        Reason::Shed => ProtoReason::Shed,
+        Reason::StaleCursor => ProtoReason::StaleCursor,
+        Reason::EntriesUnread => ProtoReason::EntriesUnread,
+        Reason::Overtaken => ProtoReason::Overtaken,
+    }
+}
+
+fn reason_from_proto(failure: &proto::Failure) -> Reason {
+    match failure.reason.try_into().unwrap_or(ProtoReason::Other) {
+        ProtoReason::Unstated => words::reason_in(&failure.message),
+        ProtoReason::Other => Reason::Other,
+        ProtoReason::Lapsed => Reason::Lapsed,
+        ProtoReason::Expired => Reason::Expired,
+        ProtoReason::NamesNoCluster => Reason::NamesNoCluster,
+        ProtoReason::TooNew => Reason::TooNew,
+        ProtoReason::IdTooOld => Reason::IdTooOld,
+        ProtoReason::IdUsedByProxy => Reason::IdUsedByProxy,
+        ProtoReason::NoRoomForSessions => Reason::NoRoomForSessions,
+        ProtoReason::OverAllowance => Reason::OverAllowance,
+        ProtoReason::Shed => Reason::Shed,
+        ProtoReason::StaleCursor => Reason::StaleCursor,
+        ProtoReason::EntriesUnread => Reason::EntriesUnread,
+        ProtoReason::Overtaken => Reason::Overtaken,
     }
 }
 

@@ -30,7 +30,7 @@ pub use self::fill::*;
 pub use self::parcels::*;
 pub use self::scan::*;
 pub use self::summary::*;
-use crate::{Failure, FailureKind, WriteId};
+use crate::{Explanation, Failure, FailureKind, WriteId};
 
 /// What a client can ask for. Whatever changes records is a [`Write`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -303,7 +303,7 @@ impl Outcome {
         }
     }
 
-    pub fn failed(kind: FailureKind, message: impl Into<String>) -> Outcome {
-        Outcome::Failed(Failure::new(kind, message))
+    pub fn failed(kind: FailureKind, explanation: impl Into<Explanation>) -> Outcome {
+        Outcome::Failed(Failure::new(kind, explanation))
     }
 }

@@ -11,9 +11,6 @@ use crate::{END_OF_SCAN_TIMES, Receipt, depot_and_time};
 /// While the index is on, the keys from this one to the end of the key space are its own.
 pub const INDEX_START: &[u8] = &[0xff; 8];
 
-/// How the refusal of a lookup begins if the machine could not reach the index, and so has no scan to give.
-pub const ENTRIES_UNREAD: &str = "the parcel's entries cannot be read";
-
 /// Asks any machine for a parcel's scans at all depots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Where {

@@ -49,7 +49,7 @@ pub async fn fresh_stamp(client: &Client, key: &[u8], patience: &Patience) -> Re
 
 /// Says whether a write failed because its number was declared settled, as by a later import of the same stretch.
 pub fn is_shut_out(failure: &Failure) -> bool {
-    failure.message.contains("the write's id is older than its group remembers")
+    failure.why == rightlink_client::Reason::IdTooOld
 }
 
 /// Says whether the cluster's clock has moved on from `stamp`, and not by the leap of a recovery, which may have lost records.

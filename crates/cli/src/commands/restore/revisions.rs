@@ -77,7 +77,7 @@ impl Floor {
             }
             if Instant::now() >= deadline {
                 let reason = obstacle(start, self.past_backup, clocks);
-                return Err(Error::Refused { kind: None, reason });
+                return Err(Error::Refused { kind: None, reason: reason.into() });
             }
             tokio::time::sleep(ASK_AGAIN_AFTER).await;
         }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rightlink_tree::{GroupId, Point};
-use rightlink_wire::{Failure, FailureKind, Op};
+use rightlink_wire::{Failure, FailureKind, Op, Reason, words};
 
 use super::window::{SILENT_DOUBLING, Windows};
-use super::{Feedback, Flow, Lane, QUEUE_REFUSAL, Queues, Room, Turn};
+use super::{Feedback, Flow, Lane, Queues, Room, Turn};
 use crate::Time;
 use crate::client::agenda::Slot;
 use crate::client::operation::{Operation, Purpose};
@@ -142,7 +142,7 @@ impl<T> Router<T> {
         if self.heard_at() < arrived {
             return Cause::NoAnswer;
         }
-        Cause::Failed(Box::new(Failure::new(FailureKind::Overloaded, QUEUE_REFUSAL)))
+        Cause::Failed(Box::new(Failure::new(FailureKind::Overloaded, Reason::Shed.saying(words::SHED))))
     }
 
     /// Returns when a waiting call's turn may come although no other has ended.

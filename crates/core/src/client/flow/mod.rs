@@ -30,10 +30,6 @@ use super::value_bytes;
 /// Where rows are larger, a window is cut by the wait that they cause.
 const USUAL_ROW_BYTES: usize = 256;
 
-/// What the caller of an operation that a queue has refused is told.
-pub const QUEUE_REFUSAL: &str =
-    "the cluster answers more slowly than this client is asking, so this was not sent";
-
 /// A class of operations that wait only behind each other, such as those of one of a gateway's callers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Lane {

@@ -211,7 +211,7 @@ impl<T> Router<T> {
     fn accept(&mut self, now: Time, call: Call<T>) {
         match call.op.validate() {
             Ok(()) => self.offer(now, now, call),
-            Err(reason) => self.end_unsent(call.tag, Error::Invalid(reason)),
+            Err(reason) => self.end_unsent(call.tag, Error::Invalid(reason.into())),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_wire::{EXPIRED, FailureKind, Op, Outcome, SessionId, Stamp, Write, WriteId};
+use rightlink_wire::{FailureKind, Op, Outcome, Reason, SessionId, Stamp, Write, WriteId};
 
 use super::trio::{FIRST_TIME_OF_DAY, Packet, Trio, found, get, put};
 use crate::admin::{AdminRequest, Setting};
@@ -176,10 +176,7 @@ fn a_retry_is_recognised_before_its_key_is_found_expired() {
         trio.run_ms(250);
         assert_eq!(trio.is_answered(first), is_applied);
         let (retry, other) = (trio.submit(leader, put(1)), trio.call(leader, put(2)));
-        assert!(
-            matches!(&other, Outcome::Failed(failure) if failure.message.starts_with(EXPIRED)),
-            "{other:?}"
-        );
+        assert!(matches!(&other, Outcome::Failed(failure) if failure.reason == Reason::Expired), "{other:?}");
         trio.hold(|_| false);
         assert_eq!([trio.wait(first), trio.wait(retry)], [Outcome::Written, Outcome::Written]);
     }

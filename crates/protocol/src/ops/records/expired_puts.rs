@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use rightlink_wire::{EXPIRED, FailureKind, Op, SessionId, WriteId};
+use rightlink_wire::words::EXPIRED;
+use rightlink_wire::{FailureKind, Op, Reason, SessionId, WriteId};
 
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Query};
@@ -67,7 +68,7 @@ impl ExpiredPuts {
         (!self.under_way.contains(&put.name())).then(|| {
             let span = put.retention.span_text();
             let reason = format!("{EXPIRED}: its time is older than its depot's retention of {span}. Check the clock that dated it");
-            Answer::failed(FailureKind::Invalid, reason)
+            Answer::failed(FailureKind::Invalid, Reason::Expired.saying(reason))
         })
     }
 }

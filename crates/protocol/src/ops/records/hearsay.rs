@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use rightlink_wire::{Condition, FailureKind, Op, Outcome, Page, Scan, Write};
+use rightlink_wire::{Condition, FailureKind, Op, Outcome, Page, Reason, Scan, Write, words};
 
 use super::digest;
 use super::logged::{self, WriteEffect};
@@ -47,7 +47,8 @@ impl Hearsay {
                 Ok(true) => outcome,
                 Ok(false) => Outcome::failed(
                     FailureKind::Forgotten,
-                    "a proxy has used the write's id, and the records do not show the write. It was overwritten or never made",
+                    Reason::IdUsedByProxy
+                        .saying(format!("{}. It was overwritten or never made", words::ID_USED_BY_PROXY)),
                 ),
                 Err(Miss::Unread(_))
                     if env.now - query.arrived < LONGEST_WAIT && self.0.len() < MAX_WAITING =>

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, Record};
-use rightlink_wire::{Conditional, FailureKind, Op, Outcome, Write};
+use rightlink_wire::{Conditional, Explanation, FailureKind, Op, Outcome, Reason, Write, words};
 use serde::{Deserialize, Serialize};
 
 use super::clear_in_place::ClearInPlace;
@@ -167,7 +167,7 @@ pub fn answer(
     state: &mut GroupState,
 ) -> Applied {
     let is_step = |ending: &Ending| matches!(ending, Ending::Cleared(_));
-    let forgotten = |reason| Applied::Done(Outcome::failed(FailureKind::Forgotten, reason));
+    let forgotten = |reason: Explanation| Applied::Done(Outcome::failed(FailureKind::Forgotten, reason));
     let is_hearsay = matches!(&verdict, Verdict::AlreadyApplied(first) if state.ledger.sessions.is_hearsay(attempt, key, first));
     let applied = if is_hearsay { Applied::Hearsay } else { Applied::Done };
     let ending = match verdict {
@@ -176,7 +176,7 @@ pub fn answer(
         // The client goes on from the cursor under a new id, so any but the first attempt's would have it remove
         // some keys twice, or skip them.
         Verdict::AlreadyApplied(first) if is_step(&first) != is_step(&ending) => {
-            return forgotten("the step was applied, but how far it got is forgotten");
+            return forgotten("the step was applied, but how far it got is forgotten".into());
         }
         Verdict::AlreadyApplied(first) => {
             let moved = state.ledger.sessions.is_inherited(&attempt.id, key);
@@ -185,12 +185,12 @@ pub fn answer(
         }
         Verdict::TooOld => {
             state.nodes.note(Moment::WriteTooOld);
-            return forgotten("the write's id is older than its group remembers");
+            return forgotten(Reason::IdTooOld.saying(words::ID_TOO_OLD));
         }
         Verdict::Doubtful => {
             return forgotten(
                 "a revoked proxy may have used the write's id. It cannot have used that of a write which begins a \
-                 minute after the revocation",
+                 minute after the revocation".into(),
             );
         }
     };

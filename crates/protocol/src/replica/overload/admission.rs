@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fences, Level, Point};
-use rightlink_wire::{FailureKind, Op, Write};
+use rightlink_wire::{FailureKind, Op, Reason, Write, words};
 
 use super::background;
 use super::session_reserve::SessionReserve;
@@ -23,7 +23,7 @@ use crate::replica::Core;
 use crate::replica::raft::membership;
 use crate::replica::reads::read_index::ReadIndex;
 use crate::state::{Node, Nodes};
-use crate::{NO_ROOM_FOR_SESSIONS, Term, Time, VALUE_BUDGET_BYTES, ops};
+use crate::{Term, Time, VALUE_BUDGET_BYTES, ops};
 
 /// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
 const STAMP_LEAD: u64 = 60_000;
@@ -101,8 +101,8 @@ impl Admission {
         }
         let is_overloaded = match &query.ask {
             Ask::Op(Op::Write { write, .. }) => {
-                if let Some((kind, reason)) = self.obstacle_to_write(query, write, core, env) {
-                    return Some(Answer::failed(kind, reason));
+                if let Some(refusal) = self.obstacle_to_write(query, write, core, env) {
+                    return Some(refusal);
                 }
                 if !self.majority_has_room && proposals.pending_bytes() > PENDING_BYTES_WHEN_FULL {
                     return Some(Answer::failed(
@@ -161,44 +161,47 @@ impl Admission {
     /// Clients take `DiskFull` as final, and soon give up on `Overloaded`. So a trouble that only this machine has is
     /// called `Busy`: the others will serve as soon as one of them leads. So is a burst that the disk is about to absorb.
     #[inline]
-    fn obstacle_to_write(
-        &mut self,
-        query: &Query,
-        write: &Write,
-        core: &Core,
-        env: &Env,
-    ) -> Option<(FailureKind, &'static str)> {
+    fn obstacle_to_write(&mut self, query: &Query, write: &Write, core: &Core, env: &Env) -> Option<Answer> {
         let (needs_room, is_log_full) = (write.value().is_some(), env.storage.log.room.is_low());
         if query.write_id().is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
-            Some((FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
+            Some(Answer::failed(FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
         } else if membership::has_too_few_voters_to_write(core, env) {
-            Some((FailureKind::Busy, "the key's group is on one disk until a second machine has copied it"))
+            Some(Answer::failed(
+                FailureKind::Busy,
+                "the key's group is on one disk until a second machine has copied it",
+            ))
         } else if !self.majority_can_log || ((needs_room || is_log_full) && !self.majority_has_room) {
-            Some((FailureKind::DiskFull, "the disks of the key's group are full"))
+            Some(Answer::failed(FailureKind::DiskFull, "the disks of the key's group are full"))
         } else if needs_room && !self.all_have_memory {
-            Some((FailureKind::DiskFull, MEMORY_FULL))
+            Some(Answer::failed(FailureKind::DiskFull, MEMORY_FULL))
         } else if !self.majority_can_store && !may_free_room(write, &core.state.nodes) {
-            Some((
+            Some(Answer::failed(
                 FailureKind::DiskFull,
                 "the disks of the key's group are too full for anything but the delete of a large range",
             ))
         } else if core.has_stalled() {
-            Some((FailureKind::Unavailable, STALLED))
+            Some(Answer::failed(FailureKind::Unavailable, STALLED))
         } else if is_log_full || (needs_room && env.health.disk_full) {
-            Some((FailureKind::Busy, "the leader's disk is full, and it is handing over"))
+            Some(Answer::failed(FailureKind::Busy, "the leader's disk is full, and it is handing over"))
         } else if needs_room && may_be_lost_with_leaf(write.key(), core, env) {
-            Some((
+            Some(Answer::failed(
                 FailureKind::Busy,
                 "the key's leaf is damaged, and no replica is known to have a sound copy",
             ))
         } else if !self.can_remember(query, write, core, env) {
-            Some((FailureKind::Overloaded, NO_ROOM_FOR_SESSIONS))
+            Some(Answer::failed(
+                FailureKind::Overloaded,
+                Reason::NoRoomForSessions.saying(words::NO_ROOM_FOR_SESSIONS),
+            ))
         } else if !Checkpoints::is_backlog(env) {
             None
         } else if core.mates.majority_is_well(core, env) {
-            Some((FailureKind::Busy, "the leader's disk has fallen behind, and it is handing over"))
+            Some(Answer::failed(
+                FailureKind::Busy,
+                "the leader's disk has fallen behind, and it is handing over",
+            ))
         } else if !Checkpoints::is_lasting_backlog(env) {
-            Some((FailureKind::Busy, "the leader's disk is writing a burst"))
+            Some(Answer::failed(FailureKind::Busy, "the leader's disk is writing a burst"))
         } else {
             None
         }

@@ -9,13 +9,14 @@ use bytes::Bytes;
 use rightlink_access::{Identity, UNINFORMED};
 use rightlink_protocol::{ClusterId, MODEST_REQUESTS};
 use rightlink_wire::{
-    Failure, FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, Run, Via, WireError,
+    Failure, FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Reason, Request, Response, Run, Via, WireError,
+    words,
 };
 
 use super::forecast::Forecast;
 use super::incomplete::{HEADER_BYTES, Skipped, missing_bytes};
 use crate::meter::Meter;
-use crate::net::listener::{Budget, OVER_ALLOWANCE, Share, UNIT_BYTES};
+use crate::net::listener::{Budget, Share, UNIT_BYTES};
 use crate::net::naming;
 use crate::net::old_proxy::OldProxyWatch;
 use crate::net::stream::{Input, Stream};
@@ -196,7 +197,8 @@ impl Connection {
             let answer = match decoded {
                 Ok((Request { id, op: Op::Ping, .. }, _)) => Some(Response::plain(id, Outcome::Pong)),
                 Ok((request, false)) => {
-                    let message = format!("{OVER_ALLOWANCE}. Nothing was changed.");
+                    let message = Reason::OverAllowance
+                        .saying(format!("{}. Nothing was changed.", words::OVER_ALLOWANCE));
                     Some(Response::plain(request.id, Outcome::failed(FailureKind::Overloaded, message)))
                 }
                 Ok((mut request, true)) => self
@@ -357,9 +359,12 @@ impl Connection {
     /// Refuses an old proxy, and a caller that names no cluster.
     fn refuse_shut_out(&self, request: &Request) -> Option<Response> {
         let too_old = self.old_proxy.as_ref().and_then(|watch| watch.admit(&request.op).err());
-        let Failure { kind, message, .. } =
+        let Failure { kind, message, reason, .. } =
             too_old.or_else(|| self.is_unnamed.then(|| naming::refuse_unnamed(&request.op))?)?;
-        Some(Response::plain(request.id, Outcome::failed(kind, format!("{message}. Nothing was changed."))))
+        Some(Response::plain(
+            request.id,
+            Outcome::failed(kind, reason.saying(format!("{message}. Nothing was changed."))),
+        ))
     }
 
     /// Whether the client's certificate has been revoked, or has lapsed, since it connected.
@@ -369,11 +374,11 @@ impl Connection {
 
     fn reject(&mut self, error: WireError) -> Response {
         let (id, message) = if let WireError::UnknownOp { id } = error {
-            (id, format!("{error}. Nothing was changed."))
+            (id, Reason::TooNew.saying(format!("{error}. Nothing was changed.")))
         } else {
             // After garbage there is no telling where the next frame begins.
             self.ending = true;
-            (0, format!("{error}. It changed nothing, and the connection will be closed."))
+            (0, format!("{error}. It changed nothing, and the connection will be closed.").into())
         };
         Response::plain(id, Outcome::failed(FailureKind::Invalid, message))
     }

@@ -35,7 +35,7 @@ pub use self::in_process::InProcess;
 use self::lobby::Lobby;
 #[cfg(test)]
 pub use self::quota::Quota;
-pub use self::quota::{Charge, OVER_ALLOWANCE, Party, Share};
+pub use self::quota::{Charge, Party, Share};
 use self::reception::{Reception, refuse_within};
 pub use self::reception::{Rooms, refuse};
 use crate::net::stream::{Input, Stream};

@@ -34,9 +34,6 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const ADMIT_BELOW_BYTES: usize = MAX_BUFFERED_BYTES / 4 * 3;
 /// What a party's connections may take while they are idle. That leaves some room for their work.
 const MAX_CONNECTION_BYTES: usize = 160 << 20;
-/// Why work is refused for that.
-pub const OVER_ALLOWANCE: &str =
-    "this caller has more under way on this machine than its share of the memory allows";
 /// Less than this is not worth the counting.
 const PETTY_BYTES: usize = 4 * 1024;
 
